@@ -166,4 +166,4 @@ On a machine that ran nothing else, three alternating pairs of `--duration 3 --s
 ## reconcile
 
 The ledger comparison merges by request number and report sequence, in constant memory. A FIX venue's records have neither. So executions
-are matched by ExecID, with the venue's record in memory, and orders are not compared: that would need every ClOrdID of the day.
+are matched by ExecID, with the venue's record in memory, and [orders by their first ClOrdID](bugs/reconcile-ignores-fix-orders.md).

@@ -144,6 +144,11 @@ public final class Engine {
         return state.group.getTradingDay();
     }
 
+    /** Returns whether the date {@code tradingDay} has ended and can never open again. */
+    public boolean isDayUsed(int tradingDay) {
+        return state.usedDays.containsId(tradingDay);
+    }
+
     /** Returns the journaled capacities; all zero before the first topology. */
     public Capacities getCapacities() {
         return state.group.getCapacities();

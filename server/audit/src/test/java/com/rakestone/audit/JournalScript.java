@@ -5,6 +5,8 @@ import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import com.rakestone.audit.replay.GroupJournal;
 import com.rakestone.audit.replay.ReplayOptions;
 import com.rakestone.audit.replay.ReplicaJournal;
+import com.rakestone.audit.trail.TrailExport;
+import com.rakestone.config.csv.CsvWriter;
 import com.rakestone.engine.CommandEncoder;
 import com.rakestone.engine.api.Capacities;
 import com.rakestone.engine.api.Command;
@@ -26,6 +28,7 @@ import com.rakestone.protocol.sbe.RestoreEntryEncoder;
 import com.rakestone.protocol.sbe.SessionResetEntryEncoder;
 import com.rakestone.protocol.sbe.Side;
 import com.rakestone.protocol.sbe.TimeInForce;
+import com.rakestone.protocol.sbe.VersionEntryEncoder;
 import com.rakestone.storage.ReplicaIdentity;
 import com.rakestone.storage.Storage;
 import com.rakestone.storage.StorageContext;
@@ -33,6 +36,7 @@ import com.rakestone.storage.StorageOptions;
 import com.rakestone.storage.disk.Disk;
 import com.rakestone.storage.journal.BatchBuilder;
 import com.rakestone.storage.memory.MemoryDisk;
+import java.io.StringWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -81,6 +85,10 @@ final class JournalScript {
                 List.of(new Topology.Route(ACCOUNT, sessionId)),
                 List.of(new Topology.Strategy(1, List.of(ACCOUNT))),
                 Topology.Sharing.SINGLE_GROUP)));
+    }
+
+    void activateVersion(int version) {
+        addEntry(new VersionEntryEncoder().wrap(body, 0).version(version));
     }
 
     void openDay(int day) {
@@ -203,6 +211,18 @@ final class JournalScript {
             }
         }
         return new ReplicaJournal(disk, disk);
+    }
+
+    String exportDay(int day, @Nullable Disk checkpointDisk) {
+        return exportDay(writeJournal(), day, checkpointDisk);
+    }
+
+    static String exportDay(List<GroupJournal> journals, int day, @Nullable Disk checkpointDisk) {
+        StringWriter text = new StringWriter();
+        try (CsvWriter csv = new CsvWriter(text, TrailExport.COLUMNS)) {
+            TrailExport.writeRows(journals, createOptions(day, checkpointDisk), TrailExport.ALL_STRATEGIES, csv);
+        }
+        return text.toString();
     }
 
     static ReplayOptions createOptions(int tradingDay, @Nullable Disk checkpointDisk) {

@@ -7,8 +7,6 @@ import com.rakestone.audit.replay.GroupJournal;
 import com.rakestone.audit.replay.Replay;
 import com.rakestone.audit.replay.ReplayListener;
 import com.rakestone.audit.replay.ReplicaJournal;
-import com.rakestone.audit.trail.TrailExport;
-import com.rakestone.config.csv.CsvWriter;
 import com.rakestone.engine.api.Alarm;
 import com.rakestone.engine.table.SnapshotCursor;
 import com.rakestone.protocol.TradingDays;
@@ -20,7 +18,6 @@ import com.rakestone.storage.journal.JournalBackup;
 import com.rakestone.storage.memory.MemoryDisk;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.io.StringWriter;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.agrona.DirectBuffer;
@@ -120,14 +117,7 @@ class RestoredJournalTest {
     }
 
     private String exportDay(int tradingDay) {
-        StringWriter text = new StringWriter();
-        try (CsvWriter csv = new CsvWriter(text, TrailExport.COLUMNS)) {
-            TrailExport.writeRows(
-                    List.of(new GroupJournal(1, List.of(new ReplicaJournal(archives, archives)))),
-                    JournalScript.createOptions(tradingDay, checkpoints),
-                    TrailExport.ALL_STRATEGIES,
-                    csv);
-        }
-        return text.toString();
+        return JournalScript.exportDay(
+                List.of(new GroupJournal(1, List.of(new ReplicaJournal(archives, archives)))), tradingDay, checkpoints);
     }
 }

@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.rakestone.audit.replay.GroupJournal;
 import com.rakestone.audit.replay.ReplicaJournal;
-import com.rakestone.audit.trail.TrailExport;
-import com.rakestone.config.csv.CsvWriter;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.protocol.InboundMessage;
@@ -21,7 +19,6 @@ import com.rakestone.storage.disk.Disk;
 import com.rakestone.storage.disk.DiskFile;
 import com.rakestone.storage.disk.OpenMode;
 import com.rakestone.storage.memory.MemoryDisk;
-import java.io.StringWriter;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -186,11 +183,6 @@ class TrailExportTest {
     }
 
     private String exportDay(List<GroupJournal> journals, int tradingDay) {
-        StringWriter text = new StringWriter();
-        try (CsvWriter csv = new CsvWriter(text, TrailExport.COLUMNS)) {
-            TrailExport.writeRows(
-                    journals, JournalScript.createOptions(tradingDay, checkpointDisk), TrailExport.ALL_STRATEGIES, csv);
-        }
-        return text.toString();
+        return JournalScript.exportDay(journals, tradingDay, checkpointDisk);
     }
 }

@@ -3,7 +3,6 @@ package com.rakestone.audit;
 import com.rakestone.audit.reconcile.LedgerFile;
 import com.rakestone.engine.api.Command;
 import com.rakestone.protocol.Names;
-import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.ExecutionReportEntryEncoder;
 import com.rakestone.protocol.sbe.OrderReportEntryEncoder;
 import com.rakestone.protocol.sbe.Reason;
@@ -69,20 +68,27 @@ final class VenueScript {
     }
 
     void addFill(long orderId, long quantity, int orderDay) {
-        addUnreportedFill(orderId, quantity).setField(LedgerField.TRADING_DAY, orderDay);
+        addExecution(LedgerRowType.FILLED, sequence + 1, orderId, quantity, orderDay);
+    }
+
+    void addExecution(LedgerRowType type, long executionId, long orderId, long quantity, int orderDay) {
+        addUnreportedFill(orderId, quantity)
+                .setType(type, Reason.NONE)
+                .setField(LedgerField.EXECUTION_ID, executionId)
+                .setField(LedgerField.TRADING_DAY, orderDay);
         journal.addEntry(new ExecutionReportEntryEncoder()
                 .wrap(journal.body, 0)
                 .sequence(sequence)
                 .orderId(orderId)
                 .clientOrderId(orderId)
-                .executionId(sequence)
+                .executionId(executionId)
                 .quantity(quantity)
                 .price(JournalScript.PRICE)
                 .account(JournalScript.ACCOUNT)
                 .symbol(JournalScript.SYMBOL)
                 .tradingDay(orderDay)
                 .strategyId(1)
-                .type(EventType.FILLED)
+                .type(type.getEventType())
                 .side(Side.BUY)
                 .sessionId(1));
     }

@@ -75,13 +75,20 @@ record ArchiveSource(Disk disk, String name, long firstIndex, long lastIndex, lo
                 InputStream input = new LZ4FrameInputStream(
                         file,
                         LZ4Factory.safeInstance().safeDecompressor(),
-                        XXHashFactory.safeInstance().hash32())) {
+                        XXHashFactory.safeInstance().hash32(),
+                        /* readSingleFrame= */ true)) {
             do {
                 if (!readBatch(input, buffer, batch) || batch.getFirstIndex() != nextIndex) {
                     throw new IOException("invalid batch");
                 }
                 nextIndex = batch.getLastIndex() + 1;
-            } while (handler.test(batch) && nextIndex <= lastIndex);
+                if (!handler.test(batch)) {
+                    return true;
+                }
+            } while (nextIndex <= lastIndex);
+            if (input.read() >= 0) {
+                throw new IOException("it continues after the last index of its name");
+            }
         } catch (IOException e) {
             damageHandler.accept("%s is damaged after index %d: %s".formatted(name, nextIndex - 1, e.getMessage()));
         }

@@ -19,4 +19,8 @@ interface BatchSource {
      * @return false if a running replica pruned the file meanwhile
      */
     boolean readBatches(long fromIndex, Predicate<Batch> handler, Consumer<String> damageHandler);
+
+    default void verifyFile(long fromIndex, Consumer<String> damageHandler) {
+        readBatches(fromIndex, batch -> true, damageHandler);
+    }
 }

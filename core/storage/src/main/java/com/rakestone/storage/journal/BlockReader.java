@@ -9,6 +9,7 @@ import com.rakestone.storage.disk.StorageException;
 import java.nio.ByteBuffer;
 import java.util.Objects;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import org.agrona.BitUtil;
 import org.agrona.CloseHelper;
 import org.agrona.DirectBuffer;
@@ -90,6 +91,13 @@ final class BlockReader implements AutoCloseable {
         }
         payload.wrap(buffer, payloadOffset, header.payloadLength());
         return header;
+    }
+
+    /** Returns whether the block that {@link #readBlock} returned is padded with zeros, which no checksum covers. */
+    boolean hasZeroPadding() {
+        int payloadEnd = header.offset() + BlockBuilder.HEADER_LENGTH + header.payloadLength();
+        int blockEnd = Math.min(windowLength, BitUtil.align(payloadEnd, disk.getSectorLength()));
+        return IntStream.range(payloadEnd, blockEnd).allMatch(offset -> buffer.getByte(offset) == 0);
     }
 
     /** Returns the offset of the first intact header from {@code startOffset} to below {@code endOffset}. */

@@ -2,6 +2,7 @@ package com.rakestone.storage.journal;
 
 import com.rakestone.protocol.sbe.JournalBlockHeaderDecoder;
 import com.rakestone.storage.disk.Disk;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.agrona.BitUtil;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -18,10 +19,16 @@ final class SegmentReader implements AutoCloseable {
     private long nextBlockOffset;
     private int lastChecksum;
     private long lastIndex;
+    private @Nullable Consumer<String> paddingDamageHandler;
 
     SegmentReader(Disk disk) {
         blocks = new BlockReader(disk);
         sectorLength = disk.getSectorLength();
+    }
+
+    /** Also checks the padding of each block that is read. Damage there loses no entry. */
+    void setPaddingDamageHandler(Consumer<String> handler) {
+        paddingDamageHandler = handler;
     }
 
     /** Opens a file at its header block. Returns false if it does not exist. */
@@ -88,6 +95,11 @@ final class SegmentReader implements AutoCloseable {
             batchOffset = payload.capacity();
             return false;
         }
+        if (paddingDamageHandler != null && !blocks.hasZeroPadding()) {
+            paddingDamageHandler.accept(
+                    "%s is damaged in the padding of the block at offset %d; its entries are readable"
+                            .formatted(blocks.getFileName(), nextBlockOffset));
+        }
         nextBlockOffset += BitUtil.align(BlockBuilder.HEADER_LENGTH + header.payloadLength(), sectorLength);
         lastChecksum = header.checksum();
         lastIndex = header.syncedIndex();
@@ -142,6 +154,13 @@ final class SegmentReader implements AutoCloseable {
         lastChecksum = previousChecksum;
         lastIndex = previousIndex;
         batchOffset = payload.capacity();
+    }
+
+    /** After a failed read, returns whether the file ends before or inside the unreadable block. */
+    boolean isAtEndOfFile() {
+        JournalBlockHeaderDecoder header = blocks.readHeader(nextBlockOffset);
+        return nextBlockOffset + BlockBuilder.HEADER_LENGTH + (header == null ? 0 : header.payloadLength())
+                > getReadableLength();
     }
 
     String describeDamage() {

@@ -20,20 +20,36 @@ record SegmentSource(Disk disk, SegmentRange range) implements BatchSource {
     @Override
     public boolean readBatches(long fromIndex, Predicate<Batch> handler, Consumer<String> damageHandler) {
         try (SegmentReader reader = new SegmentReader(disk)) {
-            if (!reader.openAt(range.segment(), Math.max(fromIndex, getFirstIndex()))) {
+            return readBatches(reader, fromIndex, handler, damageHandler);
+        }
+    }
+
+    @Override
+    public void verifyFile(long fromIndex, Consumer<String> damageHandler) {
+        try (SegmentReader reader = new SegmentReader(disk)) {
+            reader.setPaddingDamageHandler(damageHandler);
+            if (reader.open(range.segment().getNumber(), range.segment()::getReadableLength)) {
+                reader.readHeader();
+                readBatches(reader, fromIndex, batch -> true, damageHandler);
+            }
+        }
+    }
+
+    private boolean readBatches(
+            SegmentReader reader, long fromIndex, Predicate<Batch> handler, Consumer<String> damageHandler) {
+        if (!reader.openAt(range.segment(), Math.max(fromIndex, getFirstIndex()))) {
+            return false;
+        }
+        while (readUntilDamage(reader, handler)) {
+            if (!disk.exists(range.segment().getName())) {
                 return false;
             }
-            while (readUntilDamage(reader, handler)) {
-                if (!disk.exists(range.segment().getName())) {
-                    return false;
-                }
-                damageHandler.accept(reader.describeDamage());
-                if (!reader.skipToLaterBlock()) {
-                    break;
-                }
+            damageHandler.accept(reader.describeDamage());
+            if (!reader.skipToLaterBlock()) {
+                break;
             }
-            return true;
         }
+        return true;
     }
 
     /** A restore starts a new directory, so the first batch tells. A segment without one supersedes nothing. */

@@ -35,7 +35,7 @@ final class ExecutionCsv {
                         reader.getName("symbol"),
                         reader.getEnum("side", SIDES) == Side.BUY,
                         reader.getLong("quantity", 1, Long.MAX_VALUE),
-                        reader.getPrice("price", 1)));
+                        reader.getRoundedPrice("price", 1)));
             }
         }
     }

@@ -8,11 +8,14 @@ import com.rakestone.venue.ledger.LedgerRow;
 import com.rakestone.venue.ledger.LedgerRowType;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
- * A FIX venue's own record of its executions. FIX has neither the request numbers nor the report sequence of the
+ * A FIX venue's own record of its executions and, unless it is CSV, its orders. FIX has neither the request numbers nor the report sequence of the
  * journal, so the two are matched by execution ID, and the record is held in memory.
  */
 public final class ExecutionStatement {
@@ -20,7 +23,15 @@ public final class ExecutionStatement {
     final Map<String, String> venueSymbols;
     final List<VenueExecution> executions = new ArrayList<>();
 
-    /** Those from this index were written after the comparison began, so the journal may lack them. */
+    /** By their first ID. */
+    final Map<OrderKey, VenueOrder> orders = new LinkedHashMap<>();
+
+    /** The ClOrdIDs of accepted orders that no gateway made. */
+    final Set<String> foreignOrderIds = new LinkedHashSet<>();
+
+    boolean hasConstantAccount;
+
+    /** The executions from this index were written after the comparison began, so the journal may lack them. */
     int settledCount;
 
     /** {@code venueSymbols} has the venue's name for each symbol that has another one there. */
@@ -37,6 +48,12 @@ public final class ExecutionStatement {
                 if (row.getType().isExecution()) {
                     statement.executions.add(convertRow(row, reader.getNames()));
                     statement.settledCount += reader.getBlockOffset() < ledger.length() ? 1 : 0;
+                } else if (row.getType() == LedgerRowType.ACCEPTED) {
+                    OrderKey key = new OrderKey(row.getTradingDay(), row.getStrategyId(), row.getOrderId());
+                    statement.addOrder(key);
+                    if (reader.getBlockOffset() < ledger.length()) {
+                        statement.addAcceptance(key, row.getSessionId(), Long.toString(row.getSequence()));
+                    }
                 }
             }
         }
@@ -45,7 +62,7 @@ public final class ExecutionStatement {
 
     /** Adds the executions in the logs of the venue's sessions. A message that they repeat counts once. */
     public ExecutionStatement addFixLogs(List<Path> files) {
-        FixLogReader reader = new FixLogReader(this::addExecution);
+        FixLogReader reader = new FixLogReader(this);
         files.forEach(reader::readLog);
         return this;
     }
@@ -55,7 +72,25 @@ public final class ExecutionStatement {
         return this;
     }
 
-    private void addExecution(VenueExecution execution) {
+    /** With a constant Account in its orders, the venue's record does not name the gateway's accounts. */
+    public ExecutionStatement setConstantAccount(boolean hasConstantAccount) {
+        this.hasConstantAccount = hasConstantAccount;
+        return this;
+    }
+
+    void addOrder(OrderKey key) {
+        orders.putIfAbsent(key, VenueOrder.WITHOUT_ACCEPTANCE);
+    }
+
+    /** An acceptance that repeats the previous {@code venueOrderId} counts once. */
+    void addAcceptance(OrderKey key, int sessionId, String venueOrderId) {
+        VenueOrder order = orders.getOrDefault(key, VenueOrder.WITHOUT_ACCEPTANCE);
+        if (order.acceptanceCount() == 0 || !order.venueOrderId().equals(venueOrderId)) {
+            orders.put(key, new VenueOrder(sessionId, venueOrderId, order.acceptanceCount() + 1));
+        }
+    }
+
+    void addExecution(VenueExecution execution) {
         executions.add(execution);
         settledCount++;
     }

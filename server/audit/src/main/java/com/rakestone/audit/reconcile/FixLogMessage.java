@@ -3,45 +3,14 @@ package com.rakestone.audit.reconcile;
 import com.rakestone.config.InvalidInputException;
 import com.rakestone.protocol.Prices;
 import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** One message in a log, with the first value of each tag. Logs change the separator, so checksums are not verified. */
+/** One message in a log, with the first value of each tag. */
 record FixLogMessage(Path file, long lineNumber, Map<String, String> fields) {
-    private static final Pattern START = Pattern.compile("8=FIX\\.4\\.\\d(\u0001|\\||\\^A)");
-
-    /** Returns the messages in {@code line}. Other text, such as a timestamp, is ignored. */
-    static List<FixLogMessage> parseLine(Path file, long lineNumber, String line) {
-        List<FixLogMessage> messages = new ArrayList<>();
-        Matcher start = START.matcher(line);
-        int offset = 0;
-        while (start.find(offset)) {
-            String separator = start.group(1);
-            int endOffset = line.indexOf(separator + "10=", start.start());
-            if (endOffset < 0
-                    || START.matcher(line)
-                            .region(start.end(), Math.max(start.end(), endOffset))
-                            .find()) {
-                throw new InvalidInputException(file, lineNumber, "the message is incomplete: tag 10 is missing");
-            }
-            Map<String, String> fields = new HashMap<>();
-            for (String field : line.substring(start.start(), endOffset).split(Pattern.quote(separator), -1)) {
-                int index = field.indexOf('=');
-                // A piece without a tag is the rest of a text that contains the separator.
-                if (index > 0) {
-                    fields.putIfAbsent(field.substring(0, index), field.substring(index + 1));
-                }
-            }
-            messages.add(new FixLogMessage(file, lineNumber, fields));
-            offset = endOffset;
-        }
-        return messages;
-    }
+    private static final Pattern DECIMAL = Pattern.compile("\\d{1,40}(\\.\\d{0,40})?|\\.\\d{1,40}");
 
     /** Returns an empty string for an absent tag. */
     String getText(int tag) {
@@ -56,11 +25,17 @@ record FixLogMessage(Path file, long lineNumber, Map<String, String> fields) {
     }
 
     long getQuantity(int tag) {
-        return getPositiveNumber(tag, 0, "is not a positive integer");
+        return getPositiveNumber(tag, 0, RoundingMode.UNNECESSARY, "is not a positive integer");
     }
 
+    /** Rounds as the gateway does when it books a fill. */
     long getPrice(int tag) {
-        return getPositiveNumber(tag, Prices.DECIMAL_PLACES, "is not a positive decimal with at most 4 decimal places");
+        return getPositiveNumber(tag, Prices.DECIMAL_PLACES, RoundingMode.HALF_UP, "is not a positive decimal");
+    }
+
+    boolean hasCount(int tag, long count) {
+        return DECIMAL.matcher(getText(tag)).matches()
+                && new BigDecimal(getText(tag)).compareTo(BigDecimal.valueOf(count)) == 0;
     }
 
     String describeLocation() {
@@ -71,13 +46,17 @@ record FixLogMessage(Path file, long lineNumber, Map<String, String> fields) {
         return new InvalidInputException(file, lineNumber, "tag " + tag + " '" + getText(tag) + "' " + problem);
     }
 
-    private long getPositiveNumber(int tag, int decimalPlaces, String problem) {
+    private long getPositiveNumber(int tag, int decimalPlaces, RoundingMode rounding, String problem) {
+        if (!DECIMAL.matcher(getRequiredText(tag)).matches()) {
+            throw createError(tag, problem);
+        }
         long value;
         try {
-            value = new BigDecimal(getRequiredText(tag))
+            value = new BigDecimal(getText(tag))
                     .scaleByPowerOfTen(decimalPlaces)
+                    .setScale(0, rounding)
                     .longValueExact();
-        } catch (NumberFormatException | ArithmeticException invalid) {
+        } catch (ArithmeticException invalid) {
             throw createError(tag, problem);
         }
         if (value <= 0) {

@@ -11,12 +11,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** Finds the fills, trade cancels and trade corrections in the message logs of FIX 4.2 and 4.4 sessions. */
+/** Finds the orders, fills, trade cancels and trade corrections in the message logs of FIX 4.2 and 4.4 sessions. */
 final class FixLogReader {
     private static final int CL_ORD_ID = 11;
     private static final int EXEC_ID = 17;
@@ -30,8 +29,13 @@ final class FixLogReader {
     private static final int SYMBOL = 55;
     private static final int TARGET_COMP_ID = 56;
     private static final int EXEC_TYPE = 150;
+    private static final int CUM_QTY = 14;
+    private static final int ORDER_ID = 37;
+    private static final int ORIG_CL_ORD_ID = 41;
+    private static final int POSS_RESEND = 97;
 
     private enum Kind {
+        ACCEPTANCE,
         FILL,
         TRADE_CANCEL,
         TRADE_CORRECTION,
@@ -41,70 +45,145 @@ final class FixLogReader {
     /** ExecIDs may restart daily, and the two sides of a trade may share one. */
     private record Key(String session, int tradingDay, boolean isBuy, long executionId) {}
 
-    private final Set<List<Object>> seenMessages = new HashSet<>();
-    private final Map<Key, Key> corrections = new HashMap<>();
-    private final Consumer<VenueExecution> consumer;
+    /** {@code orderId} is the order's first ClOrdID or its OrderID, since ExecIDs may be unique only within an order. */
+    private record Identity(Key key, String orderId, long quantity, long price) {}
 
-    FixLogReader(Consumer<VenueExecution> consumer) {
-        this.consumer = consumer;
+    private final Set<Identity> seenFills = new HashSet<>();
+    private final Set<Identity> seenBusts = new HashSet<>();
+    private final Map<Key, Key> corrections = new HashMap<>();
+
+    /** By the ClOrdID of each cancel and replace. */
+    private final Map<String, String> firstClOrdIds = new HashMap<>();
+
+    /** By the first ClOrdID. */
+    private final Map<String, Long> filledQuantities = new HashMap<>();
+
+    private final ExecutionStatement statement;
+
+    FixLogReader(ExecutionStatement statement) {
+        this.statement = statement;
     }
 
     void readLog(Path file) {
-        long messageCount = 0;
+        FixLogParser parser = new FixLogParser(file, this::readMessage);
         try (BufferedReader reader = Files.newBufferedReader(file, ISO_8859_1)) {
-            long lineNumber = 0;
             for (String line = reader.readLine(); line != null; line = reader.readLine()) {
-                for (FixLogMessage message : FixLogMessage.parseLine(file, ++lineNumber, line)) {
-                    messageCount++;
-                    readMessage(message);
-                }
+                parser.parseLine(line);
             }
         } catch (IOException cause) {
             throw new InvalidInputException(file, cause);
         }
-        if (messageCount == 0) {
-            throw new InvalidInputException(
-                    file, 1, "no FIX message; expected lines with 8=FIX.4.2 or 8=FIX.4.4, separated by SOH, | or ^A");
+        parser.finishFile();
+    }
+
+    private void readMessage(FixLogMessage message) {
+        String originalId = message.getText(ORIG_CL_ORD_ID);
+        OrderKey original = OrderKey.parseClOrdId(originalId);
+        if (original != null
+                && !original.isGatewayCancel()
+                && !message.getText(CL_ORD_ID).isEmpty()) {
+            firstClOrdIds.putIfAbsent(message.getText(CL_ORD_ID), firstClOrdIds.getOrDefault(originalId, originalId));
+        }
+        if (!message.getText(MSG_TYPE).equals("8")) {
+            return;
+        }
+        OrderKey order = findOrder(message);
+        if (order != null) {
+            statement.addOrder(order);
+        }
+        switch (classifyReport(message)) {
+            case ACCEPTANCE -> readAcceptance(message, order);
+            case FILL -> readFill(message);
+            case TRADE_CANCEL -> readBust(message);
+            case TRADE_CORRECTION -> readCorrection(message);
+            case OTHER -> {}
         }
     }
 
-    /** As in the journal, a correction is a bust of the execution's latest version, and a fill. */
-    private void readMessage(FixLogMessage message) {
-        Kind kind = classifyMessage(message);
-        if (kind == Kind.OTHER) {
-            return;
+    private void readAcceptance(FixLogMessage message, @Nullable OrderKey order) {
+        if (order == null) {
+            statement.foreignOrderIds.add(message.getText(CL_ORD_ID));
+        } else if (getFirstClOrdId(message).equals(message.getText(CL_ORD_ID))) {
+            statement.addAcceptance(order, 0, message.getText(ORDER_ID));
         }
-        Key key = readKey(message, EXEC_ID);
-        if (!seenMessages.add(
-                List.of(key, kind, message.getText(CL_ORD_ID), message.getText(LAST_QTY), message.getText(LAST_PX)))) {
-            return;
+    }
+
+    /** An unflagged fill that advances its order's CumQty is new, even if the venue has reused its ExecID. */
+    private void readFill(FixLogMessage message) {
+        long quantity = message.getQuantity(LAST_QTY);
+        long filledQuantity = filledQuantities.getOrDefault(getFirstClOrdId(message), 0L) + quantity;
+        boolean advancesOrder = filledQuantity > quantity
+                && !message.getText(POSS_RESEND).equals("Y")
+                && message.hasCount(CUM_QTY, filledQuantity);
+        if (recordFill(message) || advancesOrder) {
+            filledQuantities.put(getFirstClOrdId(message), filledQuantity);
+            addFill(message);
         }
-        if (kind != Kind.FILL) {
-            Key reference = readKey(message, EXEC_REF_ID);
-            while (corrections.containsKey(reference)) {
-                reference = corrections.get(reference);
-            }
-            if (kind == Kind.TRADE_CORRECTION && !key.equals(reference) && !corrections.containsKey(key)) {
+    }
+
+    /** As in the journal, a correction is a bust of the execution's latest version and, unless it is to 0, a fill. */
+    private void readCorrection(FixLogMessage message) {
+        if (message.hasCount(LAST_QTY, 0)) {
+            readBust(message);
+        } else if (recordFill(message)) {
+            Key key = readKey(message, EXEC_ID);
+            Key reference = findLatestVersion(message);
+            if (!key.equals(reference) && !corrections.containsKey(key)) {
                 corrections.put(reference, key);
             }
-            consumer.accept(createExecution(message, true, reference, 0, 0));
-        }
-        if (kind != Kind.TRADE_CANCEL) {
-            consumer.accept(
-                    createExecution(message, false, key, message.getQuantity(LAST_QTY), message.getPrice(LAST_PX)));
+            statement.addExecution(createExecution(message, true, reference, 0, 0));
+            addFill(message);
         }
     }
 
-    private static Kind classifyMessage(FixLogMessage message) {
-        if (!message.getText(MSG_TYPE).equals("8")) {
-            return Kind.OTHER;
+    private void readBust(FixLogMessage message) {
+        Key reference = findLatestVersion(message);
+        if (recordIdentity(seenBusts, message, reference, 0, 0)) {
+            statement.addExecution(createExecution(message, true, reference, 0, 0));
         }
+    }
+
+    private Key findLatestVersion(FixLogMessage message) {
+        Key reference = readKey(message, EXEC_REF_ID);
+        while (corrections.containsKey(reference)) {
+            reference = corrections.get(reference);
+        }
+        return reference;
+    }
+
+    private boolean recordFill(FixLogMessage message) {
+        return recordIdentity(
+                seenFills,
+                message,
+                readKey(message, EXEC_ID),
+                message.getQuantity(LAST_QTY),
+                message.getPrice(LAST_PX));
+    }
+
+    /** Returns false for a repetition, which may have any of its order's ClOrdIDs. */
+    private boolean recordIdentity(
+            Set<Identity> identities, FixLogMessage message, Key key, long quantity, long price) {
+        String venueOrderId = message.getText(ORDER_ID);
+        boolean isNewByClOrdId = identities.add(new Identity(key, getFirstClOrdId(message), quantity, price));
+        boolean isNewByOrderId = venueOrderId.isEmpty()
+                || venueOrderId.equals("NONE")
+                || identities.add(new Identity(key, venueOrderId, quantity, price));
+        return isNewByClOrdId && (isNewByOrderId || venueOrderId.equals(getFirstClOrdId(message)));
+    }
+
+    private void addFill(FixLogMessage message) {
+        statement.addExecution(createExecution(
+                message, false, readKey(message, EXEC_ID), message.getQuantity(LAST_QTY), message.getPrice(LAST_PX)));
+    }
+
+    private static Kind classifyReport(FixLogMessage message) {
         return switch (message.getText(EXEC_TRANS_TYPE)) {
             case "1" -> Kind.TRADE_CANCEL;
             case "2" -> Kind.TRADE_CORRECTION;
             case "3" -> Kind.OTHER;
             default ->
                 switch (message.getRequiredText(EXEC_TYPE)) {
+                    case "0" -> Kind.ACCEPTANCE;
                     case "1", "2", "F" -> Kind.FILL;
                     case "H" -> Kind.TRADE_CANCEL;
                     case "G" -> Kind.TRADE_CORRECTION;
@@ -113,8 +192,16 @@ final class FixLogReader {
         };
     }
 
-    private static Key readKey(FixLogMessage message, int executionIdTag) {
-        OrderKey order = OrderKey.parseClOrdId(message.getText(CL_ORD_ID));
+    private String getFirstClOrdId(FixLogMessage message) {
+        return firstClOrdIds.getOrDefault(message.getText(CL_ORD_ID), message.getText(CL_ORD_ID));
+    }
+
+    private @Nullable OrderKey findOrder(FixLogMessage message) {
+        return OrderKey.parseClOrdId(getFirstClOrdId(message));
+    }
+
+    private Key readKey(FixLogMessage message, int executionIdTag) {
+        OrderKey order = findOrder(message);
         boolean isBuy = switch (message.getRequiredText(SIDE)) {
             case "1" -> true;
             case "2", "5", "6" -> false;
@@ -127,14 +214,13 @@ final class FixLogReader {
                 InboundMessage.toExecutionId(message.getRequiredText(executionIdTag)));
     }
 
-    private static VenueExecution createExecution(
-            FixLogMessage message, boolean isBust, Key key, long quantity, long price) {
+    private VenueExecution createExecution(FixLogMessage message, boolean isBust, Key key, long quantity, long price) {
         return new VenueExecution(
                 message.describeLocation(),
                 isBust,
                 key.executionId(),
                 0,
-                OrderKey.parseClOrdId(message.getText(CL_ORD_ID)),
+                findOrder(message),
                 message.getText(ACCOUNT),
                 message.getText(SYMBOL),
                 key.isBuy(),

@@ -1,11 +1,14 @@
 package com.rakestone.audit.reconcile;
 
+import com.rakestone.audit.reconcile.VenueExecution.OrderKey;
 import com.rakestone.audit.replay.Replay;
 import com.rakestone.audit.replay.ReplayListener;
 import com.rakestone.engine.api.Alarm;
 import com.rakestone.engine.api.CommandResult;
 import com.rakestone.engine.api.Topology;
+import com.rakestone.protocol.Event;
 import com.rakestone.protocol.VenueReport;
+import com.rakestone.protocol.sbe.EventType;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -22,11 +25,15 @@ final class GroupReconciler implements ReplayListener, AutoCloseable {
     private final Reconciliation result;
     private final Int2ObjectHashMap<SessionReconciler> sessions = new Int2ObjectHashMap<>();
 
+    /** Those of every replayed day. */
+    private final Int2ObjectHashMap<StatementReconciler> statementsBySessionId = new Int2ObjectHashMap<>();
+
+    /** Those of the selected days. */
     private final Map<Integer, FixSession> fixSessions = new TreeMap<>();
 
     private boolean mayHaveNewSessions = true;
 
-    private record FixSession(String venue, StatementReconciler statement, MutableLong executionCount) {}
+    private record FixSession(String venue, MutableLong executionCount) {}
 
     GroupReconciler(Replay replay, List<LedgerFile> ledgers, Reconciliation result) {
         this.replay = replay;
@@ -51,11 +58,40 @@ final class GroupReconciler implements ReplayListener, AutoCloseable {
         if (session != null) {
             session.compareReport(report);
         }
-        FixSession fixSession = report.isExecution ? fixSessions.get(report.sessionId) : null;
-        if (fixSession != null) {
-            fixSession.executionCount().increment();
-            fixSession.statement().compareExecution(report, replay);
+        StatementReconciler statement = statementsBySessionId.get(report.sessionId);
+        if (statement != null) {
+            statement.compareReport(report, replay);
         }
+        FixSession fixSession = report.isExecution ? fixSessions.get(report.sessionId) : null;
+        if (fixSession != null && replay.isCurrentDaySelected()) {
+            fixSession.executionCount().increment();
+        }
+    }
+
+    @Override
+    public void onEvent(int strategyId, Event event) {
+        if (event.type == EventType.ACKED && !statementsBySessionId.isEmpty()) {
+            OrderKey order = new OrderKey(replay.getTradingDay(), strategyId, event.clientOrderId);
+            statementsBySessionId.values().forEach(statement -> statement.addJournalOrder(order));
+        }
+    }
+
+    @Override
+    public boolean receivesOtherDays() {
+        return true;
+    }
+
+    @Override
+    public void onDayEnded() {
+        sessions.values().forEach(SessionReconciler::endDay);
+        mayHaveNewSessions = true;
+    }
+
+    @Override
+    public boolean needsLaterDays() {
+        return sessions.values().stream().anyMatch(SessionReconciler::needsLaterDays)
+                || statementsBySessionId.values().stream()
+                        .anyMatch(statement -> statement.hasUnmatchedExecution(fixSessions::containsKey));
     }
 
     @Override
@@ -65,7 +101,7 @@ final class GroupReconciler implements ReplayListener, AutoCloseable {
 
     @Override
     public void onAlarm(Alarm alarm) {
-        if (alarm.kind() == Alarm.Kind.VENUE_BREAK) {
+        if (alarm.kind() == Alarm.Kind.VENUE_BREAK && replay.isCurrentDaySelected()) {
             result.addBreak(new Break(
                     Break.Kind.ENGINE_ALARM, replay.getGroupId(), replay.getIndex(), "", 0, 0, alarm.detail()));
         }
@@ -76,7 +112,9 @@ final class GroupReconciler implements ReplayListener, AutoCloseable {
         new TreeMap<>(sessions).values().forEach(SessionReconciler::finishSession);
         fixSessions.forEach((sessionId, session) -> {
             long executionCount = session.executionCount().get();
-            int unansweredCount = replay.getEngine().getVenueQueue(sessionId).getUnansweredCount();
+            int unansweredCount = replay.isCurrentDaySelected()
+                    ? replay.getEngine().getVenueQueue(sessionId).getUnansweredCount()
+                    : 0;
             result.addSession(
                     new SessionSummary(
                             replay.getGroupId(),
@@ -98,11 +136,17 @@ final class GroupReconciler implements ReplayListener, AutoCloseable {
     private void openNewSessions() {
         mayHaveNewSessions = false;
         for (Topology.Session session : replay.getReferenceData().sessions()) {
-            result.addJournalVenue(session.venue());
             StatementReconciler statement = result.findStatement(session.venue());
             if (statement != null) {
-                fixSessions.putIfAbsent(
-                        session.sessionId(), new FixSession(session.venue(), statement, new MutableLong()));
+                statementsBySessionId.put(session.sessionId(), statement);
+                statement.addReplayedDay(replay.getTradingDay());
+            }
+            if (!replay.isCurrentDaySelected()) {
+                continue;
+            }
+            result.addJournalVenue(session.venue());
+            if (statement != null) {
+                fixSessions.putIfAbsent(session.sessionId(), new FixSession(session.venue(), new MutableLong()));
                 continue;
             }
             for (LedgerFile ledger : ledgers) {

@@ -3,11 +3,12 @@ package com.rakestone.audit.reconcile;
 import com.rakestone.audit.replay.GroupJournal;
 import com.rakestone.audit.replay.Replay;
 import com.rakestone.audit.replay.ReplayOptions;
-import com.rakestone.protocol.TradingDays;
+import com.rakestone.config.InvalidInputException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -29,7 +30,8 @@ public final class Reconciliation {
     private Reconciliation() {}
 
     /**
-     * Compares the sessions of {@code journals} with {@code ledgers} and {@code statements}, which have different venues.
+     * Compares the sessions of {@code journals} with {@code ledgers} and {@code statements}. A statement replaces
+     * the ledger of its venue.
      *
      * @param isVenueSelected whether it is a break if a venue of the journals has no ledger
      * @param hasAllGroups whether a session that is in none of {@code journals} is a break
@@ -41,25 +43,19 @@ public final class Reconciliation {
             ReplayOptions options,
             Predicate<String> isVenueSelected,
             boolean hasAllGroups) {
-        Reconciliation result = new Reconciliation();
-        Stream.concat(
+        List<ExecutionStatement> allStatements = Stream.concat(
                         statements.stream(),
-                        ledgers.stream().filter(LedgerFile::isFix).map(ExecutionStatement::readLedger))
-                .forEach(statement ->
-                        result.statementsByVenue.put(statement.venue, new StatementReconciler(statement, result)));
-        for (GroupJournal journal : journals) {
-            try (Replay replay = new Replay(journal, options);
-                    GroupReconciler reconciler = new GroupReconciler(replay, ledgers, result)) {
-                replay.run(reconciler);
-                reconciler.finishSessions();
-            }
-        }
+                        ledgers.stream()
+                                .filter(ledger -> ledger.isFix()
+                                        && statements.stream()
+                                                .noneMatch(statement -> statement.venue.equals(ledger.venue())))
+                                .map(ExecutionStatement::readLedger))
+                .toList();
+        Reconciliation result = replayJournals(journals, ledgers, allStatements, options);
         result.statementsByVenue
                 .values()
-                .forEach(statement -> statement.reportUnmatchedExecutions(
-                        day -> options.tradingDay() == TradingDays.ALL || options.tradingDay() == day,
-                        sessionId -> hasAllGroups
-                                || result.sessions.stream().anyMatch(session -> session.sessionId() == sessionId)));
+                .forEach(statement ->
+                        statement.reportUnmatchedRows(sessionId -> hasAllGroups || result.hasSession(sessionId)));
         result.uncomparedVenues.removeAll(result.statementsByVenue.keySet());
         ledgers.forEach(ledger -> result.uncomparedVenues.remove(ledger.venue()));
         result.uncomparedVenues.stream()
@@ -76,6 +72,47 @@ public final class Reconciliation {
                                         "the journal has a session at this venue, but its ledger, FIX log or executions were not given")));
         if (hasAllGroups) {
             result.ledgerSessionIds.forEach(result::reportUnknownSessions);
+        }
+        return result;
+    }
+
+    /** A checkpoint can skip the day on which a bust in a statement was booked. The replay then starts again before it. */
+    private static Reconciliation replayJournals(
+            List<GroupJournal> journals,
+            List<LedgerFile> ledgers,
+            List<ExecutionStatement> statements,
+            ReplayOptions options) {
+        Reconciliation result = replayFromDay(options.tradingDay(), journals, ledgers, statements, options);
+        OptionalInt skippedDay = result.statementsByVenue.values().stream()
+                .flatMapToInt(statement -> statement.streamSkippedDays(result::hasSession))
+                .min();
+        try {
+            return skippedDay.isEmpty()
+                    ? result
+                    : replayFromDay(skippedDay.getAsInt(), journals, ledgers, statements, options);
+        } catch (InvalidInputException missingArchives) {
+            // Each such bust is then a break, whose detail names the day that was not read.
+            return result;
+        }
+    }
+
+    private static Reconciliation replayFromDay(
+            int firstDay,
+            List<GroupJournal> journals,
+            List<LedgerFile> ledgers,
+            List<ExecutionStatement> statements,
+            ReplayOptions options) {
+        Reconciliation result = new Reconciliation();
+        for (ExecutionStatement statement : statements) {
+            result.statementsByVenue.put(
+                    statement.venue, new StatementReconciler(statement, options.tradingDay(), result));
+        }
+        for (GroupJournal journal : journals) {
+            try (Replay replay = new Replay(journal, options);
+                    GroupReconciler reconciler = new GroupReconciler(replay, ledgers, result)) {
+                replay.runFromDay(firstDay, reconciler);
+                reconciler.finishSessions();
+            }
         }
         return result;
     }
@@ -115,6 +152,10 @@ public final class Reconciliation {
     void addSession(SessionSummary summary, BitSet sessionIdsInLedger) {
         sessions.add(summary);
         ledgerSessionIds.computeIfAbsent(summary.venue(), venue -> new BitSet()).or(sessionIdsInLedger);
+    }
+
+    private boolean hasSession(int sessionId) {
+        return sessions.stream().anyMatch(session -> session.sessionId() == sessionId);
     }
 
     private void reportUnknownSessions(String venue, BitSet sessionIds) {

@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Before the engine applies a report, the ledger is read up to that report. An arrival precedes its own answer, so
  * every arrival passed on the way must be the next request in the engine's queue of unanswered requests.
+ *
+ * <p>The merge continues through the days that are not selected. There, only a row of a selected day can be a break.
  */
 final class SessionReconciler implements AutoCloseable {
     private final Replay replay;
@@ -47,12 +49,12 @@ final class SessionReconciler implements AutoCloseable {
     }
 
     void compareReport(VenueReport report) {
-        LedgerRow row = seekReport(report.sequence, report.strategyId, report.orderId);
+        LedgerRow row = seekReport(report);
         if (row == null) {
             return;
         }
         if (report.isExecution) {
-            executionCount++;
+            executionCount += replay.isCurrentDaySelected() ? 1 : 0;
             completeReport(row, comparator.compareExecution(report, replay.getReferenceData(), row));
         } else {
             skipRequests(report.requestNumber + 1);
@@ -61,9 +63,19 @@ final class SessionReconciler implements AutoCloseable {
         }
     }
 
+    void endDay() {
+        handleEarlyArrival();
+        reportMissingArrivals(Long.MAX_VALUE, Long.MAX_VALUE);
+    }
+
+    /** Returns whether only the rest of the journal can tell if it lacks a row of the selected day. */
+    boolean needsLaterDays() {
+        return rows.mayHaveSelectedRow();
+    }
+
     void finishSession() {
         handleEarlyArrival();
-        if (!replay.isPastSelectedDay()) {
+        if (!replay.isStopped()) {
             rows.releaseLaterIncarnations();
             for (LedgerRow row = rows.peekRow(); row != null && rows.isRowSettled(); row = rows.advanceRow()) {
                 handleUnmatchedRow(row);
@@ -81,7 +93,7 @@ final class SessionReconciler implements AutoCloseable {
                         requestCount,
                         reportCount,
                         executionCount,
-                        queue.getUnansweredCount()),
+                        replay.isCurrentDaySelected() ? queue.getUnansweredCount() : 0),
                 rows.getOtherSessionIds());
     }
 
@@ -91,7 +103,8 @@ final class SessionReconciler implements AutoCloseable {
     }
 
     /** Returns the ledger's row for a journaled report; null if it has none, or if the engine ignores the report. */
-    private @Nullable LedgerRow seekReport(long sequence, int strategyId, long orderId) {
+    private @Nullable LedgerRow seekReport(VenueReport report) {
+        long sequence = report.sequence;
         if (sequence != queue.getLastReportSequence() + 1) {
             return null;
         }
@@ -105,7 +118,9 @@ final class SessionReconciler implements AutoCloseable {
             }
         }
         if (row == null || row.getSequence() > sequence) {
-            addBreak(Kind.REPORT_MISSING_AT_VENUE, strategyId, orderId, "report " + sequence);
+            if (isSelected(report.tradingDay)) {
+                addBreak(Kind.REPORT_MISSING_AT_VENUE, report.strategyId, report.orderId, "report " + sequence);
+            }
             return null;
         }
         handleEarlyArrival();
@@ -120,7 +135,7 @@ final class SessionReconciler implements AutoCloseable {
     }
 
     private void completeReport(LedgerRow row, String differences) {
-        reportCount++;
+        reportCount += replay.isCurrentDaySelected() ? 1 : 0;
         if (!differences.isEmpty()) {
             addRowBreak(Kind.REPORT_MISMATCH, row, differences);
         }
@@ -150,7 +165,7 @@ final class SessionReconciler implements AutoCloseable {
     private void compareArrival(LedgerRow row, long number) {
         skipRequests(number);
         lastArrivalNumber = number;
-        requestCount++;
+        requestCount += replay.isCurrentDaySelected() ? 1 : 0;
         String differences = comparator.compareRequest(queue, replay.getReferenceData(), row);
         if (!differences.isEmpty()) {
             addRowBreak(Kind.REQUEST_MISMATCH, row, differences);
@@ -174,7 +189,7 @@ final class SessionReconciler implements AutoCloseable {
     private void reportMissingArrivals(long lastNumber, long wallClockNs) {
         while (!skippedNumbers.isEmpty() && skippedNumbers.peekLong() <= lastNumber) {
             long number = skippedNumbers.pollLong();
-            if (!queue.isWithheld(number, wallClockNs)) {
+            if (replay.isCurrentDaySelected() && !queue.isWithheld(number, wallClockNs)) {
                 addBreak(
                         Kind.REQUEST_MISSING_AT_VENUE,
                         queue.getStrategyId(number),
@@ -184,7 +199,14 @@ final class SessionReconciler implements AutoCloseable {
         }
     }
 
+    private boolean isSelected(int orderDay) {
+        return replay.isCurrentDaySelected() || replay.isDaySelected(orderDay);
+    }
+
     private void addRowBreak(Kind kind, LedgerRow row, String detail) {
+        if (!isSelected(row.getTradingDay())) {
+            return;
+        }
         String number = row.getType().isReport() ? "report " + row.getSequence() : "request " + row.getRequestNumber();
         addBreak(kind, row.getStrategyId(), row.getOrderId(), number + " (" + row.getType() + "): " + detail);
     }

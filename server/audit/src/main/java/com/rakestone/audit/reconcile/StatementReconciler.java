@@ -3,6 +3,7 @@ package com.rakestone.audit.reconcile;
 import com.rakestone.audit.reconcile.Break.Kind;
 import com.rakestone.audit.reconcile.VenueExecution.OrderKey;
 import com.rakestone.audit.replay.Replay;
+import com.rakestone.protocol.TradingDays;
 import com.rakestone.protocol.VenueReport;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Side;
@@ -10,18 +11,36 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
-/** Matches the executions that the journals booked at one FIX venue with the venue's statement. */
+/**
+ * Matches the executions that the journals booked at one FIX venue with the venue's statement. The statement may cover
+ * more than the selected day, so the executions of every replayed day are matched.
+ */
 final class StatementReconciler {
     private final ExecutionStatement statement;
     private final Reconciliation result;
     private final Map<Long, List<Integer>> indexesByExecutionId = new HashMap<>();
     private final BitSet matchedIndexes = new BitSet();
+    private final int selectedDay;
+    private final OrderReconciler orders;
+    private final Set<Integer> replayedDays = new HashSet<>();
 
-    StatementReconciler(ExecutionStatement statement, Reconciliation result) {
+    /** Those that opened before the selected day. After a correction, they can have later dates. */
+    private final Set<Integer> earlierDays = new HashSet<>();
+
+    /** Those on which the journal booked an execution of the statement. */
+    private final Set<Integer> coveredDays = new HashSet<>();
+
+    StatementReconciler(ExecutionStatement statement, int selectedDay, Reconciliation result) {
+        this.selectedDay = selectedDay;
+        orders = new OrderReconciler(statement, result);
         this.statement = statement;
         this.result = result;
         for (int index = 0; index < statement.executions.size(); index++) {
@@ -31,28 +50,70 @@ final class StatementReconciler {
         }
     }
 
-    void compareExecution(VenueReport report, Replay replay) {
+    void addReplayedDay(int day) {
+        if (!replayedDays.contains(selectedDay)) {
+            earlierDays.add(day);
+        }
+        replayedDays.add(day);
+    }
+
+    void addJournalOrder(OrderKey order) {
+        orders.addJournalOrder(order);
+    }
+
+    void compareReport(VenueReport report, Replay replay) {
+        if (report.isExecution) {
+            compareExecution(report, replay);
+        } else if (report.getType() == EventType.ACCEPTED && replay.isCurrentDaySelected()) {
+            orders.compareAcceptance(report, replay);
+        }
+    }
+
+    boolean hasUnmatchedExecution(IntPredicate isSessionSelected) {
+        return streamUnmatchedExecutions(isSessionSelected).anyMatch(execution -> execution.order() != null);
+    }
+
+    /** Returns the days of the unmatched executions' orders that were not replayed. */
+    IntStream streamSkippedDays(IntPredicate isSessionSelected) {
+        return streamUnmatchedExecutions(isSessionSelected)
+                .flatMap(execution -> Stream.ofNullable(execution.order()))
+                .mapToInt(OrderKey::tradingDay)
+                .filter(this::isSkipped);
+    }
+
+    /** Reports the venue's executions and orders that no journal has, except those of other days and sessions. */
+    void reportUnmatchedRows(IntPredicate isSessionSelected) {
+        streamUnmatchedExecutions(isSessionSelected).forEach(this::reportUnmatchedExecution);
+        orders.reportUnmatchedOrders(this::isDaySelected, isSessionSelected);
+    }
+
+    private void compareExecution(VenueReport report, Replay replay) {
+        boolean isSelected = replay.isCurrentDaySelected();
         String account = report.getAccount(replay.getReferenceData().accounts());
         String symbol = report.getSymbol(replay.getReferenceData().symbols());
         String venueSymbol = statement.venueSymbols.getOrDefault(symbol, symbol);
         // An ID can recur on another day, in another session and on the other side of the trade.
         int index = indexesByExecutionId.getOrDefault(report.executionId, List.of()).stream()
-                .filter(candidate -> !matchedIndexes.get(candidate) && isCandidate(getExecution(candidate), report))
+                .filter(candidate ->
+                        !matchedIndexes.get(candidate) && isCandidate(getExecution(candidate), report, isSelected))
                 .min(Comparator.comparingInt(
                         candidate -> findDifferences(getExecution(candidate), report, account, venueSymbol)
                                 .getCount()))
                 .orElse(-1);
         if (index < 0) {
-            addBreak(
-                    Kind.REPORT_MISSING_AT_VENUE,
-                    report,
-                    replay,
-                    VenueExecution.describeTerms(account, symbol, isBuy(report), report.quantity, report.price));
+            if (isSelected) {
+                addBreak(
+                        Kind.REPORT_MISSING_AT_VENUE,
+                        report,
+                        replay,
+                        VenueExecution.describeTerms(account, symbol, isBuy(report), report.quantity, report.price));
+            }
             return;
         }
         matchedIndexes.set(index);
+        coveredDays.add(replay.getTradingDay());
         Differences differences = findDifferences(getExecution(index), report, account, venueSymbol);
-        if (differences.getCount() > 0) {
+        if (differences.getCount() > 0 && (isSelected || isDaySelected(report.tradingDay))) {
             addBreak(
                     Kind.REPORT_MISMATCH,
                     report,
@@ -61,52 +122,71 @@ final class StatementReconciler {
         }
     }
 
-    /** Reports the venue's executions that no journal has, except those of other days and sessions. */
-    void reportUnmatchedExecutions(IntPredicate isDaySelected, IntPredicate isSessionSelected) {
-        for (int index = matchedIndexes.nextClearBit(0);
-                index < statement.settledCount;
-                index = matchedIndexes.nextClearBit(index + 1)) {
-            VenueExecution execution = getExecution(index);
-            OrderKey order = execution.order();
-            if ((order == null || isDaySelected.test(order.tradingDay()))
-                    && (execution.sessionId() == 0 || isSessionSelected.test(execution.sessionId()))) {
-                result.addBreak(new Break(
-                        Kind.REPORT_MISSING_IN_JOURNAL,
-                        0,
-                        0,
-                        statement.venue,
-                        order == null ? 0 : order.strategyId(),
-                        order == null ? 0 : order.clientOrderId(),
-                        execution.location() + " (" + (execution.isBust() ? EventType.BUSTED : EventType.FILLED) + "): "
-                                + VenueExecution.describeTerms(
-                                        execution.account(),
-                                        execution.symbol(),
-                                        execution.isBuy(),
-                                        execution.quantity(),
-                                        execution.price())));
-            }
+    private void reportUnmatchedExecution(VenueExecution execution) {
+        OrderKey order = execution.order();
+        String terms = VenueExecution.describeTerms(
+                execution.account(), execution.symbol(), execution.isBuy(), execution.quantity(), execution.price());
+        String note = order != null && isSkipped(order.tradingDay())
+                ? "; the journal of its order's trading day " + order.tradingDay() + " could not be read"
+                : "";
+        result.addBreak(new Break(
+                Kind.REPORT_MISSING_IN_JOURNAL,
+                0,
+                0,
+                statement.venue,
+                order == null ? 0 : order.strategyId(),
+                order == null || order.isGatewayCancel() ? 0 : order.clientOrderId(),
+                execution.location() + " (" + (execution.isBust() ? EventType.BUSTED : EventType.FILLED) + "): " + terms
+                        + note));
+    }
+
+    private Stream<VenueExecution> streamUnmatchedExecutions(IntPredicate isSessionSelected) {
+        return IntStream.range(0, statement.settledCount)
+                .filter(index -> !matchedIndexes.get(index))
+                .mapToObj(this::getExecution)
+                .filter(execution -> execution.sessionId() == 0 || isSessionSelected.test(execution.sessionId()))
+                .filter(this::mayBeOfSelectedDay);
+    }
+
+    /** A bust can be made on any day after its order's. A fill belongs to its order's day, if the statement covers it. */
+    private boolean mayBeOfSelectedDay(VenueExecution execution) {
+        OrderKey order = execution.order();
+        if (order == null || isDaySelected(order.tradingDay())) {
+            return true;
         }
+        int day = order.tradingDay();
+        return (day < selectedDay || earlierDays.contains(day))
+                && (execution.isBust() || (replayedDays.contains(day) && !coveredDays.contains(day)));
+    }
+
+    private boolean isDaySelected(int day) {
+        return selectedDay == TradingDays.ALL || selectedDay == day;
+    }
+
+    private boolean isSkipped(int day) {
+        return !isDaySelected(day) && !replayedDays.contains(day);
     }
 
     private VenueExecution getExecution(int index) {
         return statement.executions.get(index);
     }
 
-    private static boolean isCandidate(VenueExecution execution, VenueReport report) {
+    /** An execution without an order has no date, so it is taken to be of the selected day. */
+    private static boolean isCandidate(VenueExecution execution, VenueReport report, boolean isDaySelected) {
         OrderKey order = execution.order();
         return execution.isBust() == (report.getType() == EventType.BUSTED)
-                && (order == null || order.tradingDay() == report.tradingDay);
+                && (order == null ? isDaySelected : order.tradingDay() == report.tradingDay);
     }
 
     /** The client order ID is not compared, because a venue may name any version of a replaced order. */
-    private static Differences findDifferences(
+    private Differences findDifferences(
             VenueExecution execution, VenueReport report, String account, String venueSymbol) {
         Differences differences = new Differences();
-        if (execution.order() != null) {
+        if (execution.order() != null && !execution.order().isGatewayCancel()) {
             differences.compareNumber(
                     "strategy", report.strategyId, execution.order().strategyId());
         }
-        if (!execution.account().isEmpty()) {
+        if (!execution.account().isEmpty() && !statement.hasConstantAccount) {
             differences.compareValue("account", account, execution.account());
         }
         if (!execution.symbol().isEmpty()) {

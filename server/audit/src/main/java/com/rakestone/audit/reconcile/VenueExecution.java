@@ -27,9 +27,14 @@ record VenueExecution(
         /** Returns null for an ID that no gateway made, such as that of a manual trade. */
         static @Nullable OrderKey parseClOrdId(String text) {
             FixOrderId id = new FixOrderId();
-            return id.tryParse(text) && id.getStrategyId() != FixOrderId.GATEWAY_STRATEGY_ID
+            return id.tryParse(text)
                     ? new OrderKey(id.getTradingDay(), id.getStrategyId(), id.getClientOrderId())
                     : null;
+        }
+
+        /** The ID of the gateway's own cancel identifies only the trading day. */
+        boolean isGatewayCancel() {
+            return strategyId == FixOrderId.GATEWAY_STRATEGY_ID;
         }
     }
 

@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One pass of a journal through a fresh engine. The journal holds only inputs, so this recomputes every outcome, event
- * and venue request. An entry belongs to the trading day that was current before it was applied.
+ * and venue request. An entry belongs to the trading day that was current before it was applied. A date that
+ * was opened by mistake can open again, so a day consists of all the journal ranges with its date.
  */
 public final class Replay implements AutoCloseable {
     private static final long PROGRESS_INTERVAL_ENTRIES = 1 << 16;
@@ -40,6 +41,7 @@ public final class Replay implements AutoCloseable {
     private @Nullable ReplayListener runListener;
     private boolean hasSelectedDay;
     private boolean isPastSelectedDay;
+    private boolean isStopped;
 
     public Replay(GroupJournal journal, ReplayOptions options) {
         this.journal = journal;
@@ -69,11 +71,16 @@ public final class Replay implements AutoCloseable {
 
     /** Replays to the end of the selected day, or of the journal. */
     public void run(ReplayListener listener) {
-        if (checkpoints != null && options.tradingDay() != TradingDays.ALL) {
-            checkpoints.loadLatest(engine, options.tradingDay());
+        runFromDay(options.tradingDay(), listener);
+    }
+
+    /** Like {@link #run}, but starts from no saved state that is later than the opening of {@code firstDay}. */
+    public void runFromDay(int firstDay, ReplayListener listener) {
+        if (checkpoints != null && firstDay != TradingDays.ALL) {
+            checkpoints.loadLatest(engine, firstDay);
         }
-        if (options.tradingDay() != TradingDays.ALL) {
-            new AuditBases(journal, this::createIdleEngine).loadLatest(engine, options.tradingDay());
+        if (firstDay != TradingDays.ALL) {
+            new AuditBases(journal, this::createIdleEngine).loadLatest(engine, firstDay);
         }
         runListener = listener;
         index = engine.getAppliedIndex();
@@ -89,7 +96,7 @@ public final class Replay implements AutoCloseable {
                     + "; it reached trading day " + tradingDay);
         }
         boolean isDayClosed = engine.getSummary().dayState() == EngineSummary.DayState.CLOSED;
-        options.progress().onEnd(journal, isDayClosed || isPastSelectedDay());
+        options.progress().onEnd(journal, isDayClosed || !isCurrentDaySelected());
     }
 
     /** Returns the engine, for queries only. */
@@ -122,8 +129,13 @@ public final class Replay implements AutoCloseable {
         return options.tradingDay() == TradingDays.ALL || options.tradingDay() == day;
     }
 
-    public boolean isPastSelectedDay() {
-        return isPastSelectedDay;
+    public boolean isCurrentDaySelected() {
+        return isDaySelected(tradingDay);
+    }
+
+    /** Returns whether the replay has ended with the selected day, and has omitted the rest of the journal. */
+    public boolean isStopped() {
+        return isStopped;
     }
 
     @Override
@@ -140,13 +152,13 @@ public final class Replay implements AutoCloseable {
         int frameOffset = batch.getEntriesOffset();
         for (long entryIndex = batch.getFirstIndex(); entryIndex <= batch.getLastIndex(); entryIndex++) {
             // A checkpoint and the end of a day can both be inside a batch.
-            if (entryIndex > index && !isPastSelectedDay()) {
+            if (entryIndex > index && !isStopped) {
                 index = entryIndex;
                 applyEntry(batch.getBuffer(), frameOffset, listener);
             }
             frameOffset += Frame.getFrameLength(batch.getBuffer(), frameOffset);
         }
-        return !isPastSelectedDay();
+        return !isStopped;
     }
 
     private void applyEntry(DirectBuffer buffer, int frameOffset, ReplayListener listener) {
@@ -175,13 +187,20 @@ public final class Replay implements AutoCloseable {
     }
 
     private void beginDay(ReplayListener listener) {
-        // Dates are not in order after a correction, which frees the mistyped date unless it had a request.
-        isPastSelectedDay = options.tradingDay() != TradingDays.ALL
+        if (output.listener != null) {
+            listener.onDayEnded();
+        }
+        // Version 1 records no used dates.
+        if (!isPastSelectedDay
+                && options.tradingDay() != TradingDays.ALL
                 && tradingDay == options.tradingDay()
-                && (engine.getTradingDay() > tradingDay || output.hasDeliveredOutcome);
+                && (engine.isDayUsed(tradingDay) || output.hasOutcome)) {
+            isPastSelectedDay = true;
+            isStopped = !listener.needsLaterDays();
+        }
         tradingDay = engine.getTradingDay();
-        boolean isSelected = isDaySelected(tradingDay);
-        output.listener = isSelected ? listener : null;
-        hasSelectedDay |= isSelected;
+        output.hasOutcome = false;
+        output.listener = isCurrentDaySelected() || (listener.receivesOtherDays() && !isStopped) ? listener : null;
+        hasSelectedDay |= isCurrentDaySelected();
     }
 }

@@ -20,4 +20,17 @@ public interface ReplayListener {
     default void onCommandResult(CommandResult result) {}
 
     void onAlarm(Alarm alarm);
+
+    /** Returns whether this listener also receives the replayed days that are not selected. */
+    default boolean receivesOtherDays() {
+        return false;
+    }
+
+    /** Called when another day opens, while {@link Replay#getTradingDay} still returns the day that ends. */
+    default void onDayEnded() {}
+
+    /** Returns whether the replay must continue to the journal's end. Called once, when the selected day is over. */
+    default boolean needsLaterDays() {
+        return false;
+    }
 }

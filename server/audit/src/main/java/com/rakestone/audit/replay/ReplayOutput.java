@@ -16,12 +16,14 @@ final class ReplayOutput implements DecodedOutput {
     ReplayListener listener;
 
     ReferenceSnapshot referenceData = ReferenceSnapshot.EMPTY;
-    boolean hasDeliveredOutcome;
+
+    /** Whether the current day has had an outcome. */
+    boolean hasOutcome;
 
     @Override
     public void onEvent(int strategyId, Event event) {
+        hasOutcome |= event.isOutcome();
         if (listener != null) {
-            hasDeliveredOutcome |= event.isOutcome();
             listener.onEvent(strategyId, event);
         }
     }

@@ -6,13 +6,19 @@ import com.rakestone.cli.Report;
 import com.rakestone.cli.ReportingCommand;
 import com.rakestone.config.InvalidInputException;
 import com.rakestone.storage.Storage;
+import com.rakestone.storage.disk.StorageException;
 import com.rakestone.storage.journal.Batch;
 import com.rakestone.storage.journal.JournalSummary;
+import com.rakestone.storage.journal.JournalVerifier;
 import com.rakestone.storage.journal.JournalVisitor;
 import com.rakestone.storage.journal.OfflineJournalReader;
+import com.rakestone.storage.snapshot.SnapshotFiles;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -39,7 +45,7 @@ public final class JournalCommand {
         return problems;
     }
 
-    @Command(name = "verify", description = "Check every checksum, and that no index is missing.")
+    @Command(name = "verify", description = "Check every checksum in every file, and that no index is missing.")
     static final class Verify extends ReportingCommand implements JournalVisitor {
         @Mixin
         final DataOptions data = new DataOptions();
@@ -53,6 +59,7 @@ public final class JournalCommand {
 
         @Override
         protected int buildReport(Report report) {
+            long snapshotIndex = findSnapshotIndex();
             JournalSummary summary =
                     OfflineJournalReader.read(data.openDataDisk(), data.openArchiveDisk(), firstIndex, this);
             if (summary.entryCount() == 0 && summary.problems().isEmpty() && !Storage.hasData(data.openDataDisk())) {
@@ -62,10 +69,30 @@ public final class JournalCommand {
             report.addValue("last_index", summary.last().index());
             report.addValue("last_epoch", summary.last().epoch());
             report.addValue("entries", summary.entryCount());
-            List<String> problems = listProblems(summary, firstIndex);
+            Set<String> problems = new LinkedHashSet<>(listProblems(summary, firstIndex));
+            problems.addAll(JournalVerifier.listProblems(
+                    data.openDataDisk(), data.openArchiveDisk(), firstIndex, snapshotIndex));
+            if (summary.entryCount() > 0 && summary.last().index() < snapshotIndex) {
+                problems.add("Indexes %d to %d, which the snapshot covers, are missing"
+                        .formatted(summary.last().index() + 1, snapshotIndex));
+            }
             report.addValue("intact", problems.isEmpty());
-            report.addValue("problems", problems);
+            report.addValue("problems", List.copyOf(problems));
             return problems.isEmpty() ? ExitCodes.DONE : ExitCodes.REFUSED;
+        }
+
+        private long findSnapshotIndex() {
+            SnapshotFiles files = new SnapshotFiles(data.openDataDisk());
+            long index = 0;
+            for (long number : files.listNumbers()) {
+                try {
+                    index = Math.max(
+                            index, files.readManifest(number).position().index());
+                } catch (IOException | StorageException unreadable) {
+                    // A running replica deletes old snapshots, and 'snapshot verify' reports damaged ones.
+                }
+            }
+            return index;
         }
 
         @Override

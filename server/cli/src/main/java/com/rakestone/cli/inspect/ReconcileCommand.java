@@ -33,6 +33,8 @@ import picocli.CommandLine.Option;
         description =
                 "Compare the journal with each venue's ledger, FIX log or executions. Exits with 1 if there is a break.")
 public final class ReconcileCommand extends ReplayCommand {
+    private static final int ACCOUNT_TAG = 1;
+
     @Option(
             names = "--ledger",
             paramLabel = "FILE",
@@ -57,7 +59,7 @@ public final class ReconcileCommand extends ReplayCommand {
 
     @Override
     int runReplay(ReplayOptions options, Report report) {
-        Map<String, ExecutionStatement> statements = statementOptions.readStatements(this::findVenueSymbols);
+        Map<String, ExecutionStatement> statements = statementOptions.readStatements(this::createStatement);
         statements.keySet().removeIf(venue -> !isVenueSelected(venue));
         List<Path> requiredPaths = listLedgerPaths(statements.keySet());
         List<LedgerFile> ledgers = Stream.concat(
@@ -80,8 +82,13 @@ public final class ReconcileCommand extends ReplayCommand {
         List<GroupJournal> journals = data.openJournals();
         boolean hasAllGroups = data.dataDirectory == null
                 && journals.size() == data.configuration.get().groups().size();
-        Reconciliation result = Reconciliation.run(
-                journals, ledgers, List.copyOf(statements.values()), options, this::isVenueSelected, hasAllGroups);
+        List<ExecutionStatement> allStatements = new ArrayList<>(statements.values());
+        ledgers.stream()
+                .filter(ledger -> ledger.isFix() && data.dataDirectory == null && hasConstantAccount(ledger.venue()))
+                .forEach(ledger ->
+                        allStatements.add(ExecutionStatement.readLedger(ledger).setConstantAccount(true)));
+        Reconciliation result =
+                Reconciliation.run(journals, ledgers, allStatements, options, this::isVenueSelected, hasAllGroups);
         for (LedgerFile ledger : ledgers) {
             if (requiredPaths.contains(ledger.path())) {
                 requireSession(result, ledger.venue(), ledger.path().toString());
@@ -107,8 +114,17 @@ public final class ReconcileCommand extends ReplayCommand {
     }
 
     /** The journal has no mapping of symbols, so a statement needs the configuration. */
-    private Map<String, String> findVenueSymbols(String venue) {
-        return data.configuration.get().getVenue(venue).getFix().getVenueSymbols();
+    private ExecutionStatement createStatement(String venue) {
+        return new ExecutionStatement(
+                        venue, data.configuration.get().getVenue(venue).getFix().getVenueSymbols())
+                .setConstantAccount(hasConstantAccount(venue));
+    }
+
+    private boolean hasConstantAccount(String venueName) {
+        return data.configuration.get().venues().stream()
+                .filter(venue -> venue.name().equals(venueName))
+                .flatMap(venue -> venue.fix().stream())
+                .anyMatch(settings -> settings.hasOrderTag(ACCOUNT_TAG));
     }
 
     private List<Path> listLedgerPaths(Set<String> venuesWithStatement) {

@@ -22,14 +22,14 @@ final class StatementOptions {
                     + " price and optionally type (FILLED or BUSTED), cl_ord_id and account.")
     List<String> csvFiles = new ArrayList<>();
 
-    /** Returns the statements by venue. {@code symbolMapper} returns a venue's own symbol names. */
-    Map<String, ExecutionStatement> readStatements(Function<String, Map<String, String>> symbolMapper) {
+    /** Returns the statements by venue. {@code statementFactory} returns a venue's empty statement. */
+    Map<String, ExecutionStatement> readStatements(Function<String, ExecutionStatement> statementFactory) {
         Map<String, ExecutionStatement> statements = new TreeMap<>();
         groupFiles("--fix-log", fixLogs)
-                .forEach((venue, files) -> statements.put(
-                        venue, new ExecutionStatement(venue, symbolMapper.apply(venue)).addFixLogs(files)));
+                .forEach((venue, files) ->
+                        statements.put(venue, statementFactory.apply(venue).addFixLogs(files)));
         groupFiles("--executions", csvFiles).forEach((venue, files) -> {
-            ExecutionStatement statement = new ExecutionStatement(venue, symbolMapper.apply(venue));
+            ExecutionStatement statement = statementFactory.apply(venue);
             if (statements.put(venue, statement) != null) {
                 throw new InvalidInputException(
                         "venue " + venue + " has both --fix-log and --executions; expected one");

@@ -1,5 +1,7 @@
 package com.rakestone.config.csv;
 
+import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.nio.file.Path;
 import java.util.EnumSet;
 import java.util.List;
@@ -40,17 +42,17 @@ final class CsvNumbers {
      *
      * @throws IllegalArgumentException with a message that completes the phrase "the value ..."
      */
-    long parseScaled(String cell, int decimalPlaces, NumberUnit unit) {
+    long parseScaled(String cell, int decimalPlaces, NumberUnit unit, RoundingMode rounding) {
         long value = parsePlain(cell, decimalPlaces, isPointDecimal(cell));
         if (value >= 0) {
             return value;
         }
         String text = unit.normalizeNumber(cell);
         try {
-            return selectMark(text)
-                    .parseDecimal(text)
-                    .scaleByPowerOfTen(decimalPlaces)
-                    .longValueExact();
+            BigDecimal number = selectMark(text).parseDecimal(text).scaleByPowerOfTen(decimalPlaces);
+            // An exponent can make the scale so large that rounding would not finish.
+            boolean mayRound = number.scale() > 0 && number.scale() <= text.length();
+            return (mayRound ? number.setScale(0, rounding) : number).longValueExact();
         } catch (NumberFormatException | ArithmeticException cause) {
             throw new IllegalArgumentException(
                     decimalPlaces == 0

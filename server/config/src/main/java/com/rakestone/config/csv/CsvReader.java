@@ -3,6 +3,7 @@ package com.rakestone.config.csv;
 import com.rakestone.config.InvalidInputException;
 import com.rakestone.protocol.Names;
 import com.rakestone.protocol.Prices;
+import java.math.RoundingMode;
 import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -127,7 +128,16 @@ public final class CsvReader implements AutoCloseable {
 
     /** Returns a price or a notional amount of at least {@code min}, both in units of 0.0001. */
     public long getPrice(String column, long min) {
-        long price = getPrice(column);
+        return requireMinPrice(column, getPrice(column), min);
+    }
+
+    /** Like {@link #getPrice(String, long)}, but rounds further decimal places half up. */
+    public long getRoundedPrice(String column, long min) {
+        return requireMinPrice(
+                column, parseNumber(column, Prices.DECIMAL_PLACES, NumberUnit.CURRENCY, RoundingMode.HALF_UP), min);
+    }
+
+    private long requireMinPrice(String column, long price, long min) {
         if (price < min) {
             throw createError(column, "must be at least " + Prices.format(min));
         }
@@ -145,12 +155,16 @@ public final class CsvReader implements AutoCloseable {
     }
 
     private long parseNumber(String column, int decimalPlaces, NumberUnit unit) {
+        return parseNumber(column, decimalPlaces, unit, RoundingMode.UNNECESSARY);
+    }
+
+    private long parseNumber(String column, int decimalPlaces, NumberUnit unit, RoundingMode rounding) {
         String text = getText(column);
         if (text.isEmpty()) {
             throw createError(column, "is empty; expected a number");
         }
         try {
-            return numbers.parseScaled(text, decimalPlaces, unit);
+            return numbers.parseScaled(text, decimalPlaces, unit, rounding);
         } catch (IllegalArgumentException cause) {
             throw createError(column, String.valueOf(cause.getMessage()));
         }
