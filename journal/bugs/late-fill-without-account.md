@@ -11,3 +11,6 @@ no position. After `session resync`, an order over the position limit was acked.
 decides; the report's own fields are used only if neither has it. A short sale that is reported as a sell is no longer a break.
 
 **Cost.** As for [the cancel's ID](execution-under-gateway-cancel-id.md). **Test.** `ExecutionByOrderTest.fillAfterCancelIsBookedToTheOrdersAccount`, whose version 3 case shows the old result, and `fillOfDetachedOrderIsBooked`.
+
+**A failed first attempt.** The event of a deleted order's fill had the order's last known ID. FIX seed 74 showed that the venue can apply a detached order's replace, so the event now keeps
+the ID that the venue names, unless that is a cancel's: `ExecutionByOrderTest.fillOfDetachedOrderKeepsTheIdOfItsPendingReplace`.

@@ -15,3 +15,6 @@ Rejected without being built: an ExecID index in the event store, which costs ev
 **Remaining.** The store has no day before the previous one. More than 4,096 held executions are a venue break. A held fill of a finished order has no reservation during its search.
 
 **Cost.** Up to 2.5 MiB of heap. **Test.** `ExecutionByOrderTest.evictedExecutionsAreDecidedBySearch` and `ExecutionSearchTest`.
+
+**A failed first attempt.** Independent testing of the fix found that a held bust skipped the comparison of LeavesQty with its order, so an order that the bust had restored worked outside
+every limit. The lookup's entry now runs the same checks: `ExecutionByOrderTest.heldBustThatReopensItsOrderIsBreakAndReservesTheOrder`.

@@ -570,6 +570,7 @@
         <field name="latestExecutionId" id="6" type="int64" description="The referenced execution or its last correction; 0 for none"/>
         <field name="latestQuantity" id="7" type="int64"/>
         <field name="latestPrice" id="8" type="int64"/>
+        <field name="recoveredQuantity" id="12" type="int64" description="The sum of the fills without an execution ID"/>
         <field name="strategyId" id="9" type="uint16"/>
         <field name="isLatestBusted" id="10" type="uint8"/>
         <field name="isBooked" id="11" type="uint8" description="The order has a fill with the held one's ID and terms"/>

@@ -17,6 +17,7 @@ import com.rakestone.protocol.sbe.ExecutionLookupEntryEncoder;
 import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.protocol.sbe.Side;
+import com.rakestone.protocol.sbe.VenueOrderStatus;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
@@ -168,6 +169,64 @@ class ExecutionByOrderTest {
     }
 
     @Test
+    void heldBustThatReopensItsOrderIsBreakAndReservesTheOrder() {
+        openOrder(Versions.V3);
+        receiveFill(1, FILL_ID, 100, message -> {});
+        fixture.applyCommand(new Command.ActivateVersion(Versions.V4));
+        receiveBust(1, 77, message -> {
+            setState(message, 0);
+            message.orderStatus = VenueOrderStatus.WORKING;
+            message.orderQuantity = 100;
+            message.orderPrice = 20;
+            message.leavesQuantity = 100;
+        });
+
+        fixture.applyEntry(
+                prepareResult().latestExecutionId(77).latestQuantity(100).latestPrice(20));
+
+        assertThat(fixture.getExposure().workingNotional()).isEqualTo(2000);
+        assertThat(hasBreak()).isTrue();
+    }
+
+    @Test
+    void fillThatWasRecoveredWithoutItsIdIsNotBookedAgain() {
+        receiveFill(1, 0, 60, message -> {});
+
+        receiveFill(1, FILL_ID, 60, message -> {
+            setState(message, 60);
+            message.isPossibleResend = true;
+        });
+        assertBooked(60);
+
+        receiveBust(1, FILL_ID, message -> {});
+        assertBooked(0);
+    }
+
+    @Test
+    void bustOfFillThatWasRecoveredWithoutItsIdIsBookedOnce() {
+        receiveFill(1, 0, 30, message -> {});
+        receiveFill(1, 0, 30, message -> {});
+
+        receiveBust(1, FILL_ID, message -> message.quantity = 45);
+        receiveBust(1, FILL_ID, message -> message.quantity = 45);
+
+        assertBooked(15);
+    }
+
+    @Test
+    void fillOfDetachedOrderKeepsTheIdOfItsPendingReplace() {
+        fixture.replaceOrder(buy(2, 90, 20), 1);
+        fixture.applyCommand(new Command.CloseDay());
+        fixture.applyCommand(new Command.DetachSessions(1));
+
+        assertThat(receiveFill(2, FILL_ID, 10, message -> {}))
+                .filteredOn(event -> event.type == EventType.FILLED)
+                .singleElement()
+                .matches(event -> event.clientOrderId == 2);
+        assertThat(getPosition()).isEqualTo(10);
+    }
+
+    @Test
     void executionBeyondTheQueuesCapacityIsBreak() {
         finishOrderInVersion3();
         for (int count = 0; count < HeldExecutionTable.MAX_ROW_COUNT; count++) {
@@ -235,6 +294,12 @@ class ExecutionByOrderTest {
             setTerms(message, executionId, quantity);
             message.referencedExecutionId = referencedId;
         });
+    }
+
+    private static void setState(InboundMessage message, long cumulativeQuantity) {
+        message.hasOrderState = true;
+        message.requestId.setId(message.tradingDay, message.strategyId, message.clientOrderId);
+        message.cumulativeQuantity = cumulativeQuantity;
     }
 
     private static void setTerms(InboundMessage message, long executionId, long quantity) {

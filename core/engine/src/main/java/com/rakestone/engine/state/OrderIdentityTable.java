@@ -21,6 +21,7 @@ public final class OrderIdentityTable extends EvictingTable {
     /** Differs from the owner in the row of a gateway's cancel. */
     public static final Column STRATEGY_ID = LAYOUT.addBits("strategy_id", Short.SIZE);
 
+    public static final Column IS_CANCEL = LAYOUT.addFlag("is_cancel");
     public static final Column ORDER_ID = LAYOUT.addLong("order_id");
     public static final Column CURRENT_ID = LAYOUT.addLong("current_id");
 
@@ -60,12 +61,13 @@ public final class OrderIdentityTable extends EvictingTable {
                 ? state.getRequestId(sentRequests.getRequest(sentRequest))
                 : 0;
         int strategyId = state.orders.getInt(order, OrderTable.STRATEGY_ID);
-        putId(
+        int row = putId(
                 requestId == 0 ? FixOrderId.GATEWAY_STRATEGY_ID : strategyId,
                 state.group.getTradingDay(),
                 requestId == 0 ? FixOrderId.computeGatewayCancelId(sessionId, slot) : requestId,
                 strategyId,
                 state.orders.get(order, OrderTable.ORDER_ID));
+        setFlag(row, IS_CANCEL, sentRequests.getKind(sentRequest) == RequestTable.CANCEL);
     }
 
     /** Must precede the deletion of {@code order}. */

@@ -18,7 +18,7 @@ public final class RecentExecutionTable extends EvictingTable {
     private static final Column STRATEGY_ID = LAYOUT.addBits("strategy_id", Short.SIZE);
     private static final Column ACCOUNT_ID = LAYOUT.addRowNumber("account_id");
     private static final Column SYMBOL_ID = LAYOUT.addRowNumber("symbol_id");
-    private static final Column QUANTITY = LAYOUT.addLong("quantity");
+    public static final Column QUANTITY = LAYOUT.addLong("quantity");
     private static final Column PRICE = LAYOUT.addLong("price");
 
     /** The ID that the fill's message named, which a repetition names too. */

@@ -41,16 +41,20 @@ final class ExecutedOrders {
         return state.orders.getInt(order, OrderTable.SESSION_ID) == sessionId ? order : NO_ROW;
     }
 
-    /** Makes {@code message} name its order, if it has the ID of a cancel or of a deleted order's replace. */
+    /** Makes {@code message} name its order, if it has the ID of a cancel, or a replace ID that a live order has lost. */
     void resolveOrderId(int sessionId, InboundMessage message) {
         int idRow = identities.findId(message.strategyId, message.tradingDay, message.clientOrderId);
         if (idRow == NO_ROW || findLiveOrder(sessionId, message) != NO_ROW) {
             return;
         }
+        long reportedId = message.clientOrderId;
         message.strategyId = identities.getInt(idRow, OrderIdentityTable.STRATEGY_ID);
         message.clientOrderId = identities.get(idRow, OrderIdentityTable.ORDER_ID);
-        identifyOrder(message, findLiveOrder(sessionId, message));
-        if (isKnown()) {
+        int order = findLiveOrder(sessionId, message);
+        identifyOrder(message, order);
+        if (order == NO_ROW && !identities.isSet(idRow, OrderIdentityTable.IS_CANCEL)) {
+            message.clientOrderId = reportedId;
+        } else if (isKnown()) {
             message.clientOrderId = currentId;
         }
     }

@@ -86,7 +86,7 @@ public final class HeldExecutions {
             message.strategyId = result.strategyId();
             message.clientOrderId = result.orderId();
             if (new ExecutedOrders(state).findLiveOrder(sessionId, message) == NO_ROW) {
-                restoreOrder(result, message.tradingDay);
+                message.clientOrderId = restoreOrder(result, message.tradingDay);
             }
         }
         return sessionId;
@@ -97,13 +97,16 @@ public final class HeldExecutions {
                 && OrderKeys.getSymbolId(orderKey) < state.symbols.size();
     }
 
-    /** A row that the table still has is at least as recent as the result. */
-    private void restoreOrder(ExecutionLookupEntryDecoder result, int tradingDay) {
+    /** Returns the order's current ID. A row that the table still has is at least as recent as the result. */
+    private long restoreOrder(ExecutionLookupEntryDecoder result, int tradingDay) {
         OrderIdentityTable identities = state.orderIdentities;
-        if (identities.findOrder(result.strategyId(), tradingDay, result.orderId()) == NO_ROW) {
-            int row = identities.putOrder(result.strategyId(), tradingDay, result.orderId(), result.currentId());
-            identities.set(row, OrderIdentityTable.ORDER_KEY, result.orderKey());
-            identities.set(row, OrderIdentityTable.FILLED_QUANTITY, Math.max(0, result.filledQuantity()));
-        }
+        int oldRow = identities.findOrder(result.strategyId(), tradingDay, result.orderId());
+        long currentId = oldRow == NO_ROW ? result.currentId() : identities.get(oldRow, OrderIdentityTable.CURRENT_ID);
+        long filledQuantity =
+                Math.max(result.filledQuantity(), identities.get(oldRow, OrderIdentityTable.FILLED_QUANTITY));
+        int row = identities.putOrder(result.strategyId(), tradingDay, result.orderId(), currentId);
+        identities.set(row, OrderIdentityTable.ORDER_KEY, result.orderKey());
+        identities.set(row, OrderIdentityTable.FILLED_QUANTITY, filledQuantity);
+        return currentId;
     }
 }

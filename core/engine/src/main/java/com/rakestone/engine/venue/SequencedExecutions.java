@@ -3,6 +3,7 @@ package com.rakestone.engine.venue;
 import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
 import com.rakestone.engine.order.EngineServices;
+import com.rakestone.engine.risk.Amounts;
 import com.rakestone.engine.state.OrderTable;
 import com.rakestone.engine.state.RecentExecutionTable;
 import com.rakestone.engine.state.State;
@@ -45,7 +46,7 @@ final class SequencedExecutions {
         report.message = message;
     }
 
-    /** Makes the message name its order, if it has the ID of a cancel or of a deleted order's replace. */
+    /** Makes the message name its order, if it has the ID of a cancel. */
     void resolveOrderId(int sessionId) {
         executedOrder.resolveOrderId(sessionId, message);
     }
@@ -79,8 +80,25 @@ final class SequencedExecutions {
         if (isHistoryComplete && result.latestExecutionId() != 0 && findReferencedExecution() == NO_ROW) {
             restoreReferencedExecution(result);
         }
+        if (isHistoryComplete && result.recoveredQuantity() > 0 && findRecoveredFills() == NO_ROW) {
+            putRecoveredQuantity(result.recoveredQuantity());
+        }
         prepareReport(sessionId, order);
-        bookMessage(isHistoryComplete && result.isBooked() != 0);
+        boolean wasOpen = state.orders.isSet(order, OrderTable.IS_OPEN);
+        if (bookMessage(isHistoryComplete && result.isBooked() != 0)) {
+            checkOrderState(sessionId, wasOpen);
+        }
+    }
+
+    /** Does what {@link SequencedReports} does after an execution that is booked at once. */
+    private void checkOrderState(int sessionId, boolean wasOpen) {
+        VenueReport orderReport = new VenueReport();
+        orderReport.sessionId = sessionId;
+        orderReport.message = message;
+        ReportBooking booking = new ReportBooking(services, message, orderReport, reports, new Slots(services));
+        int order = executedOrder.findLiveOrder(sessionId, message);
+        new ReopenedOrders(services, message, booking).checkReport(order, wasOpen);
+        new OrderStateChecks(services, message, booking).checkOrder(order);
     }
 
     private void restoreReferencedExecution(ExecutionLookupEntryDecoder result) {
@@ -129,7 +147,14 @@ final class SequencedExecutions {
     }
 
     private boolean applyFill(boolean isInHistory) {
+        if (message.executionId == 0 && executedOrder.isKnown()) {
+            return bookRecoveredFill();
+        }
         int row = findExecution();
+        if (row == NO_ROW && repeatsRecoveredFill()) {
+            executions.putExecution(report, executedOrder.orderId);
+            return false;
+        }
         checkPossibleResend(row);
         boolean followsItsBust = executions.isSet(row, RecentExecutionTable.AWAITS_FILL);
         if (!followsItsBust && isRepetition(row, isInHistory)) {
@@ -141,6 +166,43 @@ final class SequencedExecutions {
             bookExecution(EventType.BUSTED);
         }
         return true;
+    }
+
+    /** {@link MissedFills} knows no execution ID, so the order's row for the ID 0 has the sum of such fills. */
+    private boolean bookRecoveredFill() {
+        executedOrder.addLateFill(report.quantity);
+        bookExecution(EventType.FILLED);
+        putRecoveredQuantity(Amounts.addSaturated(getRecoveredQuantity(), Math.max(0, message.quantity)));
+        return true;
+    }
+
+    /** After a bust, a new fill too can have a CumQty within the booked fills, but it has no PossResend. */
+    private boolean repeatsRecoveredFill() {
+        return message.cumulativeQuantity != InboundMessage.ABSENT
+                && message.cumulativeQuantity <= executedOrder.filledQuantity
+                && message.quantity > 0
+                && message.quantity <= getRecoveredQuantity()
+                && (message.isPossibleResend
+                        || state.sentRequests.getFillAdjustment(report.strategyId, executedOrder.orderId) == 0);
+    }
+
+    private int findRecoveredFills() {
+        long executionId = report.executionId;
+        report.executionId = 0;
+        int row = executedOrder.isKnown() ? findExecution() : NO_ROW;
+        report.executionId = executionId;
+        return row;
+    }
+
+    private long getRecoveredQuantity() {
+        return executions.get(findRecoveredFills(), RecentExecutionTable.QUANTITY);
+    }
+
+    private void putRecoveredQuantity(long quantity) {
+        long executionId = report.executionId;
+        report.executionId = 0;
+        executions.set(executions.putExecution(report, executedOrder.orderId), RecentExecutionTable.QUANTITY, quantity);
+        report.executionId = executionId;
     }
 
     /** An unflagged fill that advances its order's CumQty is new, even if the venue has reused its execution ID. */
@@ -161,7 +223,10 @@ final class SequencedExecutions {
         if (executions.isSet(row, RecentExecutionTable.IS_BUSTED)) {
             return false;
         }
-        if (row == NO_ROW && isHistoryComplete) {
+        long recoveredQuantity = getRecoveredQuantity();
+        if (row == NO_ROW && report.quantity > 0 && report.quantity <= recoveredQuantity) {
+            putRecoveredQuantity(recoveredQuantity - report.quantity);
+        } else if (row == NO_ROW && isHistoryComplete) {
             recordEarlyBust();
             return false;
         }
@@ -266,18 +331,19 @@ final class SequencedExecutions {
         report.isCorrection = false;
         executedOrder.identifyOrder(message, state.group.isActive(Rule.EXECUTIONS_BY_ORDER) ? order : NO_ROW);
         if (executedOrder.isKnown()) {
-            copyOrderFields();
+            copyOrderFields(order != NO_ROW);
         } else {
             copyReportedFields(order);
         }
     }
 
     /** A venue may omit or rewrite the account, and report a short sale as a sell. The opposite side is a break. */
-    private void copyOrderFields() {
+    private void copyOrderFields(boolean isLive) {
         Side side = OrderKeys.getSide(executedOrder.orderKey);
         boolean isOpposite = message.side != Side.NULL_VAL && (message.side == Side.BUY) != (side == Side.BUY);
         report.orderId = executedOrder.orderId;
-        report.clientOrderId = executedOrder.currentId;
+        // The venue may have applied a replace of a detached order.
+        report.clientOrderId = isLive ? executedOrder.currentId : message.clientOrderId;
         report.sideCode = (isOpposite ? message.side : side).value();
         report.accountId = OrderKeys.getAccountId(executedOrder.orderKey);
         report.symbolId = OrderKeys.getSymbolId(executedOrder.orderKey);

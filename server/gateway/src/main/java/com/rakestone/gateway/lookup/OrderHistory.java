@@ -17,6 +17,7 @@ public final class OrderHistory {
     private final long orderKey;
     private long currentId;
     private long filledQuantity;
+    private long recoveredQuantity;
     private boolean isBooked;
 
     /** The referenced execution, or the correction that has replaced it. */
@@ -46,6 +47,7 @@ public final class OrderHistory {
                 .currentId(currentId)
                 .orderKey(orderKey)
                 .filledQuantity(filledQuantity)
+                .recoveredQuantity(recoveredQuantity)
                 .latestExecutionId(latestQuantity == 0 ? 0 : latestExecutionId)
                 .latestQuantity(latestQuantity)
                 .latestPrice(latestPrice)
@@ -78,7 +80,7 @@ public final class OrderHistory {
             return;
         }
         boolean isCorrection = isFill && event.journalIndex == bustIndex;
-        if (isCorrection || event.executionId == latestExecutionId) {
+        if (isCorrection || (latestExecutionId != 0 && event.executionId == latestExecutionId)) {
             latestExecutionId = event.executionId;
             latestQuantity = event.quantity;
             latestPrice = event.price;
@@ -86,6 +88,7 @@ public final class OrderHistory {
         }
         if (isFill) {
             filledQuantity += event.reason == Reason.CORRECTION ? 0 : event.quantity;
+            recoveredQuantity += event.executionId == 0 ? event.quantity : 0;
             isBooked |= event.executionId == message.executionId
                     && event.quantity == message.quantity
                     && event.price == message.price;
