@@ -1,5 +1,6 @@
 package com.rakestone.engine;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static com.rakestone.engine.TestOrder.buy;
 import static com.rakestone.protocol.sbe.InboundType.ACCEPTED;
 import static com.rakestone.protocol.sbe.InboundType.LOGON;
@@ -53,6 +54,37 @@ class SequenceRecoveryTest {
         link.confirmSlots();
         assertThat(link.takeMessages()).containsExactly("8 CANCEL 0 of 2");
         assertThat(fixture.getActiveAlarms()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {Versions.V3, Versions.V4})
+    void orderThatACrashedVenueMayHaveExecutedIsNotResent(int version) {
+        startWithOrder(version, ACCEPTED);
+        fixture.submitOrder(buy(2, 10, 20));
+        fixture.submitOrder(buy(3, 10, 20));
+        link.applyControl(SessionControlType.DISCONNECT);
+        answerLogon(LOGON, 20, 0);
+        link.takeMessages();
+
+        link.receive(RESEND_REQUEST, 4);
+
+        assertThat(link.takeMessages())
+                .startsWith(version == Versions.V3 ? "4 NEW_ORDER 2 resent" : "4 GAP_FILL", "5 NEW_ORDER 3 resent");
+    }
+
+    @Test
+    @ExpectedToFail(value = "a venue's reset discards a bust that it made while disconnected", withExceptions = AssertionError.class)
+    void bustBetweenTheLogoutAndAScheduledResetIsBooked() {
+        startWithOrder(Versions.V4, ACCEPTED);
+        link.receiveExecution(InboundType.FILLED, 1, 71, 0, 10);
+        link.receive(LOGOUT, 0);
+
+        // The bust had number 22.
+        answerLogon(LOGON, 1, 0);
+        answerLogon(LOGON, 1, 0);
+        link.confirmSlots();
+
+        assertThat(fixture.output.events).anyMatch(event -> event.type == EventType.BUSTED);
     }
 
     @Test

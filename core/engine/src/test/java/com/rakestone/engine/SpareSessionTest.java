@@ -1,5 +1,6 @@
 package com.rakestone.engine;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static com.rakestone.engine.EventAssertions.assertAcked;
 import static com.rakestone.engine.EventAssertions.assertDenied;
 import static com.rakestone.engine.EventAssertions.assertEvents;
@@ -66,6 +67,20 @@ class SpareSessionTest {
         spare.fireTimer(200);
         assertThat(spare.queue.isStandingBy()).isTrue();
         spare.fireTimer(60_000);
+        assertThat(spare.queue.mayConnect()).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(value = "an idle spare fetches a bust only once a minute", withExceptions = AssertionError.class)
+    void spareThatHasAFillFetchesItsBustsWithinASecond() {
+        openOrderOnSpare(buy(2, 10, 20));
+        main.logOn();
+        spare.receiveExecution(InboundType.FILLED, 2, 71, 0, 10);
+        spare.fireTimer(200);
+        spare.applyControl(SessionControlType.DISCONNECT);
+
+        spare.fireTimer(1000);
+
         assertThat(spare.queue.mayConnect()).isTrue();
     }
 

@@ -8,6 +8,7 @@ public final class OutboundMessage {
     private boolean hasRequest;
     private long sequenceNumber;
     private long argument;
+    private long resendEndNumber;
     private long originalSendingTimeNs;
     private boolean isResent;
 
@@ -16,6 +17,7 @@ public final class OutboundMessage {
         this.type = type;
         this.sequenceNumber = sequenceNumber;
         this.argument = argument;
+        resendEndNumber = 0;
         this.originalSendingTimeNs = originalSendingTimeNs;
         this.isResent = isResent;
         hasRequest = type == Type.NEW_ORDER || type == Type.CANCEL || type == Type.REPLACE;
@@ -48,6 +50,15 @@ public final class OutboundMessage {
     /** See {@link Type}. */
     public long getArgument() {
         return argument;
+    }
+
+    /** Returns the last number of a RESEND_REQUEST, or 0 for no end. Only the connection knows what it already has. */
+    public long getResendEndNumber() {
+        return resendEndNumber;
+    }
+
+    public void setResendEndNumber(long number) {
+        resendEndNumber = number;
     }
 
     /** Returns whether {@link #getWords} has a {@link RequestRecord}. It still does after {@link #convertToGapFill}. */

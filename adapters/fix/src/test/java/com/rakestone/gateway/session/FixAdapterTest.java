@@ -105,12 +105,21 @@ class FixAdapterTest {
     }
 
     @Test
+    void eachSkippedNumberOfAResendIsRevealedOnce() throws IOException {
+        connectWithExpectedNumber(1);
+
+        writeMessages("A|34=7", "B|34=1|43=Y", "B|34=3|43=Y", "B|34=4|43=Y", "B|34=6|43=Y", "B|34=2|43=Y");
+
+        assertThat(listMessages()).extracting(text -> text.split(" ")[0]).containsExactly("7", "1", "3", "2", "3", "4", "6");
+    }
+
+    @Test
     void gapFillAndResetDiscardTheMessagesThatTheySupersede() throws IOException {
         connectWithExpectedNumber(1);
 
         writeMessages("A|34=2", "0|34=3", "0|34=5", "4|34=1|43=Y|123=Y|36=3", "A|34=1|141=Y", "4|34=2|123=Y|36=5");
 
-        assertThat(listMessages()).endsWith("1 GAP_FILL PossDup", "3 HEARTBEAT PossDup", "1 LOGON", "2 GAP_FILL");
+        assertThat(listMessages()).endsWith("1 GAP_FILL PossDup", "3 HEARTBEAT PossDup", "5 HEARTBEAT PossDup", "1 LOGON", "2 GAP_FILL");
     }
 
     @Test

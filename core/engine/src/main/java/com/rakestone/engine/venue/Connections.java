@@ -1,5 +1,6 @@
 package com.rakestone.engine.venue;
 
+import com.rakestone.protocol.Rule;
 import static com.rakestone.engine.state.SequencedSessionTable.HAS_NUMBERING_BREAK;
 import static com.rakestone.engine.state.SequencedSessionTable.IS_RESET_PENDING;
 import static com.rakestone.engine.state.SequencedSessionTable.LOGON_SLOT;
@@ -116,6 +117,7 @@ final class Connections {
     void openSession(int sessionId) {
         if (layers.getPhase(sessionId) == Phase.RECOVERING) {
             layers.setPhase(sessionId, Phase.OPEN);
+            layers.setFlag(sessionId, SequencedSessionTable.HAS_LOST_CONNECTION, false);
             startReportTimeout(sessionId);
             restore.checkSession(sessionId, 0);
             lostRequests.applyUnjournaledGapFills(sessionId);
@@ -137,6 +139,14 @@ final class Connections {
         recordEndOfOpenPhase(sessionId);
         slots.assignSlot(sessionId, OutboundMessage.Type.LOGOUT, 0);
         layers.setPhase(sessionId, Phase.LOGOUT_SENT);
+    }
+
+    /** The primary's socket has closed. A takeover ends a connection without such an entry. */
+    void applyDisconnect(int sessionId) {
+        if (layers.isLoggedOn(sessionId) && group.isActive(Rule.NO_RESEND_OF_INTERRUPTED_SLOT)) {
+            layers.setFlag(sessionId, SequencedSessionTable.HAS_LOST_CONNECTION, true);
+        }
+        endConnection(sessionId);
     }
 
     /** An unanswered Logon keeps no row, so a venue that refuses logons for hours costs no memory. */

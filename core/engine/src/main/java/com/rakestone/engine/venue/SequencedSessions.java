@@ -63,7 +63,7 @@ public final class SequencedSessions {
         switch (entry.type()) {
             case CONNECT -> connections.startConnection(sessionId, entry.logonNumber());
             case TIMER -> timers.applyTimer(sessionId);
-            default -> connections.endConnection(sessionId);
+            default -> connections.applyDisconnect(sessionId);
         }
         spares.updateStandby(sessionId);
         sendWaitingRequests(sessionId);

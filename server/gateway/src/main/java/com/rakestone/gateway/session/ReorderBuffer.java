@@ -3,101 +3,140 @@ package com.rakestone.gateway.session;
 import com.rakestone.protocol.InboundMessage;
 import com.rakestone.protocol.InboundMessageCodec;
 import com.rakestone.protocol.sbe.InboundType;
-import org.agrona.ExpandableArrayBuffer;
-import org.agrona.ExpandableRingBuffer;
-import org.agrona.MutableDirectBuffer;
+import org.agrona.ExpandableDirectByteBuffer;
+import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps copies of one connection's messages above a gap, and repeats them in sequence as a venue's resend would. A venue
- * can write new reports between those of a resend, so without the copies each resend would leave another gap. The state
+ * can write new reports between those of a resend, and reorder or drop some of either, so without the copies each resend would leave another gap. The state
  * machine still checks every number, so a message that is not kept costs only another resend.
  */
 final class ReorderBuffer {
-    /** About 30,000 fills, in direct memory that is allocated at the first gap. */
-    static final int MAX_CAPACITY = 8 * 1024 * 1024;
+    /** About 30,000 fills, in direct memory that is allocated as gaps need it. */
+    private static final int MAX_LENGTH = 8 * 1024 * 1024;
 
-    // A record has the message's number, its entry type, and the entry's body.
-    private static final int TYPE_OFFSET = Long.BYTES;
-    private static final int BODY_OFFSET = TYPE_OFFSET + Integer.BYTES;
+    private static final int MAX_MESSAGE_COUNT = 1 << 15;
+    private static final int MAX_SEARCHED_COUNT = 1 << 20;
+    private static final long NO_OFFSET = -1;
 
-    private final ExpandableRingBuffer records = new ExpandableRingBuffer(0, MAX_CAPACITY, true);
-    private final ExpandableArrayBuffer record = new ExpandableArrayBuffer();
-    private final ExpandableRingBuffer.MessageConsumer recordReader = this::readRecord;
+    /** Each record has its entry type, and the entry's body. All are discarded once the highest has been passed. */
+    private final ExpandableDirectByteBuffer records = new ExpandableDirectByteBuffer();
+
     private final InboundMessageCodec codec = new InboundMessageCodec();
     private final InboundMessage repeatedMessage = new InboundMessage();
+    private @Nullable Long2LongHashMap offsetsByNumber;
+    private int recordsLength;
     private long expectedNumber;
-    private long lastKeptNumber;
-    private boolean hasRepeatedMessage;
+    private long highestKeptNumber;
+
+    /** A resend, or a run of kept messages, has passed over the expected number. */
+    private boolean isNumberSkipped;
+
+    private long lastRevealedNumber;
 
     /** Discards the copies. {@code firstNumber} is the state machine's next inbound number; 0 keeps no message. */
     void restartAt(long firstNumber) {
-        records.consume((buffer, offset, length, headOffset) -> true, Integer.MAX_VALUE);
         expectedNumber = firstNumber;
-        lastKeptNumber = 0;
+        offsetsByNumber = null;
+        recordsLength = 0;
+        highestKeptNumber = 0;
+        isNumberSkipped = false;
+        lastRevealedNumber = 0;
     }
 
-    /** Follows the journaling of each message that the venue has sent. */
-    void recordMessage(InboundMessage message) {
+    /** Takes each message that the venue has sent. Returns whether {@link #pollMessage} will repeat its number. */
+    boolean recordMessage(InboundMessage message) {
         if (expectedNumber == 0 || message.type == InboundType.GARBLED) {
-            return;
+            return false;
         }
         if (message.type == InboundType.SEQUENCE_RESET) {
             restartAt(message.argument);
-        } else if (message.sequenceNumber <= expectedNumber) {
-            advanceNumber(message);
-        } else if (message.sequenceNumber > lastKeptNumber) {
-            keepMessage(message);
+            return false;
         }
+        if (message.sequenceNumber <= expectedNumber) {
+            isNumberSkipped &= message.sequenceNumber < expectedNumber;
+            advanceNumber(message);
+            return false;
+        }
+        isNumberSkipped |= message.isPossibleDuplicate;
+        return tryKeepMessage(message);
     }
 
-    /** Returns the copy of the expected message, which is valid until the next call, or null. */
+    /** Returns the next message to journal, which is valid until the next call of any method, or null. */
     @Nullable
     InboundMessage pollMessage() {
-        if (records.isEmpty()) {
+        InboundMessage message = decodeMessage(expectedNumber);
+        if (message == null) {
+            return isNumberSkipped && lastRevealedNumber != expectedNumber ? revealGap() : null;
+        }
+        isNumberSkipped = true;
+        advanceNumber(message);
+        return message;
+    }
+
+    private @Nullable InboundMessage decodeMessage(long number) {
+        int offset = (int) (offsetsByNumber == null ? NO_OFFSET : offsetsByNumber.get(number));
+        if (offset == NO_OFFSET) {
             return null;
         }
-        hasRepeatedMessage = false;
-        records.consume(recordReader, Integer.MAX_VALUE);
-        if (!hasRepeatedMessage) {
-            return null;
-        }
-        codec.decodeBody(record.getInt(TYPE_OFFSET), record, BODY_OFFSET, repeatedMessage);
+        codec.decodeBody(records.getInt(offset), records, offset + Integer.BYTES, repeatedMessage);
         repeatedMessage.isPossibleDuplicate = true;
         if (isAppliedAboveGap(repeatedMessage.type)) {
             repeatedMessage.reset(InboundType.IGNORED, repeatedMessage.sequenceNumber, true);
         }
-        advanceNumber(repeatedMessage);
         return repeatedMessage;
     }
 
-    private static boolean isAppliedAboveGap(InboundType type) {
+    /** Returns the last number that a resend from {@code beginNumber} must have, or 0 for all that the venue has sent. */
+    long findGapEnd(long beginNumber) {
+        if (beginNumber < expectedNumber) {
+            return beginNumber;
+        }
+        long lastNumber = Math.min(highestKeptNumber, beginNumber + MAX_SEARCHED_COUNT);
+        for (long number = beginNumber + 1; offsetsByNumber != null && number <= lastNumber; number++) {
+            if (offsetsByNumber.containsKey(number)) {
+                return number - 1;
+            }
+        }
+        return 0;
+    }
+
+    /** Returns a message above the skipped number, at which the state machine requests that number again. */
+    private @Nullable InboundMessage revealGap() {
+        lastRevealedNumber = expectedNumber;
+        long endNumber = findGapEnd(expectedNumber);
+        return endNumber == 0 ? null : decodeMessage(endNumber + 1);
+    }
+
+    static boolean isAppliedAboveGap(InboundType type) {
         return type == InboundType.LOGON || type == InboundType.LOGOUT || type == InboundType.RESEND_REQUEST;
     }
 
     private void advanceNumber(InboundMessage message) {
         long gapFillEnd = message.type == InboundType.GAP_FILL ? message.argument : 0;
         expectedNumber = Math.max(expectedNumber, Math.max(message.sequenceNumber + 1, gapFillEnd));
-    }
-
-    private void keepMessage(InboundMessage message) {
-        int length = BODY_OFFSET + InboundMessageCodec.computeBodyLength(message);
-        record.checkLimit(length);
-        record.putLong(0, message.sequenceNumber);
-        record.putInt(TYPE_OFFSET, InboundMessageCodec.getEntryType(message));
-        codec.encodeBody(0, message, record, BODY_OFFSET);
-        if (records.append(record, 0, length)) {
-            lastKeptNumber = message.sequenceNumber;
+        if (offsetsByNumber != null && expectedNumber > highestKeptNumber) {
+            restartAt(expectedNumber);
         }
     }
 
-    /** Consumes the records up to the expected one, which it copies. */
-    private boolean readRecord(MutableDirectBuffer buffer, int offset, int length, int headOffset) {
-        long number = buffer.getLong(offset);
-        if (number == expectedNumber) {
-            record.putBytes(0, buffer, offset, length);
-            hasRepeatedMessage = true;
+    private boolean tryKeepMessage(InboundMessage message) {
+        if (offsetsByNumber == null) {
+            offsetsByNumber = new Long2LongHashMap(NO_OFFSET);
         }
-        return number <= expectedNumber;
+        if (offsetsByNumber.containsKey(message.sequenceNumber)) {
+            return true;
+        }
+        int endOffset = recordsLength + Integer.BYTES + InboundMessageCodec.computeBodyLength(message);
+        if (endOffset > MAX_LENGTH || offsetsByNumber.size() == MAX_MESSAGE_COUNT) {
+            return false;
+        }
+        records.putInt(recordsLength, InboundMessageCodec.getEntryType(message));
+        codec.encodeBody(0, message, records, recordsLength + Integer.BYTES);
+        offsetsByNumber.put(message.sequenceNumber, recordsLength);
+        recordsLength = endOffset;
+        highestKeptNumber = Math.max(highestKeptNumber, message.sequenceNumber);
+        return true;
     }
 }

@@ -105,6 +105,9 @@ public final class SequencedSession {
         if (isSentRequest(message) && isWithheld(message, wallClockNs)) {
             message.convertToGapFill();
         }
+        if (message.getType() == OutboundMessage.Type.RESEND_REQUEST) {
+            message.setResendEndNumber(reorderBuffer.findGapEnd(message.getArgument()));
+        }
         message.clampOriginalSendingTime(wallClockNs);
         return isSentRequest(message) && throttle.pollAllowance(nowNs) <= 0 ? null : message;
     }
@@ -132,12 +135,18 @@ public final class SequencedSession {
     public void appendMessage(InboundMessage message) {
         if (stream != null) {
             if (message.type == InboundType.LOGON && !message.isPossibleDuplicate) {
-                // A later Logon of a connection restarts the numbers.
-                reorderBuffer.restartAt(hasLogonReply ? 1 : stream.getFirstInboundNumber());
+                // A later Logon restarts the numbers. Unless it has number 1, only the state machine knows the next.
+                long restartNumber = message.sequenceNumber == 1 ? 1 : 0;
+                reorderBuffer.restartAt(hasLogonReply ? restartNumber : stream.getFirstInboundNumber());
                 hasLogonReply = true;
             }
-            journal.appendMessage(message);
-            reorderBuffer.recordMessage(message);
+            // The buffer reveals a skipped number itself, and only once.
+            boolean isDeferred = reorderBuffer.recordMessage(message)
+                    && message.isPossibleDuplicate
+                    && !ReorderBuffer.isAppliedAboveGap(message.type);
+            if (!isDeferred) {
+                journal.appendMessage(message);
+            }
         }
     }
 

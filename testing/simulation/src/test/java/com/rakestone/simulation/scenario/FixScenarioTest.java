@@ -1,5 +1,6 @@
 package com.rakestone.simulation.scenario;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.checker.history.TraceRow;
@@ -115,6 +116,33 @@ class FixScenarioTest extends ClusterScenario {
         assertThat(group.findPrimary().orElseThrow().getEngine().getSummary().alarms())
                 .extracting(Alarm::kind)
                 .contains(Alarm.Kind.VENUE_BREAK);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a deposed primary's delayed reset discards unread reports", withExceptions = AssertionError.class)
+    void delayedResetLosesNoReport() {
+        GatewayNode successor = overtakeReset(true);
+        cluster.getLink(venue, successor).setBlocked(true);
+        TraceRow order = sendOrder(strategy, venue, CROSSING_PRICE);
+        cluster.runUntil(() -> !venue.listRows(LedgerRowType.NEW).isEmpty());
+
+        deliverDelayedReset(successor, true);
+        cluster.runFor(Duration.ofSeconds(5));
+
+        assertThat(listEventTypes(order)).contains(EventType.FILLED);
+    }
+
+    /** The simulator has no watchdog, so a pause is that of the whole host. */
+    @Test
+    @ExpectedToFail(value = "a venue keeps a frozen host's logon for three heartbeat intervals", withExceptions = AssertionError.class)
+    void sessionResumesWithinOneSecondOfAHostsFreeze() {
+        startFixCluster();
+        primary.setPaused(true);
+
+        TraceRow order = sendOrder();
+        cluster.runFor(Duration.ofSeconds(1));
+
+        assertThat(listEventTypes(order)).contains(EventType.ACCEPTED);
     }
 
     @ParameterizedTest

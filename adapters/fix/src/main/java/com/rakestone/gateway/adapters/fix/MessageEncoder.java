@@ -105,7 +105,7 @@ final class MessageEncoder {
             case TEST_REQUEST -> fields.addField(FIX42Tags.TestReqID).setInt(message.getArgument());
             case RESEND_REQUEST -> {
                 fields.addField(FIX42Tags.BeginSeqNo).setInt(message.getArgument());
-                fields.addField(FIX42Tags.EndSeqNo).setInt(0);
+                fields.addField(FIX42Tags.EndSeqNo).setInt(message.getResendEndNumber());
             }
             case GAP_FILL -> {
                 if (!skipsWithHeartbeat(message)) {
