@@ -113,8 +113,7 @@ The reset also discarded any report that the venue made between the gateway's Lo
 
 A gap before the reply cannot be requested again. It first discarded every later report silently; it is now a venue break, and those reports are booked.
 
-The default, `sequence_reset = "scheduled"`, sends the flag only for an operator's `session resync`, so it never had this interval.
-A scheduled reset of a detached session raises the alarm too, because its orders may have filled.
+The default, `sequence_reset = "scheduled"`, was first thought not to have this interval. [It has](bugs/fix-reset-discards-reports.md), and raises the alarm too.
 
 ### Adding a venue, and the heap
 

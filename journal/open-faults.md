@@ -107,8 +107,11 @@ See [open-notional.md](open-notional.md), [strategy-limits.md](strategy-limits.m
 - A restore cannot cancel the orders that only the venue knows, and recovers no day before the venue's last sequence reset.
 - A venue that resets its numbers on its own or insists on ResetSeqNumFlag, while it still reads a deposed primary's socket, can execute an order of the previous day that ended as unsent. Its check of SendingTime is the only protection.
 - With `sequence_reset = "logon"`, a deposed primary's delayed reset Logon that arrives after the day's first order is a break that needs `session resync`.
-  On commit 3ad98d2a, `simulate --venue-protocol fix --seed 865` reaches this break, and fails with `NO_PROGRESS` because its operator does not resync.
-- A spare session with open orders is held by a frozen primary, as its main session is.
+  The resync books the discarded fills of open orders, but no bust. Random seeds still avoid this case.
+- A reset between two connections [discards the venue's unread busts and corrections](bugs/fix-reset-discards-reports.md). It raises an alarm.
+- After a reset, an order that the venue calls canceled or unknown without a CumQty ends without its discarded fills. No OrderStatusRequest is sent.
+- An idle spare session fetches busts only once a minute.
+- A spare session with open orders is held by a frozen host, as its main session is.
 - With a constant Account in `order_tags`, a restore does not book the fills of orders that the backup lacks. Their alarm names the order.
 - If a venue rewrites the Account field, a restore books the fills of orders that the backup lacks under the venue's account name.
 - Up to 32 KiB of encoded orders can leave after their deadline or a halt, behind a full socket.
@@ -119,8 +122,10 @@ See [open-notional.md](open-notional.md), [strategy-limits.md](strategy-limits.m
 
 - At 200,000 requests/s on one host, [16 of 502 takeovers broke the one-second limit](fix-venue.md#the-final-runs), and a restarted gateway needed up to 14 s to rejoin.
   Twelve had 60,000 orders in doubt, and two met a slow disk. In one, **a session's recovery stalled for 2 s**, probably after a reordered resend. That case is fixed, but the cause is unconfirmed.
-- No relay carries a FIX session. A path that accepts TCP connections and carries nothing keeps the session down without a handover.
-- A report with a value above 1,023 bytes, more than 256 fields, or a raw data field that contains the separator is a venue break.
+  Those runs had an eased proxy, and were not repeated.
+- No relay carries a FIX session. A path that accepts TCP connections and carries nothing keeps the session down for 11 s, until the handover.
+- A `tls_ca_file` that cannot be reloaded is logged, and raises no alarm.
+- Above `max_gap_fill_number`, a number is skipped with a PossDup Heartbeat, which the FIX specification does not provide for.
 - A venue that needs over 3 s to answer during a recovery has its logon dropped and repeated.
 - A bust of a replaced order that has been deleted has the replace's ID as its order ID.
 - With TLS 1.3, MINA 2.1.4 leaves a Logon unread if it arrives together with the handshake's end. The local acceptor works around that; at such a venue, that logon costs 3 s and is repeated.

@@ -103,6 +103,7 @@
       <validValue name="CONNECT">1</validValue>
       <validValue name="DISCONNECT">2</validValue>
       <validValue name="TIMER">3</validValue>
+      <validValue name="REFUSED" description="From version 4. The port of the venue is closed, as during its restart">4</validValue>
     </enum>
     <!-- The messages of a sequenced session, in no wire encoding. The types from PENDING on name an order. -->
     <enum name="InboundType" encodingType="uint8">

@@ -1,6 +1,5 @@
 package com.rakestone.engine;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static com.rakestone.engine.TestOrder.buy;
 import static com.rakestone.protocol.sbe.InboundType.ACCEPTED;
 import static com.rakestone.protocol.sbe.InboundType.LOGON;
@@ -28,6 +27,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Sessions whose venue resets, repeats or garbles a number. After the setup, the next slot is 4 and the next number 20. */
 class SequenceRecoveryTest {
@@ -62,7 +62,7 @@ class SequenceRecoveryTest {
         startWithOrder(version, ACCEPTED);
         fixture.submitOrder(buy(2, 10, 20));
         fixture.submitOrder(buy(3, 10, 20));
-        link.applyControl(SessionControlType.DISCONNECT);
+        link.applyControl(SessionControlType.REFUSED);
         answerLogon(LOGON, 20, 0);
         link.takeMessages();
 
@@ -73,7 +73,9 @@ class SequenceRecoveryTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a venue's reset discards a bust that it made while disconnected", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "a venue's reset discards a bust that it made while disconnected",
+            withExceptions = AssertionError.class)
     void bustBetweenTheLogoutAndAScheduledResetIsBooked() {
         startWithOrder(Versions.V4, ACCEPTED);
         link.receiveExecution(InboundType.FILLED, 1, 71, 0, 10);

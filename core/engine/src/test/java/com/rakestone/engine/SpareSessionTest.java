@@ -1,6 +1,5 @@
 package com.rakestone.engine;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static com.rakestone.engine.EventAssertions.assertAcked;
 import static com.rakestone.engine.EventAssertions.assertDenied;
 import static com.rakestone.engine.EventAssertions.assertEvents;
@@ -23,6 +22,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Session 5 is the spare of session 1. Each test starts after its first logon, with order 1 sent on session 1. */
 class SpareSessionTest {

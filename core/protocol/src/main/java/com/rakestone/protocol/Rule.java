@@ -171,7 +171,7 @@ public enum Rule {
     /** A venue that refuses logons gets ResetSeqNumFlag after a cold start too, or at a resync without a break. */
     RESET_AFTER_REFUSED_LOGON(Versions.V4),
 
-    /** After a lost connection, an order or replace in the first requested slot is canceled instead of resent. */
+    /** After a venue has refused connections, an order or replace in the first requested slot is canceled instead of resent. */
     NO_RESEND_OF_INTERRUPTED_SLOT(Versions.V4),
 
     /** A restore's replay skips reports only if the venue's first report is that of the backup's numbering. */

@@ -110,7 +110,9 @@ class FixAdapterTest {
 
         writeMessages("A|34=7", "B|34=1|43=Y", "B|34=3|43=Y", "B|34=4|43=Y", "B|34=6|43=Y", "B|34=2|43=Y");
 
-        assertThat(listMessages()).extracting(text -> text.split(" ")[0]).containsExactly("7", "1", "3", "2", "3", "4", "6");
+        assertThat(listMessages())
+                .extracting(text -> text.substring(0, 1))
+                .containsExactly("7", "1", "3", "2", "3", "4", "6");
     }
 
     @Test
@@ -119,7 +121,18 @@ class FixAdapterTest {
 
         writeMessages("A|34=2", "0|34=3", "0|34=5", "4|34=1|43=Y|123=Y|36=3", "A|34=1|141=Y", "4|34=2|123=Y|36=5");
 
-        assertThat(listMessages()).endsWith("1 GAP_FILL PossDup", "3 HEARTBEAT PossDup", "5 HEARTBEAT PossDup", "1 LOGON", "2 GAP_FILL");
+        assertThat(listMessages())
+                .endsWith("1 GAP_FILL PossDup", "3 HEARTBEAT PossDup", "5 HEARTBEAT PossDup", "1 LOGON", "2 GAP_FILL");
+    }
+
+    @Test
+    void closedPortIsJournaledOnce() {
+        listener.close();
+        adapter.setServingEpoch(EPOCH);
+
+        runCycles(adapter, 500);
+
+        assertThat(listConnectionEvents()).containsExactly(SessionControlType.REFUSED);
     }
 
     @Test

@@ -56,8 +56,8 @@ public final class SequencedSessionTable extends SmallTable {
     /** An order or replace in a slot below this one is not resent, because the venue may have forgotten consuming it. */
     public static final Column FIRST_RESENDABLE_SLOT = LAYOUT.addLong("first_resendable_slot");
 
-    /** Since the session was last open, it has lost a connection on which it was logged on, as at a crash of the venue. */
-    public static final Column HAS_LOST_CONNECTION = LAYOUT.addFlag("has_lost_connection");
+    /** Since the session was last open, the venue has refused a TCP connection, so it may have crashed. */
+    public static final Column MAY_HAVE_CRASHED = LAYOUT.addFlag("may_have_crashed");
 
     /** The number of the venue's resets that were answered on an open connection. */
     public static final Column VENUE_RESET_COUNT = LAYOUT.addLong("venue_reset_count");

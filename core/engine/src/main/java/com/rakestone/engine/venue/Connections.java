@@ -1,6 +1,5 @@
 package com.rakestone.engine.venue;
 
-import com.rakestone.protocol.Rule;
 import static com.rakestone.engine.state.SequencedSessionTable.HAS_NUMBERING_BREAK;
 import static com.rakestone.engine.state.SequencedSessionTable.IS_RESET_PENDING;
 import static com.rakestone.engine.state.SequencedSessionTable.LOGON_SLOT;
@@ -13,6 +12,7 @@ import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.SequencedSessionTable;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.protocol.OutboundMessage;
+import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.sbe.BreakCause;
 import com.rakestone.protocol.sbe.SequenceResetPolicy;
 
@@ -117,7 +117,7 @@ final class Connections {
     void openSession(int sessionId) {
         if (layers.getPhase(sessionId) == Phase.RECOVERING) {
             layers.setPhase(sessionId, Phase.OPEN);
-            layers.setFlag(sessionId, SequencedSessionTable.HAS_LOST_CONNECTION, false);
+            layers.setFlag(sessionId, SequencedSessionTable.MAY_HAVE_CRASHED, false);
             startReportTimeout(sessionId);
             restore.checkSession(sessionId, 0);
             lostRequests.applyUnjournaledGapFills(sessionId);
@@ -141,11 +141,9 @@ final class Connections {
         layers.setPhase(sessionId, Phase.LOGOUT_SENT);
     }
 
-    /** The primary's socket has closed. A takeover ends a connection without such an entry. */
-    void applyDisconnect(int sessionId) {
-        if (layers.isLoggedOn(sessionId) && group.isActive(Rule.NO_RESEND_OF_INTERRUPTED_SLOT)) {
-            layers.setFlag(sessionId, SequencedSessionTable.HAS_LOST_CONNECTION, true);
-        }
+    void applyRefusedConnection(int sessionId) {
+        layers.setFlag(
+                sessionId, SequencedSessionTable.MAY_HAVE_CRASHED, group.isActive(Rule.NO_RESEND_OF_INTERRUPTED_SLOT));
         endConnection(sessionId);
     }
 

@@ -268,10 +268,13 @@ final class InboundSequence {
         if (message.argument < layers.get(sessionId, LOGON_SLOT)) {
             slots.deferDailyReset(sessionId);
         }
-        if (layers.isSet(sessionId, SequencedSessionTable.HAS_LOST_CONNECTION)
+        if (layers.isSet(sessionId, SequencedSessionTable.MAY_HAVE_CRASHED)
                 && message.argument >= layers.get(sessionId, SequencedSessionTable.FIRST_RESENDABLE_SLOT)) {
             // The venue may have crashed after it executed that request, and before it stored its number.
-            layers.set(sessionId, SequencedSessionTable.FIRST_RESENDABLE_SLOT, Math.min(message.argument + 1, layers.get(sessionId, NEXT_SLOT)));
+            layers.set(
+                    sessionId,
+                    SequencedSessionTable.FIRST_RESENDABLE_SLOT,
+                    Math.min(message.argument + 1, layers.get(sessionId, NEXT_SLOT)));
         }
         layers.add(sessionId, SequencedSessionTable.RESEND_COUNT, 1);
         layers.set(sessionId, SequencedSessionTable.RESEND_BEGIN_SLOT, message.argument);

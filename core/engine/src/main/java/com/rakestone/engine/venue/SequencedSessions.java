@@ -63,7 +63,8 @@ public final class SequencedSessions {
         switch (entry.type()) {
             case CONNECT -> connections.startConnection(sessionId, entry.logonNumber());
             case TIMER -> timers.applyTimer(sessionId);
-            default -> connections.applyDisconnect(sessionId);
+            case REFUSED -> connections.applyRefusedConnection(sessionId);
+            default -> connections.endConnection(sessionId);
         }
         spares.updateStandby(sessionId);
         sendWaitingRequests(sessionId);

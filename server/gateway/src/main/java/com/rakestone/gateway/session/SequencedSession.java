@@ -28,6 +28,7 @@ public final class SequencedSession {
     private final ReorderBuffer reorderBuffer = new ReorderBuffer();
     private long servingEpoch;
     private boolean hasLogonReply;
+    private boolean hasRefusal;
     private @Nullable OutboundStream stream;
 
     public SequencedSession(SessionContext context, SessionJournal journal, SequencedSessionSettings settings) {
@@ -41,6 +42,7 @@ public final class SequencedSession {
     /** The adapter must close its socket too. {@code epoch} is 0 on a standby. */
     public void setServingEpoch(long epoch) {
         servingEpoch = epoch;
+        hasRefusal = false;
         stream = null;
         journal.closeOutboundStream();
     }
@@ -61,8 +63,18 @@ public final class SequencedSession {
         long logonNumber = journal.allocateLogonNumber();
         stream = journal.openOutboundStream(servingEpoch, logonNumber);
         hasLogonReply = false;
+        hasRefusal = false;
         reorderBuffer.restartAt(0);
         appendControl(SessionControlType.CONNECT, logonNumber);
+    }
+
+    /** The venue's port is closed. Only the first refusal of an outage is journaled. */
+    public void onConnectionRefused() {
+        if (!hasRefusal
+                && journal.getReferenceData().activeVersion() >= Rule.NO_RESEND_OF_INTERRUPTED_SLOT.getVersion()) {
+            hasRefusal = true;
+            appendControl(SessionControlType.REFUSED, 0);
+        }
     }
 
     /** Does nothing without a connection. */

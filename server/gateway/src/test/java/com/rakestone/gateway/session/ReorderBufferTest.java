@@ -25,7 +25,8 @@ class ReorderBufferTest {
     @Test
     void fullBufferKeepsMessagesAgainOnceItIsPassed() {
         buffer.restartAt(1);
-        long keptCount = LongStream.range(2, 40_000).filter(this::recordHeartbeat).count();
+        long keptCount =
+                LongStream.range(2, 40_000).filter(this::recordHeartbeat).count();
 
         recordHeartbeat(1);
         long repeatedCount = 0;

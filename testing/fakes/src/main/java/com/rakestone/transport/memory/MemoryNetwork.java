@@ -8,6 +8,7 @@ import com.rakestone.transport.TransportContext;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.BindException;
+import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -134,7 +135,7 @@ public final class MemoryNetwork {
         public Socket connect(InetSocketAddress address) throws IOException {
             MemoryListener listener = listeners.get(formatAddress(address));
             if (listener == null || !listener.isOpen()) {
-                throw new SimulatedSocketException("Connection refused");
+                throw new ConnectException("Connection refused");
             }
             StreamObserver observer = observerFactory.apply(name, listener.host);
             Pipe forward = new Pipe(getLink(name, listener.host), socketCapacity, observer);

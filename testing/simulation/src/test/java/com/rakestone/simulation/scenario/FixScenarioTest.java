@@ -1,6 +1,5 @@
 package com.rakestone.simulation.scenario;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.checker.history.TraceRow;
@@ -24,6 +23,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Four behaviours of QuickFIX/J that break simpler designs: counterexamples A to D of journal/fix-sessions.md. */
 class FixScenarioTest extends ClusterScenario {
@@ -119,7 +119,9 @@ class FixScenarioTest extends ClusterScenario {
     }
 
     @Test
-    @ExpectedToFail(value = "a deposed primary's delayed reset discards unread reports", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "a deposed primary's delayed reset discards unread reports",
+            withExceptions = AssertionError.class)
     void delayedResetLosesNoReport() {
         GatewayNode successor = overtakeReset(true);
         cluster.getLink(venue, successor).setBlocked(true);
@@ -134,7 +136,9 @@ class FixScenarioTest extends ClusterScenario {
 
     /** The simulator has no watchdog, so a pause is that of the whole host. */
     @Test
-    @ExpectedToFail(value = "a venue keeps a frozen host's logon for three heartbeat intervals", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "a venue keeps a frozen host's logon for three heartbeat intervals",
+            withExceptions = AssertionError.class)
     void sessionResumesWithinOneSecondOfAHostsFreeze() {
         startFixCluster();
         primary.setPaused(true);

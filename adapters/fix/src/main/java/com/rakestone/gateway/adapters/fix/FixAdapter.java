@@ -181,6 +181,9 @@ final class FixAdapter implements VenueAdapter {
 
     private void connect(long nowNs) {
         socket = connector.pollSocket(nowNs);
+        if (connector.pollRefusal()) {
+            session.onConnectionRefused();
+        }
         logFailure();
         if (socket != null) {
             buffers.clear();

@@ -5,6 +5,7 @@ import com.rakestone.transport.Socket;
 import com.rakestone.transport.TransportContext;
 import com.rakestone.transport.tls.TlsClient;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
 import org.agrona.CloseHelper;
@@ -36,6 +37,7 @@ final class VenueConnector implements AutoCloseable {
     private String lastFailure = "no connection attempt has finished";
     private boolean isProbe;
     private boolean isConnected;
+    private boolean isRefused;
     private int attemptCount;
     private int consecutiveSuccessCount;
     private long attemptStartTimeNs;
@@ -92,6 +94,13 @@ final class VenueConnector implements AutoCloseable {
         lastFailure = failure;
     }
 
+    /** Returns whether an attempt to log on has found the venue's port closed since the last call. */
+    boolean pollRefusal() {
+        boolean wasRefused = isRefused;
+        isRefused = false;
+        return wasRefused;
+    }
+
     boolean hasLastAttemptSucceeded() {
         return consecutiveSuccessCount > 0;
     }
@@ -140,6 +149,7 @@ final class VenueConnector implements AutoCloseable {
             }
         } catch (IOException cause) {
             lastFailure = "connect failed: " + cause.getMessage();
+            isRefused = !isProbe && cause instanceof ConnectException;
             consecutiveSuccessCount = isConnected ? consecutiveSuccessCount : 0;
             close();
         }

@@ -18,6 +18,7 @@ import java.nio.charset.StandardCharsets;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MessageEncoderTest {
     private static final long BUY_DAY = OrderTerms.createAttributes(0, 1, Side.BUY, TimeInForce.DAY);
@@ -84,6 +85,17 @@ class MessageEncoderTest {
         assertThat(encodeMessage(order, "max_gap_fill_number=9")).contains("|35=4|");
         assertThat(encodeMessage(order, "max_gap_fill_number=8"))
                 .isEqualTo(frameBody("FIX.4.4", "35=0|" + RESENT_HEADER));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a number above max_gap_fill_number is skipped with a Heartbeat",
+            withExceptions = AssertionError.class)
+    void highNumberIsSkippedWithAGapFillByDefault() {
+        OutboundMessage message = new OutboundMessage();
+        message.reset(OutboundMessage.Type.GAP_FILL, 20_000, 0, CodecFixture.WALL_CLOCK_NS, true);
+
+        assertThat(encodeMessage(message)).contains("|35=4|");
     }
 
     @Test

@@ -1,0 +1,21 @@
+# A sequence reset discarded reports silently
+
+**Found by:** a review of the code, and then independent testing of the FIX session layer.
+
+**Symptom:** With the default `sequence_reset = "scheduled"`, a bust between the day's logout and the reset left a position of 100 instead of 0, with no alarm. `session resync` reported a filled order as canceled.
+
+**Cause:** The venue deletes its message store at a reset. The alarm covered only the `logon` policy and detached sessions, and no report's CumQty was read.
+
+**Proof that the bust cannot be recovered:** Take two histories that are equal up to the last message that the gateway has read, number N - 1. In one, the venue then stores a bust as N; in the
+other, nothing. It resets in both. Its store is now empty and its next number is 1 in both, so every later session message is the same, and no ResendRequest can name the old N.
+Any gateway therefore acts alike in both, and is wrong in one. Only information outside the session layer tells them apart: an order's state, or the venue's statement.
+
+**Fix:** Every reset between two connections raises `RECONCILIATION_NEEDED`, and that of a scheduled reset names the first unread number. An open or detached order is canceled, and the excess
+of the answer's CumQty, or the remainder at OrdStatus Filled, is booked as one fill.
+
+**Not fixed:** Discarded busts and corrections, execution IDs and single prices. An answer without a quantity shows no partial fill. A venue that later repeats a discarded fill has it booked twice, under the same alarm.
+
+**Cost:** An alarm each day at a venue that resets between connections. Needs version 4.
+
+**Test:** `SequenceRecoveryTest.scheduledResetBetweenConnectionsNamesTheFirstUnreadNumber`, `resyncBooksTheFillsThatItsResetHasDiscarded`, `resyncReportsAFilledOrderAsFilled` and
+`detachedOrdersFillThatAResetHasDiscardedIsBooked`. `bustBetweenTheLogoutAndAScheduledResetIsBooked` is expected to fail.
