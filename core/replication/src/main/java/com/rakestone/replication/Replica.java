@@ -144,6 +144,15 @@ public final class Replica implements AutoCloseable {
         return primary == null ? startOffset : primary.appendFrames(frames, startOffset, endOffset, reservedEntryCount);
     }
 
+    /**
+     * Returns the monotonic time with which the entries up to the next {@link #sealBatch} are journaled. The first call
+     * reads it, so a later pause cannot make those entries older than the caller has found them.
+     */
+    public long fixBatchTime() {
+        PrimaryRole primary = roles.getPrimaryRole();
+        return primary == null ? clock.readMonotonicNs() : primary.fixBatchTime();
+    }
+
     /** Returns the index of the last entry, including those of the open batch. */
     public long getLastIndex() {
         return log.getLastClaimedIndex();

@@ -34,6 +34,11 @@ public final class PrimaryRole extends VotingRole {
     private final Deadline commitDeadline;
     private final Takeover takeover;
     private boolean isServing;
+
+    // Set from fixBatchTime until sealBatch.
+    private boolean hasBatchTime;
+    private long batchTimeNs;
+    private long batchWallClockTimeNs;
     private long observedCommitIndex;
 
     PrimaryRole(
@@ -96,7 +101,7 @@ public final class PrimaryRole extends VotingRole {
                 || context.health().isPipelineStalled()) {
             return startOffset;
         }
-        if (!batchBuilder.hasCapacity(Frame.getBodyLength(frames, startOffset)) && sealBatch() == 0) {
+        if (!batchBuilder.hasCapacity(Frame.getBodyLength(frames, startOffset)) && appendOpenBatch() == 0) {
             throw new IllegalArgumentException("An entry of length %d exceeds maxBatchLength %d"
                     .formatted(Frame.getFrameLength(frames, startOffset), log.maxBatchLength));
         }
@@ -106,16 +111,32 @@ public final class PrimaryRole extends VotingRole {
                 : startOffset;
     }
 
-    /** The journal writer gets the batch first, so that the local sync overlaps the two socket writes. */
+    public long fixBatchTime() {
+        if (!hasBatchTime) {
+            hasBatchTime = true;
+            batchTimeNs = context.clock().readMonotonicNs();
+            batchWallClockTimeNs = wallClock.nanoTime();
+        }
+        return batchTimeNs;
+    }
+
     public int sealBatch() {
+        int entryCount = appendOpenBatch();
+        hasBatchTime = false;
+        return entryCount;
+    }
+
+    /** The journal writer gets the batch first, so that the local sync overlaps the two socket writes. */
+    private int appendOpenBatch() {
         int entryCount = batchBuilder.getEntryCount();
         if (entryCount == 0) {
             return 0;
         }
-        long nowNs = context.clock().readMonotonicNs();
+        long nowNs = hasBatchTime ? batchTimeNs : context.clock().readMonotonicNs();
+        long wallClockTimeNs = hasBatchTime ? batchWallClockTimeNs : wallClock.nanoTime();
         long firstIndex = log.journal.getLastIndex() + 1;
         Batch batch = batchBuilder.seal(
-                epoch, firstIndex, log.journalEditor.computeJournalTimeNs(nowNs), wallClock.nanoTime());
+                epoch, firstIndex, log.journalEditor.computeJournalTimeNs(nowNs), wallClockTimeNs);
         if (!log.journalEditor.append(batch, nowNs)) {
             throw new IllegalStateException(
                     "The journal had capacity but refused the batch at firstIndex " + firstIndex);

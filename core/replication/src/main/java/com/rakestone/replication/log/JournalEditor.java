@@ -34,12 +34,15 @@ public final class JournalEditor {
         this.removalListener = removalListener;
     }
 
-    /** Returns the last entry's time plus the time since it was received. After a restart, only a primary knows that. */
+    /**
+     * Returns the last entry's time plus the time since it was received. After a restart, only a primary knows that. It is
+     * then at least 1 ns, so that journal time still separates the entries before an outage from those after it.
+     */
     public long computeJournalTimeNs(long monotonicNs) {
         if (!hasReceiveTime && hasPrimaryTime) {
-            return Math.max(journal.getLastJournalTimeNs(), primaryTimeBaseNs + monotonicNs);
+            return Math.max(journal.getLastJournalTimeNs() + 1, primaryTimeBaseNs + monotonicNs);
         }
-        return journal.getLastJournalTimeNs() + (hasReceiveTime ? monotonicNs - receiveTimeNs : 0);
+        return journal.getLastJournalTimeNs() + (hasReceiveTime ? monotonicNs - receiveTimeNs : 1);
     }
 
     /** Records the journal time in a heartbeat of this replica's primary. Its delay only makes the result earlier. */

@@ -26,12 +26,14 @@ public final class ChunkQueue {
 
     private static final int CHUNK_TYPE = 0;
     private static final int PUBLISH_TIME_OFFSET = Long.BYTES;
-    private static final int HEADER_LENGTH = 2 * Long.BYTES;
+    private static final int RECORDS_END_OFFSET = 2 * Long.BYTES;
+    private static final int HEADER_LENGTH = 3 * Long.BYTES;
     private static final int CHUNKS_PER_QUEUE = 8;
 
     private final FrameQueue queue;
     private final Reader reader = new Reader();
     private final UnsafeBuffer openChunk;
+    private final RecordTimes recordTimes = new RecordTimes();
     private final RecordBacklog overflow;
     private final RecordBacklog.Handler overflowPublisher;
 
@@ -58,7 +60,7 @@ public final class ChunkQueue {
 
     /** Appends a record and returns its offset in {@link #getBuffer}. */
     public int claim(int length) {
-        if (length > openChunk.capacity() - openLength.get()) {
+        if (length + recordTimes.getLength() + RecordTimes.MAX_GROWTH > openChunk.capacity() - openLength.get()) {
             publish();
         }
         int offset = openLength.get();
@@ -77,6 +79,11 @@ public final class ChunkQueue {
         return encoder;
     }
 
+    /** Attaches a time to the record that was claimed last, at {@code recordOffset}. */
+    public void setRecordTime(int recordOffset, long timeNs) {
+        recordTimes.addTime(recordOffset, timeNs);
+    }
+
     public MutableDirectBuffer getBuffer() {
         return openChunk;
     }
@@ -93,9 +100,11 @@ public final class ChunkQueue {
             return;
         }
         openChunk.putLong(PUBLISH_TIME_OFFSET, Probe.readClockNs());
-        boolean isQueued = overflow.isEmpty() && offerChunk(openChunk, 0, openLength.get());
+        openChunk.putInt(RECORDS_END_OFFSET, openLength.get());
+        int length = openLength.get() + recordTimes.moveTo(openChunk, openLength.get());
+        boolean isQueued = overflow.isEmpty() && offerChunk(openChunk, 0, length);
         if (!isQueued) {
-            overflow.appendRecord(openChunk, 0, openLength.get());
+            overflow.appendRecord(openChunk, 0, length);
         }
         openLength.set(HEADER_LENGTH);
     }
@@ -113,6 +122,17 @@ public final class ChunkQueue {
         return reader.publishTimeNs;
     }
 
+    /** For the chunk that is being delivered in {@code buffer}. Returns {@code defaultTimeNs} if no record has a time. */
+    public long getEarliestRecordTime(DirectBuffer buffer, long defaultTimeNs) {
+        return reader.trailerOffset == reader.endOffset ? defaultTimeNs : buffer.getLong(reader.trailerOffset);
+    }
+
+    /** As {@link #getEarliestRecordTime}, for the record at {@code recordOffset}. */
+    public long findRecordTime(DirectBuffer buffer, int recordOffset, long defaultTimeNs) {
+        return RecordTimes.findTime(
+                buffer, reader.trailerOffset, reader.endOffset, recordOffset - reader.chunkOffset, defaultTimeNs);
+    }
+
     private boolean offerChunk(DirectBuffer buffer, int offset, int length) {
         boolean isQueued = queue.offer(CHUNK_TYPE, buffer, offset, length);
         if (isQueued) {
@@ -122,16 +142,21 @@ public final class ChunkQueue {
     }
 
     private static final class Reader implements FrameHandler {
-        private Handler handler = (epoch, buffer, offset, endOffset) -> offset;
+        private Handler handler = (epoch, buffer, offset, recordsEndOffset) -> offset;
         private long publishTimeNs;
+        private int chunkOffset;
+        private int trailerOffset;
+        private int endOffset;
         private int consumedLength = HEADER_LENGTH;
 
         @Override
         public boolean onFrame(int type, DirectBuffer buffer, int offset, int length) {
             publishTimeNs = buffer.getLong(offset + PUBLISH_TIME_OFFSET);
-            int nextOffset =
-                    handler.onRecords(buffer.getLong(offset), buffer, offset + consumedLength, offset + length);
-            boolean isConsumed = nextOffset == offset + length;
+            chunkOffset = offset;
+            trailerOffset = offset + buffer.getInt(offset + RECORDS_END_OFFSET);
+            endOffset = offset + length;
+            int nextOffset = handler.onRecords(buffer.getLong(offset), buffer, offset + consumedLength, trailerOffset);
+            boolean isConsumed = nextOffset == trailerOffset;
             consumedLength = isConsumed ? HEADER_LENGTH : nextOffset - offset;
             return isConsumed;
         }

@@ -18,7 +18,7 @@ public final class StrategyChannel {
     /** Each arrival holds its buffers, and strategies keep reconnecting while their stage is stalled. */
     private static final int MAX_ARRIVAL_COUNT = 1024;
 
-    /** Journal entries, to the sequencer. */
+    /** Journal entries, to the sequencer. An order or replace that is not too old yet has its creation time. */
     public final ChunkQueue entries;
 
     /** {@link Notification} records, from the event stage. */
@@ -43,6 +43,9 @@ public final class StrategyChannel {
 
     /** By how much the stage's smoothed answer latency exceeds that at which writes are paced. */
     public volatile long excessLatencyNs;
+
+    /** Set before the first entry. */
+    public volatile long maxOrderAgeNs = Long.MAX_VALUE;
 
     private final Queue<RoleChange> roleChanges = new ConcurrentLinkedQueue<>();
 

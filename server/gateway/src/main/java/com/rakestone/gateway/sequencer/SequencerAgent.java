@@ -1,5 +1,6 @@
 package com.rakestone.gateway.sequencer;
 
+import com.rakestone.gateway.pipeline.ExpiredEntries;
 import com.rakestone.gateway.pipeline.ChunkQueue;
 import com.rakestone.gateway.pipeline.StageChannels;
 import com.rakestone.gateway.pipeline.StrategyChannel;
@@ -31,7 +32,7 @@ public final class SequencerAgent implements Agent {
     private final Journal journal;
     private final HealthMonitor healthMonitor;
     private final ChunkQueue.Handler urgentAppender;
-    private final ChunkQueue.Handler requestAppender;
+    private final ChunkQueue.Handler requestAppender = this::appendRequests;
     private final ChunkQueue.Handler reportAppender = this::appendReports;
     private final UnsafeBuffer versionFrame =
             new UnsafeBuffer(new byte[Frame.HEADER_LENGTH + VersionEntryEncoder.BLOCK_LENGTH]);
@@ -40,6 +41,7 @@ public final class SequencerAgent implements Agent {
     private final long reservedEntryCount;
 
     private long requestReserveCount;
+    private StrategyChannel polledChannel;
 
     /** The reports that were appended while only the reserved part was free, and that no request has followed. */
     private long precedingReportCount;
@@ -61,8 +63,7 @@ public final class SequencerAgent implements Agent {
         healthMonitor = new HealthMonitor(replica, options, channels, storage, clock);
         reservedEntryCount = options.maxUnappliedEntries() / 4;
         urgentAppender = (epoch, buffer, offset, endOffset) -> appendEntries(epoch, buffer, offset, endOffset, 0);
-        requestAppender = (epoch, buffer, offset, endOffset) ->
-                appendEntries(epoch, buffer, offset, endOffset, requestReserveCount);
+        polledChannel = channels.strategies().list().get(0);
     }
 
     @Override
@@ -123,7 +124,7 @@ public final class SequencerAgent implements Agent {
         int workCount = 0;
         int index = firstChannelIndex;
         for (int remainingCount = strategyChannels.size(); remainingCount > 0; remainingCount--) {
-            int chunkCount = pollRequests(strategyChannels.get(index).entries);
+            int chunkCount = pollRequests(strategyChannels.get(index));
             index = BitUtil.next(index, strategyChannels.size());
             if (chunkCount > 0) {
                 firstChannelIndex = index;
@@ -134,7 +135,9 @@ public final class SequencerAgent implements Agent {
     }
 
     /** The requests of one duty cycle are all timed from its first chunk. */
-    private int pollRequests(ChunkQueue entries) {
+    private int pollRequests(StrategyChannel channel) {
+        polledChannel = channel;
+        ChunkQueue entries = channel.entries;
         if (entries.poll(requestAppender, 1) == 0) {
             return 0;
         }
@@ -142,6 +145,33 @@ public final class SequencerAgent implements Agent {
             requestReadTimeNs = entries.getPublishTimeNs();
         }
         return 1 + entries.poll(requestAppender, CHUNK_LIMIT - 1);
+    }
+
+    /** A request can become too old after its stage has checked it: in the queue, or in a pause of this process. */
+    private int appendRequests(long epoch, DirectBuffer buffer, int startOffset, int endOffset) {
+        ChunkQueue entries = polledChannel.entries;
+        long maxAgeNs = polledChannel.maxOrderAgeNs;
+        long nowNs = replica.fixBatchTime();
+        if (nowNs - entries.getEarliestRecordTime(buffer, nowNs) <= maxAgeNs) {
+            return appendEntries(epoch, buffer, startOffset, endOffset, requestReserveCount);
+        }
+        int offset = startOffset;
+        while (offset < endOffset) {
+            int nextOffset = offset + Frame.getFrameLength(buffer, offset);
+            long ageNs = nowNs - entries.findRecordTime(buffer, offset, nowNs);
+            boolean isAppended;
+            if (ageNs > maxAgeNs) {
+                DirectBuffer frame = ExpiredEntries.convertFrame(buffer, offset, ageNs, maxAgeNs);
+                isAppended = appendEntries(epoch, frame, 0, frame.capacity(), requestReserveCount) > 0;
+            } else {
+                isAppended = appendEntries(epoch, buffer, offset, nextOffset, requestReserveCount) > offset;
+            }
+            if (!isAppended) {
+                break;
+            }
+            offset = nextOffset;
+        }
+        return offset;
     }
 
     private int appendEntries(long epoch, DirectBuffer buffer, int startOffset, int endOffset, long reserveCount) {

@@ -1,10 +1,10 @@
 package com.rakestone.gateway.strategy;
 
+import com.rakestone.gateway.pipeline.ExpiredEntries;
 import static com.rakestone.protocol.LittleEndian.getInt;
 import static com.rakestone.protocol.LittleEndian.putInt;
 import static com.rakestone.protocol.LittleEndian.putLong;
 import static com.rakestone.protocol.LittleEndian.putShort;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.rakestone.engine.api.ReferenceSnapshot;
 import com.rakestone.gateway.pipeline.ChunkQueue;
@@ -66,8 +66,7 @@ final class RequestJournal {
 
     /** {@code request} must be a new order or a replace. */
     void appendExpiredRequest(LogonScope scope, Request request, long ageNs, long maxAgeNs) {
-        long ageFields = Math.min(NANOSECONDS.toMillis(ageNs), Integer.MAX_VALUE)
-                | (NANOSECONDS.toMillis(maxAgeNs) << Integer.SIZE);
+        long ageFields = ExpiredEntries.packAgeFields(ageNs, maxAgeNs);
         if (request.type == NewOrderDecoder.TEMPLATE_ID) {
             appendNewOrder(scope, request, ageFields);
         } else {
@@ -221,6 +220,9 @@ final class RequestJournal {
         int frameOffset = entries.claim(Frame.HEADER_LENGTH + bodyLength);
         byte[] bytes = entries.getBytes();
         int offset = Frame.putHeader(bytes, frameOffset, entryType, bodyLength);
+        if (ExpiredEntries.canExpire(entryType)) {
+            entries.setRecordTime(frameOffset, request.creationTimeNs);
+        }
         putLong(bytes, offset + CancelAllEntryEncoder.clientOrderIdEncodingOffset(), request.getClientOrderId());
         putShort(bytes, offset + CancelAllEntryEncoder.strategyIdEncodingOffset(), scope.strategyId());
         putShort(bytes, offset + CancelAllEntryEncoder.logonNumberEncodingOffset(), scope.logonNumber());

@@ -60,6 +60,7 @@ final class StageState {
         maxOrderAgeNs = options.maxOrderAge().isZero()
                 ? Long.MAX_VALUE
                 : options.maxOrderAge().toNanos();
+        channel.maxOrderAgeNs = maxOrderAgeNs;
         journal = new RequestJournal(context.referenceData(), channel.entries);
     }
 

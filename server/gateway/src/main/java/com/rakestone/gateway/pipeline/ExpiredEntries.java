@@ -1,0 +1,48 @@
+package com.rakestone.gateway.pipeline;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import com.rakestone.protocol.Frame;
+import com.rakestone.protocol.LittleEndian;
+import com.rakestone.protocol.OrderInstructions;
+import com.rakestone.protocol.sbe.DeadlineOrderEntryEncoder;
+import com.rakestone.protocol.sbe.ExpiredOrderEntryEncoder;
+import com.rakestone.protocol.sbe.ExpiredReplaceEntryEncoder;
+import com.rakestone.protocol.sbe.NewOrderEntryEncoder;
+import com.rakestone.protocol.sbe.ReplaceEntryEncoder;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** Converts the entry of an order or a replace that has become too old on its way to the journal. */
+public final class ExpiredEntries {
+    private ExpiredEntries() {}
+
+    public static boolean canExpire(int entryType) {
+        return entryType == NewOrderEntryEncoder.TEMPLATE_ID
+                || entryType == DeadlineOrderEntryEncoder.TEMPLATE_ID
+                || entryType == ReplaceEntryEncoder.TEMPLATE_ID;
+    }
+
+    /** Returns the fields ageMs and maxAgeMs as one word. */
+    public static long packAgeFields(long ageNs, long maxAgeNs) {
+        return Math.min(NANOSECONDS.toMillis(ageNs), Integer.MAX_VALUE) | (NANOSECONDS.toMillis(maxAgeNs) << Integer.SIZE);
+    }
+
+    /** Returns a buffer with exactly the expired form of the frame, whose type {@link #canExpire}. */
+    public static DirectBuffer convertFrame(DirectBuffer buffer, int frameOffset, long ageNs, long maxAgeNs) {
+        boolean isReplace = Frame.getType(buffer, frameOffset) == ReplaceEntryEncoder.TEMPLATE_ID;
+        int bodyLength = Frame.getBodyLength(buffer, frameOffset);
+        int instructionsLength = !isReplace && bodyLength > DeadlineOrderEntryEncoder.BLOCK_LENGTH ? OrderInstructions.LENGTH : 0;
+        int fieldsLength = bodyLength - instructionsLength;
+        int blockLength = isReplace ? ExpiredReplaceEntryEncoder.BLOCK_LENGTH : ExpiredOrderEntryEncoder.BLOCK_LENGTH;
+        byte[] frame = new byte[Frame.HEADER_LENGTH + blockLength + instructionsLength];
+        int type = isReplace ? ExpiredReplaceEntryEncoder.TEMPLATE_ID : ExpiredOrderEntryEncoder.TEMPLATE_ID;
+        int offset = Frame.putHeader(frame, 0, type, blockLength + instructionsLength);
+        int sourceOffset = frameOffset + Frame.HEADER_LENGTH;
+        // Each expired entry starts with the fields of the others, and ends with the age fields.
+        buffer.getBytes(sourceOffset, frame, offset, fieldsLength);
+        LittleEndian.putLong(frame, offset + blockLength - Long.BYTES, packAgeFields(ageNs, maxAgeNs));
+        buffer.getBytes(sourceOffset + fieldsLength, frame, offset + blockLength, instructionsLength);
+        return new UnsafeBuffer(frame);
+    }
+}
