@@ -19,7 +19,7 @@ Only the last option was built.
 The minimum must expire, or a client clock that stood still once would make every later order old. It must not expire during an overload,
 when every heartbeat is late. `ClockOffset` therefore ends a window of 2.5 s only when the connection has drained. Two errors remain:
 
-- A delay in the network that lasts over 2.5 to 5 s stops counting.
+- A delay in the network that lasts over 2.5 to 5 s stops counting. From protocol 4, [clock probes](bugs/lasting-delay-hides-age.md) bound that error at 100 ms.
 - If a client's monotonic clock stands still for over a second and its connection survives, its orders are denied for up to 5 s.
 
 The new fields are at the end of their messages, and 0.1.0 ignores further bytes, so no protocol version changed.

@@ -101,6 +101,11 @@ class ConfigurationTest(unittest.TestCase):
         self.assertEqual(configuration.routes, {"ALPHA": Route(1, 2), "BRAVO": Route(2, 1)})
         self.assertEqual(configuration.addresses, {1: [("127.0.0.1", 7001), ("::1", 7002)], 2: [("localhost", 7003)]})
 
+    def test_spare_session_is_no_default(self) -> None:
+        spare = '{venue = "BRAVO", group = 2, fix = {spare_for = 9}},'
+        configuration = self.read_configuration(CONFIGURATION.replace('{venue = "CHARLIE"', spare + '{venue = "CHARLIE"'))
+        self.assertEqual(configuration.routes["BRAVO"], Route(2, 1))
+
     def test_representation_omits_the_secret(self) -> None:
         self.assertEqual(
             repr(Key.parse(KEY_TEXT)), "Key(cluster_id=7, strategy_id=3, generation=1, is_read_only=False)"

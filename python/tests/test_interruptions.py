@@ -92,6 +92,20 @@ class UnreadEventsTest(unittest.IsolatedAsyncioTestCase):
 
         await self.wait_until(lambda: not self.client.pending_count)
 
+    async def test_iteration_over_waiting_events_sends_requests(self) -> None:
+        await self.start_client(ClientOptions(resume_points={}))
+        self.primary.send_ack(2, 1)
+        await self.wait_until(lambda: self.count_unread_events() == 2)
+        events = aiter(self.client)
+        await anext(events)
+
+        self.client.cancel_all(client_order_id=2)
+        await anext(events)
+
+        self.assertFalse(self.client._sessions[1].pending.has_unsent_request)
+        self.primary.send_ack(3, 2)
+        await self.wait_until(lambda: not self.client.pending_count)
+
     async def test_full_queue_terminates_a_trading_client_after_its_events(self) -> None:
         self.enterContext(mock.patch("rakestone.async_client.EVENT_QUEUE_CAPACITY", 1))
         await self.start_client(ClientOptions(resume_points={}))

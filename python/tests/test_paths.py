@@ -35,6 +35,13 @@ class PathSelectorTest(unittest.TestCase):
             self.time_s += 0.001
             self.paths.advance_timers(self.time_s, current, is_answer_due=True)
 
+    def test_client_that_polls_rarely_keeps_its_relays_open(self) -> None:
+        for interval_s, expects_relays in ((0.02, False), (0.095, True), (0.02, True)):
+            for _ in range(10):
+                self.time_s += interval_s
+                self.paths.advance_timers(self.time_s, self.direct, is_answer_due=False)
+            self.assertEqual(self.paths.are_relays_enabled, expects_relays)
+
     def test_logon_leaves_silent_connection_and_returns_once_it_is_stable(self) -> None:
         self.assertIs(self.paths.select_connection(self.direct, self.relayed), self.direct)
         self.direct.is_silent = True

@@ -1,13 +1,20 @@
 """One group's orders, by the ID of each of their requests."""
 
 from collections import deque
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 from .messages import Event, EventType, Order, OrderStatus, StateImage
 
 RETAINED_ID_COUNT = 65_536
 """How many IDs of finished orders and completed requests stay in the index, for late events."""
+
+
+class ImageReplace(NamedTuple):
+    order_id: int
+    client_order_id: int
+    is_pending: bool
 
 
 @dataclass(slots=True)
@@ -59,12 +66,27 @@ class CachedOrders:
     def list_open_orders(self) -> list[Order]:
         return [entry.order for entry in self._open_entries.values()]
 
-    def load_image(self, image: StateImage, venue_names: Mapping[int, str]) -> None:
+    def load_image(self, image: StateImage, replaces: Sequence[ImageReplace], venue_names: Mapping[int, str]) -> None:
+        """The newest `replaces` of an order are first."""
         for order in image.orders:
             fields = order._asdict()
             venue = venue_names.get(fields.pop("venue_id"), f"venue {order.venue_id}")
             status = get_fill_status(order.quantity, order.filled_quantity)
             self._load_order(Order(**fields, venue=venue, status=status))
+        for replace in reversed(replaces):
+            self._load_replace(replace)
+
+    def _load_replace(self, replace: ImageReplace) -> None:
+        entry, request_id = self._entries.get(replace.order_id), replace.client_order_id
+        if entry is None or request_id == entry.order.client_order_id:
+            return
+        self.discard_request(request_id)
+        self._entries[request_id] = entry
+        if replace.is_pending:
+            entry.acked_amendment_ids.append(request_id)
+            entry.set_status(entry.order.status, 1)
+        else:
+            self._retain_id(request_id)
 
     def _load_order(self, order: Order) -> None:
         self.discard_request(order.order_id)

@@ -137,6 +137,12 @@ class ReplicaConnection:
         except OSError as error:
             self.disconnect(str(error))
 
+    def answer_clock_probe(self, body: bytes) -> None:
+        """Let the replica tell a lasting delay from the offset between the two clocks."""
+        if self.free_capacity > 0:
+            reply = _wire.CLOCK_REPLY.pack(*_wire.CLOCK_PROBE.unpack(body), CLOCK.read_time_ns())
+            self.write(encode_frame(MessageType.CLOCK_REPLY, reply))
+
     def disconnect(self, cause: str) -> None:
         self._status = f"disconnected ({cause})"
         if self._socket:

@@ -1,9 +1,11 @@
 """One group's part of an `OrderCache`, for the life of one client."""
 
 from collections import Counter
+from collections.abc import Sequence
 
-from ._cached_orders import CachedOrders
+from ._cached_orders import CachedOrders, ImageReplace
 from ._risk_status import RiskStatus
+from ._wall_clock import WallClockOffsets
 from .configuration import ClientConfiguration
 from .messages import Event, EventType, Side, StateImage
 
@@ -20,17 +22,22 @@ class GroupCache:
         self._own_positions = own_positions
         self.orders = CachedOrders()
         self.risk_status = RiskStatus(group_id, self._venue_names)
+        self.offsets = WallClockOffsets()
+        """Of the current logon. A gateway of release 0.3.0 sends only the current offset, in its risk status."""
         self.account_positions: Counter[tuple[str, str]] = Counter()
         self.unattributed_execution_count = 0
 
-    def load_image(self, image: StateImage) -> None:
+    def load_image(self, image: StateImage, replaces: Sequence[ImageReplace]) -> None:
         self.account_positions = Counter({(row.account, row.symbol): row.position for row in image.positions})
-        self.orders.load_image(image, self._venue_names)
+        self.orders.load_image(image, replaces, self._venue_names)
 
     def apply_event(self, event: Event) -> Event:
         """Return the event with its order and wall-clock time."""
         self.update_positions(event)
-        wall_clock_ns = event.journal_time_ns + self.risk_status.wall_clock_offset_ns
+        if self.offsets:
+            wall_clock_ns = self.offsets.convert_time(event.journal_time_ns)
+        else:
+            wall_clock_ns = event.journal_time_ns + self.risk_status.wall_clock_offset_ns
         return tuple.__new__(Event, (*event[:_ORDER_INDEX], self.orders.apply_event(event), wall_clock_ns, None))
 
     def update_positions(self, event: Event) -> None:

@@ -1,10 +1,10 @@
 """With an observer key: one group's orders, as their acks state them. An ack has no instructions."""
 
-from bisect import bisect_right, insort
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 
 from . import _wire
-from ._cached_orders import CachedOrders
+from ._cached_orders import CachedOrders, ImageReplace
+from ._wall_clock import WallClockOffsets
 from .messages import Event, Order, Side, StateImage, TimeInForce
 
 
@@ -12,18 +12,10 @@ class ObservedOrders:
     def __init__(self, venue_names: Mapping[int, str]) -> None:
         self._venue_names = venue_names
         self._orders = CachedOrders()
-        self._offset_start_times_ns: list[int] = []
-        self._offsets_by_start_time_ns: dict[int, int] = {}
+        self.offsets = WallClockOffsets()
 
-    def load_image(self, image: StateImage) -> None:
-        self._orders.load_image(image, self._venue_names)
-
-    def add_offset(self, body: bytes) -> None:
-        """Apply a `WallClockOffset`. Each logon repeats the earlier ones."""
-        journal_time_ns, offset_ns = _wire.WALL_CLOCK_OFFSET.unpack(body)
-        if journal_time_ns not in self._offsets_by_start_time_ns:
-            insort(self._offset_start_times_ns, journal_time_ns)
-        self._offsets_by_start_time_ns[journal_time_ns] = offset_ns
+    def load_image(self, image: StateImage, replaces: Sequence[ImageReplace]) -> None:
+        self._orders.load_image(image, replaces, self._venue_names)
 
     def add_request(self, ack: Event, body: bytes) -> None:
         """Must precede `apply_event` for `ack`, whose `NamedAckEvent` is `body`."""
@@ -40,8 +32,5 @@ class ObservedOrders:
 
     def apply_event(self, event: Event) -> Event:
         """Return the event with its order and wall-clock time."""
-        wall_clock_ns = 0
-        if count := bisect_right(self._offset_start_times_ns, event.journal_time_ns):
-            start_time_ns = self._offset_start_times_ns[count - 1]
-            wall_clock_ns = event.journal_time_ns + self._offsets_by_start_time_ns[start_time_ns]
+        wall_clock_ns = self.offsets.convert_time(event.journal_time_ns)
         return event._replace(order=self._orders.apply_event(event), wall_clock_ns=wall_clock_ns)

@@ -15,6 +15,12 @@ MAX_ANSWER_TIMEOUT_S = 60.0
 MAX_POLL_INTERVAL_S = 0.1
 """A longer interval is a pause of this process."""
 
+SLOW_POLL_INTERVAL_S = 0.05
+"""A relayed logon takes about ten polls, so a client with longer intervals keeps its relayed connections open."""
+
+MIN_SLOW_POLL_DURATION_S = 0.25
+"""Longer than one pause of the process counts."""
+
 
 class PathSelector:
     def __init__(self, is_observer: bool) -> None:
@@ -24,6 +30,8 @@ class PathSelector:
         self._poll_time_s = -math.inf
         self._unreachable_s = self._unanswered_s = self._remaining_retention_s = 0.0
         self._answer_timeout_s = MIN_ANSWER_TIMEOUT_S
+        self._slow_poll_duration_s = 0.0
+        """The recent time in slow poll intervals, minus that in fast ones."""
 
     @property
     def are_relays_enabled(self) -> bool:
@@ -47,7 +55,10 @@ class PathSelector:
         timeout_s = STALL_TIMEOUT_S if self._has_seen_primary else STARTUP_TIMEOUT_S
         is_silent = current is not None and current.is_silent
         self.is_waiting_for_path = is_silent or max(self._unreachable_s, self._unanswered_s) > timeout_s
-        needs_relay = self.is_waiting_for_path or (current is not None and current.is_relayed)
+        self._slow_poll_duration_s += elapsed_s if elapsed_s > SLOW_POLL_INTERVAL_S else -elapsed_s
+        self._slow_poll_duration_s = max(0.0, min(self._slow_poll_duration_s, 2 * MIN_SLOW_POLL_DURATION_S))
+        polls_slowly = not self._is_observer and self._slow_poll_duration_s > MIN_SLOW_POLL_DURATION_S
+        needs_relay = self.is_waiting_for_path or polls_slowly or (current is not None and current.is_relayed)
         self._remaining_retention_s = RELAY_RETENTION_S if needs_relay else self._remaining_retention_s - elapsed_s
 
     def select_connection(

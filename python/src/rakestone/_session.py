@@ -148,6 +148,8 @@ class GroupSession:
             elif message_type == MessageType.ROLE_ANNOUNCEMENT:
                 (connection.last_announced_epoch,) = _wire.ROLE_ANNOUNCEMENT.unpack(body)
                 self._update_epoch(connection, connection.last_announced_epoch)
+            elif message_type == MessageType.CLOCK_PROBE:
+                connection.answer_clock_probe(body)
             elif message_type == MessageType.LOGOUT:
                 self._handle_logout(connection, body)
             elif message_type == MessageType.REFUSAL:
@@ -187,8 +189,8 @@ class GroupSession:
                 self.stream.record_generation(body)
             elif message_type == MessageType.CURRENT_TRADING_DAY:
                 self.stream.record_current_day(body)
-            elif self.stream.observed and message_type == MessageType.WALL_CLOCK_OFFSET:
-                self.stream.observed.add_offset(body)
+            elif message_type == MessageType.WALL_CLOCK_OFFSET and (orders := self.stream.observed or cache):
+                orders.offsets.add_offset(body)
         elif cache and message_type in NOTICE_TYPES:
             self._undelivered_events += cache.risk_status.apply_notice(message_type, body)
         elif message_type == MessageType.SEND_WINDOW:

@@ -1,8 +1,10 @@
 """The event sequence of one group, which continues across logons."""
 
 from . import _wire
+from ._cached_orders import ImageReplace
 from ._group_cache import GroupCache
 from ._observed_orders import ObservedOrders
+from ._wall_clock import WallClockOffsets
 from ._wire import LogonFlags, MessageType
 from .errors import ClientTerminatedError, ProtocolError
 from .messages import Event, StateImage, TerminationReason
@@ -24,6 +26,7 @@ class EventStream:
         self._logon_sequence: int | None = None
         self._needs_image = options.resume_points is None
         self._partial_image = StateImage()
+        self._image_replaces: list[ImageReplace] = []
         self.cache: GroupCache | None = None
         self.observed: ObservedOrders | None = None
         self.is_closed = False
@@ -78,6 +81,7 @@ class EventStream:
         if self._needs_image and not self._is_reading_earlier_day:
             flags |= LogonFlags.STATE_IMAGE
         if self.cache:
+            self.cache.offsets = WallClockOffsets()
             flags |= LogonFlags.CACHE | (LogonFlags.EXECUTION_HISTORY if self._needs_image else 0)
         elif self.observed:
             flags |= LogonFlags.CACHE
@@ -121,6 +125,7 @@ class EventStream:
         self.is_reading_history = self._is_reading_earlier_day
         self.journal_generation = self._announced_generation
         self._partial_image = StateImage()
+        self._image_replaces = []
         return True
 
     def decode_event(self, message_type: int, body: bytes) -> Event:
@@ -146,6 +151,8 @@ class EventStream:
         match message_type:
             case MessageType.IMAGE_ORDER if self._needs_image:
                 self._partial_image.orders.append(_wire.decode_open_order(body))
+            case MessageType.IMAGE_REPLACE if self._needs_image:
+                self._image_replaces.append(ImageReplace(*_wire.IMAGE_REPLACE.unpack(body)))
             case MessageType.IMAGE_POSITION if self._needs_image:
                 self._partial_image.positions.append(_wire.decode_position(body))
             case MessageType.IMAGE_END if self._needs_image:
@@ -163,9 +170,9 @@ class EventStream:
             self.last_sequence = self._logon_sequence or 0
             self._needs_image = False
             if self.cache:
-                self.cache.load_image(self.state_image)
+                self.cache.load_image(self.state_image, self._image_replaces)
             elif self.observed:
-                self.observed.load_image(self.state_image)
+                self.observed.load_image(self.state_image, self._image_replaces)
 
     def _require_cache_point_in_history(self, logon_sequence: int) -> None:
         is_same_generation = self._is_reading_earlier_day or self.journal_generation == self._announced_generation

@@ -38,6 +38,7 @@ class AsyncGatewayClient(BaseClient):
         self._is_bounded = True
         """False while a method waits for frames that only more reading can deliver."""
         self._selector_descriptor: int = self._selector.fileno()  # type: ignore[attr-defined,unused-ignore]
+        self._next_timer_time_s = self._loop.time()
         self._timer: asyncio.Handle = self._loop.call_soon(self._handle_timer)
 
     @classmethod
@@ -74,6 +75,9 @@ class AsyncGatewayClient(BaseClient):
     async def __aiter__(self) -> AsyncIterator[Event]:
         """Yield each event until `close`. Any other termination raises ClientTerminatedError after the last event."""
         while True:
+            # Waiting events alone would never return control to the loop, which sends requests and heartbeats.
+            if self._is_flush_scheduled or self._loop.time() >= self._next_timer_time_s:
+                await asyncio.sleep(0)
             if not self._undelivered_events:
                 await self._wait_until(lambda: bool(self._undelivered_events), None)
             if self._undelivered_events:
@@ -110,7 +114,8 @@ class AsyncGatewayClient(BaseClient):
                     await self._progress.wait()
 
     def _handle_timer(self) -> None:
-        self._timer = self._loop.call_later(TIMER_INTERVAL_S, self._handle_timer)
+        self._next_timer_time_s = self._loop.time() + TIMER_INTERVAL_S
+        self._timer = self._loop.call_at(self._next_timer_time_s, self._handle_timer)
         self._handle_readiness()
 
     def _handle_readiness(self) -> None:

@@ -120,6 +120,8 @@ def _build_routes(root: _Table, accounts: Sequence[str]) -> dict[str, Route]:
 def _find_group_id(sessions: Sequence[_Table], account: str) -> int | None:
     default_group_id = None
     for session in sessions:
+        if "spare_for" in session.get_value("fix", dict, {}):
+            continue
         session_accounts = session.get_value("accounts", list, [])
         if account in session_accounts:
             return session.get_value("group", int)

@@ -138,7 +138,7 @@
     <field name="timeInForce" id="6" type="TimeInForce"/>
   </sbe:message>
 
-  <!-- Precedes LogonAccepted for the same observers, once for each recorded change. -->
+  <!-- Precedes LogonAccepted for the same observers and, from protocol version 4, for a trading logon with the cache flag, once for each recorded change. -->
   <sbe:message name="WallClockOffset" id="36">
     <field name="journalTimeNs" id="1" type="int64" description="From which the offset applies"/>
     <field name="offsetNs" id="2" type="int64" description="Unix time minus journal time"/>
@@ -153,6 +153,24 @@
   <sbe:message name="PermissionNotice" id="38">
     <field name="account" id="1" type="Name" description="An account of the observed strategy; empty if strategyId may have lost any account in this trading day"/>
     <field name="strategyId" id="2" type="uint16" description="It may trade the account"/>
+  </sbe:message>
+
+  <!-- From protocol version 4, for a logon with the cache flag. It follows the ImageOrder of its order; the newest is first. -->
+  <sbe:message name="ImageReplace" id="39">
+    <field name="orderId" id="1" type="int64"/>
+    <field name="clientOrderId" id="2" type="int64" description="The ID of a replace of that order"/>
+    <field name="isPending" id="3" type="uint8" description="1 if the venue has not answered it"/>
+  </sbe:message>
+
+  <!-- From protocol version 4, replica to strategy: after the handshake, and then every 250 ms. -->
+  <sbe:message name="ClockProbe" id="42">
+    <field name="gatewayTimeNs" id="1" type="int64" description="The replica's monotonic clock"/>
+  </sbe:message>
+
+  <!-- Strategy to replica, for each ClockProbe. -->
+  <sbe:message name="ClockReply" id="8">
+    <field name="gatewayTimeNs" id="1" type="int64"/>
+    <field name="receiveTimeNs" id="2" type="int64" description="When the strategy read the probe, on the clock of its heartbeats"/>
   </sbe:message>
 
   <!-- DENIED. -->

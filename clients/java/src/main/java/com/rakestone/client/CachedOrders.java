@@ -95,6 +95,26 @@ final class CachedOrders {
         }
     }
 
+    /** Must follow {@link #loadImage}. The newest replaces of an order are first. */
+    void loadReplaces(List<StateImageBuilder.Replace> replaces) {
+        for (int index = replaces.size() - 1; index >= 0; index--) {
+            StateImageBuilder.Replace replace = replaces.get(index);
+            Entry entry = entriesById.get(replace.orderId());
+            long id = replace.clientOrderId();
+            if (entry == null || id == entry.state.clientOrderId()) {
+                continue;
+            }
+            discardRequest(id);
+            entriesById.put(id, entry);
+            if (replace.isPending()) {
+                entry.ackedAmendmentIds.add(id);
+                entry.setStatus(entry.state.status(), 1);
+            } else {
+                retainId(id);
+            }
+        }
+    }
+
     /** Ignores a retry. */
     void addOrder(OrderState order) {
         if (isUnusedId(order.orderId())) {

@@ -1,5 +1,6 @@
 package com.rakestone.client;
 
+import com.rakestone.protocol.sbe.Role;
 import static com.rakestone.protocol.Arguments.requireRange;
 
 import com.rakestone.protocol.Frame;
@@ -30,7 +31,8 @@ public record ClientOptions(
         int maxPendingRequests,
         int bufferCapacity,
         Optional<OrderCache> cache,
-        TlsClient tls) {
+        TlsClient tls,
+        boolean observesOrders) {
     private static final int PENDING_REQUESTS_LIMIT = 1 << 22;
     private static final int MIN_BUFFER_CAPACITY = 512;
 
@@ -53,6 +55,21 @@ public record ClientOptions(
         requireRange("bufferCapacity", bufferCapacity, MIN_BUFFER_CAPACITY, Frame.MAX_BODY_LENGTH);
         cancelOnDisconnectGracePeriod.ifPresent(
                 period -> requireRange("gracePeriod in milliseconds", period.toMillis(), 0, Integer.MAX_VALUE));
+    }
+
+    /** Creates options whose key alone decides whether an observer's events have their orders. */
+    public ClientOptions(
+            Credential credential,
+            List<GroupRoute> routes,
+            Map<Integer, ResumePoint> resumePoints,
+            boolean isObserver,
+            boolean isManual,
+            Optional<Duration> cancelOnDisconnectGracePeriod,
+            int maxPendingRequests,
+            int bufferCapacity,
+            Optional<OrderCache> cache,
+            TlsClient tls) {
+        this(credential, routes, resumePoints, isObserver, isManual, cancelOnDisconnectGracePeriod, maxPendingRequests, bufferCapacity, cache, tls, false);
     }
 
     /** Creates options without a cache or a CA file. */
@@ -80,6 +97,10 @@ public record ClientOptions(
 
     public static Builder builder(Credential credential, List<GroupRoute> routes) {
         return new Builder(credential, routes);
+    }
+
+    boolean hasObservedOrders() {
+        return credential.getPrincipal().role() == Role.OBSERVER || (isObserver && observesOrders);
     }
 
     private static void requireValidRoutes(List<GroupRoute> routes, Set<Integer> resumedGroupIds) {
@@ -110,6 +131,7 @@ public record ClientOptions(
         private final List<GroupRoute> routes;
         private final Map<Integer, ResumePoint> resumePoints = new HashMap<>();
         private boolean isObserver;
+        private boolean observesOrders;
         private boolean isManual;
         private Optional<Duration> gracePeriod = Optional.empty();
         private int maxPendingRequests = 131_072;
@@ -137,6 +159,12 @@ public record ClientOptions(
         /** An observer receives the strategy's events, cannot send requests and supersedes no instance. */
         public Builder observer(boolean isObserver) {
             this.isObserver = isObserver;
+            return this;
+        }
+
+        /** Gives an observer's events their order and time with a trading key too. It needs version 3. */
+        public Builder observeOrders() {
+            observesOrders = true;
             return this;
         }
 
@@ -201,7 +229,8 @@ public record ClientOptions(
                     maxPendingRequests,
                     bufferCapacity,
                     cache,
-                    tls);
+                    tls,
+                    observesOrders);
         }
     }
 }

@@ -16,6 +16,9 @@ final class GroupCache {
     final SessionIdentity identity;
     boolean isClosed;
 
+    /** Of the current logon. A gateway of release 0.3.0 sends only the current offset, in its risk status. */
+    WallClockOffsets offsets = new WallClockOffsets();
+
     private final Map<PositionKey, Long> accountPositions = new HashMap<>();
     private final Map<PositionKey, Long> ownPositions;
     private long unattributedExecutionCount;
@@ -42,7 +45,7 @@ final class GroupCache {
     void applyEvent(Event event) {
         updatePositions(event);
         event.order = orders.applyEvent(event);
-        event.wallClockNs = riskStatus.toWallClockNs(event.journalTimeNs);
+        event.wallClockNs = offsets.isEmpty() ? riskStatus.toWallClockNs(event.journalTimeNs) : offsets.toWallClockNs(event.journalTimeNs);
     }
 
     void updatePositions(Event event) {

@@ -1,5 +1,7 @@
 package com.rakestone.client;
 
+import java.util.concurrent.TimeUnit;
+import org.agrona.concurrent.NanoClock;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.EventCodec;
 import com.rakestone.protocol.TradingDays;
@@ -19,6 +21,11 @@ final class GroupSession implements AutoCloseable {
     /** Bounds one poll, so that a long replay does not starve the caller's other work. */
     private static final int MAX_FRAMES_PER_POLL = 1024;
 
+    /** A slow listener also ends a poll, so that heartbeats and its own requests leave. */
+    private static final long MAX_POLL_DURATION_NS = TimeUnit.MILLISECONDS.toNanos(20);
+
+    private static final int FRAMES_PER_CLOCK_READ = 16;
+
     /** A logon advances through these in order. Its end, at any step, returns to AWAITING_PRIMARY. */
     private enum State {
         AWAITING_PRIMARY,
@@ -33,6 +40,7 @@ final class GroupSession implements AutoCloseable {
     }
 
     private final GroupRoute route;
+    private final NanoClock clock;
 
     private final ReplicaSet replicas;
     private final SessionIdentity identity;
@@ -56,6 +64,7 @@ final class GroupSession implements AutoCloseable {
 
     GroupSession(GroupRoute route, ClientOptions options, ClientListener listener, TransportContext context) {
         this.route = route;
+        clock = context.clock();
         this.listener = listener;
         replicas = new ReplicaSet(context, route, options);
         identity =
@@ -66,7 +75,7 @@ final class GroupSession implements AutoCloseable {
         cache = options.cache()
                 .map(orderCache -> orderCache.addGroup(route, identity))
                 .orElse(null);
-        observed = options.credential().getPrincipal().role() == Role.OBSERVER ? new ObservedOrders(route) : null;
+        observed = options.hasObservedOrders() ? new ObservedOrders(route) : null;
     }
 
     /** Handles inbound frames and timers, and returns the number of frames. */
@@ -226,10 +235,14 @@ final class GroupSession implements AutoCloseable {
             frameCount++;
             switch (frame.getKind()) {
                 case ROLE_ANNOUNCEMENT -> replicas.onRoleAnnouncement(link, frame.announcement.primaryEpoch());
+                case CLOCK_PROBE -> link.answerClockProbe(frame.clockProbe.gatewayTimeNs());
                 case LOGOUT -> onLogout(link, frame.logout);
                 default -> onLogonFrame(link);
             }
             endLogonIfEpochChanged(link);
+            if (frameCount % FRAMES_PER_CLOCK_READ == 0 && clock.nanoTime() - nowNs > MAX_POLL_DURATION_NS) {
+                break;
+            }
         }
         return frameCount;
     }
@@ -244,6 +257,9 @@ final class GroupSession implements AutoCloseable {
         state = State.AWAITING_PRIMARY;
         logonLink = null;
         imageBuilder = null;
+        if (cache != null) {
+            cache.offsets = new WallClockOffsets();
+        }
         shedder.setSendWindow(0);
     }
 
@@ -299,7 +315,9 @@ final class GroupSession implements AutoCloseable {
             } else if (frame.getKind() == InboundFrame.Kind.CURRENT_TRADING_DAY) {
                 identity.onCurrentTradingDay(frame.currentTradingDay.tradingDay());
             } else if (observed != null && frame.getKind() == InboundFrame.Kind.WALL_CLOCK_OFFSET) {
-                observed.addOffset(frame.wallClockOffset);
+                observed.offsets.addOffset(frame.wallClockOffset);
+            } else if (cache != null && frame.getKind() == InboundFrame.Kind.WALL_CLOCK_OFFSET) {
+                cache.offsets.addOffset(frame.wallClockOffset);
             }
         } else if (cache != null && cache.riskStatus.tryApplyFrame(frame)) {
             deliverNotices(cache.riskStatus);
@@ -351,6 +369,7 @@ final class GroupSession implements AutoCloseable {
     private void onImageFrame(StateImageBuilder builder) {
         switch (frame.getKind()) {
             case IMAGE_ORDER -> builder.addOrder(frame.imageOrder, frame.getBodyLength());
+            case IMAGE_REPLACE -> builder.addReplace(frame.imageReplace);
             case IMAGE_POSITION -> builder.addPosition(frame.imagePosition);
             case IMAGE_END -> {
                 state = State.RECEIVING_HISTORY;
@@ -380,8 +399,10 @@ final class GroupSession implements AutoCloseable {
         StateImage image = builder.build(identity.getResumePoint());
         if (cache != null) {
             cache.loadImage(image);
+            cache.orders.loadReplaces(builder.replaces);
         } else if (observed != null) {
             observed.orders.loadImage(image);
+            observed.orders.loadReplaces(builder.replaces);
         }
         listener.onStateImage(route.groupId(), image);
     }

@@ -1,5 +1,7 @@
 package com.rakestone.client;
 
+import com.rakestone.protocol.sbe.ClockProbeDecoder;
+import com.rakestone.protocol.sbe.ImageReplaceDecoder;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.EventCodec;
 import com.rakestone.protocol.sbe.CurrentTradingDayDecoder;
@@ -31,6 +33,7 @@ import org.agrona.sbe.MessageDecoderFlyweight;
 final class InboundFrame implements FrameHandler {
     enum Kind {
         ROLE_ANNOUNCEMENT,
+        CLOCK_PROBE,
         JOURNAL_GENERATION,
         CURRENT_TRADING_DAY,
         PERMISSION_NOTICE,
@@ -43,6 +46,7 @@ final class InboundFrame implements FrameHandler {
         RISK_STATUS_END,
         WALL_CLOCK_OFFSET,
         IMAGE_ORDER,
+        IMAGE_REPLACE,
         IMAGE_POSITION,
         IMAGE_END,
         EVENT,
@@ -54,6 +58,8 @@ final class InboundFrame implements FrameHandler {
     final JournalGenerationDecoder generation = new JournalGenerationDecoder();
     final CurrentTradingDayDecoder currentTradingDay = new CurrentTradingDayDecoder();
     final PermissionNoticeDecoder permissionNotice = new PermissionNoticeDecoder();
+    final ClockProbeDecoder clockProbe = new ClockProbeDecoder();
+    final ImageReplaceDecoder imageReplace = new ImageReplaceDecoder();
     final SendWindowDecoder sendWindow = new SendWindowDecoder();
     final LogoutDecoder logout = new LogoutDecoder();
     final ImageOrderDecoder imageOrder = new ImageOrderDecoder();
@@ -95,6 +101,8 @@ final class InboundFrame implements FrameHandler {
                 wrapBody(currentTradingDay, buffer, offset, Kind.CURRENT_TRADING_DAY);
             case PermissionNoticeDecoder.TEMPLATE_ID ->
                 wrapBody(permissionNotice, buffer, offset, Kind.PERMISSION_NOTICE);
+            case ClockProbeDecoder.TEMPLATE_ID -> wrapBody(clockProbe, buffer, offset, Kind.CLOCK_PROBE);
+            case ImageReplaceDecoder.TEMPLATE_ID -> wrapBody(imageReplace, buffer, offset, Kind.IMAGE_REPLACE);
             case SendWindowDecoder.TEMPLATE_ID -> wrapBody(sendWindow, buffer, offset, Kind.SEND_WINDOW);
             case LogoutDecoder.TEMPLATE_ID -> wrapLogout(buffer, offset);
             case ImageOrderDecoder.TEMPLATE_ID -> wrapBody(imageOrder, buffer, offset, Kind.IMAGE_ORDER);

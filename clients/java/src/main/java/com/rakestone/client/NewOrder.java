@@ -156,7 +156,8 @@ public final class NewOrder {
     }
 
     /** Checks only that the order can be encoded. The gateway checks the values and answers with DENIED. */
-    void requireEncodable() {
+    /** Throws {@link IllegalArgumentException} if a field cannot be sent. */
+    public void requireEncodable() {
         Names.requireValid("account", account);
         Names.requireValid("symbol", symbol);
         if (side == null || side.value() > OrderTerms.SIDES.size()) {

@@ -12,16 +12,12 @@ import java.util.TreeMap;
 /** With an observer key: one group's orders, as their acks state them. An ack has no instructions. */
 final class ObservedOrders {
     final CachedOrders orders = new CachedOrders();
+    final WallClockOffsets offsets = new WallClockOffsets();
 
     private final Map<Integer, String> venuesById = new TreeMap<>();
-    private final NavigableMap<Long, Long> offsetsByJournalTimeNs = new TreeMap<>();
 
     ObservedOrders(GroupRoute route) {
         route.venueIds().forEach((venue, venueId) -> venuesById.put(venueId, venue));
-    }
-
-    void addOffset(WallClockOffsetDecoder offset) {
-        offsetsByJournalTimeNs.put(offset.journalTimeNs(), offset.offsetNs());
     }
 
     /** Must precede {@link #applyEvent} for the same {@code event}. */
@@ -49,7 +45,6 @@ final class ObservedOrders {
     /** Sets the event's order and wall-clock time. */
     void applyEvent(Event event) {
         event.order = orders.applyEvent(event);
-        Map.Entry<Long, Long> offset = offsetsByJournalTimeNs.floorEntry(event.journalTimeNs);
-        event.wallClockNs = offset == null ? 0 : event.journalTimeNs + offset.getValue();
+        event.wallClockNs = offsets.toWallClockNs(event.journalTimeNs);
     }
 }

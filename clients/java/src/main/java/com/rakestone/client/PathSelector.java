@@ -20,6 +20,12 @@ final class PathSelector {
 
     private static final long MAX_ANSWER_TIMEOUT_NS = TimeUnit.MINUTES.toNanos(1);
 
+    /** A relayed logon takes about ten polls, so a client with longer intervals keeps its relayed links open. */
+    private static final long SLOW_POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    /** Longer than one pause of the process counts. */
+    private static final long MIN_SLOW_POLL_DURATION_NS = TimeUnit.MILLISECONDS.toNanos(250);
+
     private final ReplicaLink[] links;
     private final boolean isObserver;
     private long highestEpoch;
@@ -27,6 +33,9 @@ final class PathSelector {
     private long unansweredNs;
     private long remainingRetentionNs;
     private boolean isWaitingForPath;
+
+    /** The recent time in slow poll intervals, minus that in fast ones. */
+    private long slowPollDurationNs;
 
     /** Doubles with each change of link, so that a request that is slow on any link completes. */
     private long answerTimeoutNs = MIN_ANSWER_TIMEOUT_NS;
@@ -78,7 +87,11 @@ final class PathSelector {
         unansweredNs = isAnswerDue && !isObserver ? unansweredNs + elapsedNs : 0;
         long timeoutNs = highestEpoch == 0 ? STARTUP_TIMEOUT_NS : ReplicaLink.STALL_TIMEOUT_NS;
         isWaitingForPath = Math.max(unreachableNs, unansweredNs) > timeoutNs || (current != null && current.isSilent());
-        boolean needsRelay = isWaitingForPath || (current != null && current.isRelayed());
+        slowPollDurationNs += elapsedNs > SLOW_POLL_INTERVAL_NS ? elapsedNs : -elapsedNs;
+        slowPollDurationNs = Math.max(0, Math.min(slowPollDurationNs, 2 * MIN_SLOW_POLL_DURATION_NS));
+        boolean needsRelay = isWaitingForPath
+                || (current != null && current.isRelayed())
+                || (!isObserver && slowPollDurationNs > MIN_SLOW_POLL_DURATION_NS);
         remainingRetentionNs = needsRelay ? RELAY_RETENTION_NS : Math.max(0, remainingRetentionNs - elapsedNs);
     }
 

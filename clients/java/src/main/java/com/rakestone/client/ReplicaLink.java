@@ -1,5 +1,8 @@
 package com.rakestone.client;
 
+import com.rakestone.protocol.Frame;
+import com.rakestone.protocol.sbe.ClockReplyEncoder;
+import org.agrona.concurrent.NanoClock;
 import com.rakestone.protocol.sbe.RefusalReason;
 import com.rakestone.protocol.sbe.StrategyHeartbeatEncoder;
 import com.rakestone.transport.BufferSizes;
@@ -40,6 +43,8 @@ final class ReplicaLink implements AutoCloseable {
     private final InetSocketAddress address;
     private final Dialer dialer;
     private final StrategyHeartbeatEncoder heartbeat = new StrategyHeartbeatEncoder();
+    private final ClockReplyEncoder clockReply = new ClockReplyEncoder();
+    private final NanoClock clock;
     private @Nullable Connection connection;
 
     /** A refusal after the handshake, with which a gateway of release 0.3.0 reports its connection limit. */
@@ -61,6 +66,7 @@ final class ReplicaLink implements AutoCloseable {
     ReplicaLink(TransportContext context, InetSocketAddress address, ClientOptions options, boolean isRelayed) {
         this.isRelayed = isRelayed;
         this.address = address;
+        clock = context.clock();
         BufferSizes sizes = new BufferSizes(options.bufferCapacity(), options.bufferCapacity());
         Dialer directDialer = new Dialer(context, address, options.credential(), sizes, RECONNECT_INTERVAL_NS);
         dialer = isRelayed ? directDialer.createRelayDialer(address, 0) : directDialer;
@@ -126,6 +132,13 @@ final class ReplicaLink implements AutoCloseable {
             heartbeat.wrap(openConnection.getSendBuffer(), offset).sendTimeNs(nowNs);
         }
         timeSinceHeartbeatNs = 0;
+    }
+
+    /** Lets the replica tell a lasting delay from the offset between the two clocks. */
+    void answerClockProbe(long gatewayTimeNs) {
+        if (getConnection().getSendSpace() >= Frame.HEADER_LENGTH + ClockReplyEncoder.BLOCK_LENGTH) {
+            getConnection().claimMessage(clockReply).gatewayTimeNs(gatewayTimeNs).receiveTimeNs(clock.nanoTime());
+        }
     }
 
     /** Passes at most one frame to {@code handler}, and returns whether it did. */

@@ -73,7 +73,7 @@ final class SessionIdentity {
                 .manual(options.isManual())
                 .stateImage(needsStateImage && !isReadingEarlierDay)
                 .cache(options.cache().isPresent()
-                        || options.credential().getPrincipal().role() == Role.OBSERVER)
+                        || options.hasObservedOrders())
                 .executionHistory(needsExecutionHistory())
                 .cancelOnDisconnect(gracePeriod.isPresent());
         return true;

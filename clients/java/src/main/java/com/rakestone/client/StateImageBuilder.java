@@ -1,5 +1,6 @@
 package com.rakestone.client;
 
+import com.rakestone.protocol.sbe.ImageReplaceDecoder;
 import com.rakestone.protocol.OrderInstructions;
 import com.rakestone.protocol.sbe.ImageOrderDecoder;
 import com.rakestone.protocol.sbe.ImagePositionDecoder;
@@ -10,6 +11,10 @@ import java.util.Map;
 
 /** Collects the frames of a state image, so that the listener never sees one that a failover interrupted. */
 final class StateImageBuilder {
+    record Replace(long orderId, long clientOrderId, boolean isPending) {}
+
+    final List<Replace> replaces = new ArrayList<>();
+
     private final Map<Integer, String> venueNames = new HashMap<>();
     private final List<StateImage.OpenOrder> openOrders = new ArrayList<>();
     private final List<StateImage.Position> positions = new ArrayList<>();
@@ -32,6 +37,10 @@ final class StateImageBuilder {
                 order.timeInForce(),
                 OrderInstructions.decodeSuffix(
                         order.buffer(), order.offset(), bodyLength, ImageOrderDecoder.BLOCK_LENGTH)));
+    }
+
+    void addReplace(ImageReplaceDecoder replace) {
+        replaces.add(new Replace(replace.orderId(), replace.clientOrderId(), replace.isPending() != 0));
     }
 
     void addPosition(ImagePositionDecoder position) {

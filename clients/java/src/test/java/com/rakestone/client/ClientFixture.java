@@ -32,7 +32,7 @@ final class ClientFixture implements ClientListener {
     final List<Event> eventCopies = new ArrayList<>();
     final List<StateImage> images = new ArrayList<>();
     final List<ClientTerminatedException> terminations = new ArrayList<>();
-    private final CachedNanoClock clock = new CachedNanoClock();
+    final CachedNanoClock clock = new CachedNanoClock();
     private final RandomGenerator random = new SplittableRandom(2);
     final MemoryNetwork network = new MemoryNetwork(clock);
     ClientListener listener = this;

@@ -1,5 +1,6 @@
 package com.rakestone.client;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.protocol.OrderState;
@@ -49,6 +50,19 @@ class DiscardTest {
 
         assertThat(primary.takeRequests()).containsExactly("CANCEL 44 of 41", "CANCEL 45 of 41");
         assertThat(cache.findOrder(45).pendingRequestCount()).isEqualTo(2);
+    }
+
+    @Test
+    @ExpectedToFail(value = "close cannot tell that an exception ends its block", withExceptions = AssertionError.class)
+    void closeAfterAnExceptionSendsNoQueuedOrder() {
+        try (GatewayClient failingClient = client) {
+            failingClient.submitOrder(order.setClientOrderId(42));
+            throw new IllegalStateException("strategy failure");
+        } catch (IllegalStateException expected) {
+            primary.poll();
+        }
+
+        assertThat(primary.takeRequests()).isEmpty();
     }
 
     @Test

@@ -15,6 +15,9 @@ final class ImageCursor {
     /** Work is counted in frames, positions, accounts and blocks of 64 order rows. */
     private static final int MAX_WORK_PER_PART = 512;
 
+    /** A client's cache retains this many IDs. Each order of an image gets an equal share. */
+    private static final int MAX_SETTLED_REPLACE_COUNT = 65_536;
+
     final long connectionToken;
     final int strategyId;
 
@@ -25,17 +28,21 @@ final class ImageCursor {
     private final BitSet skippedOrders = new BitSet();
 
     private final BitSet skippedPositions = new BitSet();
+    private final boolean hasReplaces;
+    private final long maxSettledReplacesPerOrder;
     private long remainingOrderCount;
     private int nextOrder;
     private int nextAccountId;
     private int nextPosition = NO_ROW;
 
-    ImageCursor(State state, StateImageWriter writer, int strategyId, long connectionToken) {
+    ImageCursor(State state, StateImageWriter writer, int strategyId, long connectionToken, boolean hasReplaces) {
+        this.hasReplaces = hasReplaces;
         this.state = state;
         this.writer = writer;
         this.strategyId = strategyId;
         this.connectionToken = connectionToken;
         remainingOrderCount = state.strategies.get(strategyId, StrategyTable.OPEN_ORDER_COUNT);
+        maxSettledReplacesPerOrder = 1 + MAX_SETTLED_REPLACE_COUNT / Math.max(1, remainingOrderCount);
     }
 
     /** Returns whether another part remains. */
@@ -85,22 +92,25 @@ final class ImageCursor {
                 && !skippedOrders.get(order);
     }
 
-    /** Returns the number of the strategy's orders in the block. */
+    /** Returns the number of the strategy's orders in the block, and of their emitted replaces. */
     private int writeOrderBlock() {
         long matches = state.orderScopes.matchOrders(HaltScope.STRATEGY, strategyId, nextOrder);
+        int replaceCount = 0;
         for (long bits = matches; bits != 0; bits &= bits - 1) {
             int order = nextOrder + Long.numberOfTrailingZeros(bits);
             if (!skippedOrders.get(order)) {
-                writeOrder(order);
+                replaceCount += writeOrder(order);
             }
         }
         nextOrder += Long.SIZE;
-        return Long.bitCount(matches);
+        return Long.bitCount(matches) + replaceCount;
     }
 
-    private void writeOrder(int order) {
+    /** Returns the number of emitted replaces. */
+    private int writeOrder(int order) {
         writer.writeOrder(order, connectionToken);
         remainingOrderCount--;
+        return hasReplaces ? writer.writeReplaces(order, maxSettledReplacesPerOrder, connectionToken) : 0;
     }
 
     private void writePosition(int position) {

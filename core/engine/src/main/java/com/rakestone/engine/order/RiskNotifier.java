@@ -57,7 +57,7 @@ public final class RiskNotifier {
                         .wallClockOffsetNs(context.wallClockNs - context.journalTimeNs));
     }
 
-    /** Lets an observer give each event its Unix time. */
+    /** Lets a client give each event its Unix time. */
     public void sendWallClockOffsets(long connectionToken) {
         WallClockOffsetTable offsets = state.wallClockOffsets;
         offsets.streamRows()
@@ -79,7 +79,23 @@ public final class RiskNotifier {
 
     /** Must follow a change of permissions or routes. */
     public void notifyTopologyChange() {
+        state.permissions.forEachRow(this::sendResumeOfAccount);
         streamLoggedOnIds().forEach(this::sendStatus);
+    }
+
+    /** A strategy that regains an account has missed its resume. */
+    private void sendResumeOfAccount(int permission) {
+        int accountId = getAccountId(permission);
+        if (!state.halts.isHalted(HaltScope.ACCOUNT, accountId)) {
+            sendMessage(
+                    getStrategyId(permission),
+                    new HaltNoticeEncoder()
+                            .wrap(frame, HEADER_LENGTH)
+                            .targetName(state.accounts.getName(accountId))
+                            .venueId(0)
+                            .scope(HaltScope.ACCOUNT.value())
+                            .isHalted((short) 0));
+        }
     }
 
     /** {@code halt} is a row of the halt table, so a resume must precede its deletion. */

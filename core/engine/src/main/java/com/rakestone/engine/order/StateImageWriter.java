@@ -1,5 +1,10 @@
 package com.rakestone.engine.order;
 
+import com.rakestone.protocol.sbe.ImageReplaceEncoder;
+import com.rakestone.engine.state.OrderExtensionTable;
+import com.rakestone.engine.state.ReplaceChainTable;
+import com.rakestone.engine.table.Column;
+import com.rakestone.engine.table.SlotTable;
 import static com.rakestone.protocol.Frame.HEADER_LENGTH;
 
 import com.rakestone.engine.api.EngineOutput;
@@ -23,6 +28,8 @@ final class StateImageWriter {
             new UnsafeBuffer(new byte[HEADER_LENGTH + ImageOrderEncoder.BLOCK_LENGTH + OrderInstructions.LENGTH]);
     private final ImageOrderEncoder orderEncoder = new ImageOrderEncoder().wrap(frame, HEADER_LENGTH);
     private final ImagePositionEncoder positionEncoder = new ImagePositionEncoder().wrap(frame, HEADER_LENGTH);
+
+    private final ImageReplaceEncoder replaceEncoder = new ImageReplaceEncoder().wrap(frame, HEADER_LENGTH);
 
     StateImageWriter(State state, EngineOutput output) {
         this.state = state;
@@ -53,6 +60,28 @@ final class StateImageWriter {
             length += OrderInstructions.LENGTH;
         }
         emitFrame(connectionToken, ImageOrderEncoder.TEMPLATE_ID, length);
+    }
+
+    /** Emits the pending replaces and the newest settled ones, as they are now. Returns their number. */
+    int writeReplaces(int order, long maxSettledCount, long connectionToken) {
+        return writeAliases(order, OrderExtensionTable.PENDING_ALIASES, Long.MAX_VALUE, connectionToken)
+                + writeAliases(order, OrderExtensionTable.OLDER_PENDING_ALIASES, Long.MAX_VALUE, connectionToken)
+                + writeAliases(order, OrderExtensionTable.SETTLED_ALIASES, maxSettledCount, connectionToken);
+    }
+
+    private int writeAliases(int order, Column listHead, long maxCount, long connectionToken) {
+        int count = 0;
+        for (int alias = state.orders.extensions.getInt(order, listHead);
+                alias != SlotTable.NO_ROW && count < maxCount;
+                alias = state.replaceChains.getInt(alias, ReplaceChainTable.NEXT_ALIAS)) {
+            replaceEncoder
+                    .orderId(state.orders.get(order, OrderTable.ORDER_ID))
+                    .clientOrderId(state.replaceChains.get(alias, ReplaceChainTable.CLIENT_ORDER_ID))
+                    .isPending((short) (listHead.equals(OrderExtensionTable.SETTLED_ALIASES) ? 0 : 1));
+            emitFrame(connectionToken, ImageReplaceEncoder.TEMPLATE_ID, ImageReplaceEncoder.BLOCK_LENGTH);
+            count++;
+        }
+        return count;
     }
 
     void writePosition(int position, long connectionToken) {

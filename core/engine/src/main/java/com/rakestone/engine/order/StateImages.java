@@ -36,11 +36,11 @@ public final class StateImages implements ImageSource {
         discardImages();
     }
 
-    public void startImage(int strategyId, long connectionToken, boolean isObserver) {
+    public void startImage(int strategyId, long connectionToken, boolean isObserver, boolean hasReplaces) {
         if (images.size() >= (isObserver ? MAX_IMAGE_COUNT_FOR_OBSERVERS : MAX_IMAGE_COUNT)) {
             requestNewLogon(connectionToken, strategyId, images.size() + " state images are in progress");
         } else if (isEnabled) {
-            images.add(new ImageCursor(state, writer, strategyId, connectionToken));
+            images.add(new ImageCursor(state, writer, strategyId, connectionToken, hasReplaces));
         }
     }
 

@@ -18,7 +18,7 @@ public final class OrderExtensionTable extends RowTable {
     public static final Column PENDING_ALIASES = LAYOUT.addRowNumber("pending_aliases");
 
     public static final Column SETTLED_ALIASES = LAYOUT.addRowNumber("settled_aliases");
-    static final Column OLDER_PENDING_ALIASES = LAYOUT.addRowNumber("older_pending_aliases");
+    public static final Column OLDER_PENDING_ALIASES = LAYOUT.addRowNumber("older_pending_aliases");
     static final Column PENDING_REPLACE_COUNT = LAYOUT.addBits("pending_replace_count", Short.SIZE);
 
     /** The first of its strategy's bulk cancels that covers the order; 0 if all do. */

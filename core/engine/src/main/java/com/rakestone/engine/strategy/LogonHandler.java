@@ -61,7 +61,7 @@ public final class LogonHandler {
         if (!checkGeneration(entry) || !checkEndedDayInstance(entry) || !checkResumePoint(entry)) {
             return;
         }
-        if (entry.flags().cache() && entry.flags().observer() && !entry.flags().executionHistory()) {
+        if (entry.flags().cache() && !(entry.flags().observer() && entry.flags().executionHistory())) {
             notifier.sendWallClockOffsets(entry.connectionToken());
         }
         if (isPreviousDayReplay(entry)) {
@@ -281,7 +281,7 @@ public final class LogonHandler {
             notifier.sendStatus(strategyId);
         }
         if (entry.flags().stateImage()) {
-            images.startImage(strategyId, entry.connectionToken(), entry.flags().observer());
+            images.startImage(strategyId, entry.connectionToken(), entry.flags().observer(), entry.flags().cache());
         }
     }
 

@@ -29,6 +29,11 @@ abstract class AmendCommand extends RequestCommand {
         return Optional.ofNullable(venue);
     }
 
+    @Override
+    final void validateRequest() {
+        resolveVenue();
+    }
+
     /** Returns a venue that selects the order's group. */
     final String resolveVenue() {
         List<GroupRoute> routes = selectRoutes();

@@ -1,5 +1,9 @@
 package com.rakestone.cli.strategy;
 
+import com.rakestone.client.ClientOptions;
+import com.rakestone.client.ClientTerminatedException;
+import com.rakestone.client.TerminationReason;
+import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.admin.AdminException;
 import com.rakestone.admin.AdminJson;
 import com.rakestone.admin.Outcome;
@@ -50,14 +54,14 @@ final class OrderShowCommand extends StrategyCommand {
 
     /** IDs are unique only within a group, so each group is searched separately. */
     private void printOrder(GroupRoute route) {
-        long orderId = findReplaces(route, event -> event.clientOrderId == clientOrderId).stream()
+        long orderId = findAmendments(route, event -> event.clientOrderId == clientOrderId).stream()
                 .map(event -> event.orderId)
                 .findFirst()
                 .orElse(clientOrderId);
         Set<Long> ids = new HashSet<>(Set.of(orderId));
-        findReplaces(route, event -> event.orderId == orderId).forEach(event -> ids.add(event.clientOrderId));
-        replayDay(route, event -> {
-            if (ids.contains(event.clientOrderId)) {
+        findAmendments(route, event -> event.orderId == orderId).forEach(event -> ids.add(event.clientOrderId));
+        replayDay(buildOptions(List.of(route)), event -> {
+            if (ids.contains(getRequestId(event))) {
                 hasEvent = true;
                 printEvent(route.groupId(), event);
             }
@@ -65,22 +69,36 @@ final class OrderShowCommand extends StrategyCommand {
         findOpenOrder(route, orderId).ifPresent(this::printOpenOrder);
     }
 
-    /** Replays the day again instead of keeping its events, which may not fit the heap. */
-    private List<Event> findReplaces(GroupRoute route, Predicate<Event> filter) {
-        List<Event> replaces = new ArrayList<>();
-        replayDay(route, event -> {
-            if (event.type == EventType.REPLACED && filter.test(event)) {
-                replaces.add(event.copy());
-            }
-        });
-        return replaces;
+    /** The fill of a correction has the negated ID. So has another day's execution, which belongs to no order of this one. */
+    static long getRequestId(Event event) {
+        return event.reason == Reason.CORRECTION ? Math.abs(event.clientOrderId) : event.clientOrderId;
     }
 
-    private void replayDay(GroupRoute route, Consumer<Event> consumer) {
-        replayEvents(
-                buildOptions(List.of(route)).replayFromStartOfDay(),
-                (groupId, event) -> consumer.accept(event),
-                client -> {});
+    /**
+     * Returns the events that link a cancel or replace to its order. It replays the day again instead of keeping its
+     * events, which may not fit the heap.
+     */
+    private List<Event> findAmendments(GroupRoute route, Predicate<Event> filter) {
+        List<Event> amendments = new ArrayList<>();
+        Consumer<Event> collector = event -> {
+            if (event.orderId != 0 && filter.test(event)) {
+                amendments.add(event.copy());
+            }
+        };
+        try {
+            replayDay(buildOptions(List.of(route)).observeOrders(), collector);
+        } catch (ClientTerminatedException termination) {
+            if (termination.getReason() != TerminationReason.PROTOCOL_ERROR) {
+                throw termination;
+            }
+            // Before version 3, only REPLACED names its order.
+            replayDay(buildOptions(List.of(route)), collector);
+        }
+        return amendments;
+    }
+
+    private void replayDay(ClientOptions.Builder options, Consumer<Event> consumer) {
+        replayEvents(options.replayFromStartOfDay(), (groupId, event) -> consumer.accept(event), client -> {});
     }
 
     private Optional<StateImage.OpenOrder> findOpenOrder(GroupRoute route, long orderId) {

@@ -60,8 +60,17 @@ final class OrderSubmitCommand extends RequestCommand {
 
     @Override
     int sendRequest(GatewayClient client, long clientOrderId) {
-        client.submitOrder(new NewOrder()
-                .setClientOrderId(clientOrderId)
+        client.submitOrder(createOrder().setClientOrderId(clientOrderId));
+        return 1;
+    }
+
+    @Override
+    void validateRequest() {
+        createOrder().requireEncodable();
+    }
+
+    private NewOrder createOrder() {
+        return new NewOrder()
                 .setVenue(venue)
                 .setAccount(account == null ? getOnlyAccount() : account)
                 .setSymbol(symbol)
@@ -72,8 +81,7 @@ final class OrderSubmitCommand extends RequestCommand {
                 .setPostOnly(isPostOnly)
                 .setTraderTag(traderTag)
                 .setAlgorithmTag(algorithmTag)
-                .setUserTag(userTag));
-        return 1;
+                .setUserTag(userTag);
     }
 
     @Override

@@ -44,11 +44,13 @@ final class RecordingListener implements ClientListener {
                 .toList();
     }
 
-    /** Finds the first event, other than an outcome, for a request or for the order that it targets. */
+    /** Finds the first event, other than an outcome, of a request, or that ends the order with the ID {@code targetId}. */
     Optional<Event> findVenueReport(long clientOrderId, long targetId) {
         return events.stream()
-                .filter(event ->
-                        !event.isOutcome() && (event.clientOrderId == clientOrderId || event.clientOrderId == targetId))
+                .filter(event -> event.clientOrderId == clientOrderId
+                        ? !event.isOutcome()
+                        : event.clientOrderId == targetId
+                                && (event.type == EventType.CANCELED || event.type == EventType.REJECTED))
                 .findFirst();
     }
 }

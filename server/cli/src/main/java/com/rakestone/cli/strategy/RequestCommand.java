@@ -55,6 +55,9 @@ abstract class RequestCommand extends StrategyCommand {
     /** Queues the request and returns the number of groups that will answer it. */
     abstract int sendRequest(GatewayClient client, long clientOrderId);
 
+    /** Throws for a usage error. It precedes the logon, which supersedes the running instance. */
+    void validateRequest() {}
+
     /** Returns the venue of the request, if the command line names it. */
     abstract Optional<String> getVenue();
 
@@ -71,6 +74,7 @@ abstract class RequestCommand extends StrategyCommand {
 
     @Override
     final int runClient() {
+        validateRequest();
         Map<Integer, Integer> checkedDaysByGroupId = checkRequestDay();
         long minAllocatedId = requestId == null ? findNextIdOfOtherGroups() : 1;
         try (GatewayClient client =

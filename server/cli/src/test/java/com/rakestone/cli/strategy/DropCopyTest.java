@@ -1,5 +1,11 @@
 package com.rakestone.cli.strategy;
 
+import com.rakestone.client.GatewayClient;
+import com.rakestone.client.OrderCache;
+import java.time.Instant;
+import com.rakestone.simulation.cluster.GatewayNode;
+import com.rakestone.simulation.cluster.ClusterListener;
+import com.rakestone.engine.api.HaltTarget;
 import static com.rakestone.cli.strategy.DropCopyFixture.ACCOUNT;
 import static com.rakestone.cli.strategy.DropCopyFixture.CROSSING_PRICE;
 import static com.rakestone.cli.strategy.DropCopyFixture.RESTING_PRICE;
@@ -109,6 +115,51 @@ class DropCopyTest {
 
         assertThat(listFills(fixture)).containsExactly("FILLED 7");
         assertThat(fixture.printer.listOmissions()).singleElement().asString().startsWith("2 events of strategy 1");
+    }
+
+    @Test
+    void lastFillBeforeARestartOfTheGroupKeepsItsTime() {
+        DropCopyFixture fixture = new DropCopyFixture(1, options);
+        GatewayClient client = fixture.createClient(1, builder -> builder, (groupId, event) -> {});
+        fixture.cluster.runUntil(() -> client.poll() == 0 && client.isReady());
+        client.submitOrder(DropCopyFixture.createOrder(1, ACCOUNT, 7, CROSSING_PRICE));
+        client.flush();
+        fixture.cluster.runFor(Duration.ofMillis(50));
+        Instant outageTime = Instant.EPOCH.plusNanos(fixture.cluster.getWallClockTimeNs());
+        fixture.cluster.getGroup(1).replicas().forEach(GatewayNode::kill);
+        fixture.cluster.runFor(Duration.ofSeconds(5));
+        fixture.cluster.getGroup(1).replicas().forEach(GatewayNode::start);
+
+        fixture.startDropCopy();
+
+        assertThat(fixture.listLines())
+                .filteredOn(line -> line.get("type").asString().equals("FILLED"))
+                .singleElement()
+                .matches(line -> Instant.parse(line.get("time").asString()).isBefore(outageTime));
+    }
+
+    @Test
+    void cacheLearnsOfAResumeWhileItsStrategyLackedTheAccount() {
+        options.builder.strategies(DropCopyFixture.createStrategies(List.of("ACCOUNT2", ACCOUNT)));
+        DropCopyFixture fixture = new DropCopyFixture(1, options);
+        OrderCache cache = new OrderCache();
+        GatewayClient client = fixture.createClient(2, builder -> builder.cache(cache), (groupId, event) -> {});
+        fixture.cluster.addListener(new ClusterListener() {
+            @Override
+            public void onStep() {
+                client.poll();
+            }
+        });
+        fixture.cluster.getOperator().executeCommand(1, new Command.Halt(HaltTarget.ofAccount(ACCOUNT)));
+        fixture.closeDay();
+        assertThat(cache.isHalted("ALPHA", ACCOUNT, "AAA")).isTrue();
+
+        setAccountsOfSecondStrategy(fixture, "ACCOUNT2");
+        fixture.cluster.getOperator().executeCommand(1, new Command.Resume(HaltTarget.ofAccount(ACCOUNT)));
+        setAccountsOfSecondStrategy(fixture, "ACCOUNT2", ACCOUNT);
+        fixture.cluster.runFor(Duration.ofMillis(50));
+
+        assertThat(cache.isHalted("ALPHA", ACCOUNT, "AAA")).isFalse();
     }
 
     private static void setAccountsOfSecondStrategy(DropCopyFixture fixture, String... accounts) {

@@ -5,7 +5,7 @@ import java.util.concurrent.TimeUnit;
 /**
  * Converts times of a client's monotonic clock to the gateway's. The offset is the smallest recent difference between a
  * heartbeat's receive time and its send time. It includes that heartbeat's transit time, so an age is underestimated by
- * as much. See journal/overload.md.
+ * as much, but by at most {@link #MAX_TRANSIT_TIME_NS} if the client answers clock probes. See journal/overload.md.
  */
 final class ClockOffset {
     /** A sample counts for one or two windows. Its expiry lets the offset follow a clock that drifts. */
@@ -20,6 +20,9 @@ final class ClockOffset {
     /** Two heartbeat intervals. A step that lasts this long on a drained connection is a suspension. */
     private static final long STEP_CONFIRMATION_NS = TimeUnit.MILLISECONDS.toNanos(90);
 
+    /** Leaves room for the downlink's delay and the client's poll interval, which lower the bound. */
+    static final long MAX_TRANSIT_TIME_NS = TimeUnit.MILLISECONDS.toNanos(100);
+
     private final boolean detectsSuspensions;
     private boolean hasSample;
     private boolean hasDrainedSinceSample;
@@ -27,6 +30,11 @@ final class ClockOffset {
     private long windowOffsetNs;
     private long offsetNs;
     private long lastSampleNs;
+
+    /** No delay of the uplink raises this bound. It does not expire, so a backlog of events does not lower it. */
+    private long lowerBoundNs;
+
+    private boolean hasLowerBound;
 
     // The unconfirmed step.
     private boolean hasStep;
@@ -48,7 +56,14 @@ final class ClockOffset {
     }
 
     long convertToLocalTime(long clientTimeNs) {
-        return clientTimeNs + offsetNs - (clientTimeNs - resumeSendTimeNs < 0 ? suspensionNs : 0);
+        long excessDelayNs = hasLowerBound ? Math.max(0, offsetNs - lowerBoundNs - MAX_TRANSIT_TIME_NS) : 0;
+        return clientTimeNs + offsetNs - excessDelayNs - (clientTimeNs - resumeSendTimeNs < 0 ? suspensionNs : 0);
+    }
+
+    /** {@code boundNs} is a probe's send time minus its receive time. */
+    void addLowerBound(long boundNs) {
+        lowerBoundNs = hasLowerBound && lowerBoundNs - boundNs > 0 ? lowerBoundNs : boundNs;
+        hasLowerBound = true;
     }
 
     /** Reports that no received frame is waiting. Otherwise no window ends, because a backlog delays every sample. */
@@ -69,6 +84,7 @@ final class ClockOffset {
         // Only differences are compared, because either clock can have any origin.
         windowOffsetNs += Math.min(0, sampleNs - windowOffsetNs);
         offsetNs += Math.min(0, sampleNs - offsetNs);
+        lowerBoundNs += Math.min(0, sampleNs - lowerBoundNs);
         hasSample = true;
         hasDrainedSinceSample = false;
     }

@@ -1,5 +1,8 @@
 package com.rakestone.gateway.strategy;
 
+import com.rakestone.protocol.Frame;
+import com.rakestone.protocol.sbe.ClockProbeEncoder;
+import com.rakestone.protocol.sbe.ClockReplyDecoder;
 import com.rakestone.protocol.sbe.StrategyHeartbeatDecoder;
 import com.rakestone.transport.Connection;
 import org.agrona.DirectBuffer;
@@ -16,10 +19,16 @@ final class CreationTimes {
     /** From this protocol version, a client's clock includes the suspensions of its host. */
     private static final int MIN_CONTINUOUS_CLOCK_VERSION = 3;
 
+    /** 250 ms. */
+    private static final int TICKS_PER_PROBE = 10;
+
     private final Connection connection;
     private final NanoClock clock;
     private final ClockOffset clockOffset;
     private final StrategyHeartbeatDecoder heartbeat = new StrategyHeartbeatDecoder();
+    private final ClockProbeEncoder probe = new ClockProbeEncoder();
+    private final ClockReplyDecoder reply = new ClockReplyDecoder();
+    private int tickCountSinceProbe = TICKS_PER_PROBE;
 
     /** The inbound stream had arrived up to each position at the corresponding time. */
     private final LongArrayQueue watermarkPositions = new LongArrayQueue();
@@ -33,8 +42,26 @@ final class CreationTimes {
         clockOffset = new ClockOffset(connection.getProtocolVersion() < MIN_CONTINUOUS_CLOCK_VERSION);
     }
 
-    void onHeartbeat(DirectBuffer buffer, int offset, int length) {
-        if (length >= StrategyHeartbeatDecoder.BLOCK_LENGTH
+    static boolean isClockFrame(int type, int bodyLength) {
+        return type == StrategyHeartbeatDecoder.TEMPLATE_ID
+                ? bodyLength == 0 || bodyLength == StrategyHeartbeatDecoder.BLOCK_LENGTH
+                : type == ClockReplyDecoder.TEMPLATE_ID && bodyLength == ClockReplyDecoder.BLOCK_LENGTH;
+    }
+
+    void sendDueProbe() {
+        if (tickCountSinceProbe >= TICKS_PER_PROBE
+                && connection.getProtocolVersion() >= FrameOutbox.VERSION_4
+                && connection.getSendSpace() >= Frame.HEADER_LENGTH + ClockProbeEncoder.BLOCK_LENGTH) {
+            connection.claimMessage(probe).gatewayTimeNs(clock.nanoTime());
+            tickCountSinceProbe = 0;
+        }
+    }
+
+    void onClockFrame(int type, DirectBuffer buffer, int offset, int length) {
+        if (type == ClockReplyDecoder.TEMPLATE_ID) {
+            reply.wrap(buffer, offset, length, 0);
+            clockOffset.addLowerBound(reply.gatewayTimeNs() - reply.receiveTimeNs());
+        } else if (length >= StrategyHeartbeatDecoder.BLOCK_LENGTH
                 && heartbeat.wrap(buffer, offset, length, 0).sendTimeNs() != 0) {
             // A time from before the socket read would make later requests appear older than they are.
             clockOffset.addSample(heartbeat.sendTimeNs(), clock.nanoTime());
@@ -46,6 +73,7 @@ final class CreationTimes {
     }
 
     void onTick() {
+        tickCountSinceProbe = Math.min(tickCountSinceProbe + 1, TICKS_PER_PROBE);
         discardConsumedWatermarks();
         long arrivedPosition = connection.getArrivedPosition();
         if (arrivedPosition > lastWatermarkPosition && watermarkPositions.size() < MAX_WATERMARK_COUNT) {

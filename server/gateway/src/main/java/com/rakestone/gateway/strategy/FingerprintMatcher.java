@@ -1,5 +1,6 @@
 package com.rakestone.gateway.strategy;
 
+import com.rakestone.protocol.sbe.CancelAllDecoder;
 import com.rakestone.engine.strategy.Fingerprints;
 import com.rakestone.engine.strategy.RequestEntry;
 import com.rakestone.protocol.NameTable;
@@ -20,7 +21,7 @@ final class FingerprintMatcher {
 
     /** {@code type} and {@code body} are those of a {@link Request}. */
     boolean matchesRequest(long fingerprint, int type, DirectBuffer body) {
-        return fingerprint == Fingerprints.SHED_REQUEST
+        return (fingerprint == Fingerprints.SHED_REQUEST && type != CancelAllDecoder.TEMPLATE_ID)
                 || switch (type) {
                     case ShedRunDecoder.TEMPLATE_ID -> false;
                     case NewOrderDecoder.TEMPLATE_ID -> matchesNewOrder(fingerprint, body);

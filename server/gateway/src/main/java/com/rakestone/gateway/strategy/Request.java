@@ -30,14 +30,19 @@ class Request {
     /** Whether its ID was above every earlier one of the strategy when it was read. Such an ID is unused. */
     boolean hasHighestId;
 
-    /** Returns whether a frame is a request with all of its required fields. */
+    /** Returns whether a frame is a request of a specified length. */
     static boolean isRequest(int type, int bodyLength) {
         return switch (type) {
-            case NewOrderDecoder.TEMPLATE_ID -> bodyLength >= NewOrderDecoder.creationTimeNsEncodingOffset();
-            case CancelOrderDecoder.TEMPLATE_ID -> bodyLength >= CancelOrderDecoder.BLOCK_LENGTH;
-            case ReplaceOrderDecoder.TEMPLATE_ID -> bodyLength >= ReplaceOrderDecoder.creationTimeNsEncodingOffset();
-            case CancelAllDecoder.TEMPLATE_ID -> bodyLength >= CancelAllDecoder.BLOCK_LENGTH;
-            case ShedRunDecoder.TEMPLATE_ID -> bodyLength >= ShedRunDecoder.BLOCK_LENGTH;
+            case NewOrderDecoder.TEMPLATE_ID ->
+                bodyLength == NewOrderDecoder.instructionsEncodingOffset()
+                        || bodyLength == NewOrderDecoder.BLOCK_LENGTH
+                        || bodyLength == NewOrderDecoder.creationTimeNsEncodingOffset();
+            case CancelOrderDecoder.TEMPLATE_ID -> bodyLength == CancelOrderDecoder.BLOCK_LENGTH;
+            case ReplaceOrderDecoder.TEMPLATE_ID ->
+                bodyLength == ReplaceOrderDecoder.BLOCK_LENGTH
+                        || bodyLength == ReplaceOrderDecoder.creationTimeNsEncodingOffset();
+            case CancelAllDecoder.TEMPLATE_ID -> bodyLength == CancelAllDecoder.BLOCK_LENGTH;
+            case ShedRunDecoder.TEMPLATE_ID -> bodyLength == ShedRunDecoder.BLOCK_LENGTH;
             default -> false;
         };
     }

@@ -121,7 +121,7 @@ final class RetryFilter {
         while (!orderedRequests.isEmpty() && tryDispatchOrDefer(orderedRequests.element())) {
             orderedRequests.remove();
         }
-        while (!unansweredRetries.isEmpty() && responder.isOutcomeSent(unansweredRetries.element().lookup)) {
+        while (!unansweredRetries.isEmpty() && isAnswerable(unansweredRetries.element())) {
             answerRetries(unansweredRetries.remove());
         }
         return initialCount - queuedCount;
@@ -170,10 +170,22 @@ final class RetryFilter {
         }
     }
 
+    private boolean isAnswerable(QueuedRequest retry) {
+        return responder.isOutcomeSent(retry.lookup)
+                && (!RetryResponder.needsStateMachine(retry, retry.lookup) || journal.hasCapacity(retry));
+    }
+
     /** One lookup answers {@code first} and each duplicate that waits for its ID. */
     private void answerRetries(QueuedRequest first) {
         long clientOrderId = first.getClientOrderId();
         for (QueuedRequest retry = first; retry != null; retry = pendingIds.releaseId(clientOrderId)) {
+            if (RetryResponder.needsStateMachine(retry, first.lookup)) {
+                // Its ID stays pending until the answer, which then releases the next duplicate.
+                responder.deferAnswer(first.lookup);
+                journal.appendRequest(retry);
+                freeRequest(retry);
+                return;
+            }
             responder.sendAnswer(retry, first.lookup);
             freeRequest(retry);
         }

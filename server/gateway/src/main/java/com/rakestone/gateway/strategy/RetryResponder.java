@@ -1,5 +1,7 @@
 package com.rakestone.gateway.strategy;
 
+import org.agrona.collections.Long2ObjectHashMap;
+import com.rakestone.engine.strategy.Fingerprints;
 import com.rakestone.gateway.lookup.Lookup;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.EventCodec;
@@ -15,6 +17,9 @@ final class RetryResponder {
     private final FingerprintMatcher matcher = new FingerprintMatcher();
     private final Event answer = new Event();
     private final UnsafeBuffer frame = new UnsafeBuffer(new byte[EventCodec.MAX_FRAME_LENGTH]);
+
+    /** By ID: the original outcomes of the requests that the state machine is comparing. */
+    private final Long2ObjectHashMap<Event> deferredOutcomes = new Long2ObjectHashMap<>();
 
     // Since the last RetryCountsEntry.
     private int retryCount;
@@ -33,17 +38,44 @@ final class RetryResponder {
         return events.hasSent(lookup.getOutcome().sequence);
     }
 
+    /** An amendment under a shed run's last ID is no retry if it names an open order, which only the state machine knows. */
+    static boolean needsStateMachine(QueuedRequest request, Lookup lookup) {
+        return lookup.getFingerprint() == Fingerprints.SHED_REQUEST && request.hasTarget();
+    }
+
+    /** Must precede the entry of a request that {@link #needsStateMachine}. */
+    void deferAnswer(Lookup lookup) {
+        deferredOutcomes.put(lookup.getOutcome().clientOrderId, lookup.getOutcome().copy());
+    }
+
+    /** Returns false unless the state machine's unsequenced answer of {@code type} belongs to a deferred one. */
+    boolean trySendDeferredAnswer(long clientOrderId, EventType type) {
+        Event outcome = deferredOutcomes.isEmpty() ? null : deferredOutcomes.remove(clientOrderId);
+        if (outcome != null) {
+            sendAnswerFrame(outcome, type != EventType.ID_CONFLICT);
+        }
+        return outcome != null;
+    }
+
     void sendAnswer(QueuedRequest request, Lookup lookup) {
         Event outcome = lookup.getOutcome();
-        if (matcher.matchesRequest(lookup.getFingerprint(), request.type, request.body)) {
-            answer.copyFrom(outcome).sequence = 0;
+        boolean isRetry = matcher.matchesRequest(lookup.getFingerprint(), request.type, request.body);
+        if (isRetry) {
             retryCount++;
+        } else {
+            conflictCount++;
+            lastConflictId = outcome.clientOrderId;
+        }
+        sendAnswerFrame(outcome, isRetry);
+    }
+
+    private void sendAnswerFrame(Event outcome, boolean isRetry) {
+        if (isRetry) {
+            answer.copyFrom(outcome).sequence = 0;
         } else {
             answer.reset(EventType.ID_CONFLICT, outcome.clientOrderId);
             answer.journalIndex = outcome.journalIndex;
             answer.journalTimeNs = outcome.journalTimeNs;
-            conflictCount++;
-            lastConflictId = outcome.clientOrderId;
         }
         EventCodec.encodeFrame(answer, frame.byteArray(), 0);
         outbox.sendFrame(frame, 0);

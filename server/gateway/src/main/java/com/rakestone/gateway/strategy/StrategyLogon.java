@@ -168,7 +168,7 @@ final class StrategyLogon implements RetryFilter.Journal {
         if (isObserver() || hasDayEnded()) {
             return;
         }
-        if (sequence == 0) {
+        if (sequence == 0 && !retryResponder.trySendDeferredAnswer(eventFields.clientOrderId(), eventFields.type())) {
             outbox.sendFrame(buffer, frameOffset);
         }
         if (sequence == 0 || Event.isOutcome(eventFields.type())) {

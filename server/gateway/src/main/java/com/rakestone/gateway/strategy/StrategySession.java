@@ -1,5 +1,7 @@
 package com.rakestone.gateway.strategy;
 
+import com.rakestone.protocol.sbe.ImageReplaceDecoder;
+import com.rakestone.protocol.sbe.ClockProbeEncoder;
 import com.rakestone.engine.api.ReferenceSnapshot;
 import com.rakestone.gateway.pipeline.LogoutFrames;
 import com.rakestone.gateway.pipeline.Notification;
@@ -22,7 +24,6 @@ import com.rakestone.protocol.sbe.Role;
 import com.rakestone.protocol.sbe.RoleAnnouncementEncoder;
 import com.rakestone.protocol.sbe.ScopeLimitNoticeDecoder;
 import com.rakestone.protocol.sbe.ShedRunDecoder;
-import com.rakestone.protocol.sbe.StrategyHeartbeatDecoder;
 import com.rakestone.protocol.sbe.WallClockOffsetDecoder;
 import com.rakestone.transport.Connection;
 import com.rakestone.transport.FrameHandler;
@@ -157,6 +158,7 @@ final class StrategySession implements FrameHandler, AutoCloseable {
         if (isAnnouncementDue) {
             announceRole();
         }
+        creationTimes.sendDueProbe();
         outbox.drainBacklog();
         if (connection.isOpen()) {
             image.requestDuePart();
@@ -170,27 +172,27 @@ final class StrategySession implements FrameHandler, AutoCloseable {
             // The strategy is reading, although its heartbeats may be waiting behind a request.
             silenceTimer.restart();
         }
-        return byteCount > Frame.HEADER_LENGTH + RoleAnnouncementEncoder.BLOCK_LENGTH;
+        return byteCount > 2 * Frame.HEADER_LENGTH + RoleAnnouncementEncoder.BLOCK_LENGTH + ClockProbeEncoder.BLOCK_LENGTH;
     }
 
     @Override
     public boolean onFrame(int type, DirectBuffer buffer, int offset, int length) {
-        boolean isHeartbeat = type == StrategyHeartbeatDecoder.TEMPLATE_ID;
+        boolean isHeartbeat = CreationTimes.isClockFrame(type, length);
         if (!isHeartbeat && isBlockedByUnreadFrames()) {
             // Every poll delivers this frame again, so it does not show that the strategy still runs.
             return false;
         }
         silenceTimer.restart();
         if (isHeartbeat) {
-            creationTimes.onHeartbeat(buffer, offset, length);
+            creationTimes.onClockFrame(type, buffer, offset, length);
             return true;
         }
         boolean isConsumed = true;
         if (Request.isRequest(type, length) && (type != ShedRunDecoder.TEMPLATE_ID || stage.supportsShedRuns())) {
             isConsumed = offerRequest(type, buffer, offset, length);
-        } else if (type == LogonDecoder.TEMPLATE_ID && length >= LogonDecoder.BLOCK_LENGTH) {
+        } else if (type == LogonDecoder.TEMPLATE_ID && length == LogonDecoder.BLOCK_LENGTH) {
             handleLogon(new LogonDecoder().wrap(buffer, offset, length, 0));
-        } else if (type == JournalGenerationDecoder.TEMPLATE_ID && length >= JournalGenerationDecoder.BLOCK_LENGTH) {
+        } else if (type == JournalGenerationDecoder.TEMPLATE_ID && length == JournalGenerationDecoder.BLOCK_LENGTH) {
             statedGeneration = new JournalGenerationDecoder()
                     .wrap(buffer, offset, length, 0)
                     .journalGeneration();
@@ -380,7 +382,8 @@ final class StrategySession implements FrameHandler, AutoCloseable {
             outbox.sendImageOrder(buffer, frameOffset);
             return;
         }
-        if (isRiskNotice(type) && !eventFormat.hasCache()) {
+        if ((isRiskNotice(type) && !eventFormat.hasCache())
+                || (needsVersion4(type) && connection.getProtocolVersion() < FrameOutbox.VERSION_4)) {
             return;
         }
         if (type == LogoutDecoder.TEMPLATE_ID
@@ -413,6 +416,10 @@ final class StrategySession implements FrameHandler, AutoCloseable {
             }
             clearLogon();
         }
+    }
+
+    private boolean needsVersion4(int type) {
+        return type == ImageReplaceDecoder.TEMPLATE_ID || (type == WallClockOffsetDecoder.TEMPLATE_ID && !isObserving);
     }
 
     private static boolean isRiskNotice(int type) {

@@ -299,6 +299,10 @@ final class StrategyFixture {
         }
     }
 
+    void publishUnsequencedAnswer(EventType type, long clientOrderId) {
+        notifyStage(new Event().reset(type, clientOrderId));
+    }
+
     boolean isOnDiskOnly(long sequence) {
         return eventStore.createNonBlockingReader().read(TRADING_DAY, STRATEGY_ID, sequence, 1, event -> {})
                 == EventReader.NOT_IN_MEMORY;

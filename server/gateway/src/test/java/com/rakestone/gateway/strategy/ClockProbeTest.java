@@ -1,0 +1,50 @@
+package com.rakestone.gateway.strategy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+class ClockProbeTest {
+    private static final long INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(50);
+    private static final long DELAY_NS = TimeUnit.SECONDS.toNanos(2);
+
+    private final ClockOffset clockOffset = new ClockOffset(false);
+    private long clientTimeNs = Long.MAX_VALUE - DELAY_NS;
+    private long gatewayTimeNs = -DELAY_NS;
+
+    @Test
+    void uplinkDelayFromTheStartCountsAsAge() {
+        assertThat(measureAge(DELAY_NS, 0)).isEqualTo(DELAY_NS - ClockOffset.MAX_TRANSIT_TIME_NS);
+    }
+
+    @Test
+    void backlogOfEventsDoesNotCountAsAge() {
+        measureAge(0, 0);
+
+        assertThat(measureAge(0, DELAY_NS)).isZero();
+    }
+
+    @Test
+    void boundFollowsAStepOfEitherClock() {
+        measureAge(0, 0);
+        gatewayTimeNs += DELAY_NS;
+        assertThat(measureAge(0, 0)).isZero();
+        clientTimeNs += DELAY_NS;
+        assertThat(measureAge(0, 0)).isZero();
+
+        assertThat(measureAge(DELAY_NS, 0)).isEqualTo(DELAY_NS - ClockOffset.MAX_TRANSIT_TIME_NS);
+    }
+
+    /** Exchanges heartbeats and probes for 10 s, and returns the age of an order that arrives with the last heartbeat. */
+    private long measureAge(long uplinkDelayNs, long downlinkDelayNs) {
+        for (int count = 0; count < 200; count++) {
+            clientTimeNs += INTERVAL_NS;
+            gatewayTimeNs += INTERVAL_NS;
+            clockOffset.addLowerBound(gatewayTimeNs - downlinkDelayNs - clientTimeNs);
+            clockOffset.addSample(clientTimeNs - uplinkDelayNs, gatewayTimeNs);
+            clockOffset.onDrained();
+        }
+        return gatewayTimeNs - clockOffset.convertToLocalTime(clientTimeNs - uplinkDelayNs);
+    }
+}
