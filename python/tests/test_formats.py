@@ -103,7 +103,9 @@ class ConfigurationTest(unittest.TestCase):
 
     def test_spare_session_is_no_default(self) -> None:
         spare = '{venue = "BRAVO", group = 2, fix = {spare_for = 9}},'
-        configuration = self.read_configuration(CONFIGURATION.replace('{venue = "CHARLIE"', spare + '{venue = "CHARLIE"'))
+        configuration = self.read_configuration(
+            CONFIGURATION.replace('{venue = "CHARLIE"', spare + '{venue = "CHARLIE"')
+        )
         self.assertEqual(configuration.routes["BRAVO"], Route(2, 1))
 
     def test_representation_omits_the_secret(self) -> None:

@@ -15,10 +15,14 @@ class Protocol4Test(SessionTestCase):
         self.primary.epoch = 3
         self.wait_until(lambda _: self.primary.logons)
         for start_time_ns, offset_ns in ((0, 100), (50, 900)):
-            self.primary.send_frame(MessageType.WALL_CLOCK_OFFSET, _wire.WALL_CLOCK_OFFSET.pack(start_time_ns, offset_ns))
+            self.primary.send_frame(
+                MessageType.WALL_CLOCK_OFFSET, _wire.WALL_CLOCK_OFFSET.pack(start_time_ns, offset_ns)
+            )
         self.primary.accept_logon()
         self.primary.send_frame(MessageType.RISK_STATUS_END, _wire.RISK_STATUS_END.pack(900))
-        self.primary.send_frame(MessageType.IMAGE_ORDER, _wire.IMAGE_ORDER.pack(1, 3, 10, 0, 5, b"A", b"X", 1, Side.BUY, TimeInForce.DAY))
+        self.primary.send_frame(
+            MessageType.IMAGE_ORDER, _wire.IMAGE_ORDER.pack(1, 3, 10, 0, 5, b"A", b"X", 1, Side.BUY, TimeInForce.DAY)
+        )
         for replace_id, is_pending in ((4, True), (3, False), (2, False)):
             self.primary.send_frame(MessageType.IMAGE_REPLACE, _wire.IMAGE_REPLACE.pack(1, replace_id, is_pending))
         self.primary.send_frame(MessageType.IMAGE_END)

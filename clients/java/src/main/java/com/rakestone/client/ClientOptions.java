@@ -1,10 +1,10 @@
 package com.rakestone.client;
 
-import com.rakestone.protocol.sbe.Role;
 import static com.rakestone.protocol.Arguments.requireRange;
 
 import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.WireProtocol;
+import com.rakestone.protocol.sbe.Role;
 import com.rakestone.transport.Credential;
 import com.rakestone.transport.tls.TlsClient;
 import java.time.Duration;
@@ -69,7 +69,18 @@ public record ClientOptions(
             int bufferCapacity,
             Optional<OrderCache> cache,
             TlsClient tls) {
-        this(credential, routes, resumePoints, isObserver, isManual, cancelOnDisconnectGracePeriod, maxPendingRequests, bufferCapacity, cache, tls, false);
+        this(
+                credential,
+                routes,
+                resumePoints,
+                isObserver,
+                isManual,
+                cancelOnDisconnectGracePeriod,
+                maxPendingRequests,
+                bufferCapacity,
+                cache,
+                tls,
+                false);
     }
 
     /** Creates options without a cache or a CA file. */

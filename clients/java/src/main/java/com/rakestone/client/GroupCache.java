@@ -45,7 +45,9 @@ final class GroupCache {
     void applyEvent(Event event) {
         updatePositions(event);
         event.order = orders.applyEvent(event);
-        event.wallClockNs = offsets.isEmpty() ? riskStatus.toWallClockNs(event.journalTimeNs) : offsets.toWallClockNs(event.journalTimeNs);
+        event.wallClockNs = offsets.isEmpty()
+                ? riskStatus.toWallClockNs(event.journalTimeNs)
+                : offsets.toWallClockNs(event.journalTimeNs);
     }
 
     void updatePositions(Event event) {

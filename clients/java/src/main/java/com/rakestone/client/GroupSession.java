@@ -1,7 +1,5 @@
 package com.rakestone.client;
 
-import java.util.concurrent.TimeUnit;
-import org.agrona.concurrent.NanoClock;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.EventCodec;
 import com.rakestone.protocol.TradingDays;
@@ -10,10 +8,11 @@ import com.rakestone.protocol.sbe.LogonAcceptedDecoder;
 import com.rakestone.protocol.sbe.LogoutDecoder;
 import com.rakestone.protocol.sbe.LogoutReason;
 import com.rakestone.protocol.sbe.RefusalReason;
-import com.rakestone.protocol.sbe.Role;
 import com.rakestone.transport.TransportContext;
 import com.rakestone.transport.WritePacer;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.agrona.concurrent.NanoClock;
 import org.jspecify.annotations.Nullable;
 
 /** A strategy's session with one group. It follows the primary, delivers events in sequence and resends requests. */

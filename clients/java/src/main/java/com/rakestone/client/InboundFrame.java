@@ -1,14 +1,14 @@
 package com.rakestone.client;
 
-import com.rakestone.protocol.sbe.ClockProbeDecoder;
-import com.rakestone.protocol.sbe.ImageReplaceDecoder;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.EventCodec;
+import com.rakestone.protocol.sbe.ClockProbeDecoder;
 import com.rakestone.protocol.sbe.CurrentTradingDayDecoder;
 import com.rakestone.protocol.sbe.HaltNoticeDecoder;
 import com.rakestone.protocol.sbe.ImageEndDecoder;
 import com.rakestone.protocol.sbe.ImageOrderDecoder;
 import com.rakestone.protocol.sbe.ImagePositionDecoder;
+import com.rakestone.protocol.sbe.ImageReplaceDecoder;
 import com.rakestone.protocol.sbe.JournalGenerationDecoder;
 import com.rakestone.protocol.sbe.LimitsNoticeDecoder;
 import com.rakestone.protocol.sbe.LogonAcceptedDecoder;

@@ -4,9 +4,7 @@ import com.rakestone.protocol.Event;
 import com.rakestone.protocol.OrderInstructions;
 import com.rakestone.protocol.OrderState;
 import com.rakestone.protocol.sbe.NamedAckEventDecoder;
-import com.rakestone.protocol.sbe.WallClockOffsetDecoder;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /** With an observer key: one group's orders, as their acks state them. An ack has no instructions. */

@@ -2,7 +2,6 @@ package com.rakestone.client;
 
 import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.sbe.ClockReplyEncoder;
-import org.agrona.concurrent.NanoClock;
 import com.rakestone.protocol.sbe.RefusalReason;
 import com.rakestone.protocol.sbe.StrategyHeartbeatEncoder;
 import com.rakestone.transport.BufferSizes;
@@ -13,6 +12,7 @@ import com.rakestone.transport.TransportContext;
 import java.net.InetSocketAddress;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import org.agrona.concurrent.NanoClock;
 import org.jspecify.annotations.Nullable;
 
 /** The connection to one replica: it reconnects, sends heartbeats, detects silence and tracks the announced epoch. */
@@ -137,7 +137,10 @@ final class ReplicaLink implements AutoCloseable {
     /** Lets the replica tell a lasting delay from the offset between the two clocks. */
     void answerClockProbe(long gatewayTimeNs) {
         if (getConnection().getSendSpace() >= Frame.HEADER_LENGTH + ClockReplyEncoder.BLOCK_LENGTH) {
-            getConnection().claimMessage(clockReply).gatewayTimeNs(gatewayTimeNs).receiveTimeNs(clock.nanoTime());
+            getConnection()
+                    .claimMessage(clockReply)
+                    .gatewayTimeNs(gatewayTimeNs)
+                    .receiveTimeNs(clock.nanoTime());
         }
     }
 

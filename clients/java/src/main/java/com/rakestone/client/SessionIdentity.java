@@ -4,7 +4,6 @@ import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.sbe.JournalGenerationEncoder;
 import com.rakestone.protocol.sbe.LogonAcceptedDecoder;
 import com.rakestone.protocol.sbe.LogonEncoder;
-import com.rakestone.protocol.sbe.Role;
 import com.rakestone.transport.Connection;
 import java.time.Duration;
 import java.util.Optional;
@@ -72,8 +71,7 @@ final class SessionIdentity {
                 .observer(options.isObserver() || isReadingEarlierDay)
                 .manual(options.isManual())
                 .stateImage(needsStateImage && !isReadingEarlierDay)
-                .cache(options.cache().isPresent()
-                        || options.hasObservedOrders())
+                .cache(options.cache().isPresent() || options.hasObservedOrders())
                 .executionHistory(needsExecutionHistory())
                 .cancelOnDisconnect(gracePeriod.isPresent());
         return true;

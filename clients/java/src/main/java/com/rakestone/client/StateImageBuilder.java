@@ -1,9 +1,9 @@
 package com.rakestone.client;
 
-import com.rakestone.protocol.sbe.ImageReplaceDecoder;
 import com.rakestone.protocol.OrderInstructions;
 import com.rakestone.protocol.sbe.ImageOrderDecoder;
 import com.rakestone.protocol.sbe.ImagePositionDecoder;
+import com.rakestone.protocol.sbe.ImageReplaceDecoder;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

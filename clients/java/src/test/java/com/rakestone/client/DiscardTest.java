@@ -1,6 +1,5 @@
 package com.rakestone.client;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.protocol.OrderState;
@@ -8,6 +7,7 @@ import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.ImageEndEncoder;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Order 41 is sent and unanswered. */
 class DiscardTest {

@@ -1,10 +1,10 @@
 package com.rakestone.client;
 
-import com.rakestone.transport.tls.TlsClient;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.transport.TransportContext;
+import com.rakestone.transport.tls.TlsClient;
 import java.time.Duration;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
@@ -19,7 +19,8 @@ class SlowStrategyTest {
         TransportContext context = fixture.network.createContext("strategy", new SplittableRandom(1));
         GroupRoute route = fixture.routes.get(0);
         ClientOptions options = ClientOptions.builder(ClientFixture.STRATEGY_KEY, fixture.routes)
-                .tls(TlsClient.PLAINTEXT).build();
+                .tls(TlsClient.PLAINTEXT)
+                .build();
         ReplicaLink link = new ReplicaLink(context, route.replicaAddresses().get(0), options, false);
         PathSelector paths = new PathSelector(new ReplicaLink[] {link}, false);
 

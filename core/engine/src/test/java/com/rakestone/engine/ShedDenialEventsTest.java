@@ -9,7 +9,9 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ShedDenialEventsTest {
     @Test
-    @ExpectedToFail(value = "only the last ID of a shed run has a sequenced denial", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "only the last ID of a shed run has a sequenced denial",
+            withExceptions = AssertionError.class)
     void everyShedOrderHasASequencedDenial() {
         EngineFixture fixture = new EngineFixture();
         ShedRunEntryEncoder run = new ShedRunEntryEncoder()
@@ -20,6 +22,8 @@ class ShedDenialEventsTest {
                 .clientOrderId(3)
                 .endsWithOrder((short) 1);
 
-        assertThat(fixture.applyEntry(run)).extracting(event -> event.clientOrderId).containsExactly(1L, 2L, 3L);
+        assertThat(fixture.applyEntry(run))
+                .extracting(event -> event.clientOrderId)
+                .containsExactly(1L, 2L, 3L);
     }
 }

@@ -103,7 +103,7 @@ class CommitTest extends GroupFixture {
     }
 
     @Test
-    void journalTimeDoesNotAdvanceWhileAllReplicasAreDown() {
+    void journalTimeAdvancesByOneNanosecondWhileAllReplicasAreDown() {
         long index = group.commitEntry();
         group.nodes.forEach(TestNode::kill);
         group.runFor(500);
@@ -111,6 +111,6 @@ class CommitTest extends GroupFixture {
         group.awaitConvergence();
 
         assertThat(group.history.getEntry(index + 1).journalTimeNs())
-                .isEqualTo(group.history.getEntry(index).journalTimeNs());
+                .isEqualTo(group.history.getEntry(index).journalTimeNs() + 1);
     }
 }

@@ -1,20 +1,20 @@
 package com.rakestone.cli;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+
 import com.rakestone.client.GatewayClient;
+import com.rakestone.config.ClusterBuilder;
 import com.rakestone.config.StrategyClients;
 import com.rakestone.config.StrategyConfiguration;
-import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import com.rakestone.config.ClusterBuilder;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The exit codes and the output of the commands that connect as a strategy. */
 @Tag("slow")
@@ -22,7 +22,9 @@ class StrategyCommandsTest extends ClusterTestBase {
     @Override
     ClusterBuilder configureCluster(ClusterBuilder builder) {
         List<StrategyConfiguration> strategies = List.of(
-                new StrategyConfiguration(1, List.of("ACCOUNT1")), new StrategyConfiguration(2, List.of("ACCOUNT2")), new StrategyConfiguration(3, List.of("ACCOUNT2", "ACCOUNT3")));
+                new StrategyConfiguration(1, List.of("ACCOUNT1")),
+                new StrategyConfiguration(2, List.of("ACCOUNT2")),
+                new StrategyConfiguration(3, List.of("ACCOUNT2", "ACCOUNT3")));
         return builder.strategies(strategies).addOverrides(List.of("gateway.spin=off"));
     }
 
@@ -30,7 +32,8 @@ class StrategyCommandsTest extends ClusterTestBase {
     void orderShowHasARejectedReplaceAndFindsTheOrderByItsId() {
         run("order submit --strategy 2 --id 1 --venue ALPHA --symbol SYM1 --side BUY --quantity 10 --price 95 --post-only --wait 30")
                 .expectDone();
-        run("order replace --strategy 2 --id 2 --orig-id 1 --quantity 10 --price 105 --wait 30").expectRefusal("REPLACE_REJECTED");
+        run("order replace --strategy 2 --id 2 --orig-id 1 --quantity 10 --price 105 --wait 30")
+                .expectRefusal("REPLACE_REJECTED");
 
         for (int id = 1; id <= 2; id++) {
             run("order show --strategy 2 --id " + id).expectDone().expectOutput("ACCEPTED", "REPLACE_REJECTED", "OPEN");
@@ -49,7 +52,9 @@ class StrategyCommandsTest extends ClusterTestBase {
     }
 
     @Test
-    @ExpectedToFail(value = "a command that sends a request supersedes the running instance", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "a command that sends a request supersedes the running instance",
+            withExceptions = AssertionError.class)
     void orderCommandLeavesTheRunningInstanceConnected() {
         try (GatewayClient client = connectStrategy(3)) {
             run("order cancel-all --strategy 3 --wait 0.01");
@@ -78,13 +83,16 @@ class StrategyCommandsTest extends ClusterTestBase {
 
     private GatewayClient connectStrategy(int strategyId) {
         GatewayClient client = GatewayClient.connect(
-                StrategyClients.buildOptions(cluster.getConfiguration(), strategyId).build(), (groupId, event) -> {});
+                StrategyClients.buildOptions(cluster.getConfiguration(), strategyId)
+                        .build(),
+                (groupId, event) -> {});
         assertThat(client.awaitReady(TIMEOUT)).isTrue();
         return client;
     }
 
     private static void awaitRoundTrip(GatewayClient client) {
         client.cancelAll(client.allocateClientOrderId());
-        assertThat(client.pollUntil(() -> client.getPendingRequestCount() == 0, TIMEOUT)).isTrue();
+        assertThat(client.pollUntil(() -> client.getPendingRequestCount() == 0, TIMEOUT))
+                .isTrue();
     }
 }

@@ -1,16 +1,15 @@
 package com.rakestone.engine.order;
 
-import com.rakestone.protocol.sbe.ImageReplaceEncoder;
-import com.rakestone.engine.state.OrderExtensionTable;
-import com.rakestone.engine.state.ReplaceChainTable;
-import com.rakestone.engine.table.Column;
-import com.rakestone.engine.table.SlotTable;
 import static com.rakestone.protocol.Frame.HEADER_LENGTH;
 
 import com.rakestone.engine.api.EngineOutput;
+import com.rakestone.engine.state.OrderExtensionTable;
 import com.rakestone.engine.state.OrderTable;
 import com.rakestone.engine.state.PositionTable;
+import com.rakestone.engine.state.ReplaceChainTable;
 import com.rakestone.engine.state.State;
+import com.rakestone.engine.table.Column;
+import com.rakestone.engine.table.SlotTable;
 import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.LittleEndian;
 import com.rakestone.protocol.OrderInstructions;
@@ -18,6 +17,7 @@ import com.rakestone.protocol.OrderTerms;
 import com.rakestone.protocol.sbe.ImageEndEncoder;
 import com.rakestone.protocol.sbe.ImageOrderEncoder;
 import com.rakestone.protocol.sbe.ImagePositionEncoder;
+import com.rakestone.protocol.sbe.ImageReplaceEncoder;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** Emits a strategy's open orders and its accounts' positions as wire frames. */

@@ -172,6 +172,7 @@ public final class LogonHandler {
     private boolean checkEndedDayInstance(LogonEntryDecoder entry) {
         return !state.group.isActive(Rule.SUPERSESSION_OUTLASTS_DAY)
                 || entry.flags().observer()
+                || entry.tradingDay() == 0
                 || entry.tradingDay() == state.group.getTradingDay()
                 || !strategies.isSet(entry.strategyId(), StrategyTable.INSTANCE_ID)
                 || checkSupersession(entry);
@@ -281,7 +282,11 @@ public final class LogonHandler {
             notifier.sendStatus(strategyId);
         }
         if (entry.flags().stateImage()) {
-            images.startImage(strategyId, entry.connectionToken(), entry.flags().observer(), entry.flags().cache());
+            images.startImage(
+                    strategyId,
+                    entry.connectionToken(),
+                    entry.flags().observer(),
+                    entry.flags().cache());
         }
     }
 

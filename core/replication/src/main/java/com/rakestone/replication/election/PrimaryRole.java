@@ -135,8 +135,8 @@ public final class PrimaryRole extends VotingRole {
         long nowNs = hasBatchTime ? batchTimeNs : context.clock().readMonotonicNs();
         long wallClockTimeNs = hasBatchTime ? batchWallClockTimeNs : wallClock.nanoTime();
         long firstIndex = log.journal.getLastIndex() + 1;
-        Batch batch = batchBuilder.seal(
-                epoch, firstIndex, log.journalEditor.computeJournalTimeNs(nowNs), wallClockTimeNs);
+        Batch batch =
+                batchBuilder.seal(epoch, firstIndex, log.journalEditor.computeJournalTimeNs(nowNs), wallClockTimeNs);
         if (!log.journalEditor.append(batch, nowNs)) {
             throw new IllegalStateException(
                     "The journal had capacity but refused the batch at firstIndex " + firstIndex);

@@ -1,20 +1,19 @@
 package com.rakestone.cli.strategy;
 
-import com.rakestone.client.ClientOptions;
-import com.rakestone.client.ClientTerminatedException;
-import com.rakestone.client.TerminationReason;
-import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.admin.AdminException;
 import com.rakestone.admin.AdminJson;
 import com.rakestone.admin.Outcome;
 import com.rakestone.cli.ExitCodes;
 import com.rakestone.cli.Report;
+import com.rakestone.client.ClientOptions;
+import com.rakestone.client.ClientTerminatedException;
 import com.rakestone.client.GatewayClient;
 import com.rakestone.client.GroupRoute;
 import com.rakestone.client.StateImage;
+import com.rakestone.client.TerminationReason;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.OrderInstructions;
-import com.rakestone.protocol.sbe.EventType;
+import com.rakestone.protocol.sbe.Reason;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;

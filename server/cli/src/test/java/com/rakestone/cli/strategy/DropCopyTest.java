@@ -1,22 +1,22 @@
 package com.rakestone.cli.strategy;
 
-import com.rakestone.client.GatewayClient;
-import com.rakestone.client.OrderCache;
-import java.time.Instant;
-import com.rakestone.simulation.cluster.GatewayNode;
-import com.rakestone.simulation.cluster.ClusterListener;
-import com.rakestone.engine.api.HaltTarget;
 import static com.rakestone.cli.strategy.DropCopyFixture.ACCOUNT;
 import static com.rakestone.cli.strategy.DropCopyFixture.CROSSING_PRICE;
 import static com.rakestone.cli.strategy.DropCopyFixture.RESTING_PRICE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.rakestone.client.GatewayClient;
+import com.rakestone.client.OrderCache;
 import com.rakestone.config.Layout;
 import com.rakestone.engine.api.Command;
+import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.protocol.VersionRange;
 import com.rakestone.protocol.Versions;
+import com.rakestone.simulation.cluster.ClusterListener;
 import com.rakestone.simulation.cluster.ClusterOptions;
+import com.rakestone.simulation.cluster.GatewayNode;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

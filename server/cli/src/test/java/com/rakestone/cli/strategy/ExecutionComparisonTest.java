@@ -1,34 +1,34 @@
 package com.rakestone.cli.strategy;
 
-import com.rakestone.simulation.cluster.ClusterListener;
-import com.rakestone.client.ClientListener;
-import com.rakestone.simulation.cluster.SimulatedCluster;
-import com.rakestone.client.OrderCache;
-import com.rakestone.client.GatewayClient;
-import com.rakestone.config.Layout;
-import com.rakestone.simulation.cluster.ClusterOptions;
-import com.rakestone.config.ClusterBuilder;
-import com.rakestone.client.ClientTerminatedException;
-import com.rakestone.client.TerminationReason;
-import com.rakestone.simulation.cluster.ReplicaGroup;
-import com.rakestone.client.PositionCheckpoint;
-import com.rakestone.simulation.cluster.GatewayNode;
-import com.rakestone.config.SessionConfiguration;
-import com.rakestone.gateway.Backup;
-import com.rakestone.client.GroupRoute;
-import com.rakestone.config.StrategyClients;
-import com.rakestone.audit.replay.GroupJournal;
-import com.rakestone.storage.memory.MemoryDisk;
-import com.rakestone.audit.replay.ReplicaJournal;
-import com.rakestone.config.csv.CsvWriter;
-import com.rakestone.audit.trail.TrailExport;
-import com.rakestone.audit.replay.ReplayOptions;
-import com.rakestone.protocol.TradingDays;
-import com.rakestone.eventstore.EventStoreOptions;
-import com.rakestone.protocol.Event;
 import static com.rakestone.cli.strategy.DropCopyFixture.ACCOUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.rakestone.audit.replay.GroupJournal;
+import com.rakestone.audit.replay.ReplayOptions;
+import com.rakestone.audit.replay.ReplicaJournal;
+import com.rakestone.audit.trail.TrailExport;
+import com.rakestone.client.ClientListener;
+import com.rakestone.client.ClientTerminatedException;
+import com.rakestone.client.GatewayClient;
+import com.rakestone.client.GroupRoute;
+import com.rakestone.client.OrderCache;
+import com.rakestone.client.PositionCheckpoint;
+import com.rakestone.client.TerminationReason;
+import com.rakestone.config.ClusterBuilder;
+import com.rakestone.config.Layout;
+import com.rakestone.config.SessionConfiguration;
+import com.rakestone.config.StrategyClients;
+import com.rakestone.config.csv.CsvWriter;
+import com.rakestone.eventstore.EventStoreOptions;
+import com.rakestone.gateway.Backup;
+import com.rakestone.protocol.Event;
+import com.rakestone.protocol.TradingDays;
+import com.rakestone.simulation.cluster.ClusterListener;
+import com.rakestone.simulation.cluster.ClusterOptions;
+import com.rakestone.simulation.cluster.GatewayNode;
+import com.rakestone.simulation.cluster.ReplicaGroup;
+import com.rakestone.simulation.cluster.SimulatedCluster;
+import com.rakestone.storage.memory.MemoryDisk;
 import java.io.StringWriter;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -90,20 +90,27 @@ class ExecutionComparisonTest implements ClusterListener, ClientListener {
         closeDay();
 
         List<Execution> expected = readLedgers();
-        assertThat(expected).hasSizeGreaterThan(50).anyMatch(execution -> execution.type().equals("BUSTED"));
+        assertThat(expected)
+                .hasSizeGreaterThan(50)
+                .anyMatch(execution -> execution.type().equals("BUSTED"));
         assertThat(readDropCopy()).as("drop copy after %s", disruptions).containsExactlyInAnyOrderElementsOf(expected);
         assertThat(fixture.printer.listOmissions()).isEmpty();
-        assertThat(replayedExecutions).as("replays after %s", disruptions).containsExactlyInAnyOrderElementsOf(expected);
+        assertThat(replayedExecutions)
+                .as("replays after %s", disruptions)
+                .containsExactlyInAnyOrderElementsOf(expected);
         assertThat(readAuditExport()).as("export after %s", disruptions).containsExactlyInAnyOrderElementsOf(expected);
-        assertThat(cache.getPosition(ACCOUNT, "AAA")).as("position after %s", disruptions).isEqualTo(sumQuantities(expected));
+        assertThat(cache.getPosition(ACCOUNT, "AAA"))
+                .as("position after %s", disruptions)
+                .isEqualTo(sumQuantities(expected));
     }
 
     @Override
     public void onStep() {
         if (isTrading && client.isReady() && random.nextInt(8) == 0) {
             long price = ClusterOptions.REFERENCE_PRICE + random.nextInt(-4, 9) * ClusterOptions.TICK_SIZE;
-            client.submitOrder(DropCopyFixture.createOrder(client.allocateClientOrderId(), ACCOUNT, random.nextInt(1, 90), price)
-                    .setVenue(random.nextBoolean() ? "ALPHA" : "BRAVO"));
+            client.submitOrder(
+                    DropCopyFixture.createOrder(client.allocateClientOrderId(), ACCOUNT, random.nextInt(1, 90), price)
+                            .setVenue(random.nextBoolean() ? "ALPHA" : "BRAVO"));
         }
         client.poll();
     }
@@ -166,16 +173,19 @@ class ExecutionComparisonTest implements ClusterListener, ClientListener {
                         .toList());
         fixture.openDay(nextDay);
         fixture.startDropCopy();
-        startClient(new OrderCache(PositionCheckpoint.ofOpeningPositions(cache.createCheckpoint().positions())));
+        startClient(new OrderCache(
+                PositionCheckpoint.ofOpeningPositions(cache.createCheckpoint().positions())));
     }
 
     /** The backup is of the day's start. Every client starts that day again. */
     private void restoreGroup(ReplicaGroup group) {
         rollDay(fixture.tradingDay + 1);
         fixture.awaitDropCopy();
-        PositionCheckpoint openingPositions = PositionCheckpoint.ofOpeningPositions(cache.createCheckpoint().positions());
+        PositionCheckpoint openingPositions =
+                PositionCheckpoint.ofOpeningPositions(cache.createCheckpoint().positions());
         fixture.stopDropCopy();
-        Backup backup = cluster.getOperator().takeBackup(group.listPeers(group.findPrimary().orElseThrow()).get(0));
+        Backup backup = cluster.getOperator()
+                .takeBackup(group.listPeers(group.findPrimary().orElseThrow()).get(0));
         tradeRandomly();
         client.close();
         group.replicas().forEach(replica -> replica.restoreBackup(backup));
@@ -211,7 +221,8 @@ class ExecutionComparisonTest implements ClusterListener, ClientListener {
                 replayedExecutions.add(new Execution(event.type.name(), event.executionId, event.quantity));
             }
         };
-        try (GatewayClient observer = fixture.createClient(1, builder -> builder.observer(true).replayFromStartOfDay(), recorder)) {
+        try (GatewayClient observer =
+                fixture.createClient(1, builder -> builder.observer(true).replayFromStartOfDay(), recorder)) {
             cluster.runUntil(() -> observer.poll() == 0 && observer.isReady());
         }
     }
@@ -232,26 +243,41 @@ class ExecutionComparisonTest implements ClusterListener, ClientListener {
         return fixture.listLines().stream()
                 .filter(line -> line.get("execution_id").asLong() != 0)
                 .map(line -> new Execution(
-                        line.get("type").asString(), line.get("execution_id").asLong(), line.get("quantity").asLong()))
+                        line.get("type").asString(),
+                        line.get("execution_id").asLong(),
+                        line.get("quantity").asLong()))
                 .toList();
     }
 
     private List<Execution> readAuditExport() {
         List<GroupJournal> journals = cluster.getGroups().stream()
                 .map(group -> {
-                    MemoryDisk disk = group.findPrimary().orElseThrow().getDisk().getFiles().copy();
+                    MemoryDisk disk = group.findPrimary()
+                            .orElseThrow()
+                            .getDisk()
+                            .getFiles()
+                            .copy();
                     return new GroupJournal(group.id(), List.of(new ReplicaJournal(disk, disk)));
                 })
                 .toList();
         StringWriter text = new StringWriter();
         try (CsvWriter csv = new CsvWriter(text, TrailExport.COLUMNS)) {
-            ReplayOptions options = new ReplayOptions(TradingDays.ALL, new MemoryDisk(), null, new EventStoreOptions(4096, 16, 1, 4, 4, 32), (journal, index) -> {});
+            ReplayOptions options = new ReplayOptions(
+                    TradingDays.ALL,
+                    new MemoryDisk(),
+                    null,
+                    new EventStoreOptions(4096, 16, 1, 4, 4, 32),
+                    (journal, index) -> {});
             TrailExport.writeRows(journals, options, 1, csv);
         }
-        List<List<String>> rows = text.toString().lines().map(line -> List.of(line.split(",", -1))).toList();
+        List<List<String>> rows = text.toString()
+                .lines()
+                .map(line -> List.of(line.split(",", -1)))
+                .toList();
         List<String> header = rows.get(0);
         return rows.stream()
-                .filter(row -> row.get(header.indexOf("category")).equals("EVENT") && !row.get(header.indexOf("execution_id")).isEmpty())
+                .filter(row -> row.get(header.indexOf("category")).equals("EVENT")
+                        && !row.get(header.indexOf("execution_id")).isEmpty())
                 .map(row -> new Execution(
                         row.get(header.indexOf("type")),
                         Long.parseLong(row.get(header.indexOf("execution_id"))),
@@ -262,7 +288,8 @@ class ExecutionComparisonTest implements ClusterListener, ClientListener {
     /** Every order is a buy. */
     private static long sumQuantities(List<Execution> executions) {
         return executions.stream()
-                .mapToLong(execution -> execution.type().equals("FILLED") ? execution.quantity() : -execution.quantity())
+                .mapToLong(
+                        execution -> execution.type().equals("FILLED") ? execution.quantity() : -execution.quantity())
                 .sum();
     }
 }

@@ -12,6 +12,7 @@ class OrderShowCommandTest {
     @ParameterizedTest
     @CsvSource({"CORRECTION, 7", "PREVIOUS_DAY, -7"})
     void onlyACorrectedFillWithANegatedIdBelongsToTheOrder(Reason reason, long expectedId) {
-        assertThat(OrderShowCommand.getRequestId(new Event().reset(EventType.FILLED, -7, reason))).isEqualTo(expectedId);
+        assertThat(OrderShowCommand.getRequestId(new Event().reset(EventType.FILLED, -7, reason)))
+                .isEqualTo(expectedId);
     }
 }

@@ -25,14 +25,16 @@ public final class ExpiredEntries {
 
     /** Returns the fields ageMs and maxAgeMs as one word. */
     public static long packAgeFields(long ageNs, long maxAgeNs) {
-        return Math.min(NANOSECONDS.toMillis(ageNs), Integer.MAX_VALUE) | (NANOSECONDS.toMillis(maxAgeNs) << Integer.SIZE);
+        return Math.min(NANOSECONDS.toMillis(ageNs), Integer.MAX_VALUE)
+                | (NANOSECONDS.toMillis(maxAgeNs) << Integer.SIZE);
     }
 
     /** Returns a buffer with exactly the expired form of the frame, whose type {@link #canExpire}. */
     public static DirectBuffer convertFrame(DirectBuffer buffer, int frameOffset, long ageNs, long maxAgeNs) {
         boolean isReplace = Frame.getType(buffer, frameOffset) == ReplaceEntryEncoder.TEMPLATE_ID;
         int bodyLength = Frame.getBodyLength(buffer, frameOffset);
-        int instructionsLength = !isReplace && bodyLength > DeadlineOrderEntryEncoder.BLOCK_LENGTH ? OrderInstructions.LENGTH : 0;
+        int instructionsLength =
+                !isReplace && bodyLength > DeadlineOrderEntryEncoder.BLOCK_LENGTH ? OrderInstructions.LENGTH : 0;
         int fieldsLength = bodyLength - instructionsLength;
         int blockLength = isReplace ? ExpiredReplaceEntryEncoder.BLOCK_LENGTH : ExpiredOrderEntryEncoder.BLOCK_LENGTH;
         byte[] frame = new byte[Frame.HEADER_LENGTH + blockLength + instructionsLength];

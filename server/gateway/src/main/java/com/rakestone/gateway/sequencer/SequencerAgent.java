@@ -1,7 +1,7 @@
 package com.rakestone.gateway.sequencer;
 
-import com.rakestone.gateway.pipeline.ExpiredEntries;
 import com.rakestone.gateway.pipeline.ChunkQueue;
+import com.rakestone.gateway.pipeline.ExpiredEntries;
 import com.rakestone.gateway.pipeline.StageChannels;
 import com.rakestone.gateway.pipeline.StrategyChannel;
 import com.rakestone.protocol.Frame;

@@ -1,10 +1,10 @@
 package com.rakestone.gateway.strategy;
 
-import com.rakestone.protocol.sbe.CancelAllDecoder;
 import com.rakestone.engine.strategy.Fingerprints;
 import com.rakestone.engine.strategy.RequestEntry;
 import com.rakestone.protocol.NameTable;
 import com.rakestone.protocol.OrderTerms;
+import com.rakestone.protocol.sbe.CancelAllDecoder;
 import com.rakestone.protocol.sbe.CancelOrderDecoder;
 import com.rakestone.protocol.sbe.NewOrderDecoder;
 import com.rakestone.protocol.sbe.ReplaceOrderDecoder;

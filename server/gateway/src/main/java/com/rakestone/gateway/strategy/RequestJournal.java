@@ -1,6 +1,5 @@
 package com.rakestone.gateway.strategy;
 
-import com.rakestone.gateway.pipeline.ExpiredEntries;
 import static com.rakestone.protocol.LittleEndian.getInt;
 import static com.rakestone.protocol.LittleEndian.putInt;
 import static com.rakestone.protocol.LittleEndian.putLong;
@@ -8,6 +7,7 @@ import static com.rakestone.protocol.LittleEndian.putShort;
 
 import com.rakestone.engine.api.ReferenceSnapshot;
 import com.rakestone.gateway.pipeline.ChunkQueue;
+import com.rakestone.gateway.pipeline.ExpiredEntries;
 import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.Names;
 import com.rakestone.protocol.OrderInstructions;

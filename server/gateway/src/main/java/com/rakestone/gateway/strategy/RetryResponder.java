@@ -1,11 +1,11 @@
 package com.rakestone.gateway.strategy;
 
-import org.agrona.collections.Long2ObjectHashMap;
 import com.rakestone.engine.strategy.Fingerprints;
 import com.rakestone.gateway.lookup.Lookup;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.EventCodec;
 import com.rakestone.protocol.sbe.EventType;
+import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** Answers one logon's requests whose ID has an outcome. Only the number of these answers is journaled. */
@@ -45,7 +45,8 @@ final class RetryResponder {
 
     /** Must precede the entry of a request that {@link #needsStateMachine}. */
     void deferAnswer(Lookup lookup) {
-        deferredOutcomes.put(lookup.getOutcome().clientOrderId, lookup.getOutcome().copy());
+        deferredOutcomes.put(
+                lookup.getOutcome().clientOrderId, lookup.getOutcome().copy());
     }
 
     /** Returns false unless the state machine's unsequenced answer of {@code type} belongs to a deferred one. */

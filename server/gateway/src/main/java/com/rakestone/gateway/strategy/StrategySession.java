@@ -1,16 +1,16 @@
 package com.rakestone.gateway.strategy;
 
-import com.rakestone.protocol.sbe.ImageReplaceDecoder;
-import com.rakestone.protocol.sbe.ClockProbeEncoder;
 import com.rakestone.engine.api.ReferenceSnapshot;
 import com.rakestone.gateway.pipeline.LogoutFrames;
 import com.rakestone.gateway.pipeline.Notification;
 import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.Versions;
+import com.rakestone.protocol.sbe.ClockProbeEncoder;
 import com.rakestone.protocol.sbe.CurrentTradingDayEncoder;
 import com.rakestone.protocol.sbe.HaltNoticeDecoder;
 import com.rakestone.protocol.sbe.ImageEndDecoder;
 import com.rakestone.protocol.sbe.ImageOrderDecoder;
+import com.rakestone.protocol.sbe.ImageReplaceDecoder;
 import com.rakestone.protocol.sbe.JournalGenerationDecoder;
 import com.rakestone.protocol.sbe.JournalGenerationEncoder;
 import com.rakestone.protocol.sbe.LimitsNoticeDecoder;
@@ -172,7 +172,8 @@ final class StrategySession implements FrameHandler, AutoCloseable {
             // The strategy is reading, although its heartbeats may be waiting behind a request.
             silenceTimer.restart();
         }
-        return byteCount > 2 * Frame.HEADER_LENGTH + RoleAnnouncementEncoder.BLOCK_LENGTH + ClockProbeEncoder.BLOCK_LENGTH;
+        return byteCount
+                > 2 * Frame.HEADER_LENGTH + RoleAnnouncementEncoder.BLOCK_LENGTH + ClockProbeEncoder.BLOCK_LENGTH;
     }
 
     @Override

@@ -36,7 +36,9 @@ class CacheRestartScenarioTest extends ClusterScenario {
         trader.awaitIdle();
 
         assertThat(trader.cache.findOrder(1).pendingRequestCount()).isOne();
-        assertThat(trader.cache.findOrder(2)).isEqualTo(trader.cache.findOrder(4)).isEqualTo(trader.cache.findOrder(1));
+        assertThat(trader.cache.findOrder(2))
+                .isEqualTo(trader.cache.findOrder(4))
+                .isEqualTo(trader.cache.findOrder(1));
         venue.setPaused(false);
         cluster.runUntil(() -> trader.cache.findOrder(1).clientOrderId() == 4);
         assertThat(trader.cache.findOrder(1).pendingRequestCount()).isZero();
@@ -48,7 +50,9 @@ class CacheRestartScenarioTest extends ClusterScenario {
         trader.client.replaceOrder("ALPHA", 2, 1, 10, CROSSING_PRICE);
         trader.client.flush();
         trader.setPaused(true);
-        cluster.getNetwork().getLink(primary.getHost(), "caching-1").setDelayNs(Duration.ofSeconds(1).toNanos());
+        cluster.getNetwork()
+                .getLink(primary.getHost(), "caching-1")
+                .setDelayNs(Duration.ofSeconds(1).toNanos());
         long startTimeNs = cluster.getWallClockTimeNs();
         cluster.runFor(Duration.ofMillis(50));
         group.replicas().forEach(GatewayNode::losePower);
@@ -60,7 +64,11 @@ class CacheRestartScenarioTest extends ClusterScenario {
         trader.setPaused(false);
         cluster.runUntil(() -> trader.events.stream().anyMatch(event -> event.type == EventType.FILLED));
 
-        Event fill = trader.events.stream().filter(event -> event.type == EventType.FILLED).findFirst().orElseThrow();
-        assertThat(fill.wallClockNs).isBetween(startTimeNs, startTimeNs + Duration.ofMillis(50).toNanos());
+        Event fill = trader.events.stream()
+                .filter(event -> event.type == EventType.FILLED)
+                .findFirst()
+                .orElseThrow();
+        assertThat(fill.wallClockNs)
+                .isBetween(startTimeNs, startTimeNs + Duration.ofMillis(50).toNanos());
     }
 }

@@ -27,7 +27,10 @@ class OrderAgeScenarioTest extends ClusterScenario {
         primary.setStageStalled(Stage.SEQUENCER, true);
         trader.client.submitOrder(createOrder(2).setCreationTimeNs(creationTimeNs));
         trader.client.submitOrder(createOrder(3));
-        trader.client.submitOrder(createOrder(4).setCreationTimeNs(creationTimeNs).setUserTag("tag").setSendDeadlineNs(Long.MAX_VALUE));
+        trader.client.submitOrder(createOrder(4)
+                .setCreationTimeNs(creationTimeNs)
+                .setUserTag("tag")
+                .setSendDeadlineNs(Long.MAX_VALUE));
         trader.client.replaceOrder("ALPHA", 5, restingId, 20, RESTING_PRICE, creationTimeNs);
         cluster.runFor(Duration.ofMillis(40));
         primary.setStageStalled(Stage.SEQUENCER, false);
@@ -36,7 +39,12 @@ class OrderAgeScenarioTest extends ClusterScenario {
         trader.awaitIdle();
 
         assertThat(listOutcomeReasons(trader.events))
-                .containsExactly(Reason.ORDER_TOO_OLD, Reason.NONE, Reason.ORDER_TOO_OLD, Reason.ORDER_TOO_OLD, Reason.ORDER_TOO_OLD);
+                .containsExactly(
+                        Reason.ORDER_TOO_OLD,
+                        Reason.NONE,
+                        Reason.ORDER_TOO_OLD,
+                        Reason.ORDER_TOO_OLD,
+                        Reason.ORDER_TOO_OLD);
     }
 
     @Test
