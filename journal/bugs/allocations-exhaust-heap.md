@@ -8,7 +8,7 @@
 groups. Nothing bounded them or counted them in the heap estimate.
 
 **Fix:** With version 4, the position capacity of a shared account is divided by its groups, at admission and in commands. So a cut itself
-is never refused. The estimate counts those rows.
+is never refused. The home group's estimate counts those rows, for `config apply` and the heap alarm. A first version also counted them at every start and in member groups, which stopped gateways that had run before.
 
 **Rejected:** Counting every row in full: no `per-venue` gateway would start with the default heap. Omitting the rows of symbols that no
 member holds: a member's short position is negative long usage, so every later grant would need a freeze of the other side first.

@@ -128,11 +128,12 @@ public final class Gateway implements AutoCloseable {
     /** Opens the data directory, loads the latest snapshot and binds the ports. */
     public static Gateway open(GatewayIdentity identity, GatewayOptions options, GatewayEnvironment environment) {
         HeapBudget heap = options.state().heap();
+        // Allocations count only for the alarm and for changes, so that an upgrade stops no gateway that ran before.
         heap.findShortage(
                         heap.preallocation(),
                         identity.getSessionCount(),
                         identity.listFixSessionIds().size(),
-                        identity.countSharingGroups())
+                        0)
                 .ifPresent(shortage -> {
                     throw new InvalidInputException(shortage);
                 });

@@ -24,9 +24,10 @@ public record HeapBudget(Capacities preallocation, long maxHeapBytes) {
         return new HeapBudget(preallocation, Math.min(maxHeapBytes, heapBytes));
     }
 
-    /** Returns the most groups that an account spans, or 0. */
+    /** Returns the most groups that an account spans, or 0. Only its home group, which is listed first, has their rows. */
     public static int countSharingGroups(Topology topology) {
         return topology.sharing().accounts().stream()
+                .filter(account -> account.groupIds().indexOf(topology.sharing().groupId()) == 0)
                 .mapToInt(account -> account.groupIds().size())
                 .max()
                 .orElse(0);

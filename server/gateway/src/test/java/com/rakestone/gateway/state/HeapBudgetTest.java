@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.engine.Engine;
 import com.rakestone.engine.api.Capacities;
+import com.rakestone.engine.api.Topology;
 import com.rakestone.engine.state.State;
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class HeapBudgetTest {
@@ -36,6 +39,20 @@ class HeapBudgetTest {
                 .isEmpty();
         assertThat(budget.findShortage(manyPositions, 4, 0, 0)).isEmpty();
         assertThat(budget.findShortage(manyPositions, 4, 0, 4)).isPresent();
+    }
+
+    @Test
+    void onlyTheHomeGroupCountsTheSharingGroups() {
+        assertThat(Stream.of(1, 2)
+                        .map(groupId -> HeapBudget.countSharingGroups(new Topology(
+                                Topology.RULES_VERSION,
+                                Capacities.DEFAULTS,
+                                List.of(),
+                                List.of(),
+                                List.of(),
+                                new Topology.Sharing(
+                                        groupId, 200, List.of(new Topology.SharedAccount("MAIN", List.of(1, 2, 3))))))))
+                .containsExactly(3, 0);
     }
 
     @Test
