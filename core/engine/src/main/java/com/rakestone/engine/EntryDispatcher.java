@@ -318,7 +318,7 @@ final class EntryDispatcher implements RequestProcessor {
             case CommandEntryDecoder.TEMPLATE_ID, AuthenticatedCommandEntryDecoder.TEMPLATE_ID -> {
                 commands.applyCommand(
                         CommandFrames.decodeCommand(buffer, frameOffset), CommandFrames.decodeKey(buffer, frameOffset));
-                restore.resetAddedSessions();
+                restore.followCommand();
             }
             case AllocationEntryDecoder.TEMPLATE_ID -> allocations.applyMessage(decoders.allocation);
             case AllocationConfirmationEntryDecoder.TEMPLATE_ID -> {

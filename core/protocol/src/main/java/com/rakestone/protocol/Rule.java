@@ -234,6 +234,20 @@ public enum Rule {
     COMPLETE_LIMIT_HISTORY(Versions.V4),
 
     // Version 4: trading days and restores.
+    /** A report of a mistyped date is one of an ended day, and its execution counts in the corrected day's notional. */
+    CORRECTED_DATE_RECORD(Versions.V4),
+    /** A date that is opened again refuses the resume points that may be of its earlier opening. */
+    REOPENED_DATE_SEQUENCES(Versions.V4),
+    /** A restore opens the lost days in the order of each session's orders, and none that has no order. */
+    LOST_DAYS_BY_REPORT_ORDER(Versions.V4),
+    /** Until a restore is confirmed, its fills follow each rise of their symbol's multiplier or exchange rate. */
+    RECOVERED_FILL_REVALUATION(Versions.V4),
+    /** A restore publishes the executions of a strategy that its backup lacks. */
+    RECOVERED_FILL_EVENTS(Versions.V4),
+    /** A restore also fences the ID of the cancel or replace that a sequenced session's report answers. */
+    LOST_REQUEST_ID_FENCE(Versions.V4),
+    /** A session that 'accept-journal' has excused from a restore can be removed, although its break remains. */
+    EXCUSED_SESSION_REMOVAL(Versions.V4),
 
     // Version 4: storage, memory and keys.
     /** The positions of accounts that span groups have a lower capacity, because each can need rows for every group. */

@@ -65,6 +65,10 @@ class BackupTest extends ClusterTestBase {
                 .filteredOn(row -> row.contains(",FILLED,"))
                 .hasSize(2)
                 .allMatch(row -> row.split(",", -1)[generationIndex].matches("[1-9]\\d+"), "has a journal generation");
+
+        run("day close --yes").expectDone();
+        openNextDay();
+        run(CROSSING_ORDER).expectRefusal("FILLED");
     }
 
     private static Path copyArchives(Path source, Path target) {

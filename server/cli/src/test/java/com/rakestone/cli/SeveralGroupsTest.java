@@ -32,7 +32,11 @@ class SeveralGroupsTest extends ClusterTestBase {
         run("day open").expectErrorLine(ExitCodes.REFUSED, "'day open --date");
         assertThat(openNextDay().getJson("/groups").size()).isEqualTo(2);
 
-        submitRestingOrder(1, 1).expectDone().expectOutput("ACKED sequence=1", "group=2");
+        submitRestingOrder(1, 1).expectRefusal("group=1");
+        run("events --strategy 1 --day previous").expectDone().expectOutput("ACKED", "group=1", "DAY_CLOSED");
+        run("order submit --strategy 1 --venue ALPHA --symbol SYM2 --side BUY --quantity 10 --price 95 --wait 30")
+                .expectDone()
+                .expectOutput("ACKED sequence=1", "group=2");
         submitRestingOrder(2, 7).expectRefusal("ACKED sequence=1");
         run("events --strategy 2 --day previous").expectDone().expectOutput("ACKED", "DAY_EXPIRED", "DAY_CLOSED");
         run("reconcile").expectDone().expectOutput("break_count: 0");

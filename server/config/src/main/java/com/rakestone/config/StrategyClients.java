@@ -39,6 +39,13 @@ public final class StrategyClients {
         return groupRoutes;
     }
 
+    /** Returns every group, without its venues. An observer can read there what a strategy has traded before a move. */
+    public static List<GroupRoute> buildObserverRoutes(ClusterConfiguration configuration) {
+        return configuration.groups().stream()
+                .map(group -> new GroupRoute(group.id(), getAddresses(group), Map.of()))
+                .toList();
+    }
+
     private static List<InetSocketAddress> getAddresses(GroupConfiguration group) {
         return group.replicas().stream()
                 .map(replica -> replica.strategyAddress().toSocketAddress())

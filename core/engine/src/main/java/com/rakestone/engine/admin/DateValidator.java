@@ -2,7 +2,7 @@ package com.rakestone.engine.admin;
 
 import com.rakestone.engine.state.EntryContext;
 import com.rakestone.engine.state.GroupTable;
-import com.rakestone.engine.state.IdSetTable;
+import com.rakestone.engine.state.State;
 import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.TradingDays;
 import java.time.DateTimeException;
@@ -18,12 +18,12 @@ final class DateValidator {
     private static final String CONFIRMATION_HINT = "; add --confirm-date if it is correct";
 
     private final GroupTable group;
-    private final IdSetTable usedDays;
+    private final State state;
     private final EntryContext context;
 
-    DateValidator(GroupTable group, IdSetTable usedDays, EntryContext context) {
-        this.group = group;
-        this.usedDays = usedDays;
+    DateValidator(State state, EntryContext context) {
+        this.state = state;
+        group = state.group;
         this.context = context;
     }
 
@@ -35,7 +35,7 @@ final class DateValidator {
             return;
         }
         require(tradingDay != currentDay, tradingDay, "is the closed day; 'day reopen' continues it");
-        require(!usedDays.containsId(tradingDay), tradingDay, "has ended, and its client order IDs would be reused");
+        require(!state.isUnavailableDay(tradingDay), tradingDay, "has ended, and its client order IDs would be reused");
         if (!isConfirmed && currentDay != 0) {
             requirePlausibleDate(date, TradingDays.toDate(currentDay));
         }

@@ -3,6 +3,7 @@ package com.rakestone.engine.admin;
 import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.order.SessionNotifier;
 import com.rakestone.engine.state.AccountTable;
+import com.rakestone.engine.state.DateTable;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.RequestTable;
 import com.rakestone.engine.state.ReviewTable;
@@ -31,7 +32,7 @@ final class DayCommands {
         this.services = services;
         this.logons = logons;
         state = services.state();
-        dates = new DateValidator(services.state().group, services.state().usedDays, services.context());
+        dates = new DateValidator(state, services.context());
     }
 
     /** Returns the number of sessions that were told. */
@@ -81,7 +82,14 @@ final class DayCommands {
             state.group.setFlag(GroupTable.IS_NEXT_DAY_RESTORED, false);
             state.group.raiseLastRestoredDay(tradingDay);
         }
+        if (state.dates.getValue(tradingDay, DateTable.HAS_LOST_CLOSE) != 0) {
+            state.group.setFlag(GroupTable.IS_NEXT_DAY_RESTORED, true);
+            state.group.raiseLastRestoredDay(tradingDay);
+        }
         boolean isCorrection = tradingDay < state.group.getTradingDay();
+        if (isCorrection && state.group.isActive(Rule.CORRECTED_DATE_RECORD)) {
+            state.dates.recordCorrection(tradingDay);
+        }
         if (state.group.isActive(Rule.END_OF_DAY_RECORD)) {
             recordEndOfDay(isCorrection);
         }
@@ -92,6 +100,7 @@ final class DayCommands {
             state.strategies.setFlag(
                     strategyId, StrategyTable.HAS_KEPT_ACCOUNTS, state.group.isActive(Rule.KEPT_ACCOUNTS_RECORD));
         }
+        continueDate(tradingDay);
         state.shedRanges.deleteAllRows();
         state.sentRequests.deleteAllRows();
         // What was traded under a mistyped date belongs to the corrected day.
@@ -148,8 +157,14 @@ final class DayCommands {
             IntStream.range(1, state.strategies.getRowLimit()).forEach(state.strategies::retainDailyState);
             services.events().getHistory().retainDay();
         }
-        if (endedDay != 0 && (hasTraded || !(isCorrection || dates.canStayAvailable(endedDay)))) {
+        boolean hasUsedIds = hasTraded || state.lostIds.hasIds(endedDay);
+        if (endedDay != 0 && (hasUsedIds || !(isCorrection || dates.canStayAvailable(endedDay)))) {
             state.usedDays.addId(endedDay);
+        } else if (state.group.isActive(Rule.REOPENED_DATE_SEQUENCES)) {
+            for (int strategyId = 1; strategyId < state.strategies.getRowLimit(); strategyId++) {
+                long lastSequence = state.strategies.get(strategyId, StrategyTable.LAST_SEQUENCE);
+                state.dates.raiseValue(endedDay, DateTable.FORMER_LAST_SEQUENCE, lastSequence);
+            }
         }
         if (hasTraded || state.group.mayLackRequestsOfDay()) {
             state.nonTradingDays.listIds().forEach(state.nonTradingDays::removeId);
@@ -161,7 +176,29 @@ final class DayCommands {
         state.group.set(GroupTable.LATEST_PEER_DAY, 0);
     }
 
+    /** Applies what an earlier opening of {@code tradingDay}, in this history or a lost one, has left. */
+    private void continueDate(int tradingDay) {
+        if (state.dates.getValue(tradingDay, DateTable.FORMER_LAST_SEQUENCE) != 0) {
+            // An instance of the earlier opening must not pass for one that has logged on in this one.
+            for (int strategyId = 1; strategyId < state.strategies.getRowLimit(); strategyId++) {
+                state.strategies.set(strategyId, StrategyTable.INSTANCE_ID, 0);
+            }
+        }
+        if (state.dates.isLostDay(tradingDay)) {
+            state.usedDays.removeId(tradingDay);
+            state.group.raiseLastRestoredDay(tradingDay);
+            if (state.group.getInt(GroupTable.PREVIOUS_TRADING_DAY) == tradingDay) {
+                state.group.set(GroupTable.PREVIOUS_TRADING_DAY, 0);
+            }
+        }
+        state.lostIds.fenceIds(tradingDay, state.strategies);
+        if (!state.group.isSet(GroupTable.IS_RESTORE_UNCONFIRMED)) {
+            state.lostIds.deleteDays(state.usedDays);
+        }
+    }
+
     private void carryExposureOver() {
+        state.recoveredFills.resetBookedNotional();
         for (int accountId = 0; accountId < state.accounts.size(); accountId++) {
             state.accounts.set(accountId, AccountTable.FILLED_NOTIONAL, 0);
         }

@@ -125,7 +125,9 @@ public final class Queries {
                                 accounts.isSet(accountId, AccountTable.IS_EXPORTED)))
                         .toList(),
                 state.registeredGroups.listIds(),
-                state.usedDays.listIds(),
+                state.usedDays.listIds().stream()
+                        .filter(state::isUnavailableDay)
+                        .toList(),
                 !state.counters.hasRequestOrExecution()
                         && !state.group.isSet(GroupTable.HAS_MOVE_SINCE_CLOSE)
                         && !state.group.mayLackRequestsOfDay(),

@@ -105,7 +105,7 @@ final class SessionChanges {
     /** Otherwise the venue may have fills that only this session and its routes can book. */
     private static void requireAgreementWithVenue(State state, int sessionId) {
         SessionTable sessions = state.sessions;
-        if (sessions.isSet(sessionId, SessionTable.HAS_BREAK)) {
+        if (sessions.isSet(sessionId, SessionTable.HAS_BREAK) && !isExcusedFromRestore(state, sessionId)) {
             throw new CommandRefusal(sessions.describeSession(sessionId)
                     + " has a break; run 'session resync' before removing it or one of its routes");
         }
@@ -115,6 +115,15 @@ final class SessionChanges {
                     sessions.describeSession(sessionId)
                             + " has not confirmed the journal; it and its routes must stay until it has, or until 'accept-journal'");
         }
+    }
+
+    /** Only the venue's answer ends the break of a restore, and 'accept-journal' has given up that answer. */
+    private static boolean isExcusedFromRestore(State state, int sessionId) {
+        return state.group.isActive(Rule.EXCUSED_SESSION_REMOVAL)
+                && !state.group.isSet(GroupTable.IS_RESTORING)
+                && state.sessions.isSet(sessionId, SessionTable.JOURNAL_GENERATION)
+                && state.sessions.isSet(sessionId, SessionTable.IS_RESYNC_REQUESTED)
+                && state.sessions.isSet(sessionId, SessionTable.FIRST_UNKNOWN_NUMBER);
     }
 
     /** Request numbers and report sequences belong to the pair of session and venue, even after a removal. */

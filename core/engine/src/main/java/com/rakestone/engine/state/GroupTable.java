@@ -99,6 +99,8 @@ public final class GroupTable extends ScalarTable {
     public static final Column JOURNAL_GENERATION = LAYOUT.addLong("journal_generation");
     /** The index of the entry that started the generation. */
     public static final Column GENERATION_START_INDEX = LAYOUT.addLong("generation_start_index");
+    /** The trading day at that entry. */
+    public static final Column GENERATION_START_DAY = LAYOUT.addBits("generation_start_day", Integer.SIZE);
     /** Some venue has not replayed the reports of the lost history yet. */
     public static final Column IS_RESTORING = LAYOUT.addFlag("is_restoring");
     /** No operator has confirmed the restore, so new orders and replaces are denied. */

@@ -58,6 +58,9 @@ public final class SessionTable extends TopologyTable {
     /** The journal generation whose restore has reset the session. */
     public static final Column JOURNAL_GENERATION = LAYOUT.addLong("journal_generation");
 
+    /** In a restore: the last trading day that was current at one of the session's reports of it. */
+    public static final Column REPLAYED_DAY = LAYOUT.addBits("replayed_day", Integer.SIZE);
+
     /** The state machine numbers the session's messages; see {@link SequencedSessionTable}. It is never cleared. */
     public static final Column IS_SEQUENCED = LAYOUT.addFlag("is_sequenced");
 

@@ -8,6 +8,7 @@ import com.rakestone.engine.table.Column;
 import com.rakestone.engine.table.TableSet;
 import com.rakestone.protocol.Names;
 import com.rakestone.protocol.OrderTerms;
+import com.rakestone.protocol.Rule;
 import java.io.IOException;
 import java.io.InputStream;
 
@@ -36,6 +37,10 @@ public final class State {
     public final IdSetTable usedDays = new IdSetTable();
     /** The days that have ended since the last one that may have had a request or an execution. */
     public final IdSetTable nonTradingDays = new IdSetTable();
+
+    public final DateTable dates = new DateTable(group);
+    public final LostIdTable lostIds = new LostIdTable();
+    public final RecoveredFillTable recoveredFills = new RecoveredFillTable();
     /** The groups of the cluster that may hold accounts. */
     public final IdSetTable registeredGroups = new IdSetTable();
 
@@ -99,6 +104,9 @@ public final class State {
                 .addTable("halts", halts)
                 .addTable("scope_limits", scopeLimits)
                 .addTable("used_days", usedDays)
+                .addTable("dates", dates)
+                .addTable("lost_ids", lostIds)
+                .addTable("recovered_fills", recoveredFills)
                 .addTable("non_trading_days", nonTradingDays)
                 .addTable("registered_groups", registeredGroups)
                 .addTable("reserved_sessions", reservedSessions)
@@ -167,6 +175,26 @@ public final class State {
             return EngineSummary.DayState.OPEN;
         }
         return requests.isEmpty() ? EngineSummary.DayState.CLOSED : EngineSummary.DayState.CLOSING;
+    }
+
+    /** Returns whether {@code tradingDay} precedes the current day. A mistyped date does, although it is later. */
+    public boolean isEndedDay(int tradingDay) {
+        return tradingDay < group.getTradingDay()
+                || (tradingDay > group.getTradingDay()
+                        && group.isActive(Rule.CORRECTED_DATE_RECORD)
+                        && usedDays.containsId(tradingDay));
+    }
+
+    /** Returns whether {@code tradingDay} has ended, and its client order IDs would be reused if it opened again. */
+    public boolean isUnavailableDay(int tradingDay) {
+        return usedDays.containsId(tradingDay) && !dates.isLostDay(tradingDay);
+    }
+
+    /** Returns whether {@code tradingDay} ended before the backup of the current restore was taken. */
+    public boolean isEndedInBackup(int tradingDay) {
+        return group.isActive(Rule.CORRECTED_DATE_RECORD)
+                && isUnavailableDay(tradingDay)
+                && tradingDay != group.getInt(GroupTable.GENERATION_START_DAY);
     }
 
     /** {@code cause} is {@link AccountTable#HAS_NEW_LIMITS} or {@link AccountTable#HAS_NEW_POSITIONS}. */

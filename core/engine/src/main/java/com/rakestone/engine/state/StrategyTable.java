@@ -126,6 +126,13 @@ public final class StrategyTable extends TopologyTable {
                         || SUPERSEDED_INSTANCE_IDS.stream().anyMatch(column -> get(strategyId, column) == instanceId));
     }
 
+    /** The row of a strategy that the backup lacks keeps the fence until 'config apply' adds that strategy. */
+    public void fenceLostId(int strategyId, long clientOrderId) {
+        ensureRow(strategyId);
+        set(strategyId, HIGHEST_LOST_ID, Math.max(clientOrderId, get(strategyId, HIGHEST_LOST_ID)));
+        set(strategyId, HIGHEST_CLIENT_ORDER_ID, Math.max(clientOrderId, get(strategyId, HIGHEST_CLIENT_ORDER_ID)));
+    }
+
     public void retainDailyState(int strategyId) {
         set(strategyId, PREVIOUS_HIGHEST_CLIENT_ORDER_ID, get(strategyId, HIGHEST_CLIENT_ORDER_ID));
         set(strategyId, PREVIOUS_LAST_SEQUENCE, get(strategyId, LAST_SEQUENCE));

@@ -10,6 +10,7 @@ import com.rakestone.engine.api.EngineOutput;
 import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.order.RiskNotifier;
 import com.rakestone.engine.order.StateImages;
+import com.rakestone.engine.state.DateTable;
 import com.rakestone.engine.state.EntryContext;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.State;
@@ -180,16 +181,13 @@ public final class LogonHandler {
 
     /** A client that states no generation may continue only as the instance that has logged on since the restore. */
     private boolean checkGeneration(LogonEntryDecoder entry) {
-        int tradingDay = isPreviousDayReplay(entry)
-                ? state.group.getInt(GroupTable.PREVIOUS_TRADING_DAY)
-                : state.group.getTradingDay();
+        int tradingDay = getLogonDay(entry);
         boolean hasHistory = entry.instanceNumber() != 0
                 || (entry.lastSequence() > 0 && !entry.flags().stateImage());
         return tradingDay > state.group.getInt(GroupTable.LAST_RESTORED_DAY)
                 || !hasHistory
                 || entry.flags().sameGeneration()
-                || (entry.instanceId() != 0
-                        && entry.instanceId() == strategies.get(entry.strategyId(), StrategyTable.INSTANCE_ID))
+                || isCurrentInstance(entry)
                 || refuseLogon(
                         entry,
                         LogoutReason.INVALID_SEQUENCE,
@@ -197,6 +195,31 @@ public final class LogonHandler {
                                 + " is not known to be of journal generation "
                                 + state.group.get(GroupTable.JOURNAL_GENERATION)
                                 + "; start from a state image or from sequence 0");
+    }
+
+    private int getLogonDay(LogonEntryDecoder entry) {
+        return isPreviousDayReplay(entry)
+                ? state.group.getInt(GroupTable.PREVIOUS_TRADING_DAY)
+                : state.group.getTradingDay();
+    }
+
+    private boolean isCurrentInstance(LogonEntryDecoder entry) {
+        return entry.instanceId() != 0
+                && entry.instanceId() == strategies.get(entry.strategyId(), StrategyTable.INSTANCE_ID);
+    }
+
+    /** Each opening of a date restarts its sequences, and a resume point does not state its opening. */
+    private boolean checkOpening(LogonEntryDecoder entry) {
+        long formerSequence = state.dates.getValue(getLogonDay(entry), DateTable.FORMER_LAST_SEQUENCE);
+        return entry.lastSequence() <= 0
+                || entry.lastSequence() > formerSequence
+                || (entry.flags().stateImage() && !entry.flags().executionHistory())
+                || isCurrentInstance(entry)
+                || refuseLogon(
+                        entry,
+                        LogoutReason.INVALID_SEQUENCE,
+                        "lastSequence " + entry.lastSequence() + " may be of an earlier opening of trading day "
+                                + getLogonDay(entry) + "; start from a state image or from sequence 0");
     }
 
     private boolean checkResumePoint(LogonEntryDecoder entry) {
@@ -211,6 +234,9 @@ public final class LogonHandler {
         }
         long lastSequence =
                 strategies.get(entry.strategyId(), isReplay ? StrategyTable.PREVIOUS_LAST_SEQUENCE : LAST_SEQUENCE);
+        if (!checkOpening(entry)) {
+            return false;
+        }
         return entry.flags().stateImage()
                 || (entry.lastSequence() >= 0 && entry.lastSequence() <= lastSequence)
                 || refuseLogon(

@@ -6,6 +6,7 @@ import com.rakestone.engine.api.Alarm;
 import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.risk.Amounts;
 import com.rakestone.engine.state.CounterTable;
+import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.OrderTable;
 import com.rakestone.engine.state.PositionTable;
 import com.rakestone.engine.state.SessionTable;
@@ -26,6 +27,7 @@ public final class ExecutionHandler {
     private final EngineServices services;
     private final State state;
     private final CarriedExposure carriedExposure;
+    private final RecoveredFills recoveredFills;
     private final OrderTable orders;
 
     public ExecutionHandler(EngineServices services) {
@@ -34,6 +36,7 @@ public final class ExecutionHandler {
         state = services.state();
         orders = state.orders;
         carriedExposure = new CarriedExposure(services);
+        recoveredFills = new RecoveredFills(services);
     }
 
     public void applyReport(VenueReport report) {
@@ -66,11 +69,14 @@ public final class ExecutionHandler {
         long quantity = report.getSide() == Side.BUY ? report.quantity : -report.quantity;
         long unitValue = state.symbols.convertPrice(
                 report.symbolId, isFill ? SymbolTable.FACTOR : SymbolTable.BUST_FACTOR, report.price);
-        long notional = isCurrentDay ? Amounts.multiplySaturated(report.quantity, unitValue) : 0;
+        boolean isPartOfCurrentDay = state.dates.isPartOfCurrentDay(report.tradingDay);
+        long notional = isPartOfCurrentDay ? Amounts.multiplySaturated(report.quantity, unitValue) : 0;
+        recoveredFills.recordExecution(report, sign, notional);
         boolean isTransferred = tryKeepForTransfer(report, sign * quantity);
         long positionChange = isTransferred ? 0 : sign * quantity;
         services.exposure().bookExecution(position, positionChange, sign * notional);
-        if (report.tradingDay < state.group.getTradingDay()
+        if (!isPartOfCurrentDay
+                && state.isEndedDay(report.tradingDay)
                 && state.group.isActive(Rule.PREVIOUS_DAY_OPENING_QUANTITY)) {
             // Loaded opening positions include the executions of earlier days, so they must replace this one.
             state.positions.add(position, PositionTable.OPENING_QUANTITY, positionChange);
@@ -183,8 +189,16 @@ public final class ExecutionHandler {
         return isWithinOrder;
     }
 
+    /** The repeated 'config apply' adds such a strategy, whose events and audit trail must then have its executions. */
+    private boolean isOfLostStrategy(VenueReport report) {
+        return report.strategyId > 0
+                && state.group.isSet(GroupTable.IS_RESTORE_UNCONFIRMED)
+                && state.group.isActive(Rule.RECOVERED_FILL_EVENTS);
+    }
+
     private void publishExecution(VenueReport report, Reason reason) {
-        if (state.strategies.isConfigured(report.strategyId)) {
+        if (state.strategies.isConfigured(report.strategyId) || isOfLostStrategy(report)) {
+            state.strategies.ensureRow(report.strategyId);
             // Client order IDs restart each day and are positive, so no order of the current day has the negated one.
             boolean isNegated = reason != Reason.NONE && state.group.isActive(Rule.NEGATED_PREVIOUS_DAY_ID);
             Event event = services.events()

@@ -211,7 +211,8 @@ final class InboundSequence {
         if (message.sequenceNumber >= layers.get(sessionId, SequencedSessionTable.REPLAY_END_NUMBER)) {
             return false;
         }
-        boolean isRepeated = message.tradingDay <= layers.get(sessionId, SequencedSessionTable.REPLAY_DAY);
+        boolean isRepeated = message.tradingDay <= layers.get(sessionId, SequencedSessionTable.REPLAY_DAY)
+                || state.isEndedInBackup(message.tradingDay);
         if (!isRepeated) {
             layers.set(sessionId, SequencedSessionTable.REPLAY_END_NUMBER, 0);
         }

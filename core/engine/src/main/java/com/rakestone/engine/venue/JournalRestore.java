@@ -7,18 +7,21 @@ import static com.rakestone.engine.state.GroupTable.JOURNAL_GENERATION;
 import static com.rakestone.engine.state.SessionTable.IS_RESYNC_REQUESTED;
 
 import com.rakestone.engine.order.EngineServices;
+import com.rakestone.engine.state.DateTable;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.state.StrategyTable;
 import com.rakestone.engine.strategy.LogonHandler;
-import com.rakestone.engine.table.Column;
+import com.rakestone.protocol.FixOrderId;
+import com.rakestone.protocol.InboundMessage;
 import com.rakestone.protocol.JournalGenerations;
 import com.rakestone.protocol.Names;
 import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.TradingDays;
 import com.rakestone.protocol.VenueReport;
 import com.rakestone.protocol.sbe.EventType;
+import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.LogoutReason;
 import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.protocol.sbe.UsedIdEntryDecoder;
@@ -32,9 +35,6 @@ import java.util.function.IntConsumer;
  * IDs are fenced. No order is admitted until an operator confirms. See journal/restore.md.
  */
 public final class JournalRestore {
-    private static final Column[] FENCE_COLUMNS = {StrategyTable.HIGHEST_LOST_ID, StrategyTable.HIGHEST_CLIENT_ORDER_ID
-    };
-
     private final EngineServices services;
     private final State state;
     private final GroupTable group;
@@ -44,6 +44,7 @@ public final class JournalRestore {
     private final IntConsumer dayStarter;
     private final ColdStartCheck coldStartCheck;
     private final SessionOrders sessionOrders;
+    private final RecoveredFills recoveredFills;
 
     public JournalRestore(EngineServices services, LogonHandler logons, IntConsumer dayStarter) {
         this.services = services;
@@ -55,6 +56,7 @@ public final class JournalRestore {
         strategies = state.strategies;
         coldStartCheck = new ColdStartCheck(group, sessions, state.shared, services.context(), services.alarms());
         sessionOrders = new SessionOrders(services);
+        recoveredFills = new RecoveredFills(services);
     }
 
     public void applyColdStart() {
@@ -72,8 +74,9 @@ public final class JournalRestore {
         }
     }
 
-    /** Follows each command. A session that is added before the confirmation may have traded in the lost history too. */
-    public void resetAddedSessions() {
+    /** A session that is added before the confirmation may have traded in the lost history too. */
+    public void followCommand() {
+        recoveredFills.revalueFills();
         if (group.isSet(IS_RESTORE_UNCONFIRMED)) {
             sessions.streamTopologyIds()
                     .filter(sessionId ->
@@ -123,14 +126,30 @@ public final class JournalRestore {
                 && report.tradingDay > group.getInt(GroupTable.LAST_UNRECORDED_DAY)
                 && !state.usedDays.containsId(report.tradingDay)
                 && isDate(report.tradingDay);
-        if (isUnknownDay && report.tradingDay > group.getTradingDay()) {
+        if (isUnknownDay && report.getType() == EventType.DAY_CLOSED && ordersDaysByReports()) {
+            inspectUnknownClose(report);
+            return;
+        }
+        boolean isNextDay = report.tradingDay > group.getTradingDay()
+                ? isUnknownDay
+                : (isUnknownDay || state.dates.isLostDay(report.tradingDay)) && showsCorrectedDate(report);
+        if (isNextDay) {
             handleLostHistory();
         }
         if (!group.isSet(IS_RESTORE_UNCONFIRMED)) {
             return;
         }
-        if (isUnknownDay) {
+        if (isUnknownDay && ordersDaysByReports()) {
+            state.dates.raiseValue(report.tradingDay, DateTable.LOST_GENERATION, group.get(JOURNAL_GENERATION));
+        }
+        if (isNextDay) {
             adoptDay(report.tradingDay);
+        } else if (isUnknownDay) {
+            // Sessions replay at their own pace, so one may reach a day that another has passed.
+            state.usedDays.addId(report.tradingDay);
+        }
+        if (report.tradingDay == group.getTradingDay() && ordersDaysByReports()) {
+            sessions.set(report.sessionId, SessionTable.REPLAYED_DAY, report.tradingDay);
         }
         if (report.getType() == EventType.DAY_CLOSED
                 && report.tradingDay == group.getTradingDay()
@@ -142,9 +161,48 @@ public final class JournalRestore {
                 report.tradingDay,
                 report.strategyId,
                 Math.max(report.orderId, report.isExecution ? report.clientOrderId : 0));
+        if (report.message != null && group.isActive(Rule.LOST_REQUEST_ID_FENCE)) {
+            fenceRequestId(report.message.requestId);
+        }
         if (report.isExecution) {
             addUnknownNames(report);
         }
+    }
+
+    /** The date may have been mistyped, and corrected before its first request, so its close does not open it. */
+    private void inspectUnknownClose(VenueReport report) {
+        if (report.requestNumber >= sessions.get(report.sessionId, SessionTable.FIRST_UNKNOWN_NUMBER)) {
+            handleLostHistory();
+        }
+        if (group.isSet(IS_RESTORE_UNCONFIRMED)) {
+            state.dates.raiseValue(report.tradingDay, DateTable.HAS_LOST_CLOSE, 1);
+            group.setFlag(IS_NEXT_DAY_RESTORED, true);
+        }
+    }
+
+    /** Returns whether the session has sent an order of an earlier date after it had reached the current day. */
+    private boolean showsCorrectedDate(VenueReport report) {
+        return ordersDaysByReports()
+                && report.tradingDay < group.getTradingDay()
+                && isFirstAnswerToOrder(report)
+                && (!group.isSet(IS_RESTORE_UNCONFIRMED)
+                        || sessions.getInt(report.sessionId, SessionTable.REPLAYED_DAY) == group.getTradingDay());
+    }
+
+    /** Any other report, such as a bust, may arrive on a later day than its order. */
+    private boolean isFirstAnswerToOrder(VenueReport report) {
+        InboundMessage message = report.message;
+        if (message == null) {
+            return (report.getType() == EventType.ACCEPTED || report.getType() == EventType.REJECTED)
+                    && report.sequence > sessions.get(report.sessionId, SessionTable.LAST_REPORT_SEQUENCE);
+        }
+        return !report.isExecution
+                && !message.isPossibleResend
+                && (message.type == InboundType.ACCEPTED || message.type == InboundType.REJECTED);
+    }
+
+    private boolean ordersDaysByReports() {
+        return group.isActive(Rule.LOST_DAYS_BY_REPORT_ORDER);
     }
 
     private void handleLostHistory() {
@@ -162,6 +220,11 @@ public final class JournalRestore {
         group.setFlag(GroupTable.IS_HISTORY_LOST, false);
         group.setFlag(IS_NEXT_DAY_RESTORED, !group.isSet(GroupTable.IS_DAY_OPEN));
         group.raiseLastRestoredDay(group.getTradingDay());
+        if (ordersDaysByReports()) {
+            group.set(GroupTable.GENERATION_START_DAY, group.getTradingDay());
+            sessions.streamIds()
+                    .forEach(sessionId -> sessions.set(sessionId, SessionTable.REPLAYED_DAY, group.getTradingDay()));
+        }
         for (int strategyId = 1; strategyId < strategies.getRowLimit(); strategyId++) {
             logons.logOutStrategy(strategyId, LogoutReason.INVALID_SEQUENCE, "the journal has lost history");
             strategies.set(strategyId, StrategyTable.INSTANCE_ID, 0);
@@ -178,12 +241,7 @@ public final class JournalRestore {
         sessions.setFlag(sessionId, IS_RESYNC_REQUESTED, true);
     }
 
-    /** Sessions replay at their own pace, so one may reach a day that another has passed. */
     private void adoptDay(int tradingDay) {
-        if (tradingDay < group.getTradingDay()) {
-            state.usedDays.addId(tradingDay);
-            return;
-        }
         sessions.streamIds().forEach(sessionId -> {
             sessionOrders.retireRequests(sessionId, Long.MAX_VALUE, Integer.MAX_VALUE);
             sessionOrders.finishOrders(
@@ -194,15 +252,21 @@ public final class JournalRestore {
         });
         dayStarter.accept(tradingDay);
         group.raiseLastRestoredDay(tradingDay);
+        recoveredFills.revalueFills();
     }
 
-    /** The row of a strategy that the backup lacks keeps the fence until 'config apply' adds that strategy. */
+    private void fenceRequestId(FixOrderId requestId) {
+        if (requestId.isStrategyId()) {
+            fenceId(requestId.getTradingDay(), requestId.getStrategyId(), requestId.getClientOrderId());
+        }
+    }
+
     private void fenceId(int tradingDay, int strategyId, long clientOrderId) {
         if (tradingDay == group.getTradingDay() && strategyId > 0) {
-            strategies.ensureRow(strategyId);
-            for (Column column : FENCE_COLUMNS) {
-                strategies.set(strategyId, column, Math.max(clientOrderId, strategies.get(strategyId, column)));
-            }
+            strategies.fenceLostId(strategyId, clientOrderId);
+        }
+        if (strategyId > 0 && ordersDaysByReports() && !state.isUnavailableDay(tradingDay)) {
+            state.lostIds.recordId(tradingDay, strategyId, clientOrderId);
         }
     }
 

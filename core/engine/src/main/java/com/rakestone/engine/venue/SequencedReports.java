@@ -107,7 +107,7 @@ final class SequencedReports {
             isRepeated = !executions.applyExecution(sessionId, order);
         } else if (order != NO_ROW) {
             applyOrderReport(order);
-        } else if (message.tradingDay >= state.group.getTradingDay() && !isUsedId()) {
+        } else if (!state.isEndedDay(message.tradingDay) && !isUsedId()) {
             booking.raiseBreak("it names client order ID " + message.clientOrderId + " of strategy "
                     + message.strategyId + ", which the journal lacks");
         }

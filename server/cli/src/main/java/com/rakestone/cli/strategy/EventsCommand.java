@@ -11,6 +11,7 @@ import com.rakestone.config.InvalidInputException;
 import com.rakestone.protocol.TradingDays;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ITypeConverter;
@@ -56,7 +57,7 @@ public final class EventsCommand extends StrategyCommand {
 
     @Override
     int runClient() {
-        List<GroupRoute> routes = buildRoutes().stream()
+        List<GroupRoute> routes = listRoutes().stream()
                 .filter(route -> groupId == null || route.groupId() == groupId)
                 .toList();
         if (routes.isEmpty()) {
@@ -71,6 +72,10 @@ public final class EventsCommand extends StrategyCommand {
         }
         List<GroupRoute> currentRoutes = new ArrayList<>();
         for (GroupRoute route : routes) {
+            if (route.venueIds().isEmpty()) {
+                printFormerGroup(route);
+                continue;
+            }
             int currentDay = tradingDay == 0 ? 0 : resolveTradingDay(route, 0);
             if (tradingDay == currentDay) {
                 currentRoutes.add(route);
@@ -88,6 +93,34 @@ public final class EventsCommand extends StrategyCommand {
             printCurrentDay(currentRoutes);
         }
         return ExitCodes.DONE;
+    }
+
+    /** For an ended day, adds the groups that the strategy has left since. Their routes have no venue. */
+    private List<GroupRoute> listRoutes() {
+        List<GroupRoute> ownRoutes = buildRoutes();
+        if (tradingDay == 0
+                || ownRoutes.stream().anyMatch(route -> groupId != null && route.groupId() == groupId)
+                || ownRoutes.stream().limit(1).anyMatch(route -> tradingDay == resolveTradingDay(route, 0))) {
+            return ownRoutes;
+        }
+        List<RetainedDays.Day> days = new RetainedDays(this).findDays(ownRoutes);
+        Stream<GroupRoute> formerRoutes = days.stream()
+                .filter(day -> tradingDay == TradingDays.PREVIOUS || tradingDay == day.tradingDay())
+                .map(RetainedDays.Day::route)
+                .filter(route -> !ownRoutes.contains(route));
+        // A group that the strategy has joined since may retain no day at all.
+        boolean hasLeftEveryGroup = !days.isEmpty()
+                && days.stream()
+                        .allMatch(day -> !ownRoutes.contains(day.route())
+                                && (tradingDay == TradingDays.PREVIOUS || tradingDay == day.tradingDay()));
+        return Stream.concat(formerRoutes, hasLeftEveryGroup ? Stream.empty() : ownRoutes.stream())
+                .toList();
+    }
+
+    private void printFormerGroup(GroupRoute route) {
+        if (tradingDay == resolveTradingDay(route, TradingDays.PREVIOUS)) {
+            replayDay(route, new ResumePoint(tradingDay, lastSequence, journalGeneration), this::printEvent);
+        }
     }
 
     private void printCurrentDay(List<GroupRoute> routes) {

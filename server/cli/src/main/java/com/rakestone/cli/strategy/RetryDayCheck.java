@@ -5,9 +5,11 @@ import com.rakestone.admin.Outcome;
 import com.rakestone.client.GroupRoute;
 import com.rakestone.client.ResumePoint;
 import com.rakestone.protocol.Event;
-import com.rakestone.protocol.TradingDays;
+import com.rakestone.protocol.sbe.Reason;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Refuses a request whose ID may belong to an ended trading day. IDs restart each day, so it would trade again. */
@@ -21,30 +23,77 @@ record RetryDayCheck(
         if (requestDay != null && requestDay == currentDay) {
             return currentDay;
         }
-        int previousDay = command.resolveTradingDay(route, TradingDays.PREVIOUS);
-        boolean isRetained = previousDay != 0 && (requestDay == null || requestDay == previousDay);
-        List<Event> outcomes = isRetained ? listOutcomes(route, previousDay) : List.of();
-        if (requestDay == null
-                && (outcomes.isEmpty() || !listOutcomes(route, currentDay).isEmpty())) {
-            return currentDay;
+        Optional<String> problem;
+        try {
+            problem = findProblem(route, currentDay);
+        } catch (AdminException failure) {
+            throw createRefusal(failure.getOutcome(), String.valueOf(failure.getMessage()), currentDay);
         }
-        outcomes.forEach(outcome -> command.printEvent(route.groupId(), outcome));
-        String finding = isRetained
-                ? "ID " + clientOrderId + (outcomes.isEmpty() ? " was not used" : " was used") + " on trading day "
-                        + previousDay
-                : "trading day " + requestDay + " is neither current nor retained ('order explain' reads its archive)";
-        throw new AdminException(
-                Outcome.REFUSED,
-                finding + "; nothing was sent. To send a new request with this ID, use --day " + currentDay);
+        if (problem.isPresent()) {
+            throw createRefusal(Outcome.REFUSED, problem.get(), currentDay);
+        }
+        return currentDay;
     }
 
-    private List<Event> listOutcomes(GroupRoute route, int tradingDay) {
-        List<Event> outcomes = new ArrayList<>();
+    private static AdminException createRefusal(Outcome outcome, String problem, int currentDay) {
+        return new AdminException(
+                outcome, problem + "; nothing was sent. To send a new request with this ID, use --day " + currentDay);
+    }
+
+    /** A restored day has the fills of a lost order, but not its outcome, so any event with the ID shows its use. */
+    private Optional<String> findProblem(GroupRoute route, int currentDay) {
+        List<RetainedDays.Day> days = new RetainedDays(command)
+                .findDays(List.of(route)).stream()
+                        .filter(day -> requestDay == null || requestDay == day.tradingDay())
+                        .toList();
+        for (RetainedDays.Day day : days) {
+            List<Event> events = listEvents(day.route(), day.tradingDay(), this::hasId);
+            if (events.isEmpty() && day.hasRestoredJournal()) {
+                // A restore books a day's fills in the next one if another session has already replayed that.
+                events = listEvents(route, currentDay, this::isExecutionOfEndedDay);
+            }
+            if (!events.isEmpty()) {
+                return requestDay == null
+                                && !listEvents(route, currentDay, this::hasId).isEmpty()
+                        ? Optional.empty()
+                        : Optional.of(reportUse(day, events));
+            }
+        }
+        return Optional.ofNullable(requestDay).map(day -> describeMissingId(day, days));
+    }
+
+    private String reportUse(RetainedDays.Day day, List<Event> events) {
+        List<Event> outcomes = events.stream().filter(Event::isOutcome).toList();
+        (outcomes.isEmpty() ? events : outcomes)
+                .forEach(event -> command.printEvent(day.route().groupId(), event));
+        return "ID " + clientOrderId + " was used on trading day " + day.tradingDay();
+    }
+
+    private String describeMissingId(int tradingDay, List<RetainedDays.Day> days) {
+        if (days.isEmpty()) {
+            return "trading day " + tradingDay + " is neither current nor retained ('order explain' reads its archive)";
+        }
+        return days.stream().anyMatch(RetainedDays.Day::hasRestoredJournal)
+                ? "ID " + clientOrderId + " has no event on trading day " + tradingDay
+                        + ", but a restore may have lost its outcome"
+                : "ID " + clientOrderId + " was not used on trading day " + tradingDay;
+    }
+
+    private boolean hasId(Event event) {
+        return event.clientOrderId == clientOrderId;
+    }
+
+    private boolean isExecutionOfEndedDay(Event event) {
+        return event.clientOrderId == -clientOrderId && event.reason == Reason.PREVIOUS_DAY;
+    }
+
+    private List<Event> listEvents(GroupRoute route, int tradingDay, Predicate<Event> filter) {
+        List<Event> events = new ArrayList<>();
         command.replayDay(route, new ResumePoint(tradingDay, 0), (groupId, event) -> {
-            if (event.clientOrderId == clientOrderId && event.isOutcome()) {
-                outcomes.add(event.copy());
+            if (filter.test(event)) {
+                events.add(event.copy());
             }
         });
-        return outcomes;
+        return events;
     }
 }

@@ -170,6 +170,10 @@ abstract class StrategyCommand extends BaseCommand {
         }
     }
 
+    final void printWarning(String text) {
+        getErrorOutput().println("warning: " + text);
+    }
+
     final void printEvent(int groupId, Event event) {
         getOutput().println(isJson ? convertToJson(groupId, event) : event + " group=" + groupId);
     }

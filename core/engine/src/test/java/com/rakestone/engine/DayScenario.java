@@ -1,0 +1,94 @@
+package com.rakestone.engine;
+
+import com.rakestone.engine.api.Capacities;
+import com.rakestone.engine.api.Command;
+import com.rakestone.engine.api.KeyIdentity;
+import com.rakestone.protocol.Event;
+import com.rakestone.protocol.sbe.EventType;
+import com.rakestone.protocol.sbe.OrderReportEntryEncoder;
+import com.rakestone.protocol.sbe.Reason;
+import com.rakestone.protocol.sbe.RestoreEntryEncoder;
+import com.rakestone.protocol.sbe.Role;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Rolls a group's trading days, restores it, and journals the reports of a lost history. */
+final class DayScenario {
+    static final int CORRECT_DAY = 20270115;
+    static final int MISTYPED_DAY = 20270125;
+
+    final EngineFixture fixture;
+
+    DayScenario(int version) {
+        fixture = new EngineFixture(EngineFixture.createTopology(Capacities.DEFAULTS), version);
+    }
+
+    void closeDay() {
+        fixture.applyCommand(new Command.CloseDay());
+        IntStream.rangeClosed(1, 4).forEach(venueId -> fixture.getVenue(venueId).confirmRequests());
+    }
+
+    void rollDay(int tradingDay) {
+        closeDay();
+        fixture.applyCommand(new Command.OpenDay(tradingDay));
+        fixture.logOnStrategies();
+    }
+
+    /** The journal so far is the backup. */
+    void startRestore() {
+        fixture.startEpoch();
+        fixture.applyEntry(new RestoreEntryEncoder().wrap(fixture.body, 0));
+        fixture.applyCommand(new Command.ApplyKeys(List.of(new KeyIdentity(Role.ADMIN_OPERATE, 1, 1, "operator"))));
+    }
+
+    void finishReplay() {
+        for (int venueId = 1; venueId <= 4; venueId++) {
+            fixture.getVenue(venueId).reconcileSession(100);
+            fixture.getVenue(venueId).resetSession(100);
+        }
+    }
+
+    void confirmRestore() {
+        finishReplay();
+        fixture.applyCommand(new Command.ConfirmRestore());
+        fixture.logOnStrategies();
+    }
+
+    void reportClose(int venueId, int tradingDay, long requestNumber) {
+        sendReport(
+                TestOrder.buy(0, 0, 0).withStrategy(0).withVenue(venueId),
+                tradingDay,
+                EventType.DAY_CLOSED,
+                requestNumber);
+    }
+
+    /** Reports the acceptance and the complete fill of {@code order}. */
+    List<Event> reportTrade(TestOrder order, int tradingDay) {
+        sendReport(order, tradingDay, EventType.ACCEPTED, 50);
+        return reportExecution(order, tradingDay, EventType.FILLED);
+    }
+
+    List<Event> reportExecution(TestOrder order, int tradingDay, EventType type) {
+        return fixture.applyEntry(fixture.getVenue(order.venueId())
+                .prepareFill(order, order.quantity(), order.price())
+                .type(type)
+                .tradingDay(tradingDay));
+    }
+
+    long getFilledNotional() {
+        return fixture.getExposure().filledNotional();
+    }
+
+    private void sendReport(TestOrder order, int tradingDay, EventType type, long requestNumber) {
+        fixture.applyEntry(new OrderReportEntryEncoder()
+                .wrap(fixture.body, 0)
+                .sessionId(order.venueId())
+                .sequence(++fixture.getVenue(order.venueId()).lastSequence)
+                .requestNumber(requestNumber)
+                .orderId(order.id())
+                .strategyId(order.strategyId())
+                .tradingDay(tradingDay)
+                .type(type)
+                .reason(Reason.NONE));
+    }
+}

@@ -1,0 +1,269 @@
+package com.rakestone.engine;
+
+import static com.rakestone.engine.DayScenario.CORRECT_DAY;
+import static com.rakestone.engine.DayScenario.MISTYPED_DAY;
+import static com.rakestone.engine.TestOrder.buy;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.rakestone.engine.api.AcceptedLogon;
+import com.rakestone.engine.api.Capacities;
+import com.rakestone.engine.api.Command;
+import com.rakestone.engine.api.CommandResult;
+import com.rakestone.engine.api.Topology;
+import com.rakestone.protocol.Event;
+import com.rakestone.protocol.Prices;
+import com.rakestone.protocol.Versions;
+import com.rakestone.protocol.reference.LimitType;
+import com.rakestone.protocol.reference.SymbolDefinition;
+import com.rakestone.protocol.reference.Valuation;
+import com.rakestone.protocol.sbe.EventType;
+import com.rakestone.protocol.sbe.InboundType;
+import com.rakestone.protocol.sbe.LogonEntryEncoder;
+import com.rakestone.protocol.sbe.LogoutReason;
+import com.rakestone.protocol.sbe.Reason;
+import com.rakestone.protocol.sbe.SequenceResetPolicy;
+import com.rakestone.protocol.sbe.VenueOrderStatus;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** What a restore recovers from the venues' reports. Unless a test says otherwise, the backup has a closed day. */
+class LostHistoryTest {
+    private static final TestOrder ORDER = buy(5, 10, 20);
+
+    @ParameterizedTest
+    @CsvSource({"3, 20270125", "4, 20270115"})
+    void closeOfMistypedDateOpensNoDayFromVersion4(int version, int expectedDay) {
+        DayScenario scenario = restoreClosedDay(version);
+
+        scenario.reportClose(1, MISTYPED_DAY, 2);
+        scenario.reportTrade(ORDER, CORRECT_DAY);
+        scenario.reportClose(2, MISTYPED_DAY, 2);
+
+        assertThat(scenario.fixture.engine.getTradingDay()).isEqualTo(expectedDay);
+        if (version >= Versions.V4) {
+            assertCorrectDay(scenario, 200);
+        }
+    }
+
+    @Test
+    void orderOfEarlierDateCorrectsMistypedDateWithOrders() {
+        DayScenario scenario = restoreClosedDay(Versions.V4);
+
+        scenario.reportTrade(buy(1, 1, 20), MISTYPED_DAY);
+        scenario.reportTrade(ORDER, CORRECT_DAY);
+        scenario.reportTrade(buy(2, 1, 20).withVenue(2), MISTYPED_DAY);
+
+        assertCorrectDay(scenario, 240);
+        scenario.closeDay();
+        assertThat(scenario.fixture
+                        .sendCommand(new Command.OpenDay(MISTYPED_DAY))
+                        .detail())
+                .contains("IDs would be reused");
+    }
+
+    @Test
+    void mistypedDateOfBackupIsCorrected() {
+        DayScenario scenario = new DayScenario(Versions.V4);
+        scenario.rollDay(MISTYPED_DAY);
+        scenario.startRestore();
+
+        scenario.reportTrade(ORDER, CORRECT_DAY);
+
+        assertCorrectDay(scenario, 200);
+    }
+
+    @Test
+    void correctDayReturnsAfterSlowerSessionHasReportedMistypedDate() {
+        DayScenario scenario = restoreClosedDay(Versions.V4);
+
+        scenario.reportTrade(ORDER, CORRECT_DAY);
+        scenario.reportTrade(buy(1, 1, 20).withVenue(2), MISTYPED_DAY);
+        scenario.reportTrade(buy(2, 1, 20).withVenue(2), CORRECT_DAY);
+
+        assertCorrectDay(scenario, 240);
+    }
+
+    @Test
+    void operatorCorrectsDateIfNoSessionHasOrdersOfBothDates() {
+        DayScenario scenario = restoreClosedDay(Versions.V4);
+        scenario.reportTrade(buy(1, 1, 20).withVenue(2), MISTYPED_DAY);
+        scenario.reportTrade(ORDER, CORRECT_DAY);
+        scenario.finishReplay();
+
+        scenario.closeDay();
+        scenario.fixture.applyCommand(new Command.OpenDay(CORRECT_DAY));
+
+        scenario.fixture.applyCommand(new Command.ConfirmRestore());
+        scenario.fixture.logOnStrategies();
+        assertRetryIsFenced(scenario, 220);
+    }
+
+    @Test
+    void slowerSessionAndLateBustDoNotReopenAnEarlierDay() {
+        DayScenario scenario = restoreClosedDay(Versions.V4);
+        TestOrder earlierOrder = buy(9, 1, 20);
+
+        scenario.reportTrade(earlierOrder, CORRECT_DAY - 1);
+        scenario.reportTrade(ORDER, CORRECT_DAY);
+        scenario.reportExecution(earlierOrder, CORRECT_DAY - 1, EventType.BUSTED);
+        scenario.reportTrade(buy(8, 1, 20).withVenue(2), CORRECT_DAY - 1);
+
+        assertCorrectDay(scenario, 200);
+        EventAssertions.assertAcked(scenario.fixture.submitOrder(buy(6, 1, 20)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {CORRECT_DAY, CORRECT_DAY + 1})
+    void resumePointsOfDaysAroundLostCloseAreRefused(int tradingDay) {
+        DayScenario scenario = restoreClosedDay(Versions.V4);
+        scenario.reportClose(1, CORRECT_DAY, 2);
+        scenario.confirmRestore();
+        List.of(CORRECT_DAY, tradingDay).stream().distinct().forEach(scenario::rollDay);
+        scenario.fixture.submitOrder(ORDER);
+        LogonEntryEncoder logon =
+                scenario.fixture.prepareLogon(1).instanceId(99).lastSequence(1);
+        logon.flags().observer(true);
+
+        scenario.fixture.applyEntry(logon);
+
+        assertThat(scenario.fixture.output.logouts)
+                .last()
+                .isEqualTo(new RecordingOutput.Logout(1, LogoutReason.INVALID_SEQUENCE));
+        assertThat(scenario.fixture.output.logons).last().matches(accepted -> accepted.logonNumber() != 0);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 200", "4, 10000"})
+    void recoveredFillFollowsRepeatedMultiplierFromVersion4(int version, long expectedNotional) {
+        DayScenario scenario = restoreClosedDay(version);
+        scenario.reportTrade(buy(1, 7, 20).withNames("MAIN", "FUTURE"), CORRECT_DAY - 1);
+        scenario.reportTrade(ORDER.withNames("MAIN", "FUTURE"), CORRECT_DAY);
+
+        applyMultiplier(scenario, 50);
+        scenario.confirmRestore();
+        applyMultiplier(scenario, 60);
+
+        assertThat(scenario.getFilledNotional()).isEqualTo(expectedNotional);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 0", "4, 1"})
+    void fillOfStrategyThatBackupLacksIsPublishedFromVersion4(int version, int expectedEventCount) {
+        List<Event> events = restoreClosedDay(version).reportTrade(ORDER.withStrategy(9), CORRECT_DAY);
+
+        assertThat(events).hasSize(expectedEventCount).allMatch(event -> event.type == EventType.FILLED);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, REFUSED", "4, APPLIED"})
+    void excusedSessionCanBeRemovedFromVersion4(int version, CommandResult.Status expected) {
+        DayScenario scenario = restoreClosedDay(version);
+        Topology base = EngineFixture.createTopology(Capacities.DEFAULTS);
+        Command removal = new Command.ApplyTopology(new Topology(
+                base.rulesVersion(),
+                base.capacities(),
+                base.sessions().subList(0, 3),
+                base.routes().stream().filter(route -> route.sessionId() != 4).toList(),
+                base.strategies(),
+                base.sharing()));
+        assertThat(scenario.fixture.sendCommand(removal).status()).isEqualTo(CommandResult.Status.REFUSED);
+
+        scenario.fixture.applyCommand(new Command.AcceptJournal());
+
+        assertThat(scenario.fixture.sendCommand(removal).status()).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 1", "4, 2"})
+    void idOfLostFixCancelIsFencedFromVersion4(int version, long expectedHighestId) {
+        DayScenario scenario = new DayScenario(version);
+        SequencedLink link = new SequencedLink(scenario.fixture);
+        link.logOn();
+        scenario.startRestore();
+        link.logOn();
+
+        link.receive(InboundType.CANCELED, 1, message -> {
+            message.hasOrderState = version >= Versions.V4;
+            message.requestId.setId(link.tradingDay, 1, 2);
+            message.originalId.setId(link.tradingDay, 1, 1);
+            message.orderStatus = VenueOrderStatus.CANCELED;
+        });
+
+        scenario.fixture.applyEntry(scenario.fixture.prepareLogon(1));
+        assertThat(scenario.fixture.output.logons)
+                .last()
+                .extracting(AcceptedLogon::highestClientOrderId)
+                .isEqualTo(expectedHighestId);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 1", "4, 0"})
+    void fixReplaySkipsFillOfMistypedDateInBackupFromVersion4(int version, int expectedEventCount) {
+        DayScenario scenario = new DayScenario(version);
+        scenario.rollDay(MISTYPED_DAY);
+        scenario.fixture.getVenue(2).fillOrder(scenario.fixture.openOrder(ORDER.withVenue(2)), 10, 20);
+        scenario.rollDay(CORRECT_DAY);
+        SequencedLink link = new SequencedLink(scenario.fixture);
+        link.resetPolicy = SequenceResetPolicy.VENUE_SCHEDULE;
+        link.tradingDay = CORRECT_DAY;
+        link.logOn();
+        scenario.fixture.submitOrder(ORDER);
+        link.receive(InboundType.ACCEPTED, ORDER.id());
+        link.tradingDay = MISTYPED_DAY;
+        link.receiveExecution(InboundType.FILLED, 1, 71, 0, 10);
+        scenario.startRestore();
+        link.connect();
+        link.receive(InboundType.LOGON, 0);
+        link.receiveResent(1, InboundType.GAP_FILL, 3);
+        link.nextInboundNumber = 3;
+        link.tradingDay = CORRECT_DAY;
+        link.receive(InboundType.ACCEPTED, ORDER.id());
+        link.tradingDay = MISTYPED_DAY;
+
+        // Another execution ID stands for a fill that is too old to be recognized by its ID.
+        assertThat(link.receiveExecution(InboundType.FILLED, 1, 99, 0, 10)).hasSize(expectedEventCount);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a denial that only the lost history had is not repeated",
+            withExceptions = AssertionError.class)
+    void retryOfLostDenialIsNotAcked() {
+        DayScenario lost = new DayScenario(Versions.V4);
+        lost.fixture.setLimit(LimitType.MAX_GROSS_NOTIONAL, 100);
+        EventAssertions.assertDenied(lost.fixture.submitOrder(ORDER), Reason.NOTIONAL_LIMIT);
+        DayScenario restored = new DayScenario(Versions.V4);
+        restored.startRestore();
+        restored.confirmRestore();
+
+        assertThat(restored.fixture.submitOrder(ORDER).type).isNotEqualTo(EventType.ACKED);
+    }
+
+    private static DayScenario restoreClosedDay(int version) {
+        DayScenario scenario = new DayScenario(version);
+        scenario.closeDay();
+        scenario.startRestore();
+        return scenario;
+    }
+
+    private static void applyMultiplier(DayScenario scenario, long multiplier) {
+        SymbolDefinition future = new SymbolDefinition("FUTURE", 20, 1, 1, 5000);
+        scenario.fixture.applyCommand(new Command.ApplySymbols(
+                List.of(future.withValuation(new Valuation(multiplier * Prices.SCALE, "", Valuation.UNIT)))));
+    }
+
+    private static void assertCorrectDay(DayScenario scenario, long expectedNotional) {
+        scenario.confirmRestore();
+        assertRetryIsFenced(scenario, expectedNotional);
+    }
+
+    private static void assertRetryIsFenced(DayScenario scenario, long expectedNotional) {
+        assertThat(scenario.fixture.engine.getTradingDay()).isEqualTo(CORRECT_DAY);
+        assertThat(scenario.getFilledNotional()).isEqualTo(expectedNotional);
+        assertThat(scenario.fixture.submitOrder(ORDER).type).isEqualTo(EventType.ID_CONFLICT);
+    }
+}
