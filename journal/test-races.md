@@ -39,14 +39,14 @@ Starting the venues before the gateways would fix both late-venue races too, but
 - Iteration order, locale, time zone or core count could change a result. The 18 other modules passed in six JVMs each,
   one with a German locale at UTC+14, one with 2 cores and one with 32.
 
-## Remaining risks
+## Further races
 
 Only the last of these was observed.
 
-- Three tests release an ephemeral port and bind it again, while other modules' tests run: `TcpConnectionTest`,
-  `VenueProcessTest` and `GatewayProcessTest`.
-- `transfer-primary` is rightly refused while the target's disk is stalled for 250 ms, and three tests expect a transfer.
-- The invalid-frame test fails if its JVM stalls for the peer connection timeout, 600 ms, between handshake and frame.
+- Three tests released an ephemeral port and bound it again, while other modules' tests ran: `TcpConnectionTest`,
+  `VenueProcessTest` and `GatewayProcessTest`. Each now has a loopback address of its own.
+- `transfer-primary` is rightly refused while the target's disk is stalled for 250 ms, and four tests expected a transfer. They now repeat the command after that refusal only.
+- The invalid-frame test failed if its JVM stalled for the peer connection timeout, 600 ms, between handshake and frame. It now starts again if it got no refusal and has measured such a stall.
 - `BenchEndToEndTest` four times found no request in doubt after `STALL_THEN_PAUSE`. **Wrong guess: an unplanned second takeover.** In one of ten repetitions, the gateway
   logged 282 in doubt and `bench` read 0. A status query in the duty cycle that reconciled the last session showed every session trading, but not yet the takeover's record.
   The query now completes the record first; ten more repetitions all read 279 to 295.

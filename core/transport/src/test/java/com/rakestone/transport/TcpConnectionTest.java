@@ -16,6 +16,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class TcpConnectionTest {
+    /** No other test binds this address or connects from it, so a released port stays free. */
+    private static final String HOST = "127.0.1.1";
+
     private static final int FRAME_TYPE = 9;
     private static final FrameHandler DISCARD = (type, buffer, offset, length) -> true;
 
@@ -27,7 +30,7 @@ class TcpConnectionTest {
 
     @BeforeEach
     void connect() throws IOException {
-        try (ServerSocket probe = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+        try (ServerSocket probe = new ServerSocket(0, 1, InetAddress.getByName(HOST))) {
             address = (InetSocketAddress) probe.getLocalSocketAddress();
         }
         pair = new ConnectionPair(context, address, ConnectionPair.SECRET.deriveCredential(ConnectionPair.STRATEGY))

@@ -48,6 +48,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** After each kind of bad input, every process is still running and the cluster trades. */
 class BadInputTest extends ClusterTestBase {
+    private static final Duration MAX_STALL = Duration.ofMillis(500);
+
     private static final int UNKNOWN_FRAME_TYPE = 239;
 
     private long lastClientOrderId;
@@ -239,6 +241,7 @@ class BadInputTest extends ClusterTestBase {
         return frame;
     }
 
+    /** Starts again if this JVM has stalled for so long that the gateway may have closed the connection as idle. */
     private RefusalReason sendAuthenticatedFrame(Address address, Principal principal, byte[] frame) {
         TransportContext context = TransportContext.createTcp();
         Credential credential =
@@ -248,7 +251,9 @@ class BadInputTest extends ClusterTestBase {
                 Dialer dialer =
                         new Dialer(context, address.toSocketAddress(), credential, new BufferSizes(4096, 4096), 0)) {
             boolean isSent = false;
+            boolean hasStalled = false;
             while (!dialer.hasFailed() && System.nanoTime() - deadlineNs < 0) {
+                long startTimeNs = System.nanoTime();
                 poller.await(1);
                 Connection connection = dialer.poll(System.nanoTime());
                 if (connection != null) {
@@ -256,8 +261,11 @@ class BadInputTest extends ClusterTestBase {
                     connection.flush();
                     connection.poll((type, buffer, offset, length) -> true);
                 }
+                hasStalled |= System.nanoTime() - startTimeNs > MAX_STALL.toNanos();
             }
-            return dialer.getLastRefusal();
+            return hasStalled && dialer.getLastRefusal() == null
+                    ? sendAuthenticatedFrame(address, principal, frame)
+                    : dialer.getLastRefusal();
         }
     }
 }

@@ -62,7 +62,7 @@ class CertificateRotationTest extends ClusterTestBase {
                     .until(() -> !cluster.getGateway(1, primaryId).isRunning());
             awaitMoreOrders(strategy);
             startNodes();
-            run("transfer-primary --to", primaryId).expectDone();
+            transferPrimary("--to", primaryId);
             awaitMoreOrders(strategy);
         }
     }

@@ -1,5 +1,7 @@
 package com.rakestone.cli;
 
+import static org.awaitility.Awaitility.await;
+
 import com.rakestone.config.ClusterBuilder;
 import com.rakestone.config.KeyDirectory;
 import com.rakestone.config.TextFiles;
@@ -86,6 +88,16 @@ abstract class ClusterTestBase {
                 commandText,
                 Stream.concat(Stream.of(moreArguments), Stream.of("--config=" + cluster.getConfigurationFile()))
                         .toArray());
+    }
+
+    /** Repeats the command while it is refused because the target is behind, as after a short stall of its disk. */
+    CommandRun transferPrimary(String options, Object... moreArguments) {
+        return await().pollDelay(Duration.ZERO)
+                .atMost(TIMEOUT)
+                .until(
+                        () -> run("transfer-primary " + options, moreArguments),
+                        result -> !result.output().contains("a healthy, caught-up standby"))
+                .expectDone();
     }
 
     CommandRun openNextDay() {

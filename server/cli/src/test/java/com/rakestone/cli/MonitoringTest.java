@@ -38,7 +38,7 @@ class MonitoringTest extends ClusterTestBase {
                 .expectDone();
         run("limits set --firm --max-open-notional 8800").expectDone();
         run("halt --account ACCOUNT3 --author ACCOUNT3-desk --reason", MARKUP).expectDone();
-        run("transfer-primary --group 1 --reason ACCOUNT3").expectDone();
+        transferPrimary("--group 1 --reason ACCOUNT3");
         submitRestingOrder(3, 1).expectRefusal("HALTED");
         metrics = await().atMost(TIMEOUT)
                 .until(

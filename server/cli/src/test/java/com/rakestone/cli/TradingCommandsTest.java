@@ -226,8 +226,7 @@ class TradingCommandsTest extends ClusterTestBase {
     void retryAfterTransferReturnsOriginalOutcome() {
         submitRestingOrder(7, 1).expectDone();
 
-        int replicaId = run("transfer-primary --json")
-                .expectDone()
+        int replicaId = transferPrimary("--json")
                 .getJson("/target_replica")
                 .asInt();
 

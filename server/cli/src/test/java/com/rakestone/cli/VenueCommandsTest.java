@@ -40,8 +40,7 @@ class VenueCommandsTest extends ClusterTestBase {
     void venueIsAddedResynchronizedAndDetachedWithoutARestart() {
         LocalNode venue = addVenue();
         run(SUBMIT).expectDone();
-        run("transfer-primary --to", (awaitPrimaryId() + 1) % GroupConfiguration.REPLICA_COUNT)
-                .expectDone();
+        transferPrimary("--to", (awaitPrimaryId() + 1) % GroupConfiguration.REPLICA_COUNT);
         run(SUBMIT).expectDone();
         run("reconcile").expectDone();
 

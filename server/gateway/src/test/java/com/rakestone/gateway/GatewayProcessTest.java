@@ -24,6 +24,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class GatewayProcessTest {
+    /** No other test binds this address or connects from it, so a released port stays free. */
+    private static final String HOST = "127.0.1.3";
+
     /** Every configured port is held by this test until it is released for the gateway. */
     private final Map<Address, ServerSocket> reservedPorts = new HashMap<>();
 
@@ -60,14 +63,14 @@ class GatewayProcessTest {
 
     private Address reservePort() {
         ServerSocket socket = bindPort(0);
-        Address address = Address.ofLoopback(socket.getLocalPort());
+        Address address = new Address(HOST, socket.getLocalPort());
         reservedPorts.put(address, socket);
         return address;
     }
 
     private static ServerSocket bindPort(int port) {
         try {
-            return new ServerSocket(port, 1, InetAddress.getLoopbackAddress());
+            return new ServerSocket(port, 1, InetAddress.getByName(HOST));
         } catch (IOException cause) {
             throw new UncheckedIOException("cannot bind port " + port, cause);
         }

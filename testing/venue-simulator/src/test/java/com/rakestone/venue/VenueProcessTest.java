@@ -29,6 +29,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class VenueProcessTest {
+    /** No other test binds this address or connects from it, so a released port stays free. */
+    private static final String HOST = "127.0.1.2";
+
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
     private final List<ServerSocket> reservedPorts = new ArrayList<>();
@@ -88,9 +91,9 @@ class VenueProcessTest {
 
     private Address reserveAddress() {
         try {
-            ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+            ServerSocket socket = new ServerSocket(0, 1, InetAddress.getByName(HOST));
             reservedPorts.add(socket);
-            return Address.ofLoopback(socket.getLocalPort());
+            return new Address(HOST, socket.getLocalPort());
         } catch (IOException cause) {
             throw new UncheckedIOException(cause);
         }
