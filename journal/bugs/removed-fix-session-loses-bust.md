@@ -9,6 +9,8 @@ Found by independent testing of the FIX session layer.
 **Fix.** At each start, a gateway saves the configuration of each FIX session in its data directory, and serves removed sessions from there (`SavedSessions`).
 Journaling the CompID was rejected: the logon also needs the venue's table, credentials and certificates, and a change of venue removes those too.
 
+**A failed first attempt.** Independent testing of the fix gave a removed session's CompID to a new session, and the removed one held the venue's only logon. Such a file is now ignored.
+
 **Remaining.** A replica with a new disk lacks the file, and hands over to one that has it. A session that was removed before the upgrade has no file.
 
 **Cost.** One small synced file for each FIX session at a start. **Test.** `SavedSessionsTest`.

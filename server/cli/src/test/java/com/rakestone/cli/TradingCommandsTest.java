@@ -226,9 +226,7 @@ class TradingCommandsTest extends ClusterTestBase {
     void retryAfterTransferReturnsOriginalOutcome() {
         submitRestingOrder(7, 1).expectDone();
 
-        int replicaId = transferPrimary("--json")
-                .getJson("/target_replica")
-                .asInt();
+        int replicaId = transferPrimary("--json").getJson("/target_replica").asInt();
 
         assertThat(cluster.awaitTrading(TIMEOUT).findPrimary(1))
                 .map(ReplicaStatus::replicaId)

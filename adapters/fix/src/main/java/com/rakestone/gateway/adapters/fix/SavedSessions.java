@@ -61,10 +61,19 @@ public final class SavedSessions {
             ClusterConfiguration saved = ClusterConfiguration.read(file);
             listFixSessions(saved).stream()
                     .filter(session -> saved.clusterId() == configuration.clusterId() && file.equals(getFile(session)))
+                    .filter(session -> !isCompIdInUse(session))
                     .forEach(session -> profilesBySession.put(session.id(), SessionProfile.load(saved, session)));
         } catch (InvalidInputException failure) {
             LOG.warn("The removed FIX session of {} cannot log on: {}", file, failure.getMessage());
         }
+    }
+
+    /** A venue permits one logon for each CompID, and reports the busts to it. The configured session must get it. */
+    private boolean isCompIdInUse(SessionConfiguration removed) {
+        return configuration.sessions().stream()
+                .filter(session -> session.venue().equals(removed.venue()))
+                .flatMap(session -> session.fix().stream())
+                .anyMatch(fix -> fix.senderCompId().equals(removed.getFix().senderCompId()));
     }
 
     private List<SessionConfiguration> listFixSessions(ClusterConfiguration source) {

@@ -44,6 +44,17 @@ class SavedSessionsTest {
     }
 
     @Test
+    void removedSessionLeavesItsCompIdToTheSessionThatReusesIt() throws IOException {
+        Path file = directory.resolve("cluster.toml");
+        original.write(file);
+        Files.writeString(file, Files.readString(file).replace("[[sessions]]\nid = 2", "[[sessions]]\nid = 3"));
+        ClusterConfiguration renumbered = ClusterConfiguration.read(file);
+
+        assertThat(renumbered.listSessionIds("BRAVO")).containsExactly(3);
+        assertThat(createSavedSessions(renumbered).loadRemovedSessions()).isEmpty();
+    }
+
+    @Test
     void fileOfAnotherClusterIsIgnored() {
         assertThat(createSavedSessions(buildConfiguration(2, "ALPHA")).loadRemovedSessions())
                 .isEmpty();
