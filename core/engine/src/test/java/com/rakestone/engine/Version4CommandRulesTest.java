@@ -111,6 +111,16 @@ class Version4CommandRulesTest {
     }
 
     @Test
+    void onlyARowWithAValuationEndsOne() {
+        fixture.applyCommand(createValuedSymbol());
+        SymbolDefinition row = new SymbolDefinition("XYZ", 21, 1, 1, 5000);
+
+        assertAppliedIf(!isVersion4, new Command.ApplySymbols(List.of(row)));
+
+        fixture.applyCommand(new Command.ApplySymbols(List.of(row.withExplicitValuation())));
+    }
+
+    @Test
     void oscillatingRateDoesNotRaiseASellAboveTheHighestBandTop() {
         fixture.applyCommand(createValuedSymbol());
         fixture.openOrder(sell(1, 10, 29));

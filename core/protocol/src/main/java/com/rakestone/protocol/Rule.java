@@ -233,6 +233,9 @@ public enum Rule {
     /** A limits file adds as many of its changes to the history as the history holds. */
     COMPLETE_LIMIT_HISTORY(Versions.V4),
 
+    /** A symbol's row without a valuation is refused if the symbol has a multiplier or a currency. */
+    EXPLICIT_VALUATION_END(Versions.V4),
+
     // Version 4: trading days and restores.
     /** A report of a mistyped date is one of an ended day, and its execution counts in the corrected day's notional. */
     CORRECTED_DATE_RECORD(Versions.V4),

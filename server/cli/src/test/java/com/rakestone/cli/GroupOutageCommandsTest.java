@@ -19,6 +19,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
@@ -48,6 +49,29 @@ class GroupOutageCommandsTest extends ClusterTestBase {
     }
 
     @Test
+    @Order(1)
+    void emptyCellResetsNoValueOfASymbol() {
+        String header =
+                "symbol,reference_price,tick_size,lot_size,price_band_percent,multiplier,currency,exchange_rate\n";
+        run("symbols apply", writeFile("future.csv", header + "SYM8,100,0.01,1,2,50,,\nSYM9,100,0.01,1,,,EUR,1.2\n"))
+                .expectDone();
+
+        Map.of(
+                        "SYM8,101,0.01,1,,50,,",
+                        "no price_band_percent",
+                        "SYM8,101,0.01,1,2,,,",
+                        "no multiplier",
+                        "SYM9,101,0.01,1,,1,,",
+                        "no currency")
+                .forEach((row, problem) -> assertThat(run("symbols apply", writeFile("prices.csv", header + row + "\n"))
+                                .errors())
+                        .contains(problem));
+
+        run("symbols apply", writeFile("stock.csv", header + "SYM8,101,0.01,1,10,1,,\n"))
+                .expectDone();
+    }
+
+    @Test
     @Order(2)
     void formatRefusesAnInitialGroupThatTheOthersNoLongerList() {
         try (AdminClient client = AdminClient.open(cluster.getConfiguration(), AdminRole.OPERATE)) {
@@ -73,7 +97,7 @@ class GroupOutageCommandsTest extends ClusterTestBase {
                 .isEqualTo(ExitCodes.UNKNOWN_OUTCOME);
     }
 
-    /** The first update of group 2 outlasts the test of the later ones. */
+    /** The timeout is so long that a wait for group 2 would fail the test. */
     @Test
     @Order(4)
     void feedServesTheOtherGroupAndSymbolsThatAreAddedLater() throws IOException, InterruptedException {
@@ -93,9 +117,12 @@ class GroupOutageCommandsTest extends ClusterTestBase {
             awaitPrice(prices, client, 1, "ADDED");
             stoppedNodes.forEach(LocalNode::start);
             awaitPrice(prices, client, 2, "SYM1");
+            prices.print("SYM2," + "0".repeat(300) + "\nSYM1,5");
         }
 
-        assertThat(feed.join().errors()).contains("group 2 lacks 1 symbols");
+        assertThat(feed.join().errors())
+                .contains("group 2 lacks 1 symbols", "expected at most 256 characters", "'SYM1,5'; the input ended");
+        assertThat(run("symbols show --symbol SYM1").output()).containsPattern("1 +SYM1 +50 ");
     }
 
     private void awaitPrice(PrintWriter prices, AdminClient client, int groupId, String symbol) {

@@ -12,6 +12,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
 
 /** Reads and writes symbols.csv. */
 public final class SymbolsFile {
@@ -20,10 +22,37 @@ public final class SymbolsFile {
             .withOptional(BAND_COLUMN, "multiplier", "currency", "exchange_rate");
     private static final int BASIS_POINTS_PER_PERCENT = 100;
 
+    /** A symbol, and the optional columns for which it has the default because its row has no value. */
+    public record Row(SymbolDefinition symbol, List<String> emptyColumns) {
+        /** Describes an empty cell whose default would replace another value in force. */
+        public Optional<String> findImplicitReset(int basisPoints, Valuation valuation) {
+            Map<String, String> customValues = new TreeMap<>();
+            if (basisPoints != SymbolDefinition.DEFAULT_PRICE_BAND_BASIS_POINTS) {
+                customValues.put(BAND_COLUMN, Prices.format(basisPoints * Prices.SCALE / BASIS_POINTS_PER_PERCENT));
+            }
+            if (valuation.multiplier() != Prices.SCALE) {
+                customValues.put("multiplier", Prices.format(valuation.multiplier()));
+            }
+            if (!valuation.currency().isEmpty()) {
+                customValues.put("currency", valuation.currency() + " with exchange_rate " + valuation.formatRate());
+            }
+            return emptyColumns.stream()
+                    .filter(customValues::containsKey)
+                    .findFirst()
+                    .map(column -> "the file has no " + column + " for symbol '" + symbol.symbol()
+                            + "', for which it is " + customValues.get(column)
+                            + "; write that value to keep it, or another one to replace it");
+        }
+    }
+
     private SymbolsFile() {}
 
     public static List<SymbolDefinition> read(Path file) {
-        Map<String, SymbolDefinition> symbols = new LinkedHashMap<>();
+        return readRows(file).stream().map(Row::symbol).toList();
+    }
+
+    public static List<Row> readRows(Path file) {
+        Map<String, Row> symbols = new LinkedHashMap<>();
         Map<String, Long> ratesByCurrency = new HashMap<>();
         try (CsvReader reader = CsvReader.open(file, COLUMNS)) {
             while (reader.readRow()) {
@@ -34,7 +63,10 @@ public final class SymbolsFile {
                                 reader.getLong("lot_size", 1, Integer.MAX_VALUE),
                                 readPriceBand(reader))
                         .withValuation(readValuation(reader, ratesByCurrency));
-                if (symbols.put(symbol.symbol(), symbol) != null) {
+                Row row = new Row(
+                        symbol,
+                        COLUMNS.optional().stream().filter(reader::isEmpty).toList());
+                if (symbols.put(symbol.symbol(), row) != null) {
                     throw reader.createError("symbol", "appears twice");
                 }
             }

@@ -140,6 +140,10 @@ final class SymbolCommands implements RowHandler {
                         + " has another exchange_rate in an earlier row");
             }
             if (!valuation.equals(symbols.getValuation(symbolId))) {
+                if (decoder.multiplier() == 0 && services.state().group.isActive(Rule.EXPLICIT_VALUATION_END)) {
+                    throw new CommandRefusal("symbol '" + decoder.symbol()
+                            + "' has a multiplier or a currency, which its row must keep or replace");
+                }
                 valuations.put(symbolId, valuation);
             }
         }

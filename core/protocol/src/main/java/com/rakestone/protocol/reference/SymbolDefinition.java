@@ -30,4 +30,15 @@ public record SymbolDefinition(
                 priceBandBasisPoints,
                 Optional.of(newValuation).filter(value -> !value.equals(Valuation.IDENTITY)));
     }
+
+    /** Returns a definition that ends a symbol's valuation if it has none, instead of saying nothing about it. */
+    public SymbolDefinition withExplicitValuation() {
+        return new SymbolDefinition(
+                symbol,
+                referencePrice,
+                tickSize,
+                lotSize,
+                priceBandBasisPoints,
+                Optional.of(valuation.orElse(Valuation.IDENTITY)));
+    }
 }

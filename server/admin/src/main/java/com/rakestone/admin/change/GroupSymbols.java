@@ -66,13 +66,30 @@ final class GroupSymbols {
                 || state.unroutedAccounts().stream().anyMatch(ResultData.UnroutedAccount::isReleased);
     }
 
-    /** A row without a reference price or a band width, from an earlier version or release, has only the band's ends. */
     private static SymbolDefinition toDefinition(ResultData.SymbolRow row) {
-        long price = row.referencePrice() != 0 ? row.referencePrice() : (row.minPrice() + row.maxPrice()) / 2;
-        int basisPoints = row.priceBandBasisPoints() != 0
-                ? row.priceBandBasisPoints()
-                : (int) Math.round(10_000.0 * (row.maxPrice() - price) / price);
         return new SymbolDefinition(
-                row.symbol(), price, row.tickSize(), row.lotSize(), basisPoints, Optional.of(row.valuation()));
+                row.symbol(),
+                getReferencePrice(row),
+                row.tickSize(),
+                row.lotSize(),
+                getBasisPoints(row),
+                Optional.of(row.valuation()));
+    }
+
+    /** A row from an earlier version or release has only the band's ends, which are rounded. */
+    static int getBasisPoints(ResultData.SymbolRow row) {
+        if (row.priceBandBasisPoints() != 0) {
+            return row.priceBandBasisPoints();
+        }
+        long price = getReferencePrice(row);
+        double distance = row.maxPrice() - price;
+        int defaultBasisPoints = SymbolDefinition.DEFAULT_PRICE_BAND_BASIS_POINTS;
+        return Math.abs(distance - price / 10_000.0 * defaultBasisPoints) < 1
+                ? defaultBasisPoints
+                : (int) Math.round(10_000 * distance / price);
+    }
+
+    private static long getReferencePrice(ResultData.SymbolRow row) {
+        return row.referencePrice() != 0 ? row.referencePrice() : (row.minPrice() + row.maxPrice()) / 2;
     }
 }

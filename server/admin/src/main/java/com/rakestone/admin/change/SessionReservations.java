@@ -1,13 +1,14 @@
 package com.rakestone.admin.change;
 
 import com.rakestone.admin.GroupRequests;
-import com.rakestone.config.SessionConfiguration;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.ResultData.GroupState;
+import com.rakestone.engine.api.Topology;
 import com.rakestone.protocol.Rule;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -25,33 +26,31 @@ final class SessionReservations {
         this.requests = requests;
         this.states = states;
         states.statesByGroupId()
-                .forEach((groupId, state) -> Stream.concat(
-                                state.topology().sessions().stream(), state.retiredSessions().stream())
-                        .forEach(session -> groupIdsBySession.put(session.sessionId(), groupId)));
+                .forEach((groupId, state) ->
+                        streamSessionIds(state).forEach(sessionId -> groupIdsBySession.put(sessionId, groupId)));
         states.streamStates()
                 .flatMap(state -> state.reservedSessions().stream())
-                .forEach(reservation -> groupIdsBySession.merge(
+                .filter(reservation -> !isInUse(reservation.sessionId()))
+                .forEach(reservation -> groupIdsBySession.put(
                         reservation.sessionId(),
                         states.configuredIds().contains(reservation.groupId())
                                 ? reservation.groupId()
-                                : REMOVED_GROUP_ID,
-                        (knownId, reservedId) -> reservedId == REMOVED_GROUP_ID ? reservedId : knownId));
+                                : REMOVED_GROUP_ID));
     }
 
-    /** Describes a session that the file adds to a group although another journal has used its ID. */
+    /** Describes a session that the file gives to a group although another journal has used its ID. */
     Optional<String> findMovedSession() {
-        for (SessionConfiguration session : requests.configuration().sessions()) {
-            int groupId = groupIdsBySession.getOrDefault(session.id(), session.group());
-            GroupState state = states.getState(session.group());
-            boolean isInUse = !state.topology().routes().isEmpty()
-                    && state.topology().sessions().stream().anyMatch(current -> current.sessionId() == session.id());
-            if (groupId != session.group() && !(groupId == REMOVED_GROUP_ID && isInUse)) {
-                return Optional.of("session " + session.id() + " cannot move from "
-                        + (groupId == REMOVED_GROUP_ID ? "a removed group" : "group " + groupId) + " to group "
-                        + session.group() + "; give it a new id");
-            }
-        }
-        return Optional.empty();
+        return requests.configuration().sessions().stream()
+                .flatMap(session -> Stream.concat(
+                                states.getGroupIds().stream()
+                                        .filter(groupId -> streamSessionIds(states.getState(groupId))
+                                                .anyMatch(id -> id == session.id())),
+                                Stream.of(groupIdsBySession.getOrDefault(session.id(), session.group())))
+                        .filter(groupId -> groupId != session.group())
+                        .map(groupId -> "session " + session.id() + " cannot move from "
+                                + (groupId == REMOVED_GROUP_ID ? "a removed group" : "group " + groupId) + " to group "
+                                + session.group() + "; give it a new id"))
+                .findFirst();
     }
 
     void reserveSessions() {
@@ -64,5 +63,17 @@ final class SessionReservations {
                         requests.executeStep(targetId, reservation);
                     }
                 }));
+    }
+
+    /** An added group has its sessions before any check, but no routes. */
+    private boolean isInUse(int sessionId) {
+        return states.streamStates()
+                .anyMatch(state -> !state.topology().routes().isEmpty()
+                        && streamSessionIds(state).anyMatch(id -> id == sessionId));
+    }
+
+    private static IntStream streamSessionIds(GroupState state) {
+        return Stream.concat(state.topology().sessions().stream(), state.retiredSessions().stream())
+                .mapToInt(Topology.Session::sessionId);
     }
 }

@@ -1,5 +1,7 @@
 package com.rakestone.cli.admin;
 
+import com.rakestone.admin.CommandOrigin;
+import com.rakestone.admin.change.SymbolLoad;
 import com.rakestone.cli.Report;
 import com.rakestone.cli.Table;
 import com.rakestone.config.AdminRole;
@@ -95,10 +97,11 @@ public final class SymbolsCommand {
 
         @Override
         protected int runRequests(AdminSession session, Report report) {
-            List<SymbolDefinition> symbols = SymbolsFile.read(file);
-            Command command = new Command.ApplySymbols(symbols);
-            GroupResults results = session.execute(HaltTarget.FIRM, createOrigin(report), command);
-            warnIfVenuesDiffer(symbols);
+            List<SymbolsFile.Row> rows = SymbolsFile.readRows(file);
+            CommandOrigin origin = createOrigin(report);
+            GroupResults results =
+                    new GroupResults(SymbolLoad.applySymbols(session.createRequests(origin), rows, origin));
+            warnIfVenuesDiffer(rows.stream().map(SymbolsFile.Row::symbol).toList());
             return AllocationTables.awaitCut(session, results, report);
         }
 

@@ -133,21 +133,40 @@ final class SymbolsFeedCommand extends ChangeCommand {
         long lineNumber = 0;
         try (BufferedReader input =
                 new BufferedReader(new InputStreamReader(Files.newInputStream(file), StandardCharsets.UTF_8))) {
-            for (String line = input.readLine(); line != null; line = input.readLine()) {
+            FeedLines lines = new FeedLines(input);
+            for (FeedLines.Line line = lines.readLine(); line != null; line = lines.readLine()) {
                 lineNumber++;
-                Matcher fields = LINE.matcher(line);
-                if (fields.matches() && isKnownSymbol(fields.group(1), requests) && Prices.parse(fields.group(2)) > 0) {
-                    groupFeeds.forEach(feed -> feed.putPrice(fields.group(1), Prices.parse(fields.group(2))));
-                } else if (!line.isBlank()) {
+                Optional<String> problem = applyLine(line, requests);
+                if (problem.isPresent()) {
                     skippedLineCount++;
-                    printWarning(file + ":" + lineNumber + ": skipped '" + line.replaceAll("\\P{Print}", "?")
-                            + "'; expected a known symbol and a positive price with at most 4 decimal places");
+                    printWarning(file + ":" + lineNumber + ": skipped '"
+                            + line.text().replaceAll("\\P{Print}", "?") + "'; " + problem.get());
                 }
             }
         } catch (IOException cause) {
             throw new UncheckedIOException(cause);
         }
         return skippedLineCount;
+    }
+
+    /** Returns why the line is skipped, if it is. */
+    private Optional<String> applyLine(FeedLines.Line line, GroupRequests requests) {
+        if (line.isTooLong()) {
+            return Optional.of("expected at most " + FeedLines.MAX_LENGTH + " characters");
+        }
+        if (line.text().isBlank()) {
+            return Optional.empty();
+        }
+        // An editor may omit a file's last line break, but a pipe ends in mid-line when its producer is killed.
+        if (!line.isTerminated() && !Files.isRegularFile(file)) {
+            return Optional.of("the input ended before the line break, so the price may be incomplete");
+        }
+        Matcher fields = LINE.matcher(line.text());
+        if (!fields.matches() || !isKnownSymbol(fields.group(1), requests) || Prices.parse(fields.group(2)) <= 0) {
+            return Optional.of("expected a known symbol and a positive price with at most 4 decimal places");
+        }
+        groupFeeds.forEach(feed -> feed.putPrice(fields.group(1), Prices.parse(fields.group(2))));
+        return Optional.empty();
     }
 
     /** While no group answers, the known symbols stay as they are. */

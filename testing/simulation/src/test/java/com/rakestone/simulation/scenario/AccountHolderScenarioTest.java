@@ -109,6 +109,28 @@ class AccountHolderScenarioTest extends GroupChangeScenario {
                 .hasMessageContaining("cannot move from a removed group");
     }
 
+    /** An added group journals the file's sessions when it starts. */
+    @Test
+    void sessionThatTwoGroupsHaveJournaledCannotMove() {
+        startUncheckedCluster();
+        closeDay();
+        ClusterConfiguration base = cluster.getConfiguration();
+        ClusterConfiguration edited = buildConfiguration(
+                base.groups(),
+                base.sessions().stream()
+                        .map(session -> new SessionConfiguration(
+                                session.id(),
+                                session.venue(),
+                                session.venue().equals(venue.getName()) ? 2 : session.group(),
+                                session.accounts()))
+                        .toList());
+        cluster.getOperator()
+                .executeCommand(2, new Command.ApplyTopology(new GroupCommands(edited, 2).buildTopology()));
+
+        assertThatThrownBy(() -> new ConfigurationChange(createRequests(edited, this::createOrigin), Set.of()))
+                .hasMessageContaining("cannot move from group 1");
+    }
+
     @Test
     void accountCannotGainANewHomeGroupBesideItsHolder() {
         startCluster();

@@ -24,6 +24,7 @@ import com.rakestone.protocol.reference.SymbolLimits;
 import com.rakestone.protocol.sbe.Role;
 import com.rakestone.simulation.cluster.ClusterOptions;
 import com.rakestone.simulation.cluster.SimulatedCluster;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -33,6 +34,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** ACCOUNT1 and its strategy move between groups 1 and 2. Group 1 also routes a spare account. */
 class AccountMoveScenarioTest extends GroupChangeScenario {
@@ -223,5 +225,20 @@ class AccountMoveScenarioTest extends GroupChangeScenario {
         assertThat(queryGroup(groupId, new Command.QueryLimits("ACCOUNT1"), ResultData.LimitRows.class)
                         .rows())
                 .containsExactly(LimitValues.ofAccount(options.limits.apply("ACCOUNT1")), OVERRIDE);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a moved account's bust reaches its new group only with the next command",
+            withExceptions = AssertionError.class)
+    void bustInFormerGroupReachesTheNewGroupUnaided() {
+        startUncheckedCluster("bust_probability=1");
+        closeDayBeforeBust();
+        moveAccount(2);
+
+        venue.setPaused(false);
+        cluster.runFor(Duration.ofSeconds(2));
+
+        assertThat(queryPosition(2)).as("the position").isZero();
     }
 }

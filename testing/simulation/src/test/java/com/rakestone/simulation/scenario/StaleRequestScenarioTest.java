@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class StaleRequestScenarioTest extends ClusterScenario {
     private static final Duration LONG_OUTAGE = Duration.ofMillis(3500);
@@ -149,6 +150,27 @@ class StaleRequestScenarioTest extends ClusterScenario {
         settleAfterOutage(startTimeNs);
         assertThat(listEventTypes(order)).contains(expectedType);
         awaitEvent(sendOrder(strategy, venue, CROSSING_PRICE), EventType.FILLED);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "after a restart of the whole group, a clock that is behind extends a send deadline",
+            withExceptions = AssertionError.class)
+    void clockOffsetAfterARestartOfTheGroupDoesNotChangeADeadline() {
+        startUncheckedCluster();
+        venue.kill();
+        awaitEvent(sendOrder(strategy, venue, CROSSING_PRICE), EventType.ACKED);
+
+        group.replicas().forEach(GatewayNode::kill);
+        cluster.runFor(Duration.ofSeconds(10));
+        group.replicas().forEach(replica -> replica.setWallClockOffset(Duration.ofMinutes(-1)));
+        venue.start();
+        group.replicas().forEach(GatewayNode::start);
+        cluster.runFor(Duration.ofSeconds(2));
+
+        assertThat(listLedgerIds(LedgerRowType.NEW))
+                .as("the orders at the venue")
+                .isEmpty();
     }
 
     @Test

@@ -1,0 +1,94 @@
+package com.rakestone.engine;
+
+import static com.rakestone.engine.EngineFixture.FIRST_DAY;
+import static com.rakestone.engine.TestOrder.buy;
+import static com.rakestone.engine.TestOrder.sell;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.rakestone.engine.api.Capacities;
+import com.rakestone.engine.api.Command;
+import com.rakestone.engine.api.HaltTarget;
+import com.rakestone.protocol.reference.OpeningPosition;
+import com.rakestone.protocol.sbe.EventType;
+import com.rakestone.protocol.sbe.Reason;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Known issues of commands and limits. Each test ends with the assertion that a fix would satisfy. */
+class OpenCommandIssuesTest {
+    private final EngineFixture fixture = new EngineFixture();
+    private final FakeVenue venue = fixture.getVenue(1);
+
+    @Test
+    @ExpectedToFail(
+            value = "an earlier day's bust is added to a loaded position that already includes it",
+            withExceptions = AssertionError.class)
+    void bustThatALoadedPositionIncludesIsCountedOnce() {
+        TestOrder order = fixture.openOrder(buy(1, 10, 20));
+        venue.fillOrder(order, 10, 20);
+        fixture.applyCommand(new Command.CloseDay());
+        IntStream.rangeClosed(1, 4).forEach(venueId -> fixture.getVenue(venueId).confirmRequests());
+        fixture.applyCommand(new Command.OpenDay(FIRST_DAY + 1));
+        fixture.applyCommand(new Command.LoadPositions(List.of(new OpeningPosition("MAIN", "XYZ", 6))));
+
+        fixture.applyEntry(
+                venue.prepareFill(order, 4, 20).type(EventType.BUSTED).tradingDay(FIRST_DAY));
+
+        assertThat(fixture.getExposure().positions().get(0).position())
+                .as("the position")
+                .isEqualTo(6);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a cancel that names an evicted replace ID gets UNKNOWN_ORDER",
+            withExceptions = AssertionError.class)
+    void cancelFindsItsOrderByAnEvictedId() {
+        int aliasCapacity = 20_000;
+        EngineFixture small =
+                new EngineFixture(new Capacities(64, aliasCapacity, 4, 4, 4, 16, 1_000_000, 100_000, 500));
+        small.openOrder(buy(1, 10, 20));
+        for (int id = 2; id <= 2 * aliasCapacity; id++) {
+            small.replaceOrder(buy(id, 10, 20), id - 1);
+            small.getVenue(1).confirmRequests();
+        }
+
+        assertThat(small.cancelOrder(2 * aliasCapacity + 1, 2).reason)
+                .as("the cancel's reason")
+                .isEqualTo(Reason.NONE);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a band rise that is not retried leaves sells at its valuation",
+            withExceptions = AssertionError.class)
+    void abandonedBandRiseChangesNoValuation() {
+        LongStream.rangeClosed(1, 9000).forEach(id -> fixture.submitOrder(sell(id, 1, 20)));
+
+        fixture.sendCommand(new Command.SetReferencePrices(Map.of("XYZ", 40L)));
+        fixture.finishPendingWork();
+
+        assertThat(fixture.getExposure().workingNotional())
+                .as("the working notional")
+                .isEqualTo(9000 * 30);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a retry after 4,096 further commands is applied again",
+            withExceptions = AssertionError.class)
+    void lateRetryOfAResumeDoesNotEndALaterKill() {
+        fixture.sendCommand(1, new Command.Resume(HaltTarget.FIRM));
+        IntStream.range(0, 4096).forEach(count -> fixture.applyCommand(new Command.Kill(HaltTarget.FIRM)));
+
+        fixture.sendCommand(1, new Command.Resume(HaltTarget.FIRM));
+
+        assertThat(fixture.submitOrder(buy(1, 1, 20)).reason)
+                .as("the order's reason")
+                .isEqualTo(Reason.HALTED);
+    }
+}
