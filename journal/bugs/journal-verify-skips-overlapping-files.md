@@ -6,8 +6,8 @@ Found by independent testing of the operator's tools.
 
 **Cause.** `OfflineJournalReader` reads each index from only one file.
 
-**Fix.** `JournalVerifier` reads every file on its own, and each archive through its end mark. A first attempt still passed a segment with an inverted byte,
-so it also checks each block's padding, which no checksum covers.
+**Fix.** `JournalVerifier` reads every file on its own, and each archive through its end mark. A first attempt still passed one segment with an inverted byte,
+probably in a block's padding, which no checksum covers. So it also checks that the padding is zero.
 
 **Cost.** The command reads the journal twice. Archives have no checksum of their compressed bytes, so a flipped bit that decompresses to the same entries is not reported.
 

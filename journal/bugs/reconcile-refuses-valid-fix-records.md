@@ -8,7 +8,7 @@ A fill under the ID of the gateway's own cancel gave false breaks.
 **Cause.** The readers were stricter than `ReportDecoder`, took one line for one message, and lost the trading day of such an ID.
 
 **Fix.** `FixLogParser` continues a message over lines and skips embedded ones. Prices are rounded half up, a correction to 0 is a bust, a constant Account is
-not compared, and the ID of a cancel keeps its day.
+not compared, and the ID of a cancel keeps its day. A bust in a TradeCaptureReport is read as the gateway books it.
 
 **Cost.** None measured.
 

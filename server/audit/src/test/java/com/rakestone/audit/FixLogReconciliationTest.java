@@ -129,6 +129,16 @@ class FixLogReconciliationTest {
         assertThat(reconcileLog(FILL, correction)).containsExactly(Kind.REPORT_MISSING_AT_VENUE);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"17=2|150=H", "17=B1|19=2|150=H"})
+    void tradeCaptureReportCanBustFill(String fields) {
+        String bust = formatReport(ORDER_ID, fields).replace("35=8", "35=AE");
+        assertThat(reconcileLog(FILL, bust)).containsExactly(Kind.REPORT_MISSING_IN_JOURNAL);
+
+        venue.addExecution(LedgerRowType.BUSTED, 2, 1, 4, FIRST_DAY);
+        assertThat(reconcileLog(FILL, bust, BUST)).isEmpty();
+    }
+
     /** The first run saves a checkpoint, from which the later ones start. */
     @Test
     void bustOfPreviousDayThatTheJournalLacksIsFound() {

@@ -7,15 +7,17 @@ import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * Reads and verifies the archives and segments of a replica in index order, continuing after damage. It never writes
  * or locks, so the replica may be running. The last entries of the segments may be uncommitted. It skips the history
- * that a restore has lost.
+ * that a restore or a cold start has lost.
  */
 public final class OfflineJournalReader {
     private final Disk disk;
-    private final Disk archiveDisk;
+    private final List<Disk> archiveDisks;
+    private final DivergentArchives divergentArchives = new DivergentArchives();
     private final JournalVisitor visitor;
     private final Set<String> problems = new LinkedHashSet<>();
     private long nextIndex;
@@ -24,25 +26,34 @@ public final class OfflineJournalReader {
     private long entryCount;
     private boolean isStopped;
 
-    private OfflineJournalReader(Disk disk, Disk archiveDisk, long fromIndex, JournalVisitor visitor) {
+    private OfflineJournalReader(Disk disk, List<Disk> archiveDisks, long fromIndex, JournalVisitor visitor) {
         this.disk = disk;
-        this.archiveDisk = archiveDisk;
+        this.archiveDisks = archiveDisks;
         this.visitor = visitor;
         nextIndex = fromIndex;
     }
 
     /** Reads from the batch that contains {@code fromIndex}, or from the first one after it. */
     public static JournalSummary read(Disk disk, Disk archiveDisk, long fromIndex, JournalVisitor visitor) {
-        OfflineJournalReader reader = new OfflineJournalReader(disk, archiveDisk, fromIndex, visitor);
+        return read(disk, List.of(archiveDisk), fromIndex, visitor);
+    }
+
+    /** Archives hold only committed entries, so {@code archiveDisks} may include those of other replicas. */
+    public static JournalSummary read(Disk disk, List<Disk> archiveDisks, long fromIndex, JournalVisitor visitor) {
+        OfflineJournalReader reader = new OfflineJournalReader(disk, archiveDisks, fromIndex, visitor);
         reader.readJournal(reader.listSources());
         return reader.getSummary();
     }
 
-    /** Reads only the last file that has entries, to find the journal's last position. */
-    public static JournalSummary readLastFile(Disk disk, Disk archiveDisk) {
-        OfflineJournalReader reader = new OfflineJournalReader(disk, archiveDisk, 1, batch -> true);
+    /** Reads from the last segment, or else archive, that has entries, to find the journal's last position. */
+    public static JournalSummary readLastFile(Disk disk, List<Disk> archiveDisks) {
+        OfflineJournalReader reader = new OfflineJournalReader(disk, archiveDisks, 1, batch -> true);
         List<BatchSource> sources = reader.listSources();
-        for (int i = sources.size() - 1; i >= 0 && reader.entryCount == 0; i--) {
+        int startIndex = IntStream.range(0, sources.size())
+                .filter(index -> sources.get(index) instanceof SegmentSource)
+                .max()
+                .orElse(sources.size() - 1);
+        for (int i = startIndex; i >= 0 && reader.entryCount == 0; i--) {
             reader.nextIndex = sources.get(i).getFirstIndex();
             reader.readJournal(sources);
         }
@@ -66,7 +77,8 @@ public final class OfflineJournalReader {
         SegmentListing listing = SegmentListing.read(disk);
         listing.damagedNumbers()
                 .forEach(number -> problems.add(SegmentNames.getName(number) + " has a damaged header"));
-        List<BatchSource> sources = new ArrayList<>(ArchiveSource.listArchives(archiveDisk));
+        List<BatchSource> sources = new ArrayList<>();
+        archiveDisks.forEach(archiveDisk -> sources.addAll(ArchiveSource.listArchives(archiveDisk)));
         SegmentRange.listRanges(listing.started()).forEach(range -> sources.add(new SegmentSource(disk, range)));
         sources.sort(Comparator.comparingLong(BatchSource::getFirstIndex));
         return SupersededSource.removeLostHistory(sources);
@@ -76,7 +88,9 @@ public final class OfflineJournalReader {
     private boolean readSources(List<BatchSource> sources) {
         for (int i = 0; i < sources.size() && !isStopped; i++) {
             BatchSource source = sources.get(i);
-            if (source.getLastIndex() >= nextIndex && !source.readBatches(nextIndex, this::visitBatch, problems::add)) {
+            if (source.getLastIndex() >= nextIndex
+                    && !divergentArchives.isLost(source, sources)
+                    && !source.readBatches(nextIndex, this::visitBatch, problems::add)) {
                 return false;
             }
             visitor.onProgress(i + 1, sources.size());

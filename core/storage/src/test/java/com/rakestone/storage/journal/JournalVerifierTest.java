@@ -77,10 +77,12 @@ class JournalVerifierTest {
     }
 
     @Test
-    void flippedBitInPaddingIsFound() {
-        disk.flipBit(LAST_SEGMENT, SIXTH_BLOCK_OFFSET + BLOCK_LENGTH - 1, 3);
-
-        assertProblem(LAST_SEGMENT + " is damaged in the padding");
+    void flippedBitInAnyByteOfBlockIsFound() {
+        for (int offset = SIXTH_BLOCK_OFFSET; offset < SIXTH_BLOCK_OFFSET + BLOCK_LENGTH; offset++) {
+            disk.flipBit(LAST_SEGMENT, offset, 3);
+            assertProblem(LAST_SEGMENT + " is damaged");
+            disk.flipBit(LAST_SEGMENT, offset, 3);
+        }
     }
 
     @Test

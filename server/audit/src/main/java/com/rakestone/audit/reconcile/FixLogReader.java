@@ -84,6 +84,9 @@ final class FixLogReader {
                 && !message.getText(CL_ORD_ID).isEmpty()) {
             firstClOrdIds.putIfAbsent(message.getText(CL_ORD_ID), firstClOrdIds.getOrDefault(originalId, originalId));
         }
+        if (message.getText(MSG_TYPE).equals("AE") && message.getText(EXEC_TYPE).equals("H")) {
+            readBust(message);
+        }
         if (!message.getText(MSG_TYPE).equals("8")) {
             return;
         }
@@ -143,8 +146,11 @@ final class FixLogReader {
         }
     }
 
+    /** A TradeCaptureReport may name the execution that it busts in its own ExecID. */
     private Key findLatestVersion(FixLogMessage message) {
-        Key reference = readKey(message, EXEC_REF_ID);
+        boolean hasOwnId = message.getText(MSG_TYPE).equals("AE")
+                && message.getText(EXEC_REF_ID).isEmpty();
+        Key reference = readKey(message, hasOwnId ? EXEC_ID : EXEC_REF_ID);
         while (corrections.containsKey(reference)) {
             reference = corrections.get(reference);
         }

@@ -87,7 +87,9 @@ public final class GroupJournal {
 
     /** Returns the archive directories. */
     List<Disk> listArchiveDisks() {
-        return sources.stream().map(source -> source.replica().archiveDisk()).toList();
+        return sources.stream()
+                .flatMap(source -> source.replica().archiveDisks().stream())
+                .toList();
     }
 
     /** Tests the batch that contains {@code index}. */

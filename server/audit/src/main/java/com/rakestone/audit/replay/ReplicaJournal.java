@@ -4,17 +4,22 @@ import com.rakestone.storage.disk.Disk;
 import com.rakestone.storage.journal.JournalSummary;
 import com.rakestone.storage.journal.JournalVisitor;
 import com.rakestone.storage.journal.OfflineJournalReader;
+import java.util.List;
 
-/** The segments and archives of one replica, which may be running. */
-public record ReplicaJournal(Disk disk, Disk archiveDisk) {
+/** The segments and archives of one replica, which may be running. {@code archiveDisks} may include other replicas' archives. */
+public record ReplicaJournal(Disk disk, List<Disk> archiveDisks) {
     private static final long ABSENT = 0;
 
+    public ReplicaJournal(Disk disk, Disk archiveDisk) {
+        this(disk, List.of(archiveDisk));
+    }
+
     JournalSummary readBatches(long fromIndex, JournalVisitor visitor) {
-        return OfflineJournalReader.read(disk, archiveDisk, fromIndex, visitor);
+        return OfflineJournalReader.read(disk, archiveDisks, fromIndex, visitor);
     }
 
     JournalSummary readLastFile() {
-        return OfflineJournalReader.readLastFile(disk, archiveDisk);
+        return OfflineJournalReader.readLastFile(disk, archiveDisks);
     }
 
     /**

@@ -10,6 +10,7 @@ import com.rakestone.storage.disk.Disk;
 import com.rakestone.storage.disk.FileSystemDisk;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -77,22 +78,23 @@ public final class DataOptions {
                 : IntStream.range(0, GroupConfiguration.REPLICA_COUNT)
                         .filter(id -> Files.isDirectory(group.getReplica(id).dataDirectory()));
         // Replicas on separate hosts can have the same path, which is one copy on this host.
-        Map<Path, ReplicaJournal> replicas = new LinkedHashMap<>();
+        Map<Path, List<Disk>> archivesByDirectory = new LinkedHashMap<>();
         replicaIds.forEach(id -> {
-            Path directory = group.getReplica(id).dataDirectory();
-            Optional<Path> archives = configuration
+            List<Disk> archives = archivesByDirectory.computeIfAbsent(
+                    group.getReplica(id).dataDirectory(), directory -> new ArrayList<>());
+            configuration
                     .get()
                     .gateway()
                     .findArchiveDirectory(group.id(), id)
-                    .filter(Files::isDirectory);
-            if (archives.isPresent() || !replicas.containsKey(directory)) {
-                replicas.put(
-                        directory,
-                        new ReplicaJournal(
-                                new FileSystemDisk(directory), new FileSystemDisk(archives.orElse(directory))));
-            }
+                    .filter(Files::isDirectory)
+                    .ifPresent(directory -> archives.add(new FileSystemDisk(directory)));
         });
-        return new GroupJournal(group.id(), List.copyOf(replicas.values()));
+        List<ReplicaJournal> replicas = new ArrayList<>();
+        archivesByDirectory.forEach((directory, archives) -> {
+            Disk disk = new FileSystemDisk(directory);
+            replicas.add(new ReplicaJournal(disk, archives.isEmpty() ? List.of(disk) : archives));
+        });
+        return new GroupJournal(group.id(), replicas);
     }
 
     private void rejectIgnoredOptions() {

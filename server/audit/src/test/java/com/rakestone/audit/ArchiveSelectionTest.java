@@ -1,0 +1,76 @@
+package com.rakestone.audit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.rakestone.audit.replay.GroupJournal;
+import com.rakestone.audit.replay.ReplicaJournal;
+import com.rakestone.protocol.TradingDays;
+import com.rakestone.storage.disk.Disk;
+import com.rakestone.storage.journal.JournalBackup;
+import com.rakestone.storage.memory.MemoryDisk;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Which files a replay reads where they disagree, or where no replica has them all. */
+class ArchiveSelectionTest {
+    private final JournalScript journal = new JournalScript();
+    private final Disk archives = new MemoryDisk();
+
+    /** The lost history has the same epoch as the current one, and 200 entries of its own in three archives. */
+    @ParameterizedTest
+    @ValueSource(ints = {20, 80, 300})
+    void archivesThatColdStartLostAreSkipped(int requestCount) {
+        JournalScript lost = new JournalScript();
+        LongStream.range(0, 200).forEach(index -> lost.addCancel(7000 + index, 1));
+        archiveRange(lost, 1, 60);
+        archiveRange(lost, 61, 120);
+        archiveRange(lost, 121, lost.getLastIndex());
+        journal.wallClockNs += TimeUnit.MINUTES.toNanos(1);
+        LongStream.range(0, requestCount).forEach(index -> journal.addCancel(1000 + index, 1));
+        Disk disk = journal.writeReplica(1).disk();
+        String expected = exportReplica(new ReplicaJournal(disk, disk));
+
+        assertThat(exportReplica(new ReplicaJournal(disk, archives))).isEqualTo(expected);
+
+        archiveRange(journal, 1, journal.getLastIndex());
+        assertThat(exportReplica(new ReplicaJournal(disk, archives))).isEqualTo(expected);
+    }
+
+    @Test
+    void currentArchivesReplaceLostOnesAfterTheSegmentsArePruned() {
+        JournalScript lost = new JournalScript();
+        LongStream.range(0, 50).forEach(index -> lost.addCancel(7000 + index, 1));
+        archiveRange(lost, 1, lost.getLastIndex());
+        journal.wallClockNs += TimeUnit.MINUTES.toNanos(1);
+        LongStream.range(0, 100).forEach(index -> journal.addCancel(1000 + index, 1));
+        archiveRange(journal, 1, 80);
+        archiveRange(journal, 81, journal.getLastIndex());
+
+        assertThat(exportReplica(new ReplicaJournal(archives, archives)))
+                .isEqualTo(exportReplica(journal.writeReplica(1)));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "One replica's files do not tell which of its last entries are committed",
+            withExceptions = AssertionError.class)
+    void singleReplicaOmitsAckThatWasNeverCommitted() {
+        journal.addNewOrder(1, 1);
+
+        assertThat(exportReplica(journal.writeReplica(1))).doesNotContain(",EVENT,ACKED,");
+    }
+
+    private void archiveRange(JournalScript script, long firstIndex, long lastIndex) {
+        Disk disk = script.writeReplica(1).disk();
+        JournalBackup.archiveRange(disk, disk, firstIndex, lastIndex, archives);
+    }
+
+    private static String exportReplica(ReplicaJournal replica) {
+        return JournalScript.exportDay(List.of(new GroupJournal(1, List.of(replica))), TradingDays.ALL, null);
+    }
+}

@@ -1,0 +1,103 @@
+package com.rakestone.cli.inspect;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.rakestone.audit.replay.GroupJournal;
+import com.rakestone.storage.ReplicaIdentity;
+import com.rakestone.storage.Storage;
+import com.rakestone.storage.StorageContext;
+import com.rakestone.storage.StorageOptions;
+import com.rakestone.storage.disk.Disk;
+import com.rakestone.storage.disk.FileSystemDisk;
+import com.rakestone.storage.journal.BatchBuilder;
+import com.rakestone.storage.journal.JournalBackup;
+import com.rakestone.storage.memory.MemoryDisk;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.agrona.concurrent.CachedNanoClock;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import picocli.CommandLine;
+
+class DataOptionsTest {
+    private static final String REPLICA_TABLE = """
+            [[groups.replicas]]
+            replication_address = "127.0.0.HOST:7000"
+            strategy_address = "127.0.0.HOST:7001"
+            admin_address = "127.0.0.HOST:7002"
+            http_address = "127.0.0.HOST:7003"
+            data_directory = "data"
+            """;
+    private static final String CONFIGURATION = """
+            version = 1
+            cluster_id = 1
+            key_directory = "keys"
+            symbols_file = "symbols.csv"
+            limits_file = "limits.csv"
+            [gateway]
+            archive_directory = "archives"
+            [[groups]]
+            id = 1
+            %s
+            [[venues]]
+            id = 1
+            name = "ALPHA"
+            address = "7100"
+            cancel_address = "7101"
+            data_directory = "venue"
+            [[sessions]]
+            id = 1
+            venue = "ALPHA"
+            group = 1
+            [[admin_keys]]
+            id = 1
+            name = "operate"
+            role = "operate"
+            [[strategies]]
+            id = 1
+            accounts = ["ACCOUNT1"]
+            """.formatted(IntStream.rangeClosed(1, 3)
+            .mapToObj(host -> REPLICA_TABLE.replace("HOST", Integer.toString(host)))
+            .collect(Collectors.joining()));
+
+    @TempDir
+    Path directory;
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void replicasWithOnePathAreOneCopyWithEveryReplicasArchives(int archivingReplicaId) throws Exception {
+        Files.createDirectory(directory.resolve("data"));
+        for (int id = 0; id < 3; id++) {
+            Disk archives = FileSystemDisk.create(directory.resolve("archives/group-1-replica-" + id));
+            if (id == archivingReplicaId) {
+                archiveOneEntry(archives);
+            }
+        }
+        Path file = Files.writeString(directory.resolve("cluster.toml"), CONFIGURATION);
+
+        GroupJournal journal = CommandLine.populateCommand(new DataOptions(), "--config", file.toString())
+                .openJournals()
+                .get(0);
+
+        assertThat(journal.getLastIndex()).isEqualTo(1);
+        assertThat(journal.isCommitted()).isFalse();
+    }
+
+    private static void archiveOneEntry(Disk archives) throws Exception {
+        Disk disk = new MemoryDisk();
+        ReplicaIdentity identity = new ReplicaIdentity(1, 1, 0);
+        Storage.format(disk, identity, StorageOptions.small());
+        try (Storage storage =
+                Storage.open(StorageContext.of(disk, new CachedNanoClock()), identity, StorageOptions.small())) {
+            BatchBuilder batch = new BatchBuilder(StorageOptions.small().getMaxBatchLength());
+            batch.append(1, new UnsafeBuffer(new byte[8]), 0, 8);
+            storage.getJournal().append(batch.seal(1, 1, 0, 0));
+            storage.getWriterAgent().doWork();
+        }
+        JournalBackup.archiveRange(disk, disk, 1, 1, archives);
+    }
+}
