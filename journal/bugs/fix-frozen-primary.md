@@ -7,7 +7,7 @@
 **Cause:** Only the process's exit closes its sockets, and the watchdog could not tell a freeze from a lack of CPU time.
 
 **Fix:** It is on by default for a group with a FIX session and disk durability, and counts only the ticks in which `/proc` shows no runnable thread. Any watchdog acts only if the primary
-saw both standbys within its last second. `tools/promise-check` no longer exempts a local freeze.
+saw both standbys within its last second. `tools/promise-check --fix-defaults` exempts no freeze; without that option, it still tests a primary that resumes.
 
 **Rejected:** Asking the peers for a higher epoch, which needs TLS and so a second JVM.
 

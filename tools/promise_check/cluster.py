@@ -1,6 +1,5 @@
 """A local cluster that is controlled through the `rakestone` command and signals."""
 
-import contextlib
 import json
 import os
 import signal
@@ -47,6 +46,10 @@ class Cluster:
     def has_fix_venues(self) -> bool:
         return "fix" in read_configuration(self.directory)["venues"][0]
 
+    def has_watchdog(self) -> bool:
+        settings = read_configuration(self.directory).get("gateway", {})
+        return self.has_fix_venues() and bool(settings.get("kill_frozen_primary", True))
+
     def run_command(self, command: str, *paths: Path, exit_codes: tuple[int, ...] = (0,)) -> dict[str, Any]:
         """Repeat `command` while its outcome is unknown, and return its JSON output."""
         deadline_s = time.monotonic() + COMMAND_TIMEOUT_S
@@ -80,10 +83,10 @@ class Cluster:
 
     def resume_gateway(self, group_id: int, replica_id: int) -> None:
         """Send SIGCONT, unless the watchdog of a group with FIX sessions has killed the frozen gateway."""
-        if not self.has_fix_venues():
+        if not self.has_watchdog():
             self.send_signal(group_id, replica_id, signal.SIGCONT)
             return
-        with contextlib.suppress(ProcessLookupError):
+        with suppress(ProcessLookupError):
             for pid in read_pids(self.directory, f"gateway-{group_id}-{replica_id}"):
                 os.kill(pid, signal.SIGCONT)
 
@@ -108,6 +111,7 @@ class Cluster:
             text += f'address = "{address[1]}"\n'
             if is_fix:
                 text += f'protocol = "fix"\n[venues.fix]\ntarget_comp_id = "{name}"\n'
+                text += "" if self.has_watchdog() else 'sequence_reset = "logon"\n'
             else:
                 text += f'cancel_address = "{cancel.getsockname()[1]}"\n'
         for session in configuration["sessions"]:

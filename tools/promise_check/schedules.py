@@ -42,6 +42,8 @@ def inject_faults(cluster: Cluster, record: Record, seed: int, is_finished: Call
             case "transfer":
                 cluster.run_command(f"transfer-primary --group {group_id}", exit_codes=(0, 1))
             case "freeze primary":
+                if cluster.has_fix_venues() and not cluster.has_watchdog():
+                    record.add_session_outage(start_time_ns)
                 cluster.send_signal(group_id, replica_id, signal.SIGSTOP)
                 time.sleep(generator.uniform(0.3, 3))
                 cluster.resume_gateway(group_id, replica_id)

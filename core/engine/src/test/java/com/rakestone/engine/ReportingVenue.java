@@ -123,7 +123,8 @@ final class ReportingVenue {
                     link.tradingDay,
                     cancelId == 0 ? FixOrderId.GATEWAY_STRATEGY_ID : 1,
                     cancelId == 0
-                            ? FixOrderId.computeGatewayCancelId(link.sessionId, cancel.getSequenceNumber())
+                            ? FixOrderId.computeGatewayCancelId(
+                                    link.sessionId, cancel.getSequenceNumber(), cancel.getResetCount())
                             : cancelId);
         });
     }

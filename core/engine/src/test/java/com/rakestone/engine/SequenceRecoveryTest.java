@@ -12,7 +12,9 @@ import com.rakestone.engine.api.Capacities;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.OutboundQueue.Phase;
 import com.rakestone.protocol.Event;
+import com.rakestone.protocol.FixOrderId;
 import com.rakestone.protocol.InboundMessage;
+import com.rakestone.protocol.OutboundMessage;
 import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.ColdStartEntryEncoder;
 import com.rakestone.protocol.sbe.EventType;
@@ -332,6 +334,18 @@ class SequenceRecoveryTest {
         answerLogon(LOGOUT, 1, 0);
 
         assertThat(connect()).isEqualTo("1 LOGON");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {Versions.V3, Versions.V4})
+    void cancelAfterAResetWithinADayHasAnotherId(int version) {
+        startResyncWithReset(version);
+
+        assertThat(link.takeOutput())
+                .filteredOn(message -> message.getType() == OutboundMessage.Type.CANCEL)
+                .extracting(message -> FixOrderId.computeGatewayCancelId(1, 3, message.getResetCount())
+                        == FixOrderId.computeGatewayCancelId(1, 3))
+                .containsExactly(version == Versions.V3);
     }
 
     private static void addOrderState(InboundMessage message, VenueOrderStatus status, int version) {

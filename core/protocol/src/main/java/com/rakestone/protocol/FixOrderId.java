@@ -23,6 +23,7 @@ public final class FixOrderId {
     private static final int YEAR_COUNT = 89;
     private static final int DAYS_PER_MONTH = 31;
     private static final int DAYS_PER_YEAR = 12 * DAYS_PER_MONTH;
+    private static final int RESET_COUNT_LIMIT = 1 << 14;
 
     private int tradingDay;
     private int strategyId;
@@ -37,6 +38,12 @@ public final class FixOrderId {
     /** A gateway's own cancel has its session ID above its MsgSeqNum, since several sessions may share an ID space. */
     public static long computeGatewayCancelId(int sessionId, long sequenceNumber) {
         return (long) sessionId << Integer.SIZE | sequenceNumber;
+    }
+
+    /** As {@link #computeGatewayCancelId(int, long)}, after {@code resetCount} restarts of the numbers within a day. */
+    public static long computeGatewayCancelId(int sessionId, long sequenceNumber, long resetCount) {
+        return resetCount % RESET_COUNT_LIMIT << (Integer.SIZE + Short.SIZE)
+                | computeGatewayCancelId(sessionId, sequenceNumber);
     }
 
     /** Writes {@value #LENGTH} bytes. {@code tradingDay} has the form YYYYMMDD. */

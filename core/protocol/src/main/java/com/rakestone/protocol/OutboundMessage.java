@@ -9,6 +9,7 @@ public final class OutboundMessage {
     private long sequenceNumber;
     private long argument;
     private long resendEndNumber;
+    private long resetCount;
     private long originalSendingTimeNs;
     private boolean isResent;
 
@@ -18,6 +19,7 @@ public final class OutboundMessage {
         this.sequenceNumber = sequenceNumber;
         this.argument = argument;
         resendEndNumber = 0;
+        resetCount = 0;
         this.originalSendingTimeNs = originalSendingTimeNs;
         this.isResent = isResent;
         hasRequest = type == Type.NEW_ORDER || type == Type.CANCEL || type == Type.REPLACE;
@@ -55,6 +57,15 @@ public final class OutboundMessage {
     /** Returns the last number of a RESEND_REQUEST, or 0 for no end. Only the connection knows what it already has. */
     public long getResendEndNumber() {
         return resendEndNumber;
+    }
+
+    /** Returns the part of the ID of a gateway's own cancel that tells a day's numberings apart. */
+    public long getResetCount() {
+        return resetCount;
+    }
+
+    public void setResetCount(long count) {
+        resetCount = count;
     }
 
     public void setResendEndNumber(long number) {

@@ -171,6 +171,9 @@ public enum Rule {
     /** A venue that refuses logons gets ResetSeqNumFlag after a cold start too, or at a resync without a break. */
     RESET_AFTER_REFUSED_LOGON(Versions.V4),
 
+    /** The ID of a gateway's cancel counts the resets that have followed a request of their trading day. */
+    UNIQUE_CANCEL_IDS(Versions.V4),
+
     /** After a venue has refused connections, an order or replace in the first requested slot is canceled instead of resent. */
     NO_RESEND_OF_INTERRUPTED_SLOT(Versions.V4),
 

@@ -64,7 +64,7 @@ public final class OrderIdentityTable extends EvictingTable {
         int row = putId(
                 requestId == 0 ? FixOrderId.GATEWAY_STRATEGY_ID : strategyId,
                 state.group.getTradingDay(),
-                requestId == 0 ? FixOrderId.computeGatewayCancelId(sessionId, slot) : requestId,
+                requestId == 0 ? state.sequencedSessions.computeCancelId(sessionId, slot) : requestId,
                 strategyId,
                 state.orders.get(order, OrderTable.ORDER_ID));
         setFlag(row, IS_CANCEL, sentRequests.getKind(sentRequest) == RequestTable.CANCEL);

@@ -4,6 +4,7 @@ import com.rakestone.engine.api.OutboundQueue.Phase;
 import com.rakestone.engine.table.Column;
 import com.rakestone.engine.table.RowLayout;
 import com.rakestone.engine.table.SmallTable;
+import com.rakestone.protocol.FixOrderId;
 import com.rakestone.protocol.sbe.SequenceResetPolicy;
 
 /** The session layer of each session with {@link SessionTable#IS_SEQUENCED}, by session ID. Times are journal times. */
@@ -58,6 +59,9 @@ public final class SequencedSessionTable extends SmallTable {
 
     /** Since the session was last open, the venue has refused a TCP connection, so it may have crashed. */
     public static final Column MAY_HAVE_CRASHED = LAYOUT.addFlag("may_have_crashed");
+
+    /** The restarts of the numbers that followed a request of their trading day. */
+    public static final Column INTRADAY_RESET_COUNT = LAYOUT.addLong("intraday_reset_count");
 
     /** The number of the venue's resets that were answered on an open connection. */
     public static final Column VENUE_RESET_COUNT = LAYOUT.addLong("venue_reset_count");
@@ -119,6 +123,11 @@ public final class SequencedSessionTable extends SmallTable {
     @SuppressWarnings("EnumOrdinal") // The enum states that its order is stored.
     public void setPhase(int sessionId, Phase phase) {
         set(sessionId, PHASE, phase.ordinal());
+    }
+
+    /** Returns the client order ID of the gateway's own cancel in {@code slot}. */
+    public long computeCancelId(int sessionId, long slot) {
+        return FixOrderId.computeGatewayCancelId(sessionId, slot, get(sessionId, INTRADAY_RESET_COUNT));
     }
 
     public boolean isLoggedOn(int sessionId) {

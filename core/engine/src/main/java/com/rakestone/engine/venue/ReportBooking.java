@@ -9,7 +9,6 @@ import com.rakestone.engine.state.SentRequestTable;
 import com.rakestone.engine.state.SequencedSessionTable;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
-import com.rakestone.protocol.FixOrderId;
 import com.rakestone.protocol.InboundMessage;
 import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.VenueReport;
@@ -142,7 +141,7 @@ final class ReportBooking {
             return sentRequests.get(cancel, SentRequestTable.LAST_SLOT);
         }
         if (message.requestId.isGatewayCancelId()) {
-            return requestId - FixOrderId.computeGatewayCancelId(report.sessionId, 0);
+            return requestId - state.sequencedSessions.computeCancelId(report.sessionId, 0);
         }
         return requestId == state.getRequestId(sentRequests.getRequest(cancel))
                 ? sentRequests.get(cancel, SentRequestTable.FIRST_SLOT)

@@ -123,6 +123,7 @@ public final class SequencedQueue implements OutboundQueue {
                 slots.get(row, OutboundSlotTable.ARGUMENT),
                 slots.get(row, OutboundSlotTable.WALL_CLOCK_NS),
                 isResent);
+        target.setResetCount(layers.get(sessionId, SequencedSessionTable.INTRADAY_RESET_COUNT));
         if (detachedOrder != NO_ROW && !isSkipped) {
             state.detachedOrders.copyCancel(detachedOrder, target.getWords(), target.getOffset());
         }

@@ -229,6 +229,12 @@ final class Slots {
 
     /** Forgets every slot, so that none is resent. Their requests stay unanswered. */
     void continueAt(int sessionId, long nextSlot) {
+        if (nextSlot <= layers.get(sessionId, CONFIRMED_SLOT)
+                && layers.isSet(sessionId, LAST_REQUEST_DAY)
+                && layers.get(sessionId, LAST_REQUEST_DAY) == state.group.getTradingDay()
+                && state.group.isActive(Rule.UNIQUE_CANCEL_IDS)) {
+            layers.add(sessionId, SequencedSessionTable.INTRADAY_RESET_COUNT, 1);
+        }
         confirmSlot(sessionId, layers.get(sessionId, NEXT_SLOT) - 1);
         layers.set(sessionId, NEXT_SLOT, nextSlot);
         layers.set(sessionId, CONFIRMED_SLOT, nextSlot - 1);

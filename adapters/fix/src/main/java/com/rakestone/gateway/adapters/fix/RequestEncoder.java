@@ -84,7 +84,8 @@ final class RequestEncoder {
         int strategyId = RequestRecord.getStrategyId(words, offset);
         long clientOrderId = RequestRecord.getClientOrderId(words, offset);
         if (clientOrderId == 0) {
-            long uniqueNumber = FixOrderId.computeGatewayCancelId(sessionId, message.getSequenceNumber());
+            long uniqueNumber =
+                    FixOrderId.computeGatewayCancelId(sessionId, message.getSequenceNumber(), message.getResetCount());
             FixOrderId.encode(id, 0, tradingDay, FixOrderId.GATEWAY_STRATEGY_ID, uniqueNumber);
         } else {
             FixOrderId.encode(id, 0, tradingDay, strategyId, clientOrderId);
