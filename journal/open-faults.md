@@ -135,5 +135,5 @@ See [open-notional.md](open-notional.md), [strategy-limits.md](strategy-limits.m
 
 - The expiry metric and alarm cover only a gateway's own certificate and its CA. A simulated venue's expiry shows only in the output of `keys issue`.
 - `keys retire-ca` checks the certificates in its own directory, not those that the servers use. A gateway that gets the new `ca.crt` before its renewed
-  certificate raises an alarm, and clients with that `ca.crt` cannot connect to it until the certificate arrives.
+  certificate raises an alarm and hands over, and clients with that `ca.crt` cannot connect to it until the certificate arrives.
 - A connection outlives the retirement of the CA that it was verified with. After a leak, restart the servers.

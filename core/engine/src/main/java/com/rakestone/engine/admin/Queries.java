@@ -29,7 +29,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntPredicate;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.agrona.collections.IntArrayList;
 
@@ -177,15 +176,7 @@ public final class Queries {
 
     Topology getTopology() {
         RouteTable routes = state.routes;
-        PermissionTable permissions = state.permissions;
-        Map<Integer, List<String>> accountsByStrategy = permissions
-                .streamRows()
-                .boxed()
-                .collect(Collectors.groupingBy(
-                        row -> permissions.getInt(row, PermissionTable.STRATEGY_ID),
-                        Collectors.mapping(
-                                row -> state.accounts.getName(permissions.getInt(row, PermissionTable.ACCOUNT_ID)),
-                                Collectors.toUnmodifiableList())));
+        Map<Integer, List<String>> accountsByStrategy = state.permissions.getAccountsByStrategy(state.accounts);
         return new Topology(
                 state.group.getInt(GroupTable.RULES_VERSION),
                 state.group.getCapacities(),
