@@ -104,7 +104,7 @@ See [open-notional.md](open-notional.md), [strategy-limits.md](strategy-limits.m
 
 ## The FIX session layer
 
-- A restore cannot cancel the orders that only the venue knows, and recovers no day before the venue's last sequence reset.
+- A restore recovers no fill and no order from before the venue's last sequence reset, unless the backup has it.
 - A venue that resets its numbers on its own or insists on ResetSeqNumFlag, while it still reads a deposed primary's socket, can execute an order of the previous day that ended as unsent. Its check of SendingTime is the only protection.
 - With `sequence_reset = "logon"`, a deposed primary's delayed reset Logon that arrives after the day's first order is a break that needs `session resync`.
   The resync books the discarded fills of open orders, but no bust. Random seeds still avoid this case.
@@ -112,7 +112,7 @@ See [open-notional.md](open-notional.md), [strategy-limits.md](strategy-limits.m
 - After a reset, an order that the venue calls canceled or unknown without a CumQty ends without its discarded fills. No OrderStatusRequest is sent.
 - An idle spare session fetches busts only once a minute.
 - A spare session with open orders is held by a frozen host, as its main session is.
-- With a constant Account in `order_tags`, a restore does not book the fills of orders that the backup lacks. Their alarm names the order.
+- With a constant Account in `order_tags`, a restore does not book the fills of orders that the backup lacks, if their strategy has several accounts on that session or is not in the backup. Their alarm names the order.
 - If a venue rewrites the Account field, a restore books the fills of orders that the backup lacks under the venue's account name.
 - Up to 32 KiB of encoded orders can leave after their deadline or a halt, behind a full socket.
 - The heap estimate omits 60 bytes for each order of a detached session, and for each request that a venue has confirmed but not answered.

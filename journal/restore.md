@@ -22,7 +22,7 @@ Decided by reasoning; only the chosen options were built.
 | How the group learns of the restore | The cold start epoch, which depends only on the backup, is in a later generation than the last one journaled. The primary then journals a `RestoreEntry`. | `restore` writes the entry into the new journal: one replica restored by mistake would win the election, and truncate a healthy group's journal. `restore` edits the snapshot: a replay would differ. |
 | The halt | A flag of its own, which only `confirm-restore` clears. Strategies may log on once the venues have answered, and get `HALTED`. | A firm-wide halt: `resume --firm` for another reason would end it. |
 | Working orders | Every session is reset, which cancels them. | Keeping them if the venue has no later request: two procedures instead of one. |
-| The trading day | The first report of a later day opens that day, so its fills count against that day's limit and are in its events. | Opening it after the replay: the fills would be in the previous day's events and audit. |
+| The trading day | The first report of an order of [the next day](bugs/restore-opens-mistyped-date.md) opens that day, so its fills count against that day's limit and are in its events. | Opening it after the replay: the fills would be in the previous day's events and audit. |
 | Used IDs | Each strategy's IDs up to the highest that a venue has received get `ID_CONFLICT`, unless the backup has their outcome. The venue is asked (venue protocol 3). | Only the IDs in its reports: they lack those of cancels and replaces, and the simulator finds the duplicate. A margin above them: no proof, and it refuses a strategy's next IDs. |
 | Clients | A `JournalGeneration` frame before `Logon` and `LogonAccepted`. On a day that the lost history may have touched, a resume point without the generation is refused. | A field in `LogonAccepted`: the released Python client fails on a longer body. A jump in the sequence: a replay from 0 would have a gap. |
 | Keys | The primary applies those of its `cluster.toml` once, before any logon. | Leaving it to the operator: a revoked key would read events until then. |

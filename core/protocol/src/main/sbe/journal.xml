@@ -57,6 +57,8 @@
       <validValue name="SET_EXCHANGE_RATE" description="From version 3. targetName is the currency">121</validValue>
       <validValue name="REOPEN_DAY">80</validValue>
       <validValue name="OPEN_CONFIRMED_DAY">81</validValue>
+      <validValue name="CORRECT_DAY" description="From version 4">165</validValue>
+      <validValue name="CORRECT_CONFIRMED_DAY" description="From version 4">166</validValue>
       <validValue name="LOAD_CLOSING_POSITIONS">82</validValue>
       <validValue name="QUERY_BOOKED_POSITIONS">83</validValue>
       <validValue name="QUERY_GROUP_STATE">84</validValue>

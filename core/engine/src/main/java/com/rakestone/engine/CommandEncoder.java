@@ -76,6 +76,7 @@ public final class CommandEncoder {
     /** Returns whether a replica of release 0.3.0 would stop at the entry of {@code command}, or misread it. */
     public static boolean needsVersion4(Command command) {
         return command instanceof Command.ReserveSession
+                || command instanceof Command.CorrectDay
                 || command instanceof Command.AdjustPosition
                 || command instanceof Command.EndExecutionTransfer
                 || command instanceof Command.DerivedLoad;
@@ -227,6 +228,10 @@ public final class CommandEncoder {
             return encodeId(CommandType.OPEN_DAY, next.tradingDay());
         } else if (command instanceof Command.OpenConfirmedDay next) {
             return encodeId(CommandType.OPEN_CONFIRMED_DAY, next.tradingDay());
+        } else if (command instanceof Command.CorrectDay next) {
+            return encodeId(
+                    next.isConfirmed() ? CommandType.CORRECT_CONFIRMED_DAY : CommandType.CORRECT_DAY,
+                    next.tradingDay());
         } else if (command instanceof Command.ReopenDay reopen) {
             return encodeId(CommandType.REOPEN_DAY, reopen.tradingDay());
         }

@@ -121,6 +121,21 @@ class DayIdentityTest {
         assertThat(fixture.engine.getJournalGeneration() == 0).isEqualTo(expectedDay == CORRECT_DAY);
     }
 
+    @Test
+    void correctionToLaterDateContinuesFilledNotional() {
+        DayScenario scenario = new DayScenario(Versions.V4);
+        EngineFixture fixture = scenario.fixture;
+        fixture.getVenue(1).fillOrder(fixture.openOrder(buy(1, 10, 20)), 10, 20);
+        scenario.closeDay();
+
+        fixture.applyCommand(new Command.CorrectDay(CORRECT_DAY, false));
+
+        assertThat(fixture.engine.getTradingDay()).isEqualTo(CORRECT_DAY);
+        assertThat(scenario.getFilledNotional()).isEqualTo(200);
+        scenario.reportExecution(buy(1, 4, 20), EngineFixture.FIRST_DAY, EventType.BUSTED);
+        assertThat(scenario.getFilledNotional()).isEqualTo(120);
+    }
+
     /** The first opening has one event, DAY_CLOSED. The second has three. */
     private static EngineFixture reopenDateAfterOneEvent(int version) {
         DayScenario scenario = new DayScenario(version);

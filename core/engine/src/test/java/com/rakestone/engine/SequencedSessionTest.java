@@ -21,6 +21,7 @@ import com.rakestone.engine.api.EngineSummary;
 import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.engine.api.OutboundQueue.Phase;
 import com.rakestone.engine.api.ResultData;
+import com.rakestone.engine.api.Topology;
 import com.rakestone.engine.api.UnsupportedJournalException;
 import com.rakestone.engine.state.RecentExecutionTable;
 import com.rakestone.protocol.Event;
@@ -523,6 +524,10 @@ class SequencedSessionTest {
 
     @Test
     void alarmOfAFillWithoutAnAccountNamesItsOrder() {
+        fixture.applyCommand(new Command.ApplyTopology(EngineFixture.extendTopology(
+                EngineFixture.createTopology(Capacities.DEFAULTS),
+                List.of(),
+                List.of(new Topology.Strategy(1, List.of("OTHER"))))));
         startReplayOfSecondDay();
         receiveFillOfUnknownNames(71, "");
         assertThat(fixture.output.alarms)

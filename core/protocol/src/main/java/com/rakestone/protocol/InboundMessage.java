@@ -183,6 +183,11 @@ public final class InboundMessage {
         return claimsOrderEnd() && !(reason == Reason.TOO_LATE && orderStatus == VenueOrderStatus.REJECTED);
     }
 
+    /** Such a report has the order's account, symbol and side, because a restore may have to cancel that order. */
+    public boolean isResentAcceptance() {
+        return type == InboundType.ACCEPTED && isPossibleDuplicate && hasOrderState;
+    }
+
     public boolean isExecution() {
         return type == InboundType.FILLED || type == InboundType.BUSTED || type == InboundType.CORRECTED;
     }

@@ -199,7 +199,7 @@ public final class InboundMessageCodec {
     }
 
     private static boolean hasTerms(InboundMessage message) {
-        return message.isExecution() || message.type == InboundType.RESTATED;
+        return message.isExecution() || message.type == InboundType.RESTATED || message.isResentAcceptance();
     }
 
     private static int getLength(DirectBuffer buffer, int offset) {

@@ -254,6 +254,8 @@ public enum Rule {
     LOST_REQUEST_ID_FENCE(Versions.V4),
     /** A session that 'accept-journal' has excused from a restore can be removed, although its break remains. */
     EXCUSED_SESSION_REMOVAL(Versions.V4),
+    /** A restore books an execution without an account or an order to its strategy's only account on that session. */
+    ONLY_ACCOUNT_OF_LOST_ORDER(Versions.V4),
 
     // Version 4: storage, memory and keys.
     /** The positions of accounts that span groups have a lower capacity, because each can need rows for every group. */

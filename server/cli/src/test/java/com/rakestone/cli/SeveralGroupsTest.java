@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.rakestone.config.ClusterBuilder;
 import com.rakestone.config.Layout;
 import com.rakestone.config.TextFiles;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -44,5 +46,10 @@ class SeveralGroupsTest extends ClusterTestBase {
                         .getJson("/orders")
                         .findValuesAsString("group"))
                 .containsExactly("1", "2");
+
+        run("day close --yes").expectDone();
+        run("day open --correct-date").expectErrorLine(ExitCodes.BAD_INPUT, "--correct-date needs --date");
+        run("day open --correct-date --date", LocalDate.now(ZoneOffset.UTC).plusDays(3))
+                .expectDone();
     }
 }

@@ -33,6 +33,8 @@ public final class CommandHandler {
             CommandType.LOAD_POSITIONS,
             CommandType.LOAD_CLOSING_POSITIONS,
             CommandType.ADJUST_POSITION,
+            CommandType.CORRECT_DAY,
+            CommandType.CORRECT_CONFIRMED_DAY,
             CommandType.OPEN_DAY,
             CommandType.OPEN_CONFIRMED_DAY);
 
@@ -220,6 +222,8 @@ public final class CommandHandler {
             }
             case OPEN_DAY -> CommandEffect.ofCount(days.openDay(entry.targetId(), false));
             case OPEN_CONFIRMED_DAY -> CommandEffect.ofCount(days.openDay(entry.targetId(), true));
+            case CORRECT_DAY -> CommandEffect.ofCount(days.correctDay(entry.targetId(), false));
+            case CORRECT_CONFIRMED_DAY -> CommandEffect.ofCount(days.correctDay(entry.targetId(), true));
             case REOPEN_DAY -> CommandEffect.ofCount(days.reopenDay(entry.targetId()));
             case BEGIN_ACCOUNT_IMPORT -> CommandEffect.ofCount(moves.beginImport(entry.targetName()));
             case END_ACCOUNT_EXPORT -> CommandEffect.ofCount(moves.endExport(entry.targetName()));

@@ -54,6 +54,23 @@ final class DayCommands {
 
     /** Returns 0 if {@code tradingDay} is already open. */
     long openDay(int tradingDay, boolean isConfirmed) {
+        return openDay(tradingDay, isConfirmed, precedesCurrentDay(tradingDay));
+    }
+
+    /** As {@link #openDay(int, boolean)}. Only the operator can tell a correction to a later date from the next day. */
+    long correctDay(int tradingDay, boolean isConfirmed) {
+        if (state.group.isSet(GroupTable.HAS_MOVE_SINCE_CLOSE) && state.counters.hasRequestOrExecution()) {
+            throw new CommandRefusal("'config apply' has ended trading day " + state.group.getTradingDay()
+                    + ", so its filled notional cannot continue; open the next day");
+        }
+        return openDay(tradingDay, isConfirmed, true);
+    }
+
+    private boolean precedesCurrentDay(int tradingDay) {
+        return tradingDay < state.group.getTradingDay();
+    }
+
+    private long openDay(int tradingDay, boolean isConfirmed, boolean isCorrection) {
         if (state.group.isSet(GroupTable.IS_DAY_OPEN) && tradingDay == state.group.getTradingDay()) {
             return 0;
         }
@@ -72,12 +89,16 @@ final class DayCommands {
                 .ifPresent(problem -> {
                     throw new CommandRefusal(problem);
                 });
-        startDay(tradingDay);
+        startDay(tradingDay, isCorrection);
         state.group.setFlag(GroupTable.IS_HISTORY_LOST, false);
         return 1;
     }
 
     void startDay(int tradingDay) {
+        startDay(tradingDay, precedesCurrentDay(tradingDay));
+    }
+
+    private void startDay(int tradingDay, boolean isCorrection) {
         if (state.group.isSet(GroupTable.IS_NEXT_DAY_RESTORED)) {
             state.group.setFlag(GroupTable.IS_NEXT_DAY_RESTORED, false);
             state.group.raiseLastRestoredDay(tradingDay);
@@ -86,7 +107,6 @@ final class DayCommands {
             state.group.setFlag(GroupTable.IS_NEXT_DAY_RESTORED, true);
             state.group.raiseLastRestoredDay(tradingDay);
         }
-        boolean isCorrection = tradingDay < state.group.getTradingDay();
         if (isCorrection && state.group.isActive(Rule.CORRECTED_DATE_RECORD)) {
             state.dates.recordCorrection(tradingDay);
         }

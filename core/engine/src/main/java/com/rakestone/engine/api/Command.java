@@ -114,6 +114,9 @@ public sealed interface Command {
     /** As {@link OpenDay}, for a date that the operator has confirmed. */
     record OpenConfirmedDay(int tradingDay) implements Command {}
 
+    /** Opens {@code tradingDay} as the correct date of the closed day, whose filled notional continues. */
+    record CorrectDay(int tradingDay, boolean isConfirmed) implements Command {}
+
     /** Admits orders again in the current trading day, with its IDs, sequences and filled notional. */
     record ReopenDay(int tradingDay) implements Command {}
 

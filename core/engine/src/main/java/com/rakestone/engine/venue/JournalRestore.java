@@ -271,7 +271,7 @@ public final class JournalRestore {
     }
 
     /** An account or a symbol that the backup lacks gets its position, and stays untradable until its command. */
-    private void addUnknownNames(VenueReport report) {
+    void addUnknownNames(VenueReport report) {
         int nameCount = state.accounts.size() + state.symbols.size();
         if (report.accountId < 0 && Names.isValid(report.unknownAccount)) {
             report.accountId = state.accounts.internName(report.unknownAccount);

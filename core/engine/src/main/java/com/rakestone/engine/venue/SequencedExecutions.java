@@ -4,6 +4,7 @@ import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
 import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.risk.Amounts;
+import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.OrderTable;
 import com.rakestone.engine.state.RecentExecutionTable;
 import com.rakestone.engine.state.State;
@@ -372,6 +373,12 @@ final class SequencedExecutions {
         if (report.accountId < 0) {
             report.unknownAccount = message.unknownAccount.toString();
             report.accountId = state.accounts.findId(report.unknownAccount);
+        }
+        if (report.accountId < 0
+                && report.unknownAccount.isEmpty()
+                && state.group.isSet(GroupTable.IS_RESTORE_UNCONFIRMED)
+                && state.group.isActive(Rule.ONLY_ACCOUNT_OF_LOST_ORDER)) {
+            report.accountId = RestoredOrders.findOnlyAccount(state, report.sessionId, report.strategyId);
         }
         if (report.symbolId < 0) {
             report.unknownSymbol = message.unknownSymbol.toString();

@@ -30,6 +30,7 @@ final class SequencedReports {
     private final OrderStateChecks stateChecks;
     private final ReopenedOrders reopenedOrders;
     private final RestoredReplaces restoredReplaces;
+    private final RestoredOrders restoredOrders;
     private final ExecutedOrders executedOrders;
     private final EngineServices services;
     private final State state;
@@ -67,6 +68,7 @@ final class SequencedReports {
         stateChecks = new OrderStateChecks(services, message, booking);
         executedOrders = new ExecutedOrders(state);
         restoredReplaces = new RestoredReplaces(services);
+        restoredOrders = new RestoredOrders(services, restore);
         reopenedOrders = new ReopenedOrders(services, message, booking);
     }
 
@@ -110,6 +112,9 @@ final class SequencedReports {
         } else if (!state.isEndedDay(message.tradingDay) && !isUsedId()) {
             booking.raiseBreak("it names client order ID " + message.clientOrderId + " of strategy "
                     + message.strategyId + ", which the journal lacks");
+        }
+        if (order == NO_ROW) {
+            restoredOrders.applyReport(sessionId, message);
         }
         if (hasStateChecks() && !isRepeated) {
             int bookedOrder = order == NO_ROW ? NO_ROW : orders.findRow(message.strategyId, orderId);

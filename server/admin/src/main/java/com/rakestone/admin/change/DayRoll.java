@@ -75,6 +75,16 @@ public final class DayRoll {
 
     /** Opens {@code tradingDay}. A group that has closed this very day reopens it. */
     public Result openDay(int tradingDay, boolean isConfirmed, CommandOrigin origin) {
+        Command open = isConfirmed ? new Command.OpenConfirmedDay(tradingDay) : new Command.OpenDay(tradingDay);
+        return executeOpening(tradingDay, open, origin);
+    }
+
+    /** As {@link #openDay}, but the closed day had a wrong date, and its filled notional continues. */
+    public Result correctDay(int tradingDay, boolean isConfirmed, CommandOrigin origin) {
+        return executeOpening(tradingDay, new Command.CorrectDay(tradingDay, isConfirmed), origin);
+    }
+
+    private Result executeOpening(int tradingDay, Command open, CommandOrigin origin) {
         if (states.streamStates().anyMatch(state -> state.isDayOpen() && state.tradingDay() != tradingDay)) {
             throw states.createDayRefusal("trading day " + tradingDay + " can open only after 'day close'");
         }
@@ -85,7 +95,6 @@ public final class DayRoll {
                     "tradingDay " + tradingDay
                             + " has ended, and its client order IDs would be reused; nothing was changed");
         }
-        Command open = isConfirmed ? new Command.OpenConfirmedDay(tradingDay) : new Command.OpenDay(tradingDay);
         List<GroupResult> results = requests.executeInGroups(
                 states.getGroupIds(),
                 origin,

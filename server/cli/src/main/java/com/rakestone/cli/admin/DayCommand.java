@@ -76,21 +76,31 @@ public final class DayCommand {
         @Option(names = "--confirm-date", description = "Accept a --date that was refused as implausible.")
         boolean isDateConfirmed;
 
+        @Option(
+                names = "--correct-date",
+                description =
+                        "The closed day had a wrong date: continue its filled notional. An earlier --date implies this.")
+        boolean isCorrection;
+
         Open() {
             super(AdminRole.OPERATE);
         }
 
         @Override
         protected int runRequests(AdminSession session, Report report) {
-            if (isDateConfirmed && date == null) {
-                throw new InvalidInputException("--confirm-date needs --date");
+            if ((isDateConfirmed || isCorrection) && date == null) {
+                throw new InvalidInputException((isCorrection ? "--correct-date" : "--confirm-date") + " needs --date");
             }
             CommandOrigin origin = createOrigin(report);
             DayRoll roll = new DayRoll(session.createRequests(origin));
+            if (date == null) {
+                return reportResult(roll.openNextDay(LocalDate.now(ZoneOffset.UTC), origin), report);
+            }
+            int tradingDay = TradingDays.fromDate(date);
             return reportResult(
-                    date == null
-                            ? roll.openNextDay(LocalDate.now(ZoneOffset.UTC), origin)
-                            : roll.openDay(TradingDays.fromDate(date), isDateConfirmed, origin),
+                    isCorrection
+                            ? roll.correctDay(tradingDay, isDateConfirmed, origin)
+                            : roll.openDay(tradingDay, isDateConfirmed, origin),
                     report);
         }
     }

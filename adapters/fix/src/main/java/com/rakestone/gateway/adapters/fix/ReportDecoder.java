@@ -71,7 +71,7 @@ final class ReportDecoder {
         decodeVenueDetails();
         decodeOrderState(referenceData, FIX42Tags.OrdRejReason);
         return switch (getExecutionType()) {
-            case NEW -> decodeId(InboundType.ACCEPTED, FIX42Tags.ClOrdID);
+            case NEW -> decodeAcceptance(referenceData);
             case PENDING_NEW -> decodeId(InboundType.PENDING, FIX42Tags.ClOrdID);
             case REPLACED -> decodeId(InboundType.REPLACED, FIX42Tags.ClOrdID);
             case REJECTED -> decodeReject();
@@ -256,6 +256,18 @@ final class ReportDecoder {
         if (type != InboundType.BUSTED || fields.findValue(FIX42Tags.LastPx) != null) {
             decodeExecutionPrice();
         }
+        decodeOrderKey(referenceData);
+        return decodeId(type, selectOrderTag());
+    }
+
+    private InboundType decodeAcceptance(ReferenceSnapshot referenceData) throws InvalidFieldException {
+        if (message.hasOrderState && fields.hasFlag(FIX42Tags.PossDupFlag)) {
+            decodeOrderKey(referenceData);
+        }
+        return decodeId(InboundType.ACCEPTED, FIX42Tags.ClOrdID);
+    }
+
+    private void decodeOrderKey(ReferenceSnapshot referenceData) {
         message.side = switch (fields.getCode(FIX42Tags.Side)) {
             case '1' -> Side.BUY;
             case '2' -> Side.SELL;
@@ -274,7 +286,6 @@ final class ReportDecoder {
             CharSequence symbol = names.translateSymbol(fields.findValue(FIX42Tags.Symbol));
             message.unknownSymbol = Names.isValid(symbol) ? symbol : "";
         }
-        return decodeId(type, selectOrderTag());
     }
 
     /** A fill at a finer price than 0.0001, such as a midpoint, must still change the position. */

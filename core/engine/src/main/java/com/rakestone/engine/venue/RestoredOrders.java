@@ -1,0 +1,134 @@
+package com.rakestone.engine.venue;
+
+import static com.rakestone.engine.state.DetachedOrderTable.ACCOUNT_ID;
+import static com.rakestone.engine.state.DetachedOrderTable.ATTRIBUTES;
+import static com.rakestone.engine.state.DetachedOrderTable.QUANTITY;
+import static com.rakestone.engine.table.SlotTable.NO_ROW;
+
+import com.rakestone.engine.order.EngineServices;
+import com.rakestone.engine.state.DetachedOrderTable;
+import com.rakestone.engine.state.GroupTable;
+import com.rakestone.engine.state.NamedTable;
+import com.rakestone.engine.state.SequencedSessionTable;
+import com.rakestone.engine.state.SessionTable;
+import com.rakestone.engine.state.State;
+import com.rakestone.protocol.InboundMessage;
+import com.rakestone.protocol.OrderTerms;
+import com.rakestone.protocol.VenueReport;
+import com.rakestone.protocol.sbe.InboundType;
+import com.rakestone.protocol.sbe.Side;
+import com.rakestone.protocol.sbe.TimeInForce;
+
+/**
+ * Follows the orders that a backup lacks through a sequenced session's replay. Those that still work at its end are
+ * canceled like a detached session's. They need no reservation, because the restore waits for their cancels.
+ */
+final class RestoredOrders {
+    private final VenueReport names = new VenueReport();
+    private final State state;
+    private final DetachedOrderTable rows;
+    private final JournalRestore restore;
+
+    RestoredOrders(EngineServices services, JournalRestore restore) {
+        this.restore = restore;
+        state = services.state();
+        rows = state.detachedOrders;
+    }
+
+    /** Returns the only account that the strategy may trade on the session, or {@link InboundMessage#UNKNOWN_ID}. */
+    static int findOnlyAccount(State state, int sessionId, int strategyId) {
+        int routedId = state.sessions.getRoutedSessionId(sessionId);
+        int venueId = state.sessions.getInt(sessionId, SessionTable.VENUE_ID);
+        int[] accountIds = state.routes.findRoutedAccountIds().stream()
+                .filter(accountId -> state.routes.findSessionId(accountId, venueId) == routedId
+                        && state.permissions.isPermitted(strategyId, accountId))
+                .limit(2)
+                .toArray();
+        return accountIds.length == 1 ? accountIds[0] : InboundMessage.UNKNOWN_ID;
+    }
+
+    /** The ID of {@code message} must name no order of the session. */
+    void applyReport(int sessionId, InboundMessage message) {
+        if (!state.group.isSet(GroupTable.IS_RESTORE_UNCONFIRMED)
+                || !state.sessions.isSet(sessionId, SessionTable.IS_RESYNC_REQUESTED)
+                || !message.hasOrderState
+                || message.strategyId == 0
+                || message.isPossibleResend) {
+            return;
+        }
+        int row = findRow(sessionId, message, message.clientOrderId);
+        if (message.hasFinishedStatus() || message.type == InboundType.REJECTED) {
+            deleteRow(row);
+        } else if (message.type == InboundType.REPLACED && message.originalId.isStrategyId()) {
+            int originalRow = findRow(sessionId, message, message.originalId.getClientOrderId());
+            if (row == NO_ROW && originalRow != NO_ROW) {
+                long quantity = message.orderQuantity > 0 ? message.orderQuantity : rows.get(originalRow, QUANTITY);
+                addRow(
+                        sessionId,
+                        message,
+                        rows.getInt(originalRow, ACCOUNT_ID),
+                        rows.get(originalRow, ATTRIBUTES),
+                        quantity);
+                deleteRow(originalRow);
+            }
+        } else if (row == NO_ROW && isFirstReportOfWorkingOrder(message)) {
+            addOrder(sessionId, message);
+        }
+    }
+
+    /** Some venues send no acceptance before an order's first fill. */
+    private static boolean isFirstReportOfWorkingOrder(InboundMessage message) {
+        return message.hasWorkingQuantity()
+                && message.side != Side.NULL_VAL
+                && message.side != Side.SBE_UNKNOWN
+                && (message.type == InboundType.ACCEPTED
+                        || (message.type == InboundType.FILLED && message.cumulativeQuantity == message.quantity));
+    }
+
+    /** A venue that omits the account in its reports is assumed to ignore it in a cancel. */
+    private void addOrder(int sessionId, InboundMessage message) {
+        names.unknownAccount = message.unknownAccount.toString();
+        names.unknownSymbol = message.unknownSymbol.toString();
+        names.accountId = resolveId(state.accounts, message.accountId, names.unknownAccount);
+        names.symbolId = resolveId(state.symbols, message.symbolId, names.unknownSymbol);
+        restore.addUnknownNames(names);
+        if (names.symbolId >= 0) {
+            int venueId = state.sessions.getInt(sessionId, SessionTable.VENUE_ID);
+            int accountId =
+                    names.accountId >= 0 ? names.accountId : findOnlyAccount(state, sessionId, message.strategyId);
+            addRow(
+                    sessionId,
+                    message,
+                    Math.max(0, accountId),
+                    OrderTerms.createAttributes(names.symbolId, venueId, message.side, TimeInForce.DAY),
+                    Math.max(message.orderQuantity, message.leavesQuantity));
+        }
+    }
+
+    /** The adapter may have decoded the message before it learned the ID of {@code name}. */
+    private static int resolveId(NamedTable table, int reportedId, String name) {
+        return reportedId >= 0 && reportedId < table.size() ? reportedId : table.findId(name);
+    }
+
+    private void addRow(int sessionId, InboundMessage message, int accountId, long attributes, long quantity) {
+        int row = rows.addReopenedOrder(sessionId, message.strategyId, message.tradingDay, message.clientOrderId);
+        rows.set(row, ACCOUNT_ID, accountId);
+        rows.set(row, ATTRIBUTES, attributes);
+        rows.set(row, QUANTITY, quantity);
+        state.sequencedSessions.setFlag(sessionId, SequencedSessionTable.HAS_REOPENED_ORDERS, true);
+    }
+
+    private int findRow(int sessionId, InboundMessage message, long clientOrderId) {
+        int row = rows.findOrder(message.strategyId, message.tradingDay, clientOrderId);
+        return rows.getInt(row, DetachedOrderTable.SESSION_ID) == sessionId ? row : NO_ROW;
+    }
+
+    /** {@link DetachedOrders} ends the rows that have a cancel, or that belong to a backup's order with several. */
+    private void deleteRow(int row) {
+        if (row != NO_ROW
+                && !rows.isSet(row, DetachedOrderTable.SLOT)
+                && !rows.isSet(row, DetachedOrderTable.ORDER_ID)) {
+            rows.deleteRow(row);
+        }
+    }
+}

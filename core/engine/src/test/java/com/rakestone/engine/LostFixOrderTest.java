@@ -1,0 +1,127 @@
+package com.rakestone.engine;
+
+import static com.rakestone.protocol.sbe.VenueOrderStatus.CANCELED;
+import static com.rakestone.protocol.sbe.VenueOrderStatus.WORKING;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.rakestone.engine.api.Alarm;
+import com.rakestone.protocol.InboundMessage;
+import com.rakestone.protocol.Versions;
+import com.rakestone.protocol.sbe.InboundType;
+import com.rakestone.protocol.sbe.RestoreEntryEncoder;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The orders that a backup lacks, and a FIX venue's replay shows. */
+class LostFixOrderTest {
+    @Test
+    void workingOrderIsCanceled() {
+        ReportingVenue venue = startReplay(Versions.V4);
+        acceptOrder(venue, 1);
+
+        assertThat(finishReplay(venue)).containsExactly("CANCEL 0 of 1");
+    }
+
+    @Test
+    void restoreWaitsForTheCancelOfEachWorkingOrdersLatestVersion() {
+        ReportingVenue venue = startReplay(Versions.V4);
+        acceptOrder(venue, 1);
+        venue.sendFill(1, 71, 10, 10, 0);
+        acceptOrder(venue, 2);
+        venue.sendReport(InboundType.CANCELED, 2, CANCELED, 0, 0);
+        acceptOrder(venue, 3);
+        venue.sendReport(
+                InboundType.REPLACED,
+                4,
+                WORKING,
+                0,
+                20,
+                message -> message.originalId.setId(venue.link.tradingDay, 1, 3));
+        venue.sendFill(4, 72, 5, 5, 15);
+
+        assertThat(finishReplay(venue)).containsExactly("CANCEL 0 of 4");
+        venue.link.fireTimer(200);
+        assertThat(hasBreak(venue)).isTrue();
+
+        venue.confirmCancel();
+        venue.link.fireTimer(200);
+        assertThat(hasBreak(venue)).isFalse();
+        assertThat(venue.fixture.getExposure().positions().get(0).position()).isEqualTo(15);
+    }
+
+    @Test
+    void orderWithoutAcceptanceIsCanceledAfterItsFirstFill() {
+        ReportingVenue venue = startReplay(Versions.V4);
+        venue.sendFill(1, 71, 4, 4, 6);
+
+        assertThat(finishReplay(venue)).containsExactly("CANCEL 0 of 1");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 0", "4, 200"})
+    void fillWithoutAccountIsBookedToItsStrategysOnlyAccountFromVersion4(int version, long expectedNotional) {
+        ReportingVenue venue = startReplay(version);
+
+        sendFill(venue, 1, "");
+
+        assertThat(venue.fixture.getExposure().filledNotional()).isEqualTo(expectedNotional);
+    }
+
+    @Test
+    void fillWithoutAccountRaisesAlarmIfItsStrategyHasSeveral() {
+        ReportingVenue venue = startReplay(Versions.V4);
+
+        sendFill(venue, 2, "");
+
+        assertThat(venue.fixture.getExposure().filledNotional()).isZero();
+        assertThat(venue.fixture.getActiveAlarms()).contains(Alarm.Kind.MALFORMED_ENTRY);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a rewritten Account is taken for an account that the backup lacks",
+            withExceptions = AssertionError.class)
+    void fillWithRewrittenAccountIsBookedToItsOrdersAccount() {
+        ReportingVenue venue = startReplay(Versions.V4);
+
+        sendFill(venue, 1, "CLEARING7");
+
+        assertThat(venue.fixture.getExposure().filledNotional()).isEqualTo(200);
+    }
+
+    private static ReportingVenue startReplay(int version) {
+        ReportingVenue venue = new ReportingVenue(version);
+        venue.fixture.startEpoch();
+        venue.fixture.applyEntry(new RestoreEntryEncoder().wrap(venue.fixture.body, 0));
+        venue.link.connect();
+        venue.link.receive(InboundType.LOGON, 0);
+        return venue;
+    }
+
+    private static List<String> finishReplay(ReportingVenue venue) {
+        venue.link.confirmSlots();
+        venue.link.fireTimer(200);
+        return venue.takeRequests();
+    }
+
+    private static void acceptOrder(ReportingVenue venue, long orderId) {
+        Consumer<InboundMessage> terms = venue.setTerms(0, 0, 0).andThen(message -> message.isPossibleDuplicate = true);
+        venue.sendReport(InboundType.ACCEPTED, orderId, WORKING, 0, 10, terms);
+    }
+
+    private static void sendFill(ReportingVenue venue, int strategyId, String account) {
+        venue.link.receive(InboundType.FILLED, 1, venue.setTerms(71, 0, 10).andThen(message -> {
+            message.strategyId = strategyId;
+            message.accountId = InboundMessage.UNKNOWN_ID;
+            message.unknownAccount = account;
+        }));
+    }
+
+    private static boolean hasBreak(ReportingVenue venue) {
+        return venue.fixture.engine.getSummary().sessions().get(0).hasBreak();
+    }
+}
