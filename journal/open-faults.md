@@ -111,6 +111,8 @@ See [open-notional.md](open-notional.md), [strategy-limits.md](strategy-limits.m
 - A reset between two connections [discards the venue's unread busts and corrections](bugs/fix-reset-discards-reports.md). It raises an alarm.
 - After a reset, an order that the venue calls canceled or unknown without a CumQty ends without its discarded fills. No OrderStatusRequest is sent.
 - An idle spare session fetches busts only once a minute.
+- A detached order gets no final event, and a detach is one step of about 47 ms for 500,000 orders. `DetachKnownIssueTest` shows both.
+- A crossing post-only order is `VENUE_REJECTED`, because FIX 4.2 and 4.4 have no reject code for it.
 - A spare session with open orders is held by a frozen host, as its main session is.
 - With a constant Account in `order_tags`, a restore does not book the fills of orders that the backup lacks, if their strategy has several accounts on that session or is not in the backup. Their alarm names the order.
 - If a venue rewrites the Account field, a restore books the fills of orders that the backup lacks under the venue's account name.

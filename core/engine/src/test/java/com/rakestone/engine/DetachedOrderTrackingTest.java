@@ -8,6 +8,7 @@ import com.rakestone.engine.api.Capacities;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.engine.api.ResultData;
+import com.rakestone.protocol.FixOrderId;
 import com.rakestone.protocol.Prices;
 import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.reference.SymbolDefinition;
@@ -83,6 +84,50 @@ class DetachedOrderTrackingTest {
         assertThat(venue.getWorkingNotional()).isEqualTo(200);
         venue.sendFill(2, 72, 4, 4, 6);
         assertThat(venue.getWorkingNotional()).isEqualTo(120);
+    }
+
+    @Test
+    void fillOfACheapDetachedOrderReleasesNoMoreThanItsValue() {
+        ReportingVenue venue = new ReportingVenue(Versions.V4);
+        venue.openOrder(1, 10);
+        venue.fixture.submitOrder(buy(2, 10, 30));
+        venue.fixture.applyCommand(new Command.CloseDay());
+        venue.fixture.applyCommand(new Command.DetachSessions(1));
+
+        venue.sendFill(1, 71, 10, 10, 0);
+        assertThat(venue.getWorkingNotional()).isEqualTo(300);
+    }
+
+    @Test
+    void rejectWithOnlyTheCancelsIdReleasesADetachedOrder() {
+        ReportingVenue venue = new ReportingVenue(Versions.V4);
+        venue.openOrder(1, 10);
+        venue.fixture.applyCommand(new Command.CloseDay());
+        venue.fixture.applyCommand(new Command.DetachSessions(1));
+        venue.link.fireTimer(200);
+        venue.takeRequests();
+        long cancelId =
+                FixOrderId.computeGatewayCancelId(1, venue.cancels.get(0).getSequenceNumber());
+
+        venue.link.receive(InboundType.CANCEL_REJECTED, cancelId, message -> {
+            message.hasOrderState = true;
+            message.strategyId = FixOrderId.GATEWAY_STRATEGY_ID;
+            message.reason = Reason.UNKNOWN_ORDER;
+        });
+        venue.link.fireTimer(200);
+        assertThat(venue.getWorkingNotional()).isZero();
+    }
+
+    @Test
+    void detachedOrderThatHasFilledNeedsNoCancel() {
+        ReportingVenue venue = new ReportingVenue(Versions.V4);
+        venue.openOrder(1, 10);
+        venue.fixture.applyCommand(new Command.CloseDay());
+        venue.fixture.applyCommand(new Command.DetachSessions(1));
+
+        venue.sendFill(1, 71, 10, 10, 0);
+        assertThat(venue.passTimeouts(1)).isEmpty();
+        assertThat(findOpenOrders(venue.fixture, HaltTarget.FIRM).orderCount()).isZero();
     }
 
     private static EngineFixture detachOrder(int version, boolean isSequenced, TestOrder order) {

@@ -247,6 +247,64 @@ class OrderStateCheckTest {
     }
 
     @Test
+    void lastFillEndsItsOrderBehindAPendingCancelAndReplace() {
+        fixture.replaceOrder(buy(2, 200, 20), 1);
+        fixture.cancelOrder(3, 1);
+        assertEvents(
+                venue.sendReport(FILLED, 1, VenueOrderStatus.CANCELED, 40, 0, venue.setTerms(71, 0, 40)),
+                "FILLED 1",
+                "CANCELED 1 VENUE_UNSOLICITED");
+        assertThat(venue.getWorkingNotional()).isZero();
+    }
+
+    @Test
+    void correctionBeforeTheActivationIsNoContradiction() {
+        ReportingVenue oldVenue = new ReportingVenue(Versions.V3);
+        oldVenue.openOrder(1, 100);
+        oldVenue.link.receiveExecution(FILLED, 1, 71, 0, 30);
+        oldVenue.link.receiveExecution(CORRECTED, 1, 72, 71, 40);
+        oldVenue.fixture.applyCommand(new Command.ActivateVersion(Versions.V4));
+
+        assertEvents(
+                oldVenue.sendReport(CANCELED, 1, VenueOrderStatus.CANCELED, 40, 0), "CANCELED 1 VENUE_UNSOLICITED");
+    }
+
+    @Test
+    void cancelWaitsForItsFillWhileAnExecutionIsHeld() {
+        venue.sendReport(
+                FILLED,
+                9,
+                WORKING,
+                1,
+                1,
+                venue.setTerms(99, 0, 1).andThen(message -> message.tradingDay = FIRST_DAY + 1));
+        assertThat(fixture.engine.getHeldExecutionNumber()).isPositive();
+        fixture.cancelOrder(2, 1);
+
+        assertEvents(venue.sendReport(CANCELED, 2, VenueOrderStatus.CANCELED, 10, 0));
+        assertThat(venue.getWorkingNotional()).isEqualTo(2000);
+        assertEvents(venue.sendFill(1, 71, 10, 10, 90), "FILLED 1", "CANCELED 1 CANCEL_REQUESTED");
+        venue.assertNothingRemains();
+    }
+
+    @Test
+    void bustDoesNotCancelAFilledOrderWithAPendingReplace() {
+        fixture.replaceOrder(buy(2, 200, 20), 1);
+        venue.sendFill(1, 71, 100, 100, 0);
+        assertEvents(
+                venue.sendReport(BUSTED, 1, VenueOrderStatus.EXPIRED, 0, 0, venue.setTerms(72, 71, 100)), "BUSTED 1");
+    }
+
+    @Test
+    void pendingReplaceDoesNotHideWhatABustRestores() {
+        venue.sendFill(1, 71, 60, 60, 40);
+        fixture.replaceOrder(buy(2, 200, 20), 1);
+        venue.sendReport(BUSTED, 1, WORKING, 0, 100, venue.setTerms(72, 71, 60));
+        venue.link.receive(InboundType.REPLACE_REJECTED, 2);
+        assertThat(venue.getWorkingNotional()).isGreaterThanOrEqualTo(2000);
+    }
+
+    @Test
     void quantityThatOverflowsIsABreakWithoutAReservation() {
         venue.sendReport(InboundType.STATUS, 1, WORKING, 0, Long.MAX_VALUE / 2);
         assertDisputed(2000, "CANCEL 0 of 1");

@@ -224,6 +224,23 @@ class PersistentCancelTest {
     }
 
     @Test
+    void refusalAfterPendingCancelIsRepeatedAtTheUsualTime() {
+        fixture.applyCommand(new Command.Kill(HaltTarget.FIRM));
+        venue.takeRequests();
+        venue.answerCancel(venue.cancels.get(0), InboundType.STATUS, PENDING_CANCEL, Reason.NONE);
+        assertThat(venue.passTimeouts(3)).isEmpty();
+        venue.rejectCancel(WORKING, Reason.VENUE_REJECTED);
+        assertThat(venue.passTimeouts(2)).containsExactly(GATEWAY_CANCEL);
+    }
+
+    @Test
+    void gatewayFollowsUpAnEndThatOnlyTheRejectOfAStrategysCancelShows() {
+        fixture.cancelOrder(2, 1);
+        assertEvents(venue.rejectCancel(FILLED, Reason.TOO_LATE), "CANCEL_REJECTED 2 TOO_LATE");
+        assertThat(venue.takeRequests()).containsExactly(GATEWAY_CANCEL);
+    }
+
+    @Test
     void messageRejectFindsARequestWhoseSlotALaterAnswerHasConfirmed() {
         long slot = venue.link.queue.getNextSlot();
         fixture.submitOrder(buy(2, 10, 20));

@@ -4,10 +4,14 @@ import static com.rakestone.engine.TestOrder.buy;
 import static com.rakestone.engine.TestOrder.sell;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.rakestone.engine.api.Command;
 import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.Reason;
+import com.rakestone.protocol.sbe.SessionControlType;
 import com.rakestone.protocol.sbe.TimeInForce;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -29,5 +33,30 @@ class SpareSelfTradeTest {
 
         main.receive(InboundType.CANCELED, 1, Reason.IOC_EXPIRED);
         assertThat(fixture.submitOrder(sell(3, 10, 20)).reason).isEqualTo(Reason.NONE);
+    }
+
+    @Test
+    void spareMayNotCrossADetachedOrder() {
+        EngineFixture fixture = new EngineFixture(SpareSessionTest.createTopology());
+        SequencedLink main = new SequencedLink(fixture);
+        SequencedLink spare = new SequencedLink(fixture, SpareSessionTest.SPARE_ID);
+        spare.mainSessionId = main.sessionId;
+        main.logOn();
+        spare.logOn();
+        fixture.setLimit(LimitType.PREVENT_SELF_TRADES, 1);
+        fixture.submitOrder(buy(1, 10, 20));
+        main.applyControl(SessionControlType.DISCONNECT);
+        fixture.applyCommand(new Command.CloseDay());
+        IntStream.rangeClosed(2, 4).forEach(venueId -> fixture.getVenue(venueId).confirmRequests());
+        spare.fireTimer(200);
+        fixture.applyCommand(new Command.DetachSessions(1));
+        fixture.applyCommand(new Command.OpenDay(EngineFixture.FIRST_DAY + 1));
+        fixture.logOnStrategies();
+        spare.fireTimer(200);
+        spare.logOn();
+        spare.fireTimer(0);
+
+        assertThat(fixture.submitOrder(sell(1, 10, 20)).reason).isEqualTo(Reason.SELF_TRADE);
+        assertThat(fixture.submitOrder(sell(2, 10, 21)).reason).isEqualTo(Reason.NONE);
     }
 }

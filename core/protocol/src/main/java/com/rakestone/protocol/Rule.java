@@ -143,7 +143,7 @@ public enum Rule {
     PERSISTENT_CANCELS(Versions.V4),
     /** Each report is compared with its order, and a contradiction keeps the larger exposure. */
     ORDER_STATE_CHECKS(Versions.V4),
-    /** A detached session's orders count as unconfirmed after a kill, and follow a rise of a band or a valuation. */
+    /** A detached session's orders count in a kill and for self-trades, and keep their own valuation, which can rise. */
     DETACHED_ORDER_TRACKING(Versions.V4),
     /** A cancel finds the version of its order that works at the venue, also after a lost confirmation of a replace. */
     UNCONFIRMED_ORDER_VERSIONS(Versions.V4),

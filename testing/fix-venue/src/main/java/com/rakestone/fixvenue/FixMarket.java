@@ -99,6 +99,11 @@ public final class FixMarket extends ApplicationAdapter {
         market.setSymbols(symbols);
     }
 
+    /** Adds pending states, flagged repetitions and other venues' dialects to the reports. */
+    public void enableReportVariations(RandomGenerator random) {
+        senders.values().forEach(sender -> sender.enableVariations(random));
+    }
+
     /** While {@code probe} is true for a session, its requests form a batch. {@link #advanceTime} processes what remains. */
     void setQueueProbe(Predicate<SessionID> probe) {
         hasQueuedMessages = probe;

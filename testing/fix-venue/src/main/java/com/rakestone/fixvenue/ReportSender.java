@@ -1,8 +1,12 @@
 package com.rakestone.fixvenue;
 
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import quickfix.Message;
 import quickfix.Session;
 
 /** One session's committed reports. Any thread may add or send them, and they leave in ledger order. */
@@ -10,10 +14,15 @@ final class ReportSender {
     private final Queue<FixReport> reports = new ConcurrentLinkedQueue<>();
     private final Supplier<Session> sessionLookup;
     private final ReportEncoder encoder;
+    private @Nullable ReportVariations variations;
 
     ReportSender(Supplier<Session> sessionLookup, ReportEncoder encoder) {
         this.sessionLookup = sessionLookup;
         this.encoder = encoder;
+    }
+
+    synchronized void enableVariations(RandomGenerator random) {
+        variations = new ReportVariations(random);
     }
 
     void addReport(FixReport report) {
@@ -23,7 +32,10 @@ final class ReportSender {
     /** Sends the reports with a time up to {@code maxTimeNs}. Without a logon, QuickFIX/J stores them for a resend. */
     synchronized void sendReports(long maxTimeNs) {
         while (!reports.isEmpty() && reports.element().row().getTimeNs() <= maxTimeNs) {
-            sessionLookup.get().send(encoder.encodeReport(reports.remove()));
+            FixReport report = reports.remove();
+            Message message = encoder.encodeReport(report);
+            (variations == null ? List.of(message) : variations.varyReport(report, message))
+                    .forEach(sessionLookup.get()::send);
         }
     }
 }

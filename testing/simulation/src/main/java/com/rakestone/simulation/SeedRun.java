@@ -67,6 +67,7 @@ public final class SeedRun implements ClusterListener {
             if (optionsRandom.nextInt(3) == 0 && !hasBulkCancel) {
                 RandomOptions.addFixSpares(optionsRandom, options);
             }
+            options.variesFixReports = optionsRandom.nextInt(3) == 0;
         }
         cluster = new SimulatedCluster(clusterSeed, options);
         random = cluster.getRandom();
@@ -196,7 +197,9 @@ public final class SeedRun implements ClusterListener {
         trafficEndTimeNs = cluster.getTimeNs() + duration.toNanos();
         faults.startRandomFaults(duration);
         cluster.runUntil(() -> cluster.getGroups().stream().allMatch(ReplicaGroup::hasTradingDay));
+        cluster.getOptions().refusesFixCancels = cluster.getOptions().variesFixReports;
         operator.operateUntil(trafficEndTimeNs);
+        cluster.getOptions().refusesFixCancels = false;
         operator.finishProcedures();
         cluster.runUntilSettled();
         invariants.getHistory().exemptFromWaitLimit(startTimeNs, "overlapping faults");

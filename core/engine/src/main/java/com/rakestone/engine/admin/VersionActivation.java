@@ -57,6 +57,9 @@ public final class VersionActivation {
         if (previousVersion < Versions.V2) {
             migrateToVersion2();
         }
+        if (previousVersion < Versions.V4 && state.group.isActive(Rule.ORDER_STATE_CHECKS)) {
+            lifecycle.markUntrackedFills();
+        }
         if (state.group.isActive(Rule.WALL_CLOCK_OFFSETS)) {
             state.wallClockOffsets.appendOffset(context);
         }

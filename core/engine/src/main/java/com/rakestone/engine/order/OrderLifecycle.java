@@ -234,6 +234,13 @@ public final class OrderLifecycle {
         }
     }
 
+    /** Lowers a disputed order's reservation to that of its versions. Returns whether it is still open. */
+    public boolean endDispute(int order) {
+        orders.extensions.setFlag(order, OrderExtensionTable.IS_DISPUTED, false);
+        refreshOrder(order);
+        return orders.isSet(order, OrderTable.IS_OPEN);
+    }
+
     /** The order must have a pending cancel. */
     public void setCancelReason(int order, Reason reason) {
         orders.set(order, OrderTable.CANCEL_REASON, reason.value());
@@ -326,6 +333,16 @@ public final class OrderLifecycle {
                         requests.getInt(request, RequestTable.ORDER), requests.getInt(request, RequestTable.KIND), 1);
             }
         }
+    }
+
+    /** Follows the activation of {@link Rule#ORDER_STATE_CHECKS}. */
+    public void markUntrackedFills() {
+        orders.forEachRow(order -> {
+            if (orders.getFilledQuantity(order) > 0
+                    && state.sessions.isSequenced(orders.getInt(order, OrderTable.SESSION_ID))) {
+                orders.extensions.setFlag(order, OrderExtensionTable.HAS_UNTRACKED_FILLS, true);
+            }
+        });
     }
 
     /** Reserves the largest remaining quantity at the highest valuation price among the versions of an open order. */

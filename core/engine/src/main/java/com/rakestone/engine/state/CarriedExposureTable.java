@@ -19,6 +19,9 @@ public final class CarriedExposureTable extends KeyedTable {
     /** The factor to which a revaluation has raised NOTIONAL; 0 if none has since an order was added. */
     public static final Column FACTOR = LAYOUT.addLong("factor");
 
+    /** From version 4: the highest {@link OwnBooks#computePriority} of the row's orders; 0 if none can rest. */
+    public static final Column PRIORITY = LAYOUT.addLong("priority");
+
     CarriedExposureTable() {
         super(LAYOUT, 0);
     }
@@ -29,6 +32,13 @@ public final class CarriedExposureTable extends KeyedTable {
 
     public IntStream streamSessionRows(int sessionId) {
         return streamRows().filter(row -> getInt(row, OWNER) == sessionId);
+    }
+
+    /** A {@code priority} of 0 changes nothing. */
+    public void raisePriority(int row, long priority) {
+        if (priority != 0 && (!isSet(row, PRIORITY) || priority > get(row, PRIORITY))) {
+            set(row, PRIORITY, priority);
+        }
     }
 
     public int getPosition(int row) {

@@ -26,11 +26,14 @@ public final class DetachedOrderTable extends KeyedTable {
     /** A venue break has told the operator that the venue refused or ignored this order's cancel. */
     public static final Column IS_REPORTED = LAYOUT.addFlag("is_reported");
 
-    /** From version 4: the order ID, if the order has several rows; otherwise 0. */
+    /** From version 4: the order ID, if the order may have several rows; otherwise 0. */
     public static final Column ORDER_ID = LAYOUT.addLong("order_id");
 
-    /** The venue has shown that the order of this row has ended, under all its IDs. */
+    /** The venue has shown that the order of this row is canceled or expired, under all its IDs. A filled one can reopen. */
     public static final Column HAS_ORDER_ENDED = LAYOUT.addFlag("has_order_ended");
+
+    /** From version 4: the unfilled quantity that is carried exposure for this row's order. */
+    public static final Column LEAVES_QUANTITY = LAYOUT.addLong("leaves_quantity");
 
     DetachedOrderTable() {
         super(LAYOUT, 0);

@@ -30,6 +30,9 @@ public final class OrderExtensionTable extends RowTable {
     /** A report has contradicted the order, so only a fill lowers its reservation before it ends. */
     public static final Column IS_DISPUTED = LAYOUT.addFlag("is_disputed");
 
+    /** The order had fills before version 4, which first recorded how busts and corrections change their sum. */
+    public static final Column HAS_UNTRACKED_FILLS = LAYOUT.addFlag("has_untracked_fills");
+
     /** Set only between the load of a format 8 snapshot and {@link OrderTable#migrateFormat8Order}. */
     static final Column IS_SELL = LAYOUT.addFlag("is_sell");
 
@@ -50,6 +53,7 @@ public final class OrderExtensionTable extends RowTable {
                         + FIRST_BULK_CANCEL_NUMBER.set(words, offset, 0)
                         + CANCEL_INTENT.set(words, offset, 0)
                         + IS_DISPUTED.set(words, offset, 0)
+                        + HAS_UNTRACKED_FILLS.set(words, offset, 0)
                         + SETTLED_ALIASES.set(words, offset, 0));
     }
 }

@@ -70,6 +70,21 @@ public final class OrderIdentityTable extends EvictingTable {
         setFlag(row, IS_CANCEL, sentRequests.getKind(sentRequest) == RequestTable.CANCEL);
     }
 
+    /** Records the ClOrdID in the slot of a row of {@link DetachedOrderTable}. It refers to that row's version. */
+    public void recordDetachedCancel(int detachedRow) {
+        DetachedOrderTable rows = state.detachedOrders;
+        if (state.group.isActive(Rule.EXECUTIONS_BY_ORDER)) {
+            putId(
+                    FixOrderId.GATEWAY_STRATEGY_ID,
+                    rows.getInt(detachedRow, DetachedOrderTable.TRADING_DAY),
+                    FixOrderId.computeGatewayCancelId(
+                            rows.getInt(detachedRow, DetachedOrderTable.SESSION_ID),
+                            rows.get(detachedRow, DetachedOrderTable.SLOT)),
+                    rows.getInt(detachedRow, DetachedOrderTable.OWNER),
+                    rows.getClientOrderId(detachedRow));
+        }
+    }
+
     /** Must precede the deletion of {@code order}. */
     public void recordOrder(int order) {
         OrderTable orders = state.orders;

@@ -46,7 +46,28 @@ public final class OwnBooks {
     public long findCrossedPrice(Candidate candidate) {
         int book = roots.findRow(
                 OrderTerms.getVenueId(candidate.attributes), toKey(candidate.position, !candidate.isSell()));
-        long priority = heaps.getPriority(roots.getInt(book, ROOT));
+        long crossedPrice = getCrossedPrice(heaps.getPriority(roots.getInt(book, ROOT)), candidate);
+        return (crossedPrice != 0 || state.carriedExposure.size() == 0)
+                ? crossedPrice
+                : findCrossedDetachedPrice(candidate);
+    }
+
+    /** A session's detached orders may still work while its spare trades, and the reverse. */
+    private long findCrossedDetachedPrice(Candidate candidate) {
+        int mainId = state.sessions.getInt(candidate.sessionId, SessionTable.MAIN_SESSION_ID);
+        int pairedId = mainId != 0 ? mainId : state.sessions.getInt(candidate.sessionId, SessionTable.SPARE_SESSION_ID);
+        return Math.max(
+                getCrossedPrice(getDetachedPriority(candidate.sessionId, candidate), candidate),
+                getCrossedPrice(getDetachedPriority(pairedId, candidate), candidate));
+    }
+
+    private long getDetachedPriority(int sessionId, Candidate candidate) {
+        CarriedExposureTable rows = state.carriedExposure;
+        return rows.get(
+                rows.findRow(sessionId, toKey(candidate.position, !candidate.isSell())), CarriedExposureTable.PRIORITY);
+    }
+
+    private static long getCrossedPrice(long priority, Candidate candidate) {
         return priority + candidate.selectBySide(candidate.price, -candidate.price) >= 0 ? Math.abs(priority) : 0;
     }
 
@@ -90,7 +111,8 @@ public final class OwnBooks {
         return AccountTable.PREVENTS_SELF_TRADES.isSet(accounts.getWords(), Strides.ACCOUNTS.getOffset(accountId));
     }
 
-    private long computePriority(int order) {
+    /** Returns a buy's most aggressive price, or a sell's negated; 0 if the order does not count. */
+    public long computePriority(int order) {
         long attributes = OrderTerms.removeInstructionsFlag(orders.getAttributes(order));
         if (OrderTerms.getTimeInForceCode(attributes) != TimeInForce.DAY.value() && !canBeOvertaken(order)) {
             return 0;

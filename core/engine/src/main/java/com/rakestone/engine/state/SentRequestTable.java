@@ -19,6 +19,9 @@ public final class SentRequestTable extends KeyedTable {
     /** The kind of the row that has, as its PREVIOUS_ID, the net change of an order's fills by busts and corrections. */
     private static final int FILL_ADJUSTMENT = 6;
 
+    /** The kind of the row that has, as its PREVIOUS_ID, the CumQty of a final report that awaits a held execution. */
+    private static final int DEFERRED_END = 7;
+
     static final int MAX_SIZE_FOR_ABSENT_ORDERS = 1 << 17;
 
     private static final RowLayout LAYOUT = createKeyedLayout();
@@ -123,6 +126,21 @@ public final class SentRequestTable extends KeyedTable {
     /** Returns what busts and corrections have added to the sum of an order's fills. */
     public long getFillAdjustment(int strategyId, long orderId) {
         return get(findRow(packOwner(FILL_ADJUSTMENT, strategyId), orderId), PREVIOUS_ID);
+    }
+
+    /** Returns false if the table is full. The row has {@link #HAS_REPORT} if the report answers the order's cancel. */
+    public boolean tryDeferEnd(int order, long cumulativeQuantity, boolean answersCancel) {
+        if (size() >= MAX_SIZE_FOR_ABSENT_ORDERS) {
+            return false;
+        }
+        int row = findOrInsertRow(getOwner(order, DEFERRED_END), getOrderId(order));
+        set(row, PREVIOUS_ID, cumulativeQuantity);
+        setFlag(row, HAS_REPORT, answersCancel);
+        return true;
+    }
+
+    public int findDeferredEnd(int order) {
+        return findRow(getOwner(order, DEFERRED_END), getOrderId(order));
     }
 
     public int findNewOrder(int order) {

@@ -68,8 +68,7 @@ final class CancelRejects {
     /** A session or business reject says nothing about the order. */
     void applyMessageReject(int cancel) {
         if (message.argument == sentRequests.get(cancel, LAST_SLOT)) {
-            booking.confirmRequest(cancel);
-            sentRequests.setFlag(cancel, IS_REFUSED, true);
+            recordRefusal(cancel);
             applyRefusal(sentRequests.getOrder(cancel), cancel);
         }
     }
@@ -94,8 +93,7 @@ final class CancelRejects {
     }
 
     private void applyLastReject(int order, int cancel, boolean isRepeatedClaim) {
-        booking.confirmRequest(cancel);
-        sentRequests.setFlag(cancel, IS_REFUSED, true);
+        recordRefusal(cancel);
         sentRequests.setFlag(
                 cancel, HAS_END_CLAIM, message.claimsOrderEnd() || message.orderStatus == VenueOrderStatus.REJECTED);
         if (slots.mayLackReports(booking.getSessionId()) && hasOtherVersion(order, cancel)) {
@@ -106,6 +104,14 @@ final class CancelRejects {
             applyEndAtVenue(order, cancel, isRepeatedClaim);
         } else if (!isEarlierSlotPending(cancel)) {
             applyRefusal(order, cancel);
+        }
+    }
+
+    private void recordRefusal(int cancel) {
+        booking.confirmRequest(cancel);
+        sentRequests.setFlag(cancel, IS_REFUSED, true);
+        if (!isEarlierSlotPending(cancel)) {
+            retries.endPostponement(cancel);
         }
     }
 
@@ -140,7 +146,8 @@ final class CancelRejects {
             }
             booking.endAbsentOrder(order, cancel, false);
         } else {
-            // The report may follow the first reject.
+            // The report may follow the first reject. A strategy need not send a second cancel, so the gateway does.
+            services.lifecycle().tryCancelOrder(order, Reason.UNANSWERED_REQUEST);
             if (isRepeatedClaim) {
                 booking.disputeOrder(order, 0, 0, "has ended at the venue without a report");
             }

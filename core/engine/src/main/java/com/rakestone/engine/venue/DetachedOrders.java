@@ -3,21 +3,25 @@ package com.rakestone.engine.venue;
 import static com.rakestone.engine.state.DetachedOrderTable.IS_REPORTED;
 import static com.rakestone.engine.state.DetachedOrderTable.SLOT;
 import static com.rakestone.engine.state.DetachedOrderTable.TRADING_DAY;
+import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
 import com.rakestone.engine.api.VenueQueue;
 import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.state.DetachedOrderTable;
+import com.rakestone.engine.state.OrderIdentityTable;
 import com.rakestone.engine.state.OrderTable;
 import com.rakestone.engine.state.OutboundSlotTable;
 import com.rakestone.engine.state.RequestTable;
 import com.rakestone.engine.state.SequencedSessionTable;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
+import com.rakestone.protocol.FixOrderId;
 import com.rakestone.protocol.InboundMessage;
 import com.rakestone.protocol.OutboundMessage;
 import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.sbe.BreakCause;
 import com.rakestone.protocol.sbe.InboundType;
+import com.rakestone.protocol.sbe.VenueOrderStatus;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -57,6 +61,9 @@ final class DetachedOrders {
 
     private void recordVersion(int order, long clientOrderId) {
         int row = rows.addOrder(state.orders, order, state.group.getTradingDay(), clientOrderId);
+        if (state.group.isActive(Rule.ORDER_STATE_CHECKS)) {
+            rows.set(row, DetachedOrderTable.LEAVES_QUANTITY, state.orders.get(order, OrderTable.RESERVED_QUANTITY));
+        }
         if (state.orders.getPendingReplaceCount(order) > 0 && state.group.isActive(Rule.UNCONFIRMED_ORDER_VERSIONS)) {
             rows.set(row, DetachedOrderTable.ORDER_ID, state.orders.get(order, OrderTable.ORDER_ID));
         }
@@ -77,6 +84,7 @@ final class DetachedOrders {
             rows.set(row, SLOT, state.sequencedSessions.get(sessionId, SequencedSessionTable.NEXT_SLOT));
             int slotRow = slots.assignSlot(sessionId, OutboundMessage.Type.CANCEL, rows.getClientOrderId(row));
             state.outboundSlots.set(slotRow, OutboundSlotTable.DETACHED_ORDER, row);
+            state.orderIdentities.recordDetachedCancel(row);
         }
         if (dueRows.length > 0) {
             slots.sendTestRequest(sessionId);
@@ -92,6 +100,24 @@ final class DetachedOrders {
         }
     }
 
+    /** Returns whether {@code message} names a row. If it has the ID of that row's cancel, it gets the row's own. */
+    boolean tryResolveId(InboundMessage message) {
+        OrderIdentityTable identities = state.orderIdentities;
+        int idRow = message.strategyId == FixOrderId.GATEWAY_STRATEGY_ID
+                ? identities.findId(message.strategyId, message.tradingDay, message.clientOrderId)
+                : NO_ROW;
+        int strategyId =
+                idRow == NO_ROW ? message.strategyId : identities.getInt(idRow, OrderIdentityTable.STRATEGY_ID);
+        long clientOrderId =
+                idRow == NO_ROW ? message.clientOrderId : identities.get(idRow, OrderIdentityTable.ORDER_ID);
+        if (rows.findOrder(strategyId, message.tradingDay, clientOrderId) == NO_ROW) {
+            return false;
+        }
+        message.strategyId = strategyId;
+        message.clientOrderId = clientOrderId;
+        return true;
+    }
+
     /** Deletes the row that {@code message} names, if it shows that the venue has no open order with that ID. */
     void applyReport(int sessionId, InboundMessage message) {
         int row = rows.findOrder(message.strategyId, message.tradingDay, message.clientOrderId);
@@ -100,9 +126,34 @@ final class DetachedOrders {
         if (!isFinished || rows.get(row, DetachedOrderTable.SESSION_ID) != sessionId) {
             return;
         }
-        if (rows.isSet(row, DetachedOrderTable.ORDER_ID) && message.hasFinishedStatus()) {
+        if (rows.isSet(row, DetachedOrderTable.ORDER_ID)
+                && message.hasFinishedStatus()
+                && message.orderStatus != VenueOrderStatus.FILLED) {
             rows.setFlag(row, DetachedOrderTable.HAS_ORDER_ENDED, true);
         } else {
+            rows.deleteRow(row);
+        }
+    }
+
+    /**
+     * Follows the booking of a report. Deletes the row of a version that it shows to be filled, superseded or rejected,
+     * because the reject of that version's cancel may prove nothing.
+     */
+    void deleteEndedVersion(int sessionId, InboundMessage message) {
+        long clientOrderId = switch (message.type) {
+            case FILLED -> message.hasFinishedStatus() ? message.clientOrderId : 0;
+            case REPLACED -> message.originalId.getClientOrderId();
+            case REPLACE_REJECTED -> message.requestId.isStrategyId() ? message.clientOrderId : 0;
+            default -> 0;
+        };
+        if (clientOrderId == 0 || rows.size() == 0) {
+            return;
+        }
+        int row = rows.findOrder(message.strategyId, message.tradingDay, clientOrderId);
+        boolean keepsSuccessor = message.type != InboundType.REPLACED
+                || (clientOrderId != message.clientOrderId
+                        && rows.findOrder(message.strategyId, message.tradingDay, message.clientOrderId) != NO_ROW);
+        if (message.hasOrderState && keepsSuccessor && rows.get(row, DetachedOrderTable.SESSION_ID) == sessionId) {
             rows.deleteRow(row);
         }
     }

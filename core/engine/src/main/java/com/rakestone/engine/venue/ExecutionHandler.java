@@ -57,7 +57,7 @@ public final class ExecutionHandler {
         // The reservation is released first, so that the fill is never counted twice in the over-limit review.
         boolean isConsistent = !isFill || !isCurrentDay || report.isCorrection || fillOrder(report, position);
         if (isFill && !report.isCorrection && hasCarriedExposure(report)) {
-            carriedExposure.releaseFill(report.sessionId, position, report.getSide(), report.quantity);
+            carriedExposure.releaseFill(report, position);
         }
         long sign = isFill ? 1 : -1;
         if (report.message != null

@@ -6,6 +6,8 @@ import static com.rakestone.protocol.InboundMessage.ABSENT;
 import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.order.OrderLifecycle;
 import com.rakestone.engine.risk.Amounts;
+import com.rakestone.engine.state.HeldExecutionTable;
+import com.rakestone.engine.state.OrderExtensionTable;
 import com.rakestone.engine.state.OrderTable;
 import com.rakestone.engine.state.SentRequestTable;
 import com.rakestone.protocol.FixOrderId;
@@ -24,6 +26,7 @@ import com.rakestone.protocol.sbe.VenueOrderStatus;
 final class OrderStateChecks {
     private final OrderTable orders;
     private final SentRequestTable sentRequests;
+    private final HeldExecutionTable heldExecutions;
     private final OrderLifecycle lifecycle;
     private final InboundMessage message;
     private final ReportBooking booking;
@@ -33,26 +36,31 @@ final class OrderStateChecks {
         this.booking = booking;
         orders = services.state().orders;
         sentRequests = services.state().sentRequests;
+        heldExecutions = services.state().heldExecutions;
         lifecycle = services.lifecycle();
     }
 
     /** Follows the booking of a report that is no repetition. {@code order} may have ended, or be {@code NO_ROW}. */
     void checkOrder(int order) {
-        if (!describesOrder() || !orders.isSet(order, OrderTable.IS_OPEN) || isOutdated(order)) {
+        if (!orders.isSet(order, OrderTable.IS_OPEN)
+                || tryApplyDeferredEnd(order)
+                || !describesOrder()
+                || isOutdated(order)) {
             return;
         }
         if (message.hasFinishedStatus()) {
             applyFinishedStatus(order);
-        } else if (message.leavesQuantity > orders.get(order, OrderTable.RESERVED_QUANTITY)) {
+        } else if (message.leavesQuantity > getMaxLeavesQuantity(order)) {
             booking.disputeOrder(
                     order,
                     message.leavesQuantity,
                     0,
                     "has LeavesQty " + message.leavesQuantity + " at the venue, above the expected "
-                            + orders.get(order, OrderTable.RESERVED_QUANTITY));
+                            + getMaxLeavesQuantity(order));
         } else if ((message.type == InboundType.REPLACED || message.type == InboundType.CORRECTED)
                 && message.hasWorkingQuantity()
                 && message.leavesQuantity < orders.getOpenQuantity(order)
+                && orders.getPendingReplaceCount(order) == 0
                 && provesQuantity(order)) {
             booking.restateOrder(
                     order,
@@ -67,7 +75,7 @@ final class OrderStateChecks {
             restateOrder(order);
             return false;
         }
-        return checkFills(order) && (answersCancel || checkVersion(order));
+        return (answersCancel || checkVersion(order)) && checkFills(order, answersCancel);
     }
 
     /** As {@link #checkCancel}, for a reject. One with an open status refuses a second copy of the order. */
@@ -76,7 +84,7 @@ final class OrderStateChecks {
             lifecycle.tryCancelOrder(order, Reason.UNANSWERED_REQUEST);
             return false;
         }
-        return checkFills(order) && checkVersion(order);
+        return checkVersion(order) && checkFills(order, false);
     }
 
     /** No limit has checked terms that raise the exposure, so they are a contradiction. */
@@ -110,17 +118,48 @@ final class OrderStateChecks {
 
     /** A venue may send no further report. If it has only sent this one before the fills, the cancel is too late. */
     private void applyFinishedStatus(int order) {
-        if ((!message.isExecution() && message.type != InboundType.STATUS)
-                || orders.getPendingReplaceCount(order) > 0) {
+        boolean isFilled = message.orderStatus == VenueOrderStatus.FILLED;
+        if (!message.isExecution() && message.type != InboundType.STATUS) {
+            return;
+        }
+        if (isFilled && orders.isDisputed(order) && provesQuantity(order) && !lifecycle.endDispute(order)) {
+            return;
+        }
+        if ((isFilled || orders.getOpenQuantity(order) == 0) && orders.getPendingReplaceCount(order) > 0) {
+            // Only the replace's answer can end or raise a filled order.
             return;
         }
         if (!provesQuantity(order)) {
             lifecycle.tryCancelOrder(order, Reason.UNANSWERED_REQUEST);
-        } else if (message.orderStatus == VenueOrderStatus.FILLED) {
+        } else if (isFilled) {
             reduceOrder(order, orders.getFilledQuantity(order), orders.get(order, OrderTable.PRICE));
-        } else if (orders.isCancelable(order)) {
+        } else if (!namesPendingCancel(order)) {
             booking.bookReport(order, 0, EventType.CANCELED, getEndReason(order));
         }
+    }
+
+    /** A pending replace must not hide what a bust restores, because its reject would release that too. */
+    private long getMaxLeavesQuantity(int order) {
+        return ((message.type == InboundType.BUSTED || message.type == InboundType.CORRECTED)
+                        && message.clientOrderId == orders.getCurrentId(order)
+                        && !orders.isDisputed(order))
+                ? orders.getOpenQuantity(order)
+                : orders.get(order, OrderTable.RESERVED_QUANTITY);
+    }
+
+    private boolean tryApplyDeferredEnd(int order) {
+        int row = orders.isCancelable(order) ? NO_ROW : sentRequests.findDeferredEnd(order);
+        if (row == NO_ROW || !isBookedQuantity(order, sentRequests.get(row, SentRequestTable.PREVIOUS_ID))) {
+            return false;
+        }
+        int cancel = sentRequests.isSet(row, SentRequestTable.HAS_REPORT) ? sentRequests.findCancel(order) : NO_ROW;
+        sentRequests.deleteRow(row);
+        if (cancel == NO_ROW) {
+            booking.bookReport(order, 0, EventType.CANCELED, getEndReason(order));
+        } else {
+            booking.bookAnswer(cancel, EventType.CANCELED, Reason.NONE);
+        }
+        return true;
     }
 
     private void reduceOrder(int order, long quantity, long price) {
@@ -141,9 +180,16 @@ final class OrderStateChecks {
     }
 
     /** Returns false if the order must keep its reservation for fills that the venue has not reported. */
-    private boolean checkFills(int order) {
-        if (hasBookedFills(order) || precedesFill(order)) {
+    private boolean checkFills(int order, boolean answersCancel) {
+        if (hasBookedFills(order)
+                || precedesFill(order)
+                || orders.extensions.isSet(orders.getExtension(order), OrderExtensionTable.HAS_UNTRACKED_FILLS)) {
             return true;
+        }
+        if (heldExecutions.size() > 0 && sentRequests.tryDeferEnd(order, message.cumulativeQuantity, answersCancel)) {
+            // If no held execution explains the difference, the rejects of this cancel raise the break.
+            lifecycle.tryCancelOrder(order, Reason.UNANSWERED_REQUEST);
+            return false;
         }
         if (booking.isResynchronizing()) {
             booking.reportMissingFills(order);
@@ -184,17 +230,17 @@ final class OrderStateChecks {
     }
 
     private boolean provesQuantity(int order) {
-        return message.cumulativeQuantity != ABSENT
-                && hasBookedFills(order)
-                && namesCurrentVersion(order)
-                && orders.getPendingReplaceCount(order) == 0;
+        return message.cumulativeQuantity != ABSENT && hasBookedFills(order) && namesCurrentVersion(order);
     }
 
     /** Venues differ in whether a bust or a correction changes CumQty. */
     private boolean hasBookedFills(int order) {
-        return message.cumulativeQuantity == ABSENT
-                || message.cumulativeQuantity == orders.getFilledQuantity(order)
-                || message.cumulativeQuantity == getNetFilledQuantity(order);
+        return message.cumulativeQuantity == ABSENT || isBookedQuantity(order, message.cumulativeQuantity);
+    }
+
+    private boolean isBookedQuantity(int order, long cumulativeQuantity) {
+        return cumulativeQuantity == orders.getFilledQuantity(order)
+                || cumulativeQuantity == getNetFilledQuantity(order);
     }
 
     private boolean precedesFill(int order) {

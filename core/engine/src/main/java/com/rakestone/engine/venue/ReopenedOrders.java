@@ -21,6 +21,7 @@ import com.rakestone.protocol.sbe.TimeInForce;
 final class ReopenedOrders {
     private final State state;
     private final OrderTable orders;
+    private final DetachedOrderTable rows;
     private final InboundMessage message;
     private final ReportBooking booking;
     private final CarriedExposure carriedExposure;
@@ -31,6 +32,7 @@ final class ReopenedOrders {
         this.booking = booking;
         state = services.state();
         orders = state.orders;
+        rows = state.detachedOrders;
         carriedExposure = new CarriedExposure(services);
         identity = new ExecutedOrders(state);
     }
@@ -42,12 +44,20 @@ final class ReopenedOrders {
      * @param wasOpen whether the order was open before the report
      */
     void checkReport(int order, boolean wasOpen) {
+        if (!message.hasWorkingQuantity()) {
+            return;
+        }
+        int row = rows.findOrder(message.strategyId, message.tradingDay, message.clientOrderId);
+        if (row == NO_ROW) {
+            checkEndedOrder(order, wasOpen);
+        } else if (rows.getInt(row, DetachedOrderTable.SESSION_ID) == booking.getSessionId()) {
+            followQuantity(row);
+        }
+    }
+
+    private void checkEndedOrder(int order, boolean wasOpen) {
         boolean isOpen = orders.isSet(order, OrderTable.IS_OPEN);
-        if (!message.hasWorkingQuantity()
-                || message.tradingDay != state.group.getTradingDay()
-                || (isOpen
-                        && !(message.type == InboundType.REPLACED
-                                && message.clientOrderId > orders.getCurrentId(order)))) {
+        if (message.tradingDay != state.group.getTradingDay() || (isOpen && !supersedesCurrentVersion(order))) {
             return;
         }
         identity.identifyOrder(message, order);
@@ -57,14 +67,21 @@ final class ReopenedOrders {
                         + Math.min(0, state.sentRequests.getFillAdjustment(message.strategyId, identity.orderId)))) {
             return;
         }
-        long clientOrderId = message.type == InboundType.REPLACED
-                ? Math.max(identity.currentId, message.clientOrderId)
-                : identity.currentId;
-        if (state.detachedOrders.findOrder(message.strategyId, message.tradingDay, clientOrderId) == NO_ROW) {
-            booking.raiseBreak("order " + clientOrderId + " of strategy " + message.strategyId + " has LeavesQty "
-                    + message.leavesQuantity + " at the venue, after its end");
-            reopenOrder(booking.getSessionId(), clientOrderId);
+        booking.raiseBreak("order " + message.clientOrderId + " of strategy " + message.strategyId + " has LeavesQty "
+                + message.leavesQuantity + " at the venue, after its end");
+        reserveQuantity(addVersion(message.clientOrderId), message.leavesQuantity);
+        // A bust may name an earlier version, or one whose confirmation followed the order's end.
+        if (message.type != InboundType.REPLACED
+                && rows.findOrder(message.strategyId, message.tradingDay, identity.currentId) == NO_ROW) {
+            addVersion(identity.currentId);
         }
+    }
+
+    /** Returns whether the venue confirms a replace that has already been rejected as lost. */
+    private boolean supersedesCurrentVersion(int order) {
+        return message.type == InboundType.REPLACED
+                && message.clientOrderId != orders.getCurrentId(order)
+                && message.originalId.getClientOrderId() == orders.getCurrentId(order);
     }
 
     /** A late acceptance or fill may have been made before the report that ended the order. */
@@ -78,19 +95,46 @@ final class ReopenedOrders {
         };
     }
 
-    private void reopenOrder(int sessionId, long clientOrderId) {
+    private int addVersion(long clientOrderId) {
+        int sessionId = booking.getSessionId();
         int accountId = OrderKeys.getAccountId(identity.orderKey);
         long attributes = OrderTerms.createAttributes(
                 OrderKeys.getSymbolId(identity.orderKey),
                 state.sessions.getInt(sessionId, SessionTable.VENUE_ID),
                 OrderKeys.getSide(identity.orderKey),
                 TimeInForce.DAY);
-        DetachedOrderTable rows = state.detachedOrders;
         int row = rows.addReopenedOrder(sessionId, message.strategyId, message.tradingDay, clientOrderId);
         rows.set(row, DetachedOrderTable.ACCOUNT_ID, accountId);
         rows.set(row, DetachedOrderTable.QUANTITY, Math.max(message.orderQuantity, message.leavesQuantity));
         rows.set(row, DetachedOrderTable.ATTRIBUTES, attributes);
-        carriedExposure.addOrder(sessionId, accountId, attributes, message.leavesQuantity, message.orderPrice);
+        rows.set(row, DetachedOrderTable.ORDER_ID, identity.orderId);
         state.sequencedSessions.setFlag(sessionId, SequencedSessionTable.HAS_REOPENED_ORDERS, true);
+        return row;
+    }
+
+    /** A fill has released its own quantity. Only a change of the order or of its fills can raise the rest. */
+    private void followQuantity(int row) {
+        long increase = message.leavesQuantity - rows.get(row, DetachedOrderTable.LEAVES_QUANTITY);
+        switch (message.type) {
+            case BUSTED, CORRECTED, RESTATED, REPLACED -> reserveQuantity(row, Math.max(0, increase));
+            case FILLED ->
+                rows.add(
+                        row,
+                        DetachedOrderTable.LEAVES_QUANTITY,
+                        -Math.min(message.quantity, rows.get(row, DetachedOrderTable.LEAVES_QUANTITY)));
+            default -> {}
+        }
+    }
+
+    private void reserveQuantity(int row, long quantity) {
+        if (quantity > 0) {
+            rows.add(row, DetachedOrderTable.LEAVES_QUANTITY, quantity);
+            carriedExposure.addOrder(
+                    booking.getSessionId(),
+                    rows.getInt(row, DetachedOrderTable.ACCOUNT_ID),
+                    rows.get(row, DetachedOrderTable.ATTRIBUTES),
+                    quantity,
+                    message.orderPrice);
+        }
     }
 }

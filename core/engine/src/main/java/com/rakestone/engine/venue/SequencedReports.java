@@ -73,7 +73,7 @@ final class SequencedReports {
     }
 
     void applyReport(int sessionId) {
-        if (message.isExecution() || mayNameOnlyCancel()) {
+        if (message.isExecution() || (mayNameOnlyCancel() && !detachedOrders.tryResolveId(message))) {
             executions.resolveOrderId(sessionId);
         }
         int order = findOrder(sessionId);
@@ -118,6 +118,7 @@ final class SequencedReports {
         }
         if (hasStateChecks() && !isRepeated) {
             int bookedOrder = order == NO_ROW ? NO_ROW : orders.findRow(message.strategyId, orderId);
+            detachedOrders.deleteEndedVersion(sessionId, message);
             reopenedOrders.checkReport(bookedOrder, wasOpen);
             stateChecks.checkOrder(bookedOrder);
         }
@@ -352,9 +353,7 @@ final class SequencedReports {
     private boolean mayNameOnlyCancel() {
         return (message.type == InboundType.CANCELED || message.type == InboundType.CANCEL_REJECTED)
                 && message.hasOrderState
-                && !message.originalId.isStrategyId()
-                && state.detachedOrders.findOrder(message.strategyId, message.tradingDay, message.clientOrderId)
-                        == NO_ROW;
+                && !message.originalId.isStrategyId();
     }
 
     /** Some venues put the ID of a pending cancel in the ClOrdID of every report. */

@@ -5,6 +5,8 @@ import com.rakestone.engine.CommandFrames;
 import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.ReportRunReader;
 import com.rakestone.protocol.sbe.CommandEntryDecoder;
+import com.rakestone.protocol.sbe.InboundMessageEntryDecoder;
+import com.rakestone.protocol.sbe.InboundReportEntryDecoder;
 import com.rakestone.protocol.sbe.ReportRunEntryDecoder;
 import java.io.IOException;
 import java.io.InputStream;
@@ -54,20 +56,26 @@ final class EntryDecoder {
         if (tokens == null || Frame.getBodyLength(buffer, frameOffset) == 0) {
             return AdminJson.MAPPER.createObjectNode();
         }
-        StringBuilder json = new StringBuilder();
-        OtfMessageDecoder.decode(
-                buffer,
-                frameOffset + Frame.HEADER_LENGTH + CommandFrames.getKeyLength(type),
-                schema.version(),
-                tokens.get(0).encodedLength(),
-                tokens,
-                new JsonTokenListener(json));
-        ObjectNode fields = (ObjectNode) AdminJson.MAPPER.readTree(json.toString());
+        int bodyOffset = frameOffset + Frame.HEADER_LENGTH + CommandFrames.getKeyLength(type);
+        ObjectNode fields = decodeBody(buffer, bodyOffset, tokens);
+        if (type == InboundReportEntryDecoder.TEMPLATE_ID) {
+            fields.setAll(decodeBody(
+                    buffer,
+                    bodyOffset + InboundReportEntryDecoder.BLOCK_LENGTH,
+                    schema.getMessage(InboundMessageEntryDecoder.TEMPLATE_ID)));
+        }
         CommandFrames.decodeKey(buffer, frameOffset).ifPresent(key -> fields.put("key", key.toString()));
         if (type == ReportRunEntryDecoder.TEMPLATE_ID) {
             fields.set("reports", AdminJson.MAPPER.valueToTree(ReportRunReader.describeReports(buffer, frameOffset)));
         }
         return fields;
+    }
+
+    private ObjectNode decodeBody(DirectBuffer buffer, int offset, List<Token> tokens) {
+        StringBuilder json = new StringBuilder();
+        OtfMessageDecoder.decode(
+                buffer, offset, schema.version(), tokens.get(0).encodedLength(), tokens, new JsonTokenListener(json));
+        return (ObjectNode) AdminJson.MAPPER.readTree(json.toString());
     }
 
     /** A command is shown as a CommandEntry, with or without a key. */

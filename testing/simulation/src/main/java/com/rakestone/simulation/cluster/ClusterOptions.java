@@ -60,6 +60,12 @@ public final class ClusterOptions {
     /** Whether a FIX venue refuses a Logon with ResetSeqNumFlag that a later connection's logon has overtaken. */
     public boolean refusesDelayedResets;
 
+    /** Whether a FIX venue varies its reports as other venues do. */
+    public boolean variesFixReports;
+
+    /** Whether a FIX venue now refuses some of the gateway's own cancels, once for each order. That delays their end by seconds. */
+    public boolean refusesFixCancels;
+
     /** Whether a FIX venue with new numbers answers a Logon with a higher number by a Logout, not a ResendRequest. */
     public boolean requiresNumberOneAfterReset;
 

@@ -1,8 +1,10 @@
 package com.rakestone.simulation.cluster;
 
 import com.rakestone.config.VenueConfiguration;
+import com.rakestone.engine.api.EngineSummary;
 import com.rakestone.fixvenue.FixMarket;
 import com.rakestone.fixvenue.FixVenueOptions;
+import com.rakestone.protocol.FixOrderId;
 import com.rakestone.storage.disk.Disk;
 import com.rakestone.transport.IntervalTimer;
 import com.rakestone.transport.Listener;
@@ -14,11 +16,13 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import quickfix.ApplicationAdapter;
@@ -37,8 +41,14 @@ import quickfix.Session;
 import quickfix.SessionFactory;
 import quickfix.SessionID;
 import quickfix.UnsupportedMessageType;
+import quickfix.field.ClOrdID;
+import quickfix.field.CxlRejReason;
+import quickfix.field.CxlRejResponseTo;
 import quickfix.field.MsgSeqNum;
 import quickfix.field.MsgType;
+import quickfix.field.OrdStatus;
+import quickfix.field.OrderID;
+import quickfix.field.OrigClOrdID;
 import quickfix.field.ResetSeqNumFlag;
 
 /** One process of a FIX venue: QuickFIX/J's own session classes, run in steps on the simulated network and clock. */
@@ -48,6 +58,9 @@ final class FixAcceptor {
     /** QuickFIX/J checks its heartbeat timeouts this often. */
     private static final long TIMER_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
 
+    private static final int CANCEL_REFUSAL_INTERVAL = 16;
+
+    private final Set<String> refusedOrderIds = new HashSet<>();
     private final Map<SessionID, Session> sessions = new LinkedHashMap<>();
     private final List<FixConnection> connections = new ArrayList<>();
     private final SimulatedCluster cluster;
@@ -74,6 +87,9 @@ final class FixAcceptor {
         ledger = new Ledger(disk, options.ledgerHeader(), sizes.bufferCapacity());
         market = new FixMarket(options, ledger, sizes, transport.clock(), cluster.getRandom(), this::getSession);
         market.setSymbols(ClusterOptions.SYMBOLS);
+        if (cluster.getOptions().variesFixReports) {
+            market.enableReportVariations(cluster.getRandom());
+        }
         listener = transport.network().listen(venue.address().toSocketAddress(), transport.poller());
         timer = new IntervalTimer(TIMER_INTERVAL_NS, cluster.getTimeNs());
         SessionFactory factory = new DefaultSessionFactory(
@@ -186,9 +202,42 @@ final class FixAcceptor {
             if (ignoresNextOrder
                     && !message.getHeader().getString(MsgType.FIELD).equals(MsgType.ORDER_CANCEL_REQUEST)) {
                 ignoresNextOrder = false;
-            } else {
+            } else if (!tryRefuseCancel(message, id)) {
                 market.fromApp(message, id);
             }
+        }
+
+        /** The ledger has no row for the refusal, so it must not cause an event: only the gateway's cancels get one. */
+        private boolean tryRefuseCancel(Message request, SessionID id) throws FieldNotFound {
+            FixOrderId cancelId = new FixOrderId();
+            if (!cluster.getOptions().refusesFixCancels
+                    || !cancelId.tryParse(request.getString(ClOrdID.FIELD))
+                    || !cancelId.isGatewayCancelId()
+                    || cluster.getRandom().nextInt(CANCEL_REFUSAL_INTERVAL) != 0
+                    || !isOpenDay(cancelId.getTradingDay())
+                    || !refusedOrderIds.add(request.getString(OrigClOrdID.FIELD))) {
+                return false;
+            }
+            Message reject = new Message();
+            reject.getHeader().setString(MsgType.FIELD, MsgType.ORDER_CANCEL_REJECT);
+            reject.setString(OrderID.FIELD, "NONE");
+            reject.setString(ClOrdID.FIELD, request.getString(ClOrdID.FIELD));
+            reject.setString(OrigClOrdID.FIELD, request.getString(OrigClOrdID.FIELD));
+            reject.setChar(OrdStatus.FIELD, OrdStatus.NEW);
+            reject.setChar(CxlRejResponseTo.FIELD, CxlRejResponseTo.ORDER_CANCEL_REQUEST);
+            reject.setInt(CxlRejReason.FIELD, CxlRejReason.TOO_LATE_TO_CANCEL);
+            getSession(id).send(reject);
+            return true;
+        }
+
+        /** The refused cancel of an earlier day's detached order is a break, which needs an operator. */
+        private boolean isOpenDay(int tradingDay) {
+            return cluster.getGroups().stream()
+                    .allMatch(group -> group.findPrimary()
+                            .map(primary -> primary.getEngine().getSummary())
+                            .filter(summary -> summary.tradingDay() == tradingDay
+                                    && summary.dayState() == EngineSummary.DayState.OPEN)
+                            .isPresent());
         }
     }
 }

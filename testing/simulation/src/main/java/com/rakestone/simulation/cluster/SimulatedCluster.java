@@ -313,7 +313,7 @@ public final class SimulatedCluster {
         return operator;
     }
 
-    ClusterOptions getOptions() {
+    public ClusterOptions getOptions() {
         return options;
     }
 
