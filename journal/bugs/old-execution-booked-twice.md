@@ -17,4 +17,4 @@ Rejected without being built: an ExecID index in the event store, which costs ev
 **Cost.** Up to 2.5 MiB of heap. **Test.** `ExecutionByOrderTest.evictedExecutionsAreDecidedBySearch` and `ExecutionSearchTest`.
 
 **A failed first attempt.** Independent testing of the fix found that a held bust skipped the comparison of LeavesQty with its order, so an order that the bust had restored worked outside
-every limit. The lookup's entry now runs the same checks: `ExecutionByOrderTest.heldBustThatReopensItsOrderIsBreakAndReservesTheOrder`.
+every limit. Without a search, the same happened to a bust whose fill was recent but whose order was not. Such a bust is now held too, and the lookup's entry runs the same checks: `ExecutionByOrderTest.heldBustThatReopensItsOrderIsBreakAndReservesTheOrder`.

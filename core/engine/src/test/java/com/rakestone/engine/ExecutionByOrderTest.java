@@ -24,6 +24,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Order 1 buys 100. No execution has an account or a symbol, as with a constant Account. */
 class ExecutionByOrderTest {
@@ -168,12 +169,13 @@ class ExecutionByOrderTest {
         assertBooked(40);
     }
 
-    @Test
-    void heldBustThatReopensItsOrderIsBreakAndReservesTheOrder() {
+    @ParameterizedTest
+    @ValueSource(longs = {FILL_ID, 77})
+    void heldBustThatReopensItsOrderIsBreakAndReservesTheOrder(long referencedId) {
         openOrder(Versions.V3);
         receiveFill(1, FILL_ID, 100, message -> {});
         fixture.applyCommand(new Command.ActivateVersion(Versions.V4));
-        receiveBust(1, 77, message -> {
+        receiveBust(1, referencedId, message -> {
             setState(message, 0);
             message.orderStatus = VenueOrderStatus.WORKING;
             message.orderQuantity = 100;
@@ -181,8 +183,10 @@ class ExecutionByOrderTest {
             message.leavesQuantity = 100;
         });
 
-        fixture.applyEntry(
-                prepareResult().latestExecutionId(77).latestQuantity(100).latestPrice(20));
+        fixture.applyEntry(prepareResult()
+                .latestExecutionId(referencedId)
+                .latestQuantity(100)
+                .latestPrice(20));
 
         assertThat(fixture.getExposure().workingNotional()).isEqualTo(2000);
         assertThat(hasBreak()).isTrue();
@@ -224,6 +228,19 @@ class ExecutionByOrderTest {
                 .singleElement()
                 .matches(event -> event.clientOrderId == 2);
         assertThat(getPosition()).isEqualTo(10);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the event history has no day before the previous one",
+            withExceptions = AssertionError.class)
+    void fillWithoutAccountOfAnOrderThatTheHistoryLacksIsBooked() {
+        finishOrderInVersion3();
+        receiveFill(1, FILL_ID, 40, message -> {});
+
+        fixture.applyEntry(prepareResult().orderId(0));
+
+        assertThat(getPosition()).isEqualTo(40);
     }
 
     @Test

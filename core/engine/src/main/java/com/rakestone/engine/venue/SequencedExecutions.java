@@ -116,7 +116,11 @@ final class SequencedExecutions {
         int row = message.type == InboundType.FILLED ? findExecution() : findReferencedExecution();
         report.executionId = message.executionId;
         if (!executedOrder.isKnown()) {
-            return !isNamedByMessage(row) || (message.type == InboundType.FILLED && !executions.hasTerms(row, report));
+            // A bust or a correction that leaves quantity may have reopened the order.
+            return !isNamedByMessage(row)
+                    || (message.type == InboundType.FILLED
+                            ? !executions.hasTerms(row, report)
+                            : message.hasWorkingQuantity());
         }
         if (message.type != InboundType.FILLED) {
             return row == NO_ROW && !isHistoryComplete;
