@@ -4,6 +4,6 @@
 
 **Cause.** The relayed connection was opened after the failure, and each round trip of its handshakes took one poll.
 
-**Fix.** A trading client whose polls are over 50 ms apart keeps its relayed connections open. The cost is two more connections and tunnels for each such client and group. Blocking in the poll was rejected, because the Java `poll()` must not block.
+**Fix.** A trading client whose polls are over 50 ms apart keeps its relayed connections open. The cost is two more connections and tunnels for each such client and group. That alone left waits of 1,070 to 1,102 ms for a client whose polls became rare only at the failure. So a request that outlasts one such interval also opens them. Java then dials in the same poll, and Python waits 10 ms in each rare poll, so that several round trips fit in one. The Java `poll()` must not block.
 
 **Test.** `SlowStrategyTest.clientThatPollsRarelyKeepsItsRelaysOpen` and its counterpart in `python/tests/test_paths.py`.

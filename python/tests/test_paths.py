@@ -42,6 +42,11 @@ class PathSelectorTest(unittest.TestCase):
                 self.paths.advance_timers(self.time_s, self.direct, is_answer_due=False)
             self.assertEqual(self.paths.are_relays_enabled, expects_relays)
 
+    def test_request_that_outlasts_one_slow_poll_interval_opens_the_relays(self) -> None:
+        self.wait_for_answer(self.direct, 1)
+        self.paths.advance_timers(self.time_s + 0.095, self.direct, is_answer_due=True)
+        self.assertTrue(self.paths.are_relays_enabled)
+
     def test_logon_leaves_silent_connection_and_returns_once_it_is_stable(self) -> None:
         self.assertIs(self.paths.select_connection(self.direct, self.relayed), self.direct)
         self.direct.is_silent = True

@@ -16,7 +16,7 @@ MAX_POLL_INTERVAL_S = 0.1
 """A longer interval is a pause of this process."""
 
 SLOW_POLL_INTERVAL_S = 0.05
-"""A relayed logon takes about ten polls, so a client with longer intervals keeps its relayed connections open."""
+"""A relayed logon takes about ten polls, so a client with longer intervals opens its relays early, and keeps them."""
 
 MIN_SLOW_POLL_DURATION_S = 0.25
 """Longer than one pause of the process counts."""
@@ -50,6 +50,7 @@ class PathSelector:
     def advance_timers(self, now_s: float, current: ReplicaConnection | None, is_answer_due: bool) -> None:
         elapsed_s = min(now_s - self._poll_time_s, MAX_POLL_INTERVAL_S)
         self._poll_time_s = now_s
+        is_answer_overdue = is_answer_due and self._unanswered_s > 0 and elapsed_s > SLOW_POLL_INTERVAL_S
         self._unreachable_s = 0.0 if current else self._unreachable_s + elapsed_s
         self._unanswered_s = self._unanswered_s + elapsed_s if current and is_answer_due else 0.0
         timeout_s = STALL_TIMEOUT_S if self._has_seen_primary else STARTUP_TIMEOUT_S
@@ -57,7 +58,9 @@ class PathSelector:
         self.is_waiting_for_path = is_silent or max(self._unreachable_s, self._unanswered_s) > timeout_s
         self._slow_poll_duration_s += elapsed_s if elapsed_s > SLOW_POLL_INTERVAL_S else -elapsed_s
         self._slow_poll_duration_s = max(0.0, min(self._slow_poll_duration_s, 2 * MIN_SLOW_POLL_DURATION_S))
-        polls_slowly = not self._is_observer and self._slow_poll_duration_s > MIN_SLOW_POLL_DURATION_S
+        polls_slowly = not self._is_observer and (
+            is_answer_overdue or self._slow_poll_duration_s > MIN_SLOW_POLL_DURATION_S
+        )
         needs_relay = self.is_waiting_for_path or polls_slowly or (current is not None and current.is_relayed)
         self._remaining_retention_s = RELAY_RETENTION_S if needs_relay else self._remaining_retention_s - elapsed_s
 

@@ -69,6 +69,10 @@ class GroupSession:
         return self._is_logon_accepted and self.stream.is_caught_up
 
     @property
+    def is_waiting_for_path(self) -> bool:
+        return self._paths.is_waiting_for_path
+
+    @property
     def is_catching_up(self) -> bool:
         return self._is_logon_accepted and not self.stream.is_caught_up
 

@@ -1,13 +1,18 @@
 """The strategy's interface to the gateway."""
 
+import math
 import time
 from os import PathLike
 from typing import Self
 
 from ._base_client import TIMER_INTERVAL_S, BaseClient
+from ._paths import SLOW_POLL_INTERVAL_S
 from .configuration import ClientConfiguration
 from .messages import Event
 from .options import ClientOptions
+
+MIN_FAILOVER_TIMEOUT_S = 0.01
+"""A rare poll waits this long for a path to the primary, or each round trip of the handshakes would take one poll."""
 
 
 class GatewayClient(BaseClient):
@@ -16,6 +21,8 @@ class GatewayClient(BaseClient):
     A request method queues the request and returns its client order ID. The client sends the request, across
     failovers, until `poll` has returned its answer. Passing a used `client_order_id` makes the request a retry.
     """
+
+    _poll_end_time_s = math.inf
 
     @classmethod
     def connect(
@@ -53,13 +60,19 @@ class GatewayClient(BaseClient):
 
         Raises ClientTerminatedError only after it has returned every event received before the termination.
         """
-        deadline_s = time.monotonic() + timeout_s
+        start_time_s = time.monotonic()
+        if start_time_s - self._poll_end_time_s > SLOW_POLL_INTERVAL_S and any(
+            session.is_waiting_for_path for session in self._sessions.values()
+        ):
+            timeout_s = max(timeout_s, MIN_FAILOVER_TIMEOUT_S)
+        deadline_s = start_time_s + timeout_s
         self.flush()
         while not self._undelivered_events:
             self._require_open()
             self._run_io(min(deadline_s - time.monotonic(), TIMER_INTERVAL_S))
             if self._termination is None and time.monotonic() >= deadline_s:
                 break
+        self._poll_end_time_s = time.monotonic()
         # CPython runs signal handlers only at calls and loops, so none can raise between the removal and the return.
         events = [*self._undelivered_events]
         del self._undelivered_events[:]

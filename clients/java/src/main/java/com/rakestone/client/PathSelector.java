@@ -20,7 +20,7 @@ final class PathSelector {
 
     private static final long MAX_ANSWER_TIMEOUT_NS = TimeUnit.MINUTES.toNanos(1);
 
-    /** A relayed logon takes about ten polls, so a client with longer intervals keeps its relayed links open. */
+    /** A relayed logon takes about ten polls, so a client with longer intervals opens its relayed links early, and keeps them. */
     private static final long SLOW_POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(50);
 
     /** Longer than one pause of the process counts. */
@@ -83,6 +83,7 @@ final class PathSelector {
 
     /** {@code isAnswerDue} is whether a Logon or a request on {@code current} has no answer. */
     void advanceTimers(long elapsedNs, @Nullable ReplicaLink current, boolean isAnswerDue) {
+        boolean isAnswerOverdue = isAnswerDue && unansweredNs > 0 && elapsedNs > SLOW_POLL_INTERVAL_NS;
         unreachableNs = current == null ? unreachableNs + elapsedNs : 0;
         unansweredNs = isAnswerDue && !isObserver ? unansweredNs + elapsedNs : 0;
         long timeoutNs = highestEpoch == 0 ? STARTUP_TIMEOUT_NS : ReplicaLink.STALL_TIMEOUT_NS;
@@ -90,6 +91,7 @@ final class PathSelector {
         slowPollDurationNs += elapsedNs > SLOW_POLL_INTERVAL_NS ? elapsedNs : -elapsedNs;
         slowPollDurationNs = Math.max(0, Math.min(slowPollDurationNs, 2 * MIN_SLOW_POLL_DURATION_NS));
         boolean needsRelay = isWaitingForPath
+                || isAnswerOverdue
                 || (current != null && current.isRelayed())
                 || (!isObserver && slowPollDurationNs > MIN_SLOW_POLL_DURATION_NS);
         remainingRetentionNs = needsRelay ? RELAY_RETENTION_NS : Math.max(0, remainingRetentionNs - elapsedNs);

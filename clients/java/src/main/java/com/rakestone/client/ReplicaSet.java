@@ -67,6 +67,10 @@ final class ReplicaSet implements AutoCloseable {
         for (int index = directLinks.length; pathSelector.areRelaysEnabled() && index < allLinks.length; index++) {
             boolean isUseful = pathSelector.hasUsefulRelay(directLinks[index - directLinks.length]);
             allLinks[index].scheduleDial(nowNs, isUseful, pathSelector.isWaitingForPath());
+            if (enabledLinks != allLinks) {
+                // The next poll may be 100 ms later.
+                allLinks[index].maintainConnection(nowNs);
+            }
         }
         if (pathSelector.areRelaysEnabled() != (enabledLinks == allLinks)) {
             enabledLinks = pathSelector.areRelaysEnabled() ? allLinks : directLinks;

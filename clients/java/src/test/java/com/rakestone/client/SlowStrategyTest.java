@@ -13,8 +13,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class SlowStrategyTest {
     @ParameterizedTest
-    @CsvSource({"95, 3, true", "20, 100, false", "100, 1, false"})
-    void clientThatPollsRarelyKeepsItsRelaysOpen(long intervalMs, int pollCount, boolean expectsRelays) {
+    @CsvSource({"95, 3, false, true", "20, 100, false, false", "100, 1, true, false", "60, 2, true, true"})
+    void clientThatPollsRarelyKeepsItsRelaysOpen(
+            long intervalMs, int pollCount, boolean isAnswerDue, boolean expectsRelays) {
         ClientFixture fixture = new ClientFixture(1);
         TransportContext context = fixture.network.createContext("strategy", new SplittableRandom(1));
         GroupRoute route = fixture.routes.get(0);
@@ -25,7 +26,7 @@ class SlowStrategyTest {
         PathSelector paths = new PathSelector(new ReplicaLink[] {link}, false);
 
         for (int count = 0; count < pollCount; count++) {
-            paths.advanceTimers(Duration.ofMillis(intervalMs).toNanos(), link, false);
+            paths.advanceTimers(Duration.ofMillis(intervalMs).toNanos(), link, isAnswerDue);
         }
 
         assertThat(paths.areRelaysEnabled()).isEqualTo(expectsRelays);
