@@ -15,6 +15,7 @@ import com.rakestone.protocol.reference.SymbolDefinition;
 import com.rakestone.protocol.reference.Valuation;
 import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.Reason;
+import com.rakestone.protocol.sbe.VenueOrderStatus;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -128,6 +129,30 @@ class DetachedOrderTrackingTest {
         venue.sendFill(1, 71, 10, 10, 0);
         assertThat(venue.passTimeouts(1)).isEmpty();
         assertThat(findOpenOrders(venue.fixture, HaltTarget.FIRM).orderCount()).isZero();
+    }
+
+    @Test
+    void fillUnderTheIdOfADetachedOrdersCancelIsBookedToThatOrder() {
+        ReportingVenue venue = new ReportingVenue(Versions.V4);
+        venue.openOrder(1, 10);
+        venue.fixture.applyCommand(new Command.CloseDay());
+        venue.fixture.applyCommand(new Command.DetachSessions(1));
+        venue.link.fireTimer(200);
+        venue.takeRequests();
+        long cancelId =
+                FixOrderId.computeGatewayCancelId(1, venue.cancels.get(0).getSequenceNumber());
+
+        EventAssertions.assertEvents(
+                venue.sendReport(
+                        InboundType.FILLED,
+                        cancelId,
+                        VenueOrderStatus.PENDING_CANCEL,
+                        4,
+                        6,
+                        venue.setTerms(71, 0, 4)
+                                .andThen(message -> message.strategyId = FixOrderId.GATEWAY_STRATEGY_ID)),
+                "FILLED 1");
+        assertThat(venue.getWorkingNotional()).isEqualTo(120);
     }
 
     private static EngineFixture detachOrder(int version, boolean isSequenced, TestOrder order) {

@@ -305,6 +305,21 @@ class OrderStateCheckTest {
     }
 
     @Test
+    void restoredQuantityIsFoundAfterTheAdjustmentsHaveFilledTheirTable() {
+        for (long orderId = 2; orderId <= (1 << 17) + 1; orderId++) {
+            fixture.applyEntry(fixture.prepareOrder(buy(orderId, 1, 20)));
+            venue.sendFill(orderId, 2 * orderId, 1, 1, 0);
+            venue.sendReport(
+                    BUSTED, orderId, VenueOrderStatus.FILLED, 0, 0, venue.setTerms(2 * orderId + 1, 2 * orderId, 1));
+            fixture.journalTimeNs += EngineFixture.SECOND_NS / 100;
+        }
+        venue.takeRequests();
+        venue.sendFill(1, 1, 60, 60, 40);
+        venue.sendReport(BUSTED, 1, WORKING, 0, 100, venue.setTerms(2, 1, 60));
+        assertDisputed(2000, "CANCEL 0 of 1");
+    }
+
+    @Test
     void quantityThatOverflowsIsABreakWithoutAReservation() {
         venue.sendReport(InboundType.STATUS, 1, WORKING, 0, Long.MAX_VALUE / 2);
         assertDisputed(2000, "CANCEL 0 of 1");

@@ -240,6 +240,18 @@ class PersistentCancelTest {
         assertThat(venue.takeRequests()).containsExactly(GATEWAY_CANCEL);
     }
 
+    /** The close cancels before the replace times out, so its first cancel names the replace. */
+    @Test
+    void filledOrderWhoseReplaceTimesOutDuringTheCloseDoesNotExpire() {
+        fixture.replaceOrder(buy(2, 30, 20), 1);
+        venue.sendFill(1, 71, 10, 10, 0);
+        fixture.applyCommand(new Command.CloseDay());
+        assertThat(venue.passTimeouts(3)).endsWith(GATEWAY_CANCEL);
+
+        assertEvents(venue.rejectCancel(FILLED, Reason.TOO_LATE), "REPLACE_REJECTED 2 UNANSWERED_REQUEST");
+        assertThat(venue.getWorkingNotional()).isZero();
+    }
+
     @Test
     void messageRejectFindsARequestWhoseSlotALaterAnswerHasConfirmed() {
         long slot = venue.link.queue.getNextSlot();

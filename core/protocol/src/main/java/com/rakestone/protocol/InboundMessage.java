@@ -188,6 +188,10 @@ public final class InboundMessage {
         return type == InboundType.ACCEPTED && isPossibleDuplicate && hasOrderState;
     }
 
+    public boolean changesEarlierFill() {
+        return type == InboundType.BUSTED || type == InboundType.CORRECTED;
+    }
+
     public boolean isExecution() {
         return type == InboundType.FILLED || type == InboundType.BUSTED || type == InboundType.CORRECTED;
     }

@@ -74,14 +74,15 @@ public final class OrderIdentityTable extends EvictingTable {
     public void recordDetachedCancel(int detachedRow) {
         DetachedOrderTable rows = state.detachedOrders;
         if (state.group.isActive(Rule.EXECUTIONS_BY_ORDER)) {
-            putId(
+            int row = putId(
                     FixOrderId.GATEWAY_STRATEGY_ID,
                     rows.getInt(detachedRow, DetachedOrderTable.TRADING_DAY),
-                    FixOrderId.computeGatewayCancelId(
+                    state.sequencedSessions.computeCancelId(
                             rows.getInt(detachedRow, DetachedOrderTable.SESSION_ID),
                             rows.get(detachedRow, DetachedOrderTable.SLOT)),
                     rows.getInt(detachedRow, DetachedOrderTable.OWNER),
                     rows.getClientOrderId(detachedRow));
+            setFlag(row, IS_CANCEL, true);
         }
     }
 

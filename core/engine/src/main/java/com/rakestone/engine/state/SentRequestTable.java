@@ -120,7 +120,15 @@ public final class SentRequestTable extends KeyedTable {
     public void addFillAdjustment(int strategyId, long orderId, long quantity) {
         if (size() < MAX_SIZE_FOR_ABSENT_ORDERS) {
             add(findOrInsertRow(packOwner(FILL_ADJUSTMENT, strategyId), orderId), PREVIOUS_ID, quantity);
+        } else {
+            // No order has this key.
+            findOrInsertRow(packOwner(FILL_ADJUSTMENT, 0), 0);
         }
+    }
+
+    /** Returns whether {@link #addFillAdjustment} has dropped one today, because the table was full. */
+    public boolean mayLackAdjustments() {
+        return findRow(packOwner(FILL_ADJUSTMENT, 0), 0) != NO_ROW;
     }
 
     /** Returns what busts and corrections have added to the sum of an order's fills. */

@@ -140,7 +140,7 @@ final class OrderStateChecks {
 
     /** A pending replace must not hide what a bust restores, because its reject would release that too. */
     private long getMaxLeavesQuantity(int order) {
-        return ((message.type == InboundType.BUSTED || message.type == InboundType.CORRECTED)
+        return (message.changesEarlierFill()
                         && message.clientOrderId == orders.getCurrentId(order)
                         && !orders.isDisputed(order))
                 ? orders.getOpenQuantity(order)
@@ -181,9 +181,7 @@ final class OrderStateChecks {
 
     /** Returns false if the order must keep its reservation for fills that the venue has not reported. */
     private boolean checkFills(int order, boolean answersCancel) {
-        if (hasBookedFills(order)
-                || precedesFill(order)
-                || orders.extensions.isSet(orders.getExtension(order), OrderExtensionTable.HAS_UNTRACKED_FILLS)) {
+        if (hasBookedFills(order) || precedesFill(order) || hasUntrackedFills(order)) {
             return true;
         }
         if (heldExecutions.size() > 0 && sentRequests.tryDeferEnd(order, message.cumulativeQuantity, answersCancel)) {
@@ -223,10 +221,15 @@ final class OrderStateChecks {
 
     /** A venue may send a report after a later one. A bust or a correction has the order's latest state under any ID. */
     private boolean isOutdated(int order) {
-        return precedesFill(order)
-                || (!namesCurrentVersion(order)
-                        && message.type != InboundType.BUSTED
-                        && message.type != InboundType.CORRECTED);
+        return message.changesEarlierFill()
+                ? (precedesFill(order) && !hasUntrackedFills(order))
+                : (precedesFill(order) || !namesCurrentVersion(order));
+    }
+
+    /** Returns whether busts and corrections may have changed the order's CumQty by an unknown amount. */
+    private boolean hasUntrackedFills(int order) {
+        return orders.extensions.isSet(orders.getExtension(order), OrderExtensionTable.HAS_UNTRACKED_FILLS)
+                || (orders.getFilledQuantity(order) > 0 && sentRequests.mayLackAdjustments());
     }
 
     private boolean provesQuantity(int order) {

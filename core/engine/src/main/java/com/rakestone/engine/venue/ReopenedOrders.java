@@ -61,10 +61,7 @@ final class ReopenedOrders {
             return;
         }
         identity.identifyOrder(message, order);
-        if (!identity.isKnown()
-                || !contradictsEnd(wasOpen)
-                || message.precedesFills(identity.filledQuantity
-                        + Math.min(0, state.sentRequests.getFillAdjustment(message.strategyId, identity.orderId)))) {
+        if (!identity.isKnown() || !contradictsEnd(wasOpen) || isOutdated()) {
             return;
         }
         booking.raiseBreak("order " + message.clientOrderId + " of strategy " + message.strategyId + " has LeavesQty "
@@ -75,6 +72,12 @@ final class ReopenedOrders {
                 && rows.findOrder(message.strategyId, message.tradingDay, identity.currentId) == NO_ROW) {
             addVersion(identity.currentId);
         }
+    }
+
+    private boolean isOutdated() {
+        long adjustment = state.sentRequests.getFillAdjustment(message.strategyId, identity.orderId);
+        return message.precedesFills(identity.filledQuantity + Math.min(0, adjustment))
+                && !(message.changesEarlierFill() && state.sentRequests.mayLackAdjustments());
     }
 
     /** Returns whether the venue confirms a replace that has already been rejected as lost. */

@@ -240,6 +240,7 @@ final class Slots {
         layers.set(sessionId, CONFIRMED_SLOT, nextSlot - 1);
         layers.set(sessionId, SequencedSessionTable.RESEND_END_SLOT, 0);
         layers.set(sessionId, SequencedSessionTable.FIRST_RESENDABLE_SLOT, 0);
+        layers.set(sessionId, SequencedSessionTable.LAST_ANSWERED_SLOT, 0);
         for (long number = state.requests.findNextNumber(sessionId, 0);
                 number != VenueQueue.NO_REQUEST;
                 number = state.requests.findNextNumber(sessionId, number)) {

@@ -11,6 +11,7 @@ import com.rakestone.protocol.InboundMessageCodec;
 import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.InboundMessageEntryDecoder;
 import com.rakestone.protocol.sbe.InboundType;
+import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.protocol.sbe.VenueOrderStatus;
 import java.util.List;
 import java.util.Objects;
@@ -18,6 +19,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The order's state in a report, as the state machine reads it from the journal. */
 class OrderStateDecodingTest {
@@ -94,6 +96,16 @@ class OrderStateDecodingTest {
     void timeOutOfRangeOrWithAnOffsetIsAbsent(String time) {
         assertThat(journalMessage("8", "150=0|11=#1|60=" + time + "|", REFERENCE_DATA).transactTimeNs)
                 .isZero();
+    }
+
+    /** This is the bundled FIX venue's reject. */
+    @Test
+    @ExpectedToFail(
+            value = "FIX has no reject code for a crossing post-only order",
+            withExceptions = AssertionError.class)
+    void rejectOfAPostOnlyOrderHasItsOwnReason() {
+        assertThat(journalMessage("8", "150=8|39=8|11=#1|103=0|58=VENUE_POST_ONLY|", REFERENCE_DATA).reason)
+                .isEqualTo(Reason.VENUE_POST_ONLY);
     }
 
     private static List<Long> listNumbers(InboundMessage message) {
