@@ -93,6 +93,28 @@ class LostFixOrderTest {
         assertThat(venue.fixture.getExposure().filledNotional()).isEqualTo(200);
     }
 
+    @Test
+    @ExpectedToFail(value = "nothing names the account of the order", withExceptions = AssertionError.class)
+    void fillWithoutAccountIsBookedIfItsStrategyHasSeveral() {
+        ReportingVenue venue = startReplay(Versions.V4);
+
+        sendFill(venue, 2, "");
+
+        assertThat(venue.fixture.getExposure().filledNotional()).isEqualTo(200);
+    }
+
+    @Test
+    @ExpectedToFail(value = "the venue's sequence reset has discarded the fill", withExceptions = AssertionError.class)
+    void fillBeforeTheVenuesLastResetIsRecovered() {
+        ReportingVenue venue = startReplay(Versions.V4);
+
+        // Only the order's second fill is in the new numbering.
+        venue.sendFill(1, 72, 6, 10, 0);
+        finishReplay(venue);
+
+        assertThat(venue.fixture.getExposure().filledNotional()).isEqualTo(200);
+    }
+
     private static ReportingVenue startReplay(int version) {
         ReportingVenue venue = new ReportingVenue(version);
         venue.fixture.startEpoch();

@@ -103,6 +103,17 @@ class LostHistoryTest {
     }
 
     @Test
+    @ExpectedToFail(value = "no report shows which date was opened last", withExceptions = AssertionError.class)
+    void correctDayOpensIfNoSessionHasOrdersOfBothDates() {
+        DayScenario scenario = restoreClosedDay(Versions.V4);
+
+        scenario.reportTrade(buy(1, 1, 20).withVenue(2), MISTYPED_DAY);
+        scenario.reportTrade(ORDER, CORRECT_DAY);
+
+        assertThat(scenario.fixture.engine.getTradingDay()).isEqualTo(CORRECT_DAY);
+    }
+
+    @Test
     void slowerSessionAndLateBustDoNotReopenAnEarlierDay() {
         DayScenario scenario = restoreClosedDay(Versions.V4);
         TestOrder earlierOrder = buy(9, 1, 20);
