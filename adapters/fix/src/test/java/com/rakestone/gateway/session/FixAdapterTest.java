@@ -116,13 +116,23 @@ class FixAdapterTest {
     }
 
     @Test
-    void gapFillAndResetDiscardTheMessagesThatTheySupersede() throws IOException {
+    void resetDiscardsTheKeptMessages() throws IOException {
         connectWithExpectedNumber(1);
 
         writeMessages("A|34=2", "0|34=3", "0|34=5", "4|34=1|43=Y|123=Y|36=3", "A|34=1|141=Y", "4|34=2|123=Y|36=5");
 
         assertThat(listMessages())
-                .endsWith("1 GAP_FILL PossDup", "3 HEARTBEAT PossDup", "5 HEARTBEAT PossDup", "1 LOGON", "2 GAP_FILL");
+                .endsWith("2 IGNORED PossDup", "3 HEARTBEAT PossDup", "5 HEARTBEAT PossDup", "1 LOGON", "2 GAP_FILL");
+    }
+
+    @Test
+    void gapFillDoesNotDiscardAReceivedMessage() throws IOException {
+        connectWithExpectedNumber(1);
+
+        writeMessages("A|34=2", "3|34=4|45=7", "4|34=1|43=Y|123=Y|36=7", "0|34=7");
+
+        assertThat(listMessages())
+                .endsWith("1 GAP_FILL PossDup", "2 IGNORED PossDup", "3 GAP_FILL PossDup", "4 MESSAGE_REJECT PossDup", "5 GAP_FILL PossDup", "7 HEARTBEAT");
     }
 
     @Test

@@ -35,9 +35,17 @@ final class ReorderBuffer {
 
     private long lastRevealedNumber;
 
+    /** The highest NewSeqNo of the gap fills so far. */
+    private long gapFillEndNumber;
+
     /** Discards the copies. {@code firstNumber} is the state machine's next inbound number; 0 keeps no message. */
     void restartAt(long firstNumber) {
         expectedNumber = firstNumber;
+        gapFillEndNumber = 0;
+        discardMessages();
+    }
+
+    private void discardMessages() {
         offsetsByNumber = null;
         recordsLength = 0;
         highestKeptNumber = 0;
@@ -67,6 +75,10 @@ final class ReorderBuffer {
     @Nullable
     InboundMessage pollMessage() {
         InboundMessage message = decodeMessage(expectedNumber);
+        if (message == null && expectedNumber < gapFillEndNumber) {
+            message = repeatedMessage.reset(InboundType.GAP_FILL, expectedNumber, true);
+            message.argument = gapFillEndNumber;
+        }
         if (message == null) {
             return isNumberSkipped && lastRevealedNumber != expectedNumber ? revealGap() : null;
         }
@@ -113,11 +125,17 @@ final class ReorderBuffer {
         return type == InboundType.LOGON || type == InboundType.LOGOUT || type == InboundType.RESEND_REQUEST;
     }
 
+    /** Shortens a gap fill that covers a kept message, which may be a report. {@link #pollMessage} supplies the rest. */
     private void advanceNumber(InboundMessage message) {
+        if (message.type == InboundType.GAP_FILL && message.argument > expectedNumber) {
+            gapFillEndNumber = Math.max(gapFillEndNumber, message.argument);
+            long lastMissingNumber = findGapEnd(expectedNumber);
+            message.argument = lastMissingNumber == 0 ? message.argument : Math.min(message.argument, lastMissingNumber + 1);
+        }
         long gapFillEnd = message.type == InboundType.GAP_FILL ? message.argument : 0;
         expectedNumber = Math.max(expectedNumber, Math.max(message.sequenceNumber + 1, gapFillEnd));
         if (offsetsByNumber != null && expectedNumber > highestKeptNumber) {
-            restartAt(expectedNumber);
+            discardMessages();
         }
     }
 
