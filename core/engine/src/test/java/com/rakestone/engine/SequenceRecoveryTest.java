@@ -163,6 +163,18 @@ class SequenceRecoveryTest {
     }
 
     @Test
+    void replyToADelayedResetBeforeTheFirstOrderRepeatsTheReset() {
+        startWithOrder(Versions.V4, InboundType.REJECTED);
+        link.resetPolicy = SequenceResetPolicy.LOGON_FLAG;
+        openNextDay();
+
+        link.nextInboundNumber = 1;
+        link.receive(LOGON, 1);
+
+        assertThat(connect()).isEqualTo("1 LOGON 1");
+    }
+
+    @Test
     void lowNumberThatStartsNoNumberingIsABreakOfAnIdleSession() {
         startWithOrder(Versions.V4, InboundType.REJECTED);
 

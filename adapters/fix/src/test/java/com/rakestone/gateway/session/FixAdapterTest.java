@@ -132,7 +132,13 @@ class FixAdapterTest {
         writeMessages("A|34=2", "3|34=4|45=7", "4|34=1|43=Y|123=Y|36=7", "0|34=7");
 
         assertThat(listMessages())
-                .endsWith("1 GAP_FILL PossDup", "2 IGNORED PossDup", "3 GAP_FILL PossDup", "4 MESSAGE_REJECT PossDup", "5 GAP_FILL PossDup", "7 HEARTBEAT");
+                .endsWith(
+                        "1 GAP_FILL PossDup",
+                        "2 IGNORED PossDup",
+                        "3 GAP_FILL PossDup",
+                        "4 MESSAGE_REJECT PossDup",
+                        "5 GAP_FILL PossDup",
+                        "7 HEARTBEAT");
     }
 
     @Test

@@ -76,8 +76,10 @@ final class NumberingResets {
 
     /** Returns whether the numbers have restarted, because the venue has sent or requested the low {@code number}. */
     boolean tryApplyRewind(int sessionId, long number) {
+        // The reply to a deposed primary's delayed reset can arrive on the open connection.
+        boolean mayEndOpenConnection = number <= MAX_INITIAL_NUMBER && state.group.isActive(Rule.RESET_OF_IDLE_SESSION);
         boolean isBetweenDays = !layers.hasResetPolicy(sessionId, SequenceResetPolicy.NEVER)
-                && layers.getPhase(sessionId) != Phase.OPEN
+                && (layers.getPhase(sessionId) != Phase.OPEN || mayEndOpenConnection)
                 && slots.isBetweenTradingDays(sessionId);
         if (!isBetweenDays && (number > MAX_INITIAL_NUMBER || !mayFollowScheduledReset(sessionId))) {
             return false;

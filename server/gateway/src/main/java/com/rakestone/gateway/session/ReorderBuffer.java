@@ -130,7 +130,8 @@ final class ReorderBuffer {
         if (message.type == InboundType.GAP_FILL && message.argument > expectedNumber) {
             gapFillEndNumber = Math.max(gapFillEndNumber, message.argument);
             long lastMissingNumber = findGapEnd(expectedNumber);
-            message.argument = lastMissingNumber == 0 ? message.argument : Math.min(message.argument, lastMissingNumber + 1);
+            message.argument =
+                    lastMissingNumber == 0 ? message.argument : Math.min(message.argument, lastMissingNumber + 1);
         }
         long gapFillEnd = message.type == InboundType.GAP_FILL ? message.argument : 0;
         expectedNumber = Math.max(expectedNumber, Math.max(message.sequenceNumber + 1, gapFillEnd));
