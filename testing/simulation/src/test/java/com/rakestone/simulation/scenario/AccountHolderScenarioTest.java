@@ -1,5 +1,6 @@
 package com.rakestone.simulation.scenario;
 
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -50,6 +51,23 @@ class AccountHolderScenarioTest extends GroupChangeScenario {
         assertThat(listRoutingGroupIds()).containsExactly(2);
         assertThat(List.of(queryPosition(1), queryPosition(2))).containsExactly(0L, QUANTITY);
         new GroupComparison(requests).requireConfirmableRestore();
+    }
+
+    @Test
+    void restoredGroupCanRepeatALostSharingWhileTheDayIsOpen() {
+        restoreFromBeforeMove(1);
+
+        executeCommand(new Command.QueryTopologyChange(new GroupCommands(createVenueMove(2).configuration(), 1).buildTopology()));
+    }
+
+    @Test
+    void restoreIsNotConfirmedWithoutTheSessionsOfTheFile() {
+        ClusterConfiguration base = restoreFromBeforeMove(2).configuration();
+        List<SessionConfiguration> sessions = new ArrayList<>(base.sessions());
+        sessions.add(new SessionConfiguration(99, venue.getName(), 2, List.of("ADDED")));
+        GroupComparison comparison = new GroupComparison(createRequests(buildConfiguration(base.groups(), sessions), this::createOrigin));
+
+        assertThatThrownBy(comparison::requireConfirmableRestore).hasMessageContaining("group 2 lacks session 99");
     }
 
     @Test

@@ -65,14 +65,14 @@ class PartialCommandScenarioTest extends GroupChangeScenario {
         startUncheckedCluster();
         executeCommand(createLimitChange(LimitType.REDUCE_ONLY));
         LimitTable file = new LimitTable(List.of(ClusterOptions.createAmpleLimits("ACCOUNT1")), List.of());
-        AtomicInteger requestCount = new AtomicInteger();
+        
         GroupRequests requests = new GroupRequests(
                 cluster.getConfiguration(),
                 cluster.getOperator().getClient(),
                 Duration.ofSeconds(1),
                 this::createOrigin,
                 command -> {
-                    setReachableByOperator(1, requestCount.incrementAndGet() != 2);
+                    setReachableByOperator(1, !(command instanceof Command.QueryLimits));
                     return command;
                 });
 
