@@ -8,9 +8,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.rakestone.engine.api.Capacities;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.HaltTarget;
+import com.rakestone.protocol.Event;
+import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.reference.OpeningPosition;
+import com.rakestone.protocol.reference.ScopeLimitType;
+import com.rakestone.protocol.reference.SymbolDefinition;
+import com.rakestone.protocol.reference.Valuation;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Reason;
+import com.rakestone.protocol.sbe.Side;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -90,5 +96,53 @@ class OpenCommandIssuesTest {
         assertThat(fixture.submitOrder(buy(1, 1, 20)).reason)
                 .as("the order's reason")
                 .isEqualTo(Reason.HALTED);
+    }
+
+    @Test
+    @ExpectedToFail(value = "the breaker sees only its own group's orders", withExceptions = AssertionError.class)
+    void ordersThatAlternateBetweenGroupsAreNotIdentical() {
+        GroupsFixture groups = new GroupsFixture();
+        groups.applyCommand(
+                new Command.SetScopeLimits(HaltTarget.ofStrategy(1), Map.of(ScopeLimitType.MAX_IDENTICAL_ORDERS, 1L)));
+        groups.submitOrder(1, buy(1, 1, 20));
+        groups.submitOrder(2, buy(2, 1, 20).withVenue(2));
+
+        assertThat(groups.submitOrder(1, buy(3, 1, 20)).reason)
+                .as("the order's reason")
+                .isEqualTo(Reason.NONE);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "after a rate has fallen and risen, a sell can count at a band top from before its admission",
+            withExceptions = AssertionError.class)
+    void sellCountsAtItsOwnHighestBandTop() {
+        fixture.applyCommand(new Command.ApplySymbols(List.of(new SymbolDefinition("XYZ", 12, 1, 1, 5000)
+                .withValuation(new Valuation(Valuation.IDENTITY.multiplier(), "EUR", 2 * Valuation.UNIT)))));
+        fixture.openOrder(sell(1, 1, 15));
+
+        LongStream.of(1, 2)
+                .forEach(rate -> fixture.applyCommand(new Command.SetExchangeRate("EUR", rate * Valuation.UNIT)));
+
+        assertThat(fixture.getExposure().workingNotional())
+                .as("the working notional")
+                .isEqualTo(2 * 18);
+    }
+
+    /** A primary of release 0.2.0 hashes a retry's decoded side, which is SBE_UNKNOWN for a short sale. */
+    @Test
+    @ExpectedToFail(
+            value = "release 0.2.0 takes the retry of a denied short sale for an ID conflict",
+            withExceptions = AssertionError.class)
+    void deniedShortSaleHasTheFingerprintThatRelease2Expects() {
+        assertThat(getVersion2Fingerprint(Side.SELL_SHORT))
+                .as("the fingerprint")
+                .isEqualTo(getVersion2Fingerprint(Side.SBE_UNKNOWN));
+    }
+
+    private static long getVersion2Fingerprint(Side side) {
+        EngineFixture version2 = new EngineFixture(EngineFixture.createTopology(Capacities.DEFAULTS), Versions.V2);
+        version2.applyEntry(version2.prepareOrder(sell(1, 1, 20)).side(side));
+        return version2.history.findOutcome(1, 1, new Event());
     }
 }

@@ -9,9 +9,11 @@ import com.rakestone.engine.state.ShedRangeTable;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.protocol.sbe.ShedRunEntryEncoder;
+import java.util.stream.LongStream;
 import org.agrona.ExpandableArrayBuffer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Order 1 is working, and the client has shed the IDs 2 to 5. */
 class ShedRunTest {
@@ -68,6 +70,19 @@ class ShedRunTest {
         assertAcked(fixture.submitOrder(buy(lastFirstId - 15, 10, 20)));
         assertDenied(fixture.submitOrder(buy(lastFirstId - 5, 10, 20)), Reason.ORDER_TOO_OLD);
         assertDenied(fixture.submitOrder(buy(lastFirstId, 10, 20)), Reason.ORDER_TOO_OLD);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "merged shed ranges deny the unused IDs between them",
+            withExceptions = AssertionError.class)
+    void unusedIdBetweenMergedRangesIsAcked() {
+        long lastFirstId = 10L * ShedRangeTable.MAX_RANGES_PER_STRATEGY;
+        LongStream.rangeClosed(1, lastFirstId / 10).forEach(index -> shedRun(10 * index, 10 * index + 1));
+
+        assertThat(fixture.submitOrder(buy(lastFirstId - 5, 10, 20)).reason)
+                .as("the order's reason")
+                .isEqualTo(Reason.NONE);
     }
 
     private void shedRun(long firstId, long lastId) {

@@ -95,6 +95,7 @@ public final class DayRoll {
                     "tradingDay " + tradingDay
                             + " has ended, and its client order IDs would be reused; nothing was changed");
         }
+        tryTransferExecutions();
         List<GroupResult> results = requests.executeInGroups(
                 states.getGroupIds(),
                 origin,
@@ -111,6 +112,15 @@ public final class DayRoll {
         List<GroupResult> results =
                 requests.executeInGroups(states.getGroupIds(), origin, groupId -> new Command.ReopenDay(tradingDay));
         return new Result(tradingDay, states.mergeFailures(results));
+    }
+
+    /** A failure must not keep every account from trading, and leaves the former group's alarm active. */
+    private void tryTransferExecutions() {
+        try {
+            ExecutionTransfers.transferExecutions(requests, states);
+        } catch (AdminException failure) {
+            // 'config apply' repeats the transfer, and reports the cause.
+        }
     }
 
     private int findLatestDay(Predicate<GroupState> filter) {

@@ -7,12 +7,13 @@ import com.rakestone.engine.api.ResultData.GroupState;
 import com.rakestone.engine.api.ResultData.MovedExecution;
 import com.rakestone.protocol.Rule;
 import java.util.List;
+import java.util.Set;
 
 /** Books, in each account's holder, the busts and late fills that have reached its former groups. */
 final class ExecutionTransfers {
     private ExecutionTransfers() {}
 
-    /** Leaves an execution whose holder may be a group that has not answered, or one without version 4. */
+    /** Leaves an execution whose holder is ambiguous, may be a group that has not answered, or lacks version 4. */
     static void transferExecutions(GroupRequests requests, GroupStates states) {
         AccountHolders holders = new AccountHolders(states);
         states.statesByGroupId().forEach((sourceId, initialState) -> {
@@ -32,11 +33,13 @@ final class ExecutionTransfers {
             AccountHolders holders,
             int sourceId,
             List<MovedExecution> executions) {
+        Set<String> duplicateAccounts = Set.copyOf(holders.listDuplicateAccounts());
         boolean hasProgress = false;
         for (MovedExecution execution : executions) {
             String account = execution.change().account();
             int holderId = holders.findHolderId(account).orElse(sourceId);
-            if ((holders.isRouted(account) || states.failures().isEmpty())
+            if (!duplicateAccounts.contains(account)
+                    && (holders.isRouted(account) || states.failures().isEmpty())
                     && states.getState(holderId).isActive(Rule.MOVED_EXECUTION_TRANSFER)) {
                 // After an interruption between the two steps, the holder recognizes the command ID.
                 CommandOrigin origin = requests.originFactory().get();

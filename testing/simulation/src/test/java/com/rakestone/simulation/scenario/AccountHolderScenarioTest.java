@@ -1,6 +1,5 @@
 package com.rakestone.simulation.scenario;
 
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -23,12 +22,14 @@ import com.rakestone.protocol.reference.Valuation;
 import com.rakestone.simulation.cluster.GatewayNode;
 import com.rakestone.simulation.cluster.SimulatedCluster;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restore, a removed group or an edited file would leave ACCOUNT1 with two holders, with none, or with a wrong valuation. */
 class AccountHolderScenarioTest extends GroupChangeScenario {
@@ -57,7 +58,8 @@ class AccountHolderScenarioTest extends GroupChangeScenario {
     void restoredGroupCanRepeatALostSharingWhileTheDayIsOpen() {
         restoreFromBeforeMove(1);
 
-        executeCommand(new Command.QueryTopologyChange(new GroupCommands(createVenueMove(2).configuration(), 1).buildTopology()));
+        executeCommand(new Command.QueryTopologyChange(
+                new GroupCommands(createVenueMove(2).configuration(), 1).buildTopology()));
     }
 
     @Test
@@ -65,7 +67,8 @@ class AccountHolderScenarioTest extends GroupChangeScenario {
         ClusterConfiguration base = restoreFromBeforeMove(2).configuration();
         List<SessionConfiguration> sessions = new ArrayList<>(base.sessions());
         sessions.add(new SessionConfiguration(99, venue.getName(), 2, List.of("ADDED")));
-        GroupComparison comparison = new GroupComparison(createRequests(buildConfiguration(base.groups(), sessions), this::createOrigin));
+        GroupComparison comparison =
+                new GroupComparison(createRequests(buildConfiguration(base.groups(), sessions), this::createOrigin));
 
         assertThatThrownBy(comparison::requireConfirmableRestore).hasMessageContaining("group 2 lacks session 99");
     }
@@ -90,6 +93,18 @@ class AccountHolderScenarioTest extends GroupChangeScenario {
         assertThat(listRoutingGroupIds()).isEmpty();
         new ConfigurationChange(requests, Set.of(), Set.of("ACCOUNT1")).applyChange(createOrigin());
         assertThat(listRoutingGroupIds()).containsExactly(2);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "an account that moved into a restored group after its backup loses its state",
+            withExceptions = AssertionError.class)
+    void restoredNewGroupRegainsTheAccountsPosition() {
+        GroupRequests requests = restoreFromBeforeMove(2);
+
+        new ConfigurationChange(requests, Set.of(), Set.of("ACCOUNT1")).applyChange(createOrigin());
+
+        assertThat(queryPosition(2)).as("the position").isEqualTo(QUANTITY);
     }
 
     /** A group under the ID of a removed initial group starts with the file's routes. */

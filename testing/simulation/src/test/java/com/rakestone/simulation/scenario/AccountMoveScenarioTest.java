@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.rakestone.admin.CommandOrigin;
 import com.rakestone.admin.GroupRequests;
+import com.rakestone.admin.GroupResult;
 import com.rakestone.admin.Outcome;
 import com.rakestone.admin.change.ConfigurationChange;
 import com.rakestone.admin.change.DayRoll;
@@ -240,5 +241,42 @@ class AccountMoveScenarioTest extends GroupChangeScenario {
         cluster.runFor(Duration.ofSeconds(2));
 
         assertThat(queryPosition(2)).as("the position").isZero();
+    }
+
+    @Test
+    void nextDayOpensWithTheBustsOfTheFormerGroup() {
+        startUncheckedCluster("bust_probability=1");
+        closeDayBeforeBust();
+        moveAccount(2);
+        venue.setPaused(false);
+        cluster.runUntil(() -> !queryState(1).movedExecutions().isEmpty());
+
+        openNextDay().groupResults().forEach(GroupResult::requireDone);
+
+        assertThat(queryPosition(2)).isZero();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "after a move, a corrected date lacks the account's filled notional",
+            withExceptions = AssertionError.class)
+    void correctedDateKeepsTheFilledNotionalOfAMovedAccount() {
+        startUncheckedCluster();
+        otherStrategy.kill();
+        fillOrder(venue);
+        closeDay();
+        moveAccount(2);
+
+        new DayRoll(createRequests())
+                .openDay(ClusterOptions.FIRST_TRADING_DAY - 1, true, createOrigin())
+                .groupResults()
+                .forEach(GroupResult::requireDone);
+
+        assertThat(queryGroup(2, new Command.QueryExposure("ACCOUNT1", false), ResultData.Exposures.class)
+                        .accounts()
+                        .get(0)
+                        .filledNotional())
+                .as("the filled notional")
+                .isPositive();
     }
 }

@@ -30,8 +30,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A command reaches only some groups, or one of its steps fails. */
 class PartialCommandScenarioTest extends GroupChangeScenario {
@@ -58,6 +58,18 @@ class PartialCommandScenarioTest extends GroupChangeScenario {
         }
     }
 
+    @Test
+    @ExpectedToFail(value = "status does not compare the groups' limits", withExceptions = AssertionError.class)
+    void statusShowsAChangeThatOneGroupLacks() {
+        options.builder.layout(Layout.PER_VENUE);
+        startUncheckedCluster();
+
+        executeCommand(createLimitChange(LimitType.MAX_ORDER_QUANTITY));
+        cluster.runUntilSettled();
+
+        assertThat(getStatus().problems()).as("the problems").isNotEmpty();
+    }
+
     /** Version 3 does not check the modes itself. */
     @Test
     void groupWhoseLimitsCannotBeReadKeepsItsMode() {
@@ -65,7 +77,7 @@ class PartialCommandScenarioTest extends GroupChangeScenario {
         startUncheckedCluster();
         executeCommand(createLimitChange(LimitType.REDUCE_ONLY));
         LimitTable file = new LimitTable(List.of(ClusterOptions.createAmpleLimits("ACCOUNT1")), List.of());
-        
+
         GroupRequests requests = new GroupRequests(
                 cluster.getConfiguration(),
                 cluster.getOperator().getClient(),
