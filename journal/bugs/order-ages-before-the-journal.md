@@ -6,4 +6,4 @@
 
 **Fix.** Each chunk of entries carries its orders' creation times. The sequencer fixes the batch's time first, compares it with the chunk's earliest creation time, and converts each order or replace that is too old to its expired entry. No journal format changes. The cost is 16 bytes in the queue for each order; it was not measured. One time for the whole chunk was rejected: it would deny fresh orders with the old ones, or admit an age of twice the limit.
 
-**Test.** `OrderAgeScenarioTest.requestThatWaitsForTheSequencerIsDeniedByItsOwnAge`.
+**Test.** `TransitAgeScenarioTest.requestThatWaitsForTheSequencerIsDeniedByItsOwnAge`.

@@ -2,77 +2,110 @@ package com.rakestone.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.rakestone.client.NewOrder;
-import com.rakestone.gateway.pipeline.Stage;
+import com.rakestone.checker.history.Action;
+import com.rakestone.checker.history.TraceRow;
+import com.rakestone.config.StrategyConfiguration;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Reason;
-import com.rakestone.protocol.sbe.Side;
-import com.rakestone.simulation.cluster.GatewayNode;
+import com.rakestone.venue.ledger.LedgerRowType;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** Orders become too old outside the strategy stage. */
+/** Each gateway's clock has a random origin, so no age here can come from a common clock. */
 class OrderAgeScenarioTest extends ClusterScenario {
     @Test
-    void requestThatWaitsForTheSequencerIsDeniedByItsOwnAge() {
+    void delayedOrderAndReplaceAreDeniedButTheCancelTakesEffect() {
         startUncheckedCluster();
-        CachingTrader trader = new CachingTrader(cluster, 1);
-        long restingId = trader.submitOrder("ALPHA", Side.BUY, 10, RESTING_PRICE);
-        trader.awaitIdle();
-        trader.events.clear();
-        long creationTimeNs = cluster.getTimeNs() - Duration.ofMillis(880).toNanos();
+        TraceRow restingOrder = sendOrder();
+        awaitEvent(restingOrder, EventType.ACCEPTED);
+        cluster.setPartitioned(strategy, group.replicas(), true);
+        TraceRow order = sendOrder();
+        TraceRow replace = createRequest(Action.REPLACE, restingOrder.venue);
+        replace.origClientOrderId = restingOrder.clientOrderId;
+        replace.quantity = 2 * QUANTITY;
+        replace.price = RESTING_PRICE;
+        strategy.sendRequest(replace);
+        sendCancel(replace);
 
-        primary.setStageStalled(Stage.SEQUENCER, true);
-        trader.client.submitOrder(createOrder(2).setCreationTimeNs(creationTimeNs));
-        trader.client.submitOrder(createOrder(3));
-        trader.client.submitOrder(createOrder(4)
-                .setCreationTimeNs(creationTimeNs)
-                .setUserTag("tag")
-                .setSendDeadlineNs(Long.MAX_VALUE));
-        trader.client.replaceOrder("ALPHA", 5, restingId, 20, RESTING_PRICE, creationTimeNs);
-        cluster.runFor(Duration.ofMillis(40));
-        primary.setStageStalled(Stage.SEQUENCER, false);
-        trader.awaitIdle();
-        trader.client.submitOrder(createOrder(4).setUserTag("tag").setSendDeadlineNs(Long.MAX_VALUE));
-        trader.awaitIdle();
+        healPartitionAfter(Duration.ofMillis(1500));
+        awaitEvent(restingOrder, EventType.CANCELED);
 
-        assertThat(listOutcomeReasons(trader.events))
-                .containsExactly(
-                        Reason.ORDER_TOO_OLD,
-                        Reason.NONE,
-                        Reason.ORDER_TOO_OLD,
-                        Reason.ORDER_TOO_OLD,
-                        Reason.ORDER_TOO_OLD);
+        assertThat(List.of(awaitOutcome(order), awaitOutcome(replace))).allSatisfy(denial -> {
+            assertThat(denial.reason).isEqualTo(Reason.ORDER_TOO_OLD);
+            assertThat(denial.limitAmount).isEqualTo(900);
+            assertThat(denial.usedAmount).isBetween(1490L, 2100L);
+        });
+        assertArrivedOrders(restingOrder);
     }
 
     @Test
-    void lastingDelayOfTheUplinkCountsAsAge() {
+    void retryReturnsItsOriginalOutcomeAtAnyAge() {
         startUncheckedCluster();
-        for (GatewayNode replica : group.replicas()) {
-            cluster.getLink(strategy, replica).setDelayNs(Duration.ofSeconds(2).toNanos());
-        }
-        cluster.runFor(Duration.ofSeconds(9));
+        TraceRow ackedOrder = sendOrder();
+        awaitEvent(ackedOrder, EventType.ACCEPTED);
+        cluster.setPartitioned(strategy, group.replicas(), true);
+        strategy.sendRequest(ackedOrder);
+        TraceRow deniedOrder = sendOrder();
+        healPartitionAfter(Duration.ofMillis(1500));
+        Event denial = awaitOutcome(deniedOrder);
 
-        assertThat(awaitOutcome(sendOrder()).reason).isEqualTo(Reason.ORDER_TOO_OLD);
+        strategy.sendRequest(deniedOrder);
+        cluster.runUntil(strategy::isIdle);
+
+        assertThat(listEventTypes(ackedOrder)).containsExactly(EventType.ACKED, EventType.ACCEPTED, EventType.ACKED);
+        assertThat(listEvents(deniedOrder).get(1))
+                .usingRecursiveComparison()
+                .ignoringFields("sequence")
+                .isEqualTo(denial);
+        assertArrivedOrders(ackedOrder);
     }
 
-    private static List<Reason> listOutcomeReasons(List<Event> events) {
-        return events.stream()
-                .filter(event -> event.isOutcome() || event.type == EventType.ID_CONFLICT)
-                .map(event -> event.reason)
-                .toList();
+    @Test
+    void orderBelowTheMaximumAgeTrades() {
+        startUncheckedCluster();
+        cluster.setPartitioned(strategy, group.replicas(), true);
+        TraceRow order = sendOrder();
+
+        healPartitionAfter(Duration.ofMillis(850));
+
+        assertThat(awaitOutcome(order).type).isEqualTo(EventType.ACKED);
     }
 
-    private static NewOrder createOrder(long clientOrderId) {
-        return new NewOrder()
-                .setClientOrderId(clientOrderId)
-                .setVenue("ALPHA")
-                .setAccount(CachingTrader.ACCOUNT)
-                .setSymbol("AAA")
-                .setSide(Side.BUY)
-                .setQuantity(1)
-                .setPrice(RESTING_PRICE);
+    @Test
+    void orderThatASlowCommitWouldDelayBeyondOneSecondIsDenied() {
+        startUncheckedCluster();
+        cluster.setPartitioned(strategy, group.replicas(), true);
+        TraceRow order = sendOrder();
+
+        healPartitionAfter(Duration.ofMillis(920));
+
+        assertThat(awaitOutcome(order).reason).isEqualTo(Reason.ORDER_TOO_OLD);
+    }
+
+    @Test
+    void configuredSendDeadlineEndsThrottledOrdersAndCausesNoConflict() {
+        options.builder.strategies(List.of(
+                new StrategyConfiguration(1, List.of("ACCOUNT1"), 1, Optional.of(50)),
+                new StrategyConfiguration(2, List.of("ACCOUNT2"))));
+        startCluster("max_requests_per_second=100");
+        long deadlineNs = cluster.getTimeNs() + Duration.ofMillis(65).toNanos();
+        TraceRow lastOrder = Stream.generate(this::sendOrder).limit(30).toList().get(29);
+
+        awaitEvent(lastOrder, EventType.CANCELED);
+        strategy.sendRequest(lastOrder);
+        invariants.settleAndCheck();
+
+        assertThat(venue.listRows(LedgerRowType.NEW)).isNotEmpty().allMatch(row -> row.getTimeNs() < deadlineNs);
+        assertThat(listEventTypes(lastOrder)).containsExactly(EventType.ACKED, EventType.CANCELED, EventType.ACKED);
+        assertThat(listEvents(lastOrder).get(1).reason).isEqualTo(Reason.SEND_DEADLINE);
+    }
+
+    private void healPartitionAfter(Duration duration) {
+        cluster.runFor(duration);
+        cluster.setPartitioned(strategy, group.replicas(), false);
     }
 }
