@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The set of (strategy ID, account ID) pairs that may trade. */
@@ -45,8 +46,9 @@ public final class PermissionTable extends KeyedTable {
     }
 
     List<Permission> listPermissions(StrategyTable strategies, AccountTable accounts) {
-        List<Permission> former = strategies
-                .streamIds()
+        List<Permission> former = IntStream.range(1, strategies.getRowLimit())
+                .filter(strategyId -> strategies.isConfigured(strategyId)
+                        || strategies.isSet(strategyId, StrategyTable.LAST_SEQUENCE))
                 .filter(strategyId -> !strategies.isSet(strategyId, StrategyTable.HAS_KEPT_ACCOUNTS))
                 .mapToObj(strategyId -> new Permission(strategyId, ""))
                 .toList();

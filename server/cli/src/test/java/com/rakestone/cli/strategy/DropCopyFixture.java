@@ -42,12 +42,15 @@ final class DropCopyFixture implements ClusterListener {
     int tradingDay = ClusterOptions.FIRST_TRADING_DAY;
     boolean isPaused;
     DropCopyPrinter printer;
+    final StringWriter errors = new StringWriter();
 
     private final StringWriter output = new StringWriter();
+    private ClusterConfiguration configuration;
     private @Nullable DropCopy dropCopy;
 
     DropCopyFixture(long seed, ClusterOptions options) {
         cluster = new SimulatedCluster(seed, options);
+        configuration = cluster.getConfiguration();
         cluster.runUntilSettled();
         cluster.getStrategies().forEach(strategy -> strategy.kill());
         cluster.addListener(this);
@@ -77,13 +80,13 @@ final class DropCopyFixture implements ClusterListener {
 
     void startDropCopy() {
         stopDropCopy();
-        printer = new DropCopyPrinter(Set.of(ACCOUNT), new PrintWriter(output), new PrintWriter(new StringWriter()));
+        printer = new DropCopyPrinter(Set.of(ACCOUNT), new PrintWriter(output), new PrintWriter(errors));
         dropCopy = new DropCopy(
                 Set.of(ACCOUNT),
                 (strategyId, route) -> createClientOptions(Role.OBSERVER, strategyId, List.of(route)),
                 printer,
                 createContext("drop-copy"));
-        dropCopy.addStrategies(cluster.getConfiguration());
+        dropCopy.addStrategies(configuration);
         awaitDropCopy();
     }
 
@@ -178,7 +181,7 @@ final class DropCopyFixture implements ClusterListener {
     /** The drop copy does not get the new file. */
     void applyConfiguration(List<StrategyConfiguration> strategies, List<SessionConfiguration> sessions) {
         ClusterConfiguration base = cluster.getConfiguration();
-        cluster.setConfiguration(new ClusterConfiguration(
+        configuration = new ClusterConfiguration(
                 base.version(),
                 base.clusterId(),
                 base.keyDirectory(),
@@ -193,9 +196,13 @@ final class DropCopyFixture implements ClusterListener {
                 base.venues(),
                 sessions,
                 base.adminKeys(),
-                strategies));
+                strategies);
+        // The simulator's own nodes cannot lose a strategy.
+        if (strategies.size() == base.strategies().size()) {
+            cluster.setConfiguration(configuration);
+        }
         Operator operator = cluster.getOperator();
-        new ConfigurationChange(operator.createRequests(cluster.getConfiguration()), Set.of())
+        new ConfigurationChange(operator.createRequests(configuration), Set.of())
                 .applyChange(operator.createOrigin())
                 .forEach(GroupResult::requireDone);
     }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.client.GatewayClient;
 import com.rakestone.client.OrderCache;
+import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.config.Layout;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.HaltTarget;
@@ -21,6 +22,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DropCopyTest {
     private final ClusterOptions options = DropCopyFixture.createOptions();
@@ -160,6 +162,30 @@ class DropCopyTest {
         fixture.cluster.runFor(Duration.ofMillis(50));
 
         assertThat(cache.isHalted("ALPHA", ACCOUNT, "AAA")).isFalse();
+    }
+
+    @Test
+    void strategyThatWasRemovedAfterTheCloseIsReported() {
+        assertThat(copyDayOfRemovedStrategy().errors.toString()).contains("strategy 2", "its events are omitted");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a removed strategy cannot be observed in the current day",
+            withExceptions = AssertionError.class)
+    void strategyThatWasRemovedAfterTheCloseIsObserved() {
+        assertThat(listFills(copyDayOfRemovedStrategy())).containsExactly("FILLED 7");
+    }
+
+    private DropCopyFixture copyDayOfRemovedStrategy() {
+        options.builder.strategies(DropCopyFixture.createStrategies(List.of(ACCOUNT)));
+        DropCopyFixture fixture = new DropCopyFixture(1, options);
+        fixture.submitOrder(2, ACCOUNT, 7, CROSSING_PRICE);
+        fixture.closeDay();
+        ClusterConfiguration old = fixture.cluster.getConfiguration();
+        fixture.applyConfiguration(old.strategies().subList(0, 1), old.sessions());
+        fixture.startDropCopy();
+        return fixture;
     }
 
     private static void setAccountsOfSecondStrategy(DropCopyFixture fixture, String... accounts) {

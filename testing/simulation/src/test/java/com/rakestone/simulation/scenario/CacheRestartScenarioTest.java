@@ -11,6 +11,7 @@ import com.rakestone.simulation.cluster.GatewayNode;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a cache knows after its strategy or the whole group has restarted. Order 1 is working. */
 class CacheRestartScenarioTest extends ClusterScenario {
@@ -42,6 +43,19 @@ class CacheRestartScenarioTest extends ClusterScenario {
         venue.setPaused(false);
         cluster.runUntil(() -> trader.cache.findOrder(1).clientOrderId() == 4);
         assertThat(trader.cache.findOrder(1).pendingRequestCount()).isZero();
+    }
+
+    @Test
+    @ExpectedToFail(value = "a state image lacks the ID of a pending cancel", withExceptions = AssertionError.class)
+    void newCacheFindsAnOrderByItsPendingCancel() {
+        venue.setPaused(true);
+        trader.client.cancelOrder("ALPHA", 2, 1);
+        trader.awaitIdle();
+
+        trader.startClient(new OrderCache());
+        trader.awaitIdle();
+
+        assertThat(trader.cache.findOrder(2)).isNotNull();
     }
 
     /** The fill is in the last batch before the outage, and is delivered after it. */
