@@ -360,6 +360,49 @@ class SequenceRecoveryTest {
                 .containsExactly(version == Versions.V3);
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "after a reset, an order ends without its discarded fills if no answer has CumQty",
+            withExceptions = AssertionError.class)
+    void orderThatEndedBeforeAResetStaysReservedUntilItsFillsAreKnown() {
+        startResyncWithReset(Versions.V4);
+
+        link.receive(InboundType.CANCEL_REJECTED, 1, message -> {
+            addOrderState(message, VenueOrderStatus.CANCELED, Versions.V4);
+            message.reason = Reason.TOO_LATE;
+        });
+
+        assertThat(fixture.getExposure().workingNotional()).isPositive();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a venue's crash that refuses no connection is not recognized",
+            withExceptions = AssertionError.class)
+    void orderThatAVenueBehindAProxyMayHaveExecutedIsNotResent() {
+        startWithOrder(Versions.V4, ACCEPTED);
+        fixture.submitOrder(buy(2, 10, 20));
+        link.applyControl(SessionControlType.DISCONNECT);
+        answerLogon(LOGON, 21, 0);
+
+        link.receive(RESEND_REQUEST, 4);
+
+        assertThat(link.takeMessages()).doesNotContain("4 NEW_ORDER 2 resent");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a message whose MsgSeqNum is garbled at every resend blocks the session",
+            withExceptions = AssertionError.class)
+    void messageWithoutAReadableNumberIsPassedAtAResync() {
+        startWithOrder(Versions.V4, ACCEPTED);
+        IntStream.range(0, 5).forEach(count -> receiveGarbledMessage(0, 0));
+
+        fixture.applyCommand(new Command.ResyncSessions(1));
+
+        assertThat(receiveGarbledMessage(0, 0)).doesNotEndWith("RESEND_REQUEST 20");
+    }
+
     private static void addOrderState(InboundMessage message, VenueOrderStatus status, int version) {
         message.hasOrderState = version == Versions.V4;
         message.requestId.setId(EngineFixture.FIRST_DAY, 1, 1);
