@@ -43,6 +43,27 @@ class DayIdentityTest {
     }
 
     @Test
+    void observerResumesOnlyInTheOpeningInWhichItLoggedOn() {
+        DayScenario scenario = new DayScenario(Versions.V4);
+        EngineFixture fixture = scenario.fixture;
+        List.of(CORRECT_DAY, MISTYPED_DAY, CORRECT_DAY).forEach(scenario::rollDay);
+        fixture.getVenue(1).markDown();
+        fixture.applyEntry(prepareObserver(fixture, 0));
+        long instanceNumber =
+                fixture.output.logons.get(fixture.output.logons.size() - 1).instanceNumber();
+
+        fixture.failOver();
+        assertThat(isAccepted(fixture, prepareObserver(fixture, 1).instanceNumber(instanceNumber)))
+                .isTrue();
+
+        fixture.getVenue(1).reconcileSession(3);
+        List.of(MISTYPED_DAY, CORRECT_DAY).forEach(scenario::rollDay);
+        fixture.submitOrder(buy(1, 10, 20));
+        assertThat(isAccepted(fixture, prepareObserver(fixture, 1).instanceNumber(instanceNumber)))
+                .isFalse();
+    }
+
+    @Test
     void instanceOfEarlierOpeningCannotResume() {
         DayScenario scenario = new DayScenario(Versions.V4);
         EngineFixture fixture = scenario.fixture;

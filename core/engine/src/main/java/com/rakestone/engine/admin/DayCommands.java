@@ -180,7 +180,9 @@ final class DayCommands {
         boolean hasUsedIds = hasTraded || state.lostIds.hasIds(endedDay);
         if (endedDay != 0 && (hasUsedIds || !(isCorrection || dates.canStayAvailable(endedDay)))) {
             state.usedDays.addId(endedDay);
-        } else if (state.group.isActive(Rule.REOPENED_DATE_SEQUENCES)) {
+        } else if (state.group.isActive(Rule.REOPENED_DATE_SEQUENCES) && endedDay != 0) {
+            long openingCount = state.dates.getValue(endedDay, DateTable.FORMER_OPENING_COUNT) + 1;
+            state.dates.raiseValue(endedDay, DateTable.FORMER_OPENING_COUNT, openingCount);
             for (int strategyId = 1; strategyId < state.strategies.getRowLimit(); strategyId++) {
                 long lastSequence = state.strategies.get(strategyId, StrategyTable.LAST_SEQUENCE);
                 state.dates.raiseValue(endedDay, DateTable.FORMER_LAST_SEQUENCE, lastSequence);

@@ -11,6 +11,9 @@ public final class DateTable extends KeyedTable {
     /** The highest event sequence of any strategy in the date's earlier openings. */
     public static final Column FORMER_LAST_SEQUENCE = LAYOUT.addLong("former_last_sequence");
 
+    /** The number of those openings. */
+    public static final Column FORMER_OPENING_COUNT = LAYOUT.addLong("former_opening_count");
+
     /** In a mistyped date: the trading day that continues its filled notional. */
     private static final Column CORRECTED_DAY = LAYOUT.addBits("corrected_day", Integer.SIZE);
 

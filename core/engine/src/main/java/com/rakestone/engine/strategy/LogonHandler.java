@@ -70,12 +70,12 @@ public final class LogonHandler {
                     entry.connectionToken(),
                     entry.strategyId(),
                     0,
-                    entry.instanceNumber(),
+                    getObserverNumber(entry) == 0 ? entry.instanceNumber() : getObserverNumber(entry),
                     strategies.get(entry.strategyId(), StrategyTable.PREVIOUS_LAST_SEQUENCE),
                     strategies.get(entry.strategyId(), StrategyTable.PREVIOUS_HIGHEST_CLIENT_ORDER_ID),
                     state.group.getInt(GroupTable.PREVIOUS_TRADING_DAY)));
         } else if (entry.flags().observer()) {
-            acceptLogon(entry, 0, 0);
+            acceptLogon(entry, 0, getObserverNumber(entry));
         } else if (checkInstance(entry)) {
             int strategyId = entry.strategyId();
             startLogon(strategyId, entry);
@@ -208,12 +208,18 @@ public final class LogonHandler {
                 && entry.instanceId() == strategies.get(entry.strategyId(), StrategyTable.INSTANCE_ID);
     }
 
+    /** An observer is no instance, so its instance number identifies the date's opening. It is 0 for the first. */
+    private long getObserverNumber(LogonEntryDecoder entry) {
+        return entry.flags().observer() ? state.dates.getValue(getLogonDay(entry), DateTable.FORMER_OPENING_COUNT) : 0;
+    }
+
     /** Each opening of a date restarts its sequences, and a resume point does not state its opening. */
     private boolean checkOpening(LogonEntryDecoder entry) {
         long formerSequence = state.dates.getValue(getLogonDay(entry), DateTable.FORMER_LAST_SEQUENCE);
         return entry.lastSequence() <= 0
                 || entry.lastSequence() > formerSequence
                 || (entry.flags().stateImage() && !entry.flags().executionHistory())
+                || (entry.instanceNumber() != 0 && entry.instanceNumber() == getObserverNumber(entry))
                 || isCurrentInstance(entry)
                 || refuseLogon(
                         entry,
