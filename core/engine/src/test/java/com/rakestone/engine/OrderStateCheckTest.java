@@ -12,11 +12,13 @@ import static com.rakestone.protocol.sbe.InboundType.REPLACED;
 import static com.rakestone.protocol.sbe.InboundType.RESTATED;
 import static com.rakestone.protocol.sbe.VenueOrderStatus.WORKING;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.rakestone.engine.api.Alarm;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.engine.api.ResultData;
+import com.rakestone.engine.api.UnsupportedJournalException;
 import com.rakestone.protocol.InboundMessage;
 import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.InboundType;
@@ -317,6 +319,12 @@ class OrderStateCheckTest {
         venue.sendFill(1, 1, 60, 60, 40);
         venue.sendReport(BUSTED, 1, WORKING, 0, 100, venue.setTerms(2, 1, 60));
         assertDisputed(2000, "CANCEL 0 of 1");
+    }
+
+    @Test
+    void version3LacksTheEntry() {
+        assertThatThrownBy(() -> new ReportingVenue(Versions.V3).sendReport(ACCEPTED, 1, WORKING, 0, 1))
+                .isInstanceOf(UnsupportedJournalException.class);
     }
 
     @Test

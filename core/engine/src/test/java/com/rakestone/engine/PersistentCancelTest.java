@@ -253,6 +253,15 @@ class PersistentCancelTest {
     }
 
     @Test
+    void killNamesTheConfirmedVersionIfAReplaceStaysPending() {
+        fixture.replaceOrder(buy(2, 20, 20), 1);
+        venue.sendReport(InboundType.STATUS, 2, PENDING_REPLACE, 0, 10);
+        fixture.applyCommand(new Command.Kill(HaltTarget.FIRM));
+        assertEvents(venue.rejectCancel(REJECTED, Reason.UNKNOWN_ORDER));
+        assertThat(venue.passTimeouts(2)).containsExactly(GATEWAY_CANCEL);
+    }
+
+    @Test
     void messageRejectFindsARequestWhoseSlotALaterAnswerHasConfirmed() {
         long slot = venue.link.queue.getNextSlot();
         fixture.submitOrder(buy(2, 10, 20));

@@ -143,10 +143,17 @@ final class LostRequests {
                 return retries.expireCancel(sessionId, sentRequest, mayProbe);
             }
             slots.repeatCancel(sessionId, sentRequest);
-        } else if (!hasPersistentCancels || !sentRequests.isSet(sentRequest, SentRequestTable.HAS_REPORT)) {
+        } else if (!hasPersistentCancels || !mayStayPending(sentRequest)) {
             cancelOrder(sentRequest);
         }
         return false;
+    }
+
+    /** A replace must not delay a cancel forever, which names it until it is presumed lost. */
+    private boolean mayStayPending(int sentRequest) {
+        return sentRequests.isSet(sentRequest, SentRequestTable.HAS_REPORT)
+                && (sentRequests.getKind(sentRequest) == RequestTable.NEW
+                        || orders.isCancelable(sentRequests.getOrder(sentRequest)));
     }
 
     /** The order of the request has finished at the venue. */
