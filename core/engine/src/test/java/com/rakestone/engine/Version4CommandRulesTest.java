@@ -155,13 +155,7 @@ class Version4CommandRulesTest {
     void bustOfAReleasedAccountAwaitsItsTransfer() {
         TestOrder order = fixture.openOrder(buy(1, 10, 20));
         venue.fillOrder(order, 10, 20);
-        closeDay();
-        fixture.applyCommand(new Command.ApplyTopology(buildTopology(
-                TOPOLOGY.routes().stream()
-                        .filter(route -> !route.account().equals("MAIN"))
-                        .toList(),
-                "MAIN",
-                "OTHER")));
+        releaseAccount();
 
         venue.bustFill(order, 4, 20);
         fixture.applyCommand(new Command.ClearBreaks());
@@ -176,6 +170,19 @@ class Version4CommandRulesTest {
         }
         assertThat(fixture.getExposure().positions().get(0).position()).isEqualTo(6);
         assertThat(fixture.getActiveAlarms()).doesNotContain(Alarm.Kind.MOVED_ACCOUNT_EXECUTION);
+    }
+
+    @Test
+    void everyTransferIdIsAValidCommandId() {
+        TestOrder order = fixture.openOrder(buy(1, 1000, 20));
+        venue.fillOrder(order, 1000, 20);
+        releaseAccount();
+
+        LongStream.rangeClosed(1, 32).forEach(quantity -> venue.bustFill(order, quantity, 20));
+
+        assertThat(getGroupState().movedExecutions())
+                .hasSize(isVersion4 ? 32 : 0)
+                .allMatch(execution -> execution.transferId() > 0);
     }
 
     @Test
@@ -255,6 +262,16 @@ class Version4CommandRulesTest {
     private void assertRetry(long commandId, Command command, Command retry) {
         assertThat(fixture.sendCommand(commandId, command).status()).isEqualTo(CommandResult.Status.APPLIED);
         assertThat(fixture.sendCommand(commandId, retry).isRetry()).isEqualTo(isVersion4);
+    }
+
+    private void releaseAccount() {
+        closeDay();
+        fixture.applyCommand(new Command.ApplyTopology(buildTopology(
+                TOPOLOGY.routes().stream()
+                        .filter(route -> !route.account().equals("MAIN"))
+                        .toList(),
+                "MAIN",
+                "OTHER")));
     }
 
     private void closeDay() {

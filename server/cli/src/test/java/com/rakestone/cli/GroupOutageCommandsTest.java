@@ -86,6 +86,27 @@ class GroupOutageCommandsTest extends ClusterTestBase {
     }
 
     @Test
+    @Order(2)
+    void runningFeedFailsOnceItsFileOmitsAGroup() throws IOException, InterruptedException {
+        Path pipe = createPipe("outdated.pipe");
+        CompletableFuture<CommandRun> feed =
+                CompletableFuture.supplyAsync(() -> run("symbols feed --interval 0.05", pipe));
+
+        try (PrintWriter prices = new PrintWriter(Files.newOutputStream(pipe), true, StandardCharsets.UTF_8);
+                AdminClient client = AdminClient.open(cluster.getConfiguration(), AdminRole.OPERATE)) {
+            awaitPrice(prices, client, 1, "SYM3");
+            client.execute(1, new Command.RegisterGroup(3), TIMEOUT).requireDone();
+            await().pollInSameThread().atMost(TIMEOUT).until(() -> {
+                prices.println("SYM3,50");
+                return feed.isDone();
+            });
+            client.execute(1, new Command.UnregisterGroup(3), TIMEOUT).requireDone();
+        }
+
+        feed.join().expectErrorLine(ExitCodes.REFUSED, "the journal lists group 3");
+    }
+
+    @Test
     @Order(3)
     void resumeOfADisconnectedVenueDoesNotReportSuccess() {
         killNodes("venue");
@@ -101,9 +122,7 @@ class GroupOutageCommandsTest extends ClusterTestBase {
     @Test
     @Order(4)
     void feedServesTheOtherGroupAndSymbolsThatAreAddedLater() throws IOException, InterruptedException {
-        Path pipe = directory.resolve("prices.pipe");
-        assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor())
-                .isZero();
+        Path pipe = createPipe("prices.pipe");
         Path symbolsFile = writeFile("added.csv", "symbol,reference_price,tick_size,lot_size\nADDED,100,0.01,1\n");
         List<LocalNode> stoppedNodes = killNodes("gateway-2-");
         CompletableFuture<CommandRun> feed =
@@ -123,6 +142,13 @@ class GroupOutageCommandsTest extends ClusterTestBase {
         assertThat(feed.join().errors())
                 .contains("group 2 lacks 1 symbols", "expected at most 256 characters", "'SYM1,5'; the input ended");
         assertThat(run("symbols show --symbol SYM1").output()).containsPattern("1 +SYM1 +50 ");
+    }
+
+    private Path createPipe(String name) throws IOException, InterruptedException {
+        Path pipe = directory.resolve(name);
+        assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor())
+                .isZero();
+        return pipe;
     }
 
     private void awaitPrice(PrintWriter prices, AdminClient client, int groupId, String symbol) {

@@ -14,6 +14,9 @@ import java.util.stream.LongStream;
 public final class MovedExecutionTable extends KeyedTable {
     public static final int MAX_ROW_COUNT = 16_384;
 
+    /** A transfer ID serves as a command ID, which must be positive, and exact as a double. */
+    private static final int TRANSFER_ID_BITS = 52;
+
     private static final RowLayout LAYOUT = createKeyedLayout();
 
     public static final Column TRANSFER_ID = KEY;
@@ -30,8 +33,9 @@ public final class MovedExecutionTable extends KeyedTable {
         if (size() == MAX_ROW_COUNT) {
             return false;
         }
-        long transferId = LongStream.of(report.sessionId, report.tradingDay, report.executionId, positionChange)
+        long hash = LongStream.of(report.sessionId, report.tradingDay, report.executionId, report.price, positionChange)
                 .reduce(0, Hashes::combineHash);
+        long transferId = 1 + (hash >>> (Long.SIZE - TRANSFER_ID_BITS));
         while (findRow(0, transferId) != NO_ROW) {
             transferId++;
         }

@@ -4,9 +4,12 @@ import com.rakestone.admin.AdminException;
 import com.rakestone.admin.GroupRequests;
 import com.rakestone.admin.Outcome;
 import com.rakestone.cli.ExitCodes;
+import com.rakestone.config.GroupConfiguration;
 import com.rakestone.engine.api.Command;
+import com.rakestone.engine.api.EngineSummary;
 import com.rakestone.engine.api.ResultData;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -17,6 +20,9 @@ import java.util.function.Consumer;
 
 /** Sends a feed's prices to one group, on a thread of its own, so that a group that is down delays no other. */
 final class GroupFeed {
+    /** A frozen replica delays one update by this long. The next one asks another replica. */
+    private static final Duration STATUS_TIMEOUT = Duration.ofMillis(700);
+
     private final int groupId;
     private final Duration interval;
     private final Consumer<String> warningPrinter;
@@ -27,7 +33,7 @@ final class GroupFeed {
 
     private volatile boolean isAnswering = true;
     private long updateCount;
-    private boolean isFileChecked;
+    private int statusReplicaId;
 
     GroupFeed(int groupId, Duration interval, Consumer<String> warningPrinter) {
         this.groupId = groupId;
@@ -103,12 +109,7 @@ final class GroupFeed {
     }
 
     private void requireCurrentFile(GroupRequests requests) {
-        if (isFileChecked) {
-            return;
-        }
-        for (int otherId : requests.executeStep(groupId, new Command.QueryGroupState())
-                .getData(ResultData.GroupState.class)
-                .registeredGroupIds()) {
+        for (int otherId : listRegisteredGroupIds(requests)) {
             if (requests.configuration().groups().stream().noneMatch(group -> group.id() == otherId)) {
                 throw new AdminException(
                         Outcome.REFUSED,
@@ -116,6 +117,21 @@ final class GroupFeed {
                                 + ", but the configuration file omits it; repeat the command with the current file");
             }
         }
-        isFileChecked = true;
+    }
+
+    /** The first update reads the journal. Later ones read a replica's status, which does not list the whole topology. */
+    private List<Integer> listRegisteredGroupIds(GroupRequests requests) {
+        if (updateCount == 0) {
+            return requests.executeStep(groupId, new Command.QueryGroupState())
+                    .getData(ResultData.GroupState.class)
+                    .registeredGroupIds();
+        }
+        Optional<EngineSummary> engine = requests.client()
+                .getReplicaStatus(groupId, statusReplicaId, STATUS_TIMEOUT)
+                .findCurrentEngine();
+        if (engine.isEmpty()) {
+            statusReplicaId = (statusReplicaId + 1) % GroupConfiguration.REPLICA_COUNT;
+        }
+        return engine.map(EngineSummary::registeredGroupIds).orElse(List.of());
     }
 }
