@@ -13,9 +13,11 @@ import com.rakestone.protocol.reference.SymbolDefinition;
 import com.rakestone.protocol.sbe.Reason;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SharedMemoryBoundsTest {
     private static final int GROUP_COUNT = 250;
@@ -25,9 +27,7 @@ class SharedMemoryBoundsTest {
     @ParameterizedTest
     @ValueSource(ints = {Versions.V3, Versions.V4})
     void positionsOfSharedAccountsHaveALowerCapacity(int version) {
-        List<Integer> groupIds = IntStream.rangeClosed(1, GROUP_COUNT).boxed().toList();
-        EngineFixture home = new EngineFixture(GroupsFixture.createTopology(GroupsFixture.HOME, groupIds), version);
-        home.applyCommand(createSymbols(SHARED_CAPACITY + 1));
+        EngineFixture home = createHomeGroup(version);
         home.applyCommand(createPositions(SHARED_CAPACITY));
 
         Event outcome = home.submitOrder(buy(1, 1, 20));
@@ -53,6 +53,24 @@ class SharedMemoryBoundsTest {
 
         assertThat(home.engine.getAllocationOutbox().getLastNumber(2) - messageCount)
                 .isBetween(minPollCount, maxPollCount);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Before version 4, shared positions can exceed what the heap estimate covers",
+            withExceptions = AssertionError.class)
+    void version3RefusesSharedPositionsBeyondTheHeapEstimate() {
+        EngineFixture home = createHomeGroup(Versions.V3);
+
+        assertThat(home.sendCommand(createPositions(SHARED_CAPACITY + 1)).detail())
+                .contains("maxPositions");
+    }
+
+    private static EngineFixture createHomeGroup(int version) {
+        List<Integer> groupIds = IntStream.rangeClosed(1, GROUP_COUNT).boxed().toList();
+        EngineFixture home = new EngineFixture(GroupsFixture.createTopology(GroupsFixture.HOME, groupIds), version);
+        home.applyCommand(createSymbols(SHARED_CAPACITY + 1));
+        return home;
     }
 
     private static void advanceSeconds(GroupsFixture groups, int seconds) {

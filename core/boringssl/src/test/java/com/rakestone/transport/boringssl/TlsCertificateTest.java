@@ -6,6 +6,7 @@ import static com.rakestone.transport.boringssl.TlsFixture.NOW;
 import static com.rakestone.transport.boringssl.TlsFixture.OTHER_AUTHORITY;
 import static com.rakestone.transport.boringssl.TlsFixture.writeFile;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.rakestone.certificates.PemPair;
@@ -104,6 +105,19 @@ rA==
     @AfterEach
     void closeFixture() {
         fixture.close();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A clock beyond its certificate's expiry keeps a gateway out of its group",
+            withExceptions = AssertionError.class)
+    void nodeWhoseClockIsAheadStarts() {
+        fixture.writePair(AUTHORITY.issueCertificate("server", List.of(HOST), NOW.minus(Duration.ofDays(400))));
+        TrustedAuthorities authorities = TrustedAuthorities.createForNode(fixture.caFile, fixture.warnings::add);
+
+        assertThatCode(() -> TlsCertificate.loadForServer(
+                        fixture.certificateFile, fixture.keyFile, List.of(HOST), authorities, fixture.warnings::add))
+                .doesNotThrowAnyException();
     }
 
     @Test

@@ -5,12 +5,33 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.rakestone.storage.StorageFixture;
 import com.rakestone.storage.StorageOptions;
 import com.rakestone.storage.TestBatch;
+import com.rakestone.storage.disk.Disk;
 import com.rakestone.storage.memory.MemoryDisk;
+import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class StalledArchiveTest {
+    @Test
+    @ExpectedToFail(
+            value = "A start waits for an archive volume that does not answer",
+            withExceptions = AssertionError.class)
+    void startDoesNotQueryTheArchiveVolume() {
+        MemoryDisk archiveDisk = new MemoryDisk();
+        List<String> calls = new ArrayList<>();
+        Disk recordingDisk = (Disk) Proxy.newProxyInstance(
+                Disk.class.getClassLoader(), new Class<?>[] {Disk.class}, (proxy, method, arguments) -> {
+                    calls.add(method.getName());
+                    return method.invoke(archiveDisk, arguments);
+                });
+
+        new StorageFixture(new MemoryDisk(), recordingDisk, StorageOptions.small()).close();
+
+        assertThat(calls).doesNotContain("getFreeBytes");
+    }
+
     @Test
     void journalContinuesWithoutTheArchiveVolumeAndLosesNoEntry() {
         MemoryDisk archiveDisk = new MemoryDisk();

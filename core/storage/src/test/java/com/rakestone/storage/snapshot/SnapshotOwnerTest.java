@@ -22,6 +22,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SnapshotOwnerTest {
     private static final ReplicaIdentity OTHER_GROUP = new ReplicaIdentity(0xC1, 7, 2);
@@ -88,6 +89,19 @@ class SnapshotOwnerTest {
         copySnapshot();
 
         assertThatThrownBy(() -> openStorage(StorageFixture.IDENTITY)).hasMessageContaining("names no group");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Another group's snapshot from a release before 0.4.0 is accepted beside a damaged journal",
+            withExceptions = AssertionError.class)
+    void releasedManifestOfAnotherGroupIsRefusedBesideADamagedJournal() throws IOException {
+        removeOwner();
+        Storage.format(disk, OTHER_GROUP, StorageOptions.small());
+        disk.list("journal-").forEach(disk::delete);
+        copySnapshot();
+
+        assertThatThrownBy(() -> openStorage(OTHER_GROUP)).hasMessageContaining("names no group");
     }
 
     private void copySnapshot() throws IOException {
