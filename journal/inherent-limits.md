@@ -1,25 +1,33 @@
-# Limits that no change to the gateway removes
+# Limits of the design
+
+Reviewed independently, by reading.
 
 Each row is a case in which the gateway does less than a literal reading of a promise. The arguments are from reading the design. A case that still breaks a promise is
-also among the README's known issues.
+also among the README's known issues. Not every limit is inherent: a row says so if it is a choice, or if a fix is possible and not built.
 
 | Case | Argument | Breaks a promise |
 |---|---|---|
-| A limit cut, a band or rate rise, loaded positions, a bust or a fill outside the band puts an account over a limit | None of these is an order that the gateway can refuse. It denies every order that adds to the excess. | No order does |
+| A limit cut, a band or rate rise, loaded positions or a bust puts an account over a limit | None of these is an order that the gateway can refuse. It denies every order that adds to the excess, and leaves the working ones. | No order does |
+| A sell fills above its band's top and takes the filled notional over the limit | A sell has no highest price, so no finite reservation covers it. The gateway reserves the band's top. Here an acked order causes the excess. | 3 |
 | A partitioned `per-venue` group keeps its allocation after a limit cut | The group cannot learn of the cut. An expiring allocation would end that, but would stop the group's trading in every partition, against promise 5. The command reports `PENDING`. | 3, for the new limit |
 | Another group acks an order just after a bust | See [allocations](allocations.md#a-bust-in-another-group). | 3 |
 | After a delay, a venue receives more than the rate limit in one second | Acked orders would have to wait or be canceled. Pacing them is possible, and is not built. | The rate limit, at the venue |
-| An acked order ends unsent after 3 s of outage or at a halt | Sending it later would trade a stale order, and a halt must stop it. The strategy gets a final event, and `send_deadline_ms = 0` turns the deadline off. | No: at most once holds |
-| An ID's scope is one group and one day | Groups share no journal, so a check across them would put a round trip on each order. Outcomes are stored for a day. | 2, if a strategy reuses an ID at another venue or retries after the roll |
-| A `per-venue` order that fits is denied with `ALLOCATION_UNAVAILABLE` | The wait for another group is bounded by promise 5, which allows a refusal. | No |
-| A divergent primary acks for up to 250 ms | Detecting it before each ack needs a standby to apply the entry first. Memory faults are outside the fault model. | No |
+| In the second around a change of a strategy's rate shares, each group can apply its larger share | Lowering shares a second before raising others is possible, and is not built. No test shows it. | None of the five; a strategy's own rate limit |
+| An acked order ends unsent at a halt | A halt must stop it. The strategy gets a final event. | No |
+| An acked order ends unsent after 3 s of outage | A choice of default: sending it later would trade a stale order. The strategy gets a final event, and `send_deadline_ms = 0` turns the deadline off. | Exactly once. Promise 2, at most once, holds |
+| An ID's scope is one group and one day | Groups share no journal, so a check across them would put a round trip on each order. The day is a choice that lets strategies restart their IDs: the previous day's events are stored, and a check against them is not built. | 2 and 5, if a strategy reuses an ID in another group, or a new instance retries after the roll |
+| A retry whose symbol or account collides with the original's gets the original outcome instead of `ID_CONFLICT` | Only for an outcome that version 1 stored on the same day, whose fingerprint has 31 bits of each name's hash. Nothing is sent twice. | None of the five; the documented conflict check |
+| A `per-venue` order that fits is denied with `ALLOCATION_UNAVAILABLE` | Promise 5 allows a refusal only during a failover, for one second. This one also follows a slow transfer with every group reachable, and lasts throughout a partition. In a partition, promise 3 forces it. Otherwise it is the cost of [the 200 ms wait limit](allocations.md#the-wait-limit). | 5, outside a failover |
+| A divergent primary acks for up to 250 ms, plus a standby's lag | Detecting it before each ack is possible if a standby applies the entry first, at a cost in latency, and is not built. The cause is a memory fault or a nondeterministic bug, neither of which is in the fault model. | No |
 | Two or three disks are rolled back, or `force-join` drops a peer, and an entry that no venue saw is lost undetected | No surviving party has the entry. Outside the fault model. | No |
-| A venue loses its ledger | The venue is the only record of an arrival. Outside the fault model. | No |
-| Two overlapping crashes with `durability = "memory"` | The setting trades exactly this for latency, and is off by default. | No |
-| With one host down, a reboot of a second stops the group | A rebooted replica cannot prove that its disk is current, and a vote from an old disk could lose acked orders. With FIX, no command can cancel orders meanwhile. | 5, as only one replica is in service |
-| After two or three reboots, an unreachable venue blocks logons until `accept-journal` | Only the venues can show that the disks are old. Trading without that could send an ID twice. | 5, until an operator acts |
-| Two replicas with damage, or different digests, stop the group | More than one lost disk is outside the fault model, and two digests have no majority. | No |
-| Clients of 0.1.0 and 0.2.0 misjudge an order's age after a suspension | Their frames lack the information. | Only with those clients |
-| The HTTP port shows roles, rates and halt scopes without a key, and an observer key reads all of its strategy's accounts | Both are documented scopes of access, and neither permits a change. | No |
+| A venue loses its ledger | Only the venue knows of an arrival that it has not reported. Outside the fault model. The simulated venue syncs in the background, so a power loss suffices there; syncing before each report is possible, and is not built. | No |
+| Two overlapping crashes with `durability = "memory"` | The setting trades exactly this for latency, and is off by default. The group stops until `force-join`, which can lose acked orders. | 1 and 5, only with that setting |
+| With one host down, a reboot of a second stops the group | A choice: a rebooted replica cannot prove that its disk is current, and a vote from an old disk could lose acked orders. A design that trusts a synced disk would continue. `trust_disk_after_reboot` does so if the venues agree, but is off by default and inconclusive with FIX. With FIX, no command can cancel orders meanwhile; one with its own logon is not built. | 5, although two intact replicas run |
+| After two or three reboots, an unreachable venue blocks logons until `accept-journal` | A choice: only the venues can show that the disks are old, and trading on old disks could send an ID twice. So reboots, which the fault model covers, stop trading to detect a rollback, which it excludes. A restored `per-venue` group has no override. | 5, until the venue returns or an operator acts |
+| Two replicas with damage, or different digests, stop the group | More than one lost disk is outside the fault model, and two digests have no majority. Repairing damaged entries from a complete third replica is possible, and is [not built](recovery.md). | No |
+| Clients of 0.1.0 and 0.2.0 misjudge an order's age after a suspension, and 0.1.0 replays only one group's previous day | Their frames lack the age, and the replay ends in the client. Upgrading the client removes both. | The maximum order age, and 4 for the replay; only with those clients |
+| The HTTP port shows roles, rates and halt scopes without a key, and an observer key reads all of its strategy's accounts | Both are documented scopes of access, and neither permits a change. Narrower ones are possible, and are not built. | No |
 | A FIX venue keeps a frozen host's logon | See [the frozen primary](bugs/fix-frozen-primary.md). | 5 |
-| A FIX venue's reset discards a bust | See [discarded reports](bugs/fix-reset-discards-reports.md). | 1 |
+| A FIX venue's reset discards a bust | See [discarded reports](bugs/fix-reset-discards-reports.md). | 1, and 3 through the wrong position |
+| A date that was mistyped too early is corrected without `--correct-date` | Its commands equal those of a roll. See [the correction](bugs/correction-to-later-date.md). | 3 |
+| More than 4,096 FIX executions await a search of the event history | The queue is bounded, so a further one raises a venue break, and may be booked twice or not at all. Pausing the session's input instead is possible, and is not built. | 1 and 3 |

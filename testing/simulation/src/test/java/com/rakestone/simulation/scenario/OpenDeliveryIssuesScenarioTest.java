@@ -45,7 +45,8 @@ class OpenDeliveryIssuesScenarioTest extends ClusterScenario {
         group.listPeers(standbyB).forEach(GatewayNode::start);
         cluster.runFor(Duration.ofSeconds(5));
 
-        assertThat(group.findPrimary().map(node -> node.getEngine().getExposure("ACCOUNT1").workingNotional()))
+        assertThat(group.findPrimary()
+                        .map(node -> node.getEngine().getExposure("ACCOUNT1").workingNotional()))
                 .as("the primary's workingNotional")
                 .contains(QUANTITY * RESTING_PRICE);
     }

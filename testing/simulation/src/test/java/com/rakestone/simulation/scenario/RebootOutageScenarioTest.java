@@ -14,7 +14,9 @@ class RebootOutageScenarioTest extends ClusterScenario {
     private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(5);
 
     @Test
-    @ExpectedToFail(value = "a rebooted replica votes only after both peers answer", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "a rebooted replica votes only after both peers answer",
+            withExceptions = AssertionError.class)
     void twoReplicasTradeAfterOneRebootsWhileTheThirdIsDown() {
         startUncheckedCluster();
         standbyB.losePower();
@@ -25,7 +27,9 @@ class RebootOutageScenarioTest extends ClusterScenario {
     }
 
     @Test
-    @ExpectedToFail(value = "after a cold start, every venue must confirm the journal", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "after a cold start, every venue must confirm the journal",
+            withExceptions = AssertionError.class)
     void reachableVenueTradesAfterAllHostsRebootWhileAnotherIsUnreachable() {
         startUncheckedCluster();
         cluster.setPartitioned(otherVenue, group.replicas(), true);
