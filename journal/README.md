@@ -1,6 +1,7 @@
 # Design decisions
 
-Each entry gives the problem, the options with their measurements, and what failed. [Open faults](open-faults.md) lists what is still wrong.
+Each entry gives the problem, the options with their measurements, and what failed. [Open faults](open-faults.md) lists what is still wrong,
+[limits of the design](inherent-limits.md) what cannot be fixed, and [missed targets](missed-targets.md) what is slower than intended. `bugs/` has one file for each bug that was fixed.
 
 ## Replication and failover
 

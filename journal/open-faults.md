@@ -1,141 +1,152 @@
 # Open faults
 
-## Found by running the manual's procedures
+The README's known issues, with their tests. Each test has `@ExpectedToFail`. [Limits of the design](inherent-limits.md) says which cannot be fixed,
+and [missed targets](missed-targets.md) has the speed targets.
 
-Each was seen once. None lost or repeated an order.
+## Lost or doubled executions and orders
 
-- `demo` broke the one-second limit on commit 847b798, on a machine that other work had saturated. At its lowest rate of 500 requests/s the
-  median to the venue was 200 ms. The takeover after the kill was reported after 11,254 ms, and 451 waits exceeded one second, by up to
-  2,469 ms. Lack of CPU or disk capacity is the likely cause, but the logs were not kept.
-- `tools/promise-check` at 2,000 requests/s, at a load average of about 60 on 32 vCPUs, had waits of up to 2,672 ms, and the orders in them were denied as too old.
-  The first began 11 s after a primary was wiped, with no takeover or warning in the logs. Every other check passed. The cause is not established.
+| Fault | Test |
+|---|---|
+| A FIX venue's sequence reset discards a bust or correction that it made while disconnected. The position stays wrong, with an alarm. | `SequenceRecoveryTest.bustBetweenTheLogoutAndAScheduledResetIsBooked` |
+| After a reset, a FIX order whose cancel is answered without CumQty ends without its discarded fills, with an alarm. | `SequenceRecoveryTest.orderThatEndedBeforeAResetStaysReservedUntilItsFillsAreKnown` |
+| With `sequence_reset = "logon"`, a deposed primary's delayed reset is a venue break that discards unread reports. | `FixScenarioTest.delayedResetLosesNoReport` |
+| A FIX venue behind a proxy that crashes between executing an order and storing its number gets that order again, with PossDupFlag. | `SequenceRecoveryTest.orderThatAVenueBehindAProxyMayHaveExecutedIsNotResent` |
+| While 4,096 FIX executions await a search of the history, a further one is a venue break, and may be booked twice or not at all. | `HeldExecutionOverflowTest.executionBeyondTheQueuesCapacityIsBooked` |
+| A FIX execution without Account, of an order from before the previous trading day, is a venue break and is not booked. | `ExecutionByOrderTest.fillWithoutAccountOfAnOrderThatTheHistoryLacksIsBooked` |
+| An earlier day's fill or bust that arrives after a `positions load` which includes it is counted twice. | `OpenCommandIssuesTest.bustThatALoadedPositionIncludesIsCountedOnce` |
+| A new client instance's retry after the day has rolled trades again, as does an ID that is reused in another group. | `OpenDeliveryIssuesScenarioTest.newInstancesRetryAfterADayRollDoesNotReachTheVenue`, `OpenLimitIssuesTest.idThatAnotherGroupHasAckedIsNotAckedAgain` |
+| A late `order --id` retry without `--day` trades again if its account has moved to a new group and the former one is down or removed. | `FormerGroupOutageTest.retryWithoutDayIsNotSent` |
+| After `force-join`, the absent peer and a moved replica's old process can form a second quorum. | `ReplacementTest.absentPeerAndOldProcessElectNoPrimaryAfterAForcedJoin` |
+| With `durability = "memory"`, two overlapping crashes stop the group until `force-join`, which can lose acked orders. | `OpenDeliveryIssuesScenarioTest.ackedOrderIsServedAfterTwoCrashesWithMemoryDurability` |
+| Another group's snapshot from a release before 0.4.0 is accepted if the journal beside it is damaged. | `SnapshotOwnerTest.releasedManifestOfAnotherGroupIsRefusedBesideADamagedJournal` |
+| Damage in a segment that a snapshot covers is not repaired, and leaves a gap in that replica's archives. | `SegmentRetentionTest.damagedSegmentOfAnEarlierProcessLeavesNoGap` |
 
-## Found by the final promise check
+## Restores
 
-With no idle CPU time, orders waited up to 1,767 ms just after all three replicas had restarted, and the primary changed five times in 5 s.
-[promise-check.md](promise-check.md#the-failed-run) has the run. Handovers to a busy standby are now delayed, but on four vCPUs the limit is [also broken without them](handovers.md#every-run). The last check on separate machines predates the latest FIX, logon and open-notional fixes.
+| Fault | Test |
+|---|---|
+| A FIX restore recovers no fill from before the venue's last sequence reset. | `LostFixOrderTest.fillBeforeTheVenuesLastResetIsRecovered` |
+| A FIX restore books a lost order's fill under the venue's name if the venue rewrites Account. Without Account, it is not booked if its strategy has several accounts. | `LostFixOrderTest.fillWithRewrittenAccountIsBookedToItsOrdersAccount`, `LostFixOrderTest.fillWithoutAccountIsBookedIfItsStrategyHasSeveral` |
+| An account that moved into a group after that group's backup has lost its positions, limits and halts after the restore, until an operator sets them. | `AccountHolderScenarioTest.restoredNewGroupRegainsTheAccountsPosition` |
+| After a restore, an ID whose denial was lost can trade. | `LostHistoryTest.retryOfLostDenialIsNotAcked` |
+| If the lost history corrected a wrong date that had orders, a restore can open the wrong one. | `LostHistoryTest.correctDayOpensIfNoSessionHasOrdersOfBothDates` |
 
-These came from the last check's review:
+## Limits that can be exceeded
 
-- In the test venue, `FixMarket.advanceTime` can take a request that `fromApp` has just queued, so a crash can leave a file store with the number of an unrecorded request.
-- On a broken path to a FIX venue, orders waited 3,342 ms without a `SESSION_DOWN` denial, because the adapter's timeout is 3 s.
-- `tools/multi-host-namespaces --promise-check` needs `--load-hosts 192.0.2.5`.
+| Fault | Test |
+|---|---|
+| A moved account's bust reaches its new group only with the next `config apply` or position command. An alarm lasts until then. | `AccountMoveScenarioTest.bustInFormerGroupReachesTheNewGroupUnaided` |
+| In `per-venue`, a partitioned group keeps its allocation after a limit cut, and another group can ack an order just after a bust. | `OpenLimitIssuesTest.partitionedGroupAdmitsNothingAboveACutLimit`, `OpenLimitIssuesTest.bustCountsInEveryGroupAtOnce` |
+| Correcting a date renews the day's filled notional if the date was too early and `--correct-date` is omitted, or if the account has just moved. | `OpenAdmissionIssuesTest.correctionToALaterDateWithoutTheOptionKeepsTheFilledNotional`, `AccountMoveScenarioTest.correctedDateKeepsTheFilledNotionalOfAMovedAccount` |
+| A sell that fills above its price band can exceed `max_gross_notional`. | `OpenAdmissionIssuesTest.sellThatFillsAboveTheBandStaysWithinTheGrossLimit` |
+| An idle FIX spare fetches busts only once a minute, so the position is wrong meanwhile. | `SpareSessionTest.spareThatHasAFillFetchesItsBustsWithinASecond` |
+| After a failover or an outage, a venue can receive more than the rate limit in one second. | `OpenLimitIssuesTest.backlogForAVenueStaysWithinTheRateLimit` |
+| A `--command-id` retry after 4,096 further commands is applied again, so a late `resume` can end a later kill. | `OpenCommandIssuesTest.lateRetryOfAResumeDoesNotEndALaterKill` |
+| After a restart of the whole group, a clock that is behind extends a send deadline. | `StaleRequestScenarioTest.clockOffsetAfterARestartOfTheGroupDoesNotChangeADeadline` |
 
-## Found on separate machines
+## Wrong or missing answers
 
-[packet-loss.md](packet-loss.md#every-run) has the runs.
+| Fault | Test |
+|---|---|
+| After `session detach`, the venue's orders get no final event. | `DetachKnownIssueTest.detachedOrderGetsAFinalEventWhenItsVenueCancelsIt` |
+| With 2,000,000 replace IDs of open orders, a cancel that names an evicted one gets `UNKNOWN_ORDER` while the order works. | `OpenCommandIssuesTest.cancelFindsItsOrderByAnEvictedId` |
+| By default, an acked order that cannot be sent within 3 s is canceled, and never reaches its venue. | `OpenAdmissionIssuesTest.ackedOrderIsSentAfterAnOutageOfFourSeconds` |
+| `drop-copy` omits, with a warning, a strategy that was removed after `day close` while that day is still current. | `DropCopyTest.strategyThatWasRemovedAfterTheCloseIsObserved` |
+| With fewer than three replicas' files, the audit commands can include acks that were never committed. | `ArchiveSelectionTest.singleReplicaOmitsAckThatWasNeverCommitted` |
+| `status` and the metrics do not show a limit change that one group lacks; `preflight` and `limits show` do. | `PartialCommandScenarioTest.statusShowsAChangeThatOneGroupLacks` |
+| An `order` command that sends a request supersedes the running strategy, which can trigger its cancel-on-disconnect. | `StrategyCommandsTest.orderCommandLeavesTheRunningInstanceConnected` |
+| The Java client's `close` sends queued orders after an exception, unless `discardUnsentOrders` was called. | `DiscardTest.closeAfterAnExceptionSendsNoQueuedOrder` |
+| A cache drops an order whose old quantity fills while a larger replace is pending, until `REPLACED`. After a restart, it lacks the IDs of pending cancels. | `PendingReplaceTest.orderStaysOpenWhileALargerReplaceIsPending`, `CacheRestartScenarioTest.newCacheFindsAnOrderByItsPendingCancel` |
+| Most denials of shed orders are in no replay. After 1,024 shed ranges in a day, unused IDs between them are denied. | `ShedDenialEventsTest.everyShedOrderHasASequencedDenial`, `ShedRunTest.unusedIdBetweenMergedRangesIsAcked` |
+| In `per-venue`, a slow transfer denies an order that fits, and the breaker can halt a strategy whose identical orders alternate between venues. | `OpenAdmissionIssuesTest.orderWithinTheSharedLimitIsAckedAfterASlowTransfer`, `OpenCommandIssuesTest.ordersThatAlternateBetweenGroupsAreNotIdentical` |
+| Sells are valued too high after a band rise that is not retried, or after a rate has fallen and risen. | `OpenCommandIssuesTest.abandonedBandRiseChangesNoValuation`, `OpenCommandIssuesTest.sellCountsAtItsOwnHighestBandTop` |
+| After all three replicas were down, earlier orders count against the rate limit for up to a second. | `CommitTest.rateWindowOfOneSecondEndsDuringAnOutage` |
+| At a FIX venue, a crossing post-only order gets `VENUE_REJECTED` instead of `VENUE_POST_ONLY`. | `OrderStateDecodingTest.rejectOfAPostOnlyOrderHasItsOwnReason` |
+| During an upgrade from 0.2.0, a retry of a denied short sale can get `ID_CONFLICT`. On the day of one from 0.1.0, a conflict can pass for a retry. | `OpenCommandIssuesTest.deniedShortSaleHasTheFingerprintThatRelease2Expects`, `Version1FingerprintTest.symbolWithTheSameShortHashIsAConflict` |
 
-- One wait of 655 ms had no injected fault and no takeover. A frozen primary had resumed 3 s earlier. It did not recur in 12 more freezes.
-- With 20,000 old retries a second and a throttled disk, one fault in 28 cost 418 ms; the target is 400.
-- Four groups at 2,000,000 requests/s [broke the one-second limit](scale.md#every-run) in two of the last three runs, with waits of up to **2,766 ms**.
-  At 1,300,000/s, one run of three had a wait of 1,199 ms without a fault.
-- Before Linux 6.15, packet loss still costs TCP's 200 ms for each timeout, unless the operator lowers `rto_min`.
+## Outages and waits over one second
 
-## TLS
+| Fault | Test |
+|---|---|
+| A frozen or lost host stops its FIX sessions for 3 to 5 s, cancels and kills included. | `FixScenarioTest.sessionResumesWithinOneSecondOfAHostsFreeze` |
+| With one host down, a reboot of a second stops the group until the first returns or an operator runs `force-join`. | `RebootOutageScenarioTest.twoReplicasTradeAfterOneRebootsWhileTheThirdIsDown` |
+| After two or three hosts reboot, one unreachable venue blocks all trading until `accept-journal`. | `RebootOutageScenarioTest.reachableVenueTradesAfterAllHostsRebootWhileAnotherIsUnreachable` |
+| Until version 4 is active, a limit cut over about 900,000 shared positions exhausts the home group's default heap, also at every restart. | `SharedMemoryBoundsTest.version3RefusesSharedPositionsBeyondTheHeapEstimate` |
+| A FIX message whose MsgSeqNum is garbled at every resend keeps its session down. | `SequenceRecoveryTest.messageWithoutAReadableNumberIsPassedAtAResync` |
+| A cancel-all, and the requests behind it, wait without a limit for a slow ID lookup. | `RetryFilterTest.cancelAllWaitsUnderOneSecondForTheLookupOfARetry` |
+| `config apply` with about 240,000 permissions, or `session detach` with about 640,000 orders, can cause a takeover. | `LargeTopologyTest.lastEntryOfATopologyVisitsFewPermissions`, `DetachKnownIssueTest.detachTakesBoundedSteps` |
+| A gateway does not start while its archive volume hangs, or while its clock is beyond its certificate's expiry. | `StalledArchiveTest.startDoesNotQueryTheArchiveVolume`, `TlsCertificateTest.nodeWhoseClockIsAheadStarts` |
+| If a moved replica starts before `move-replica`, a reboot of its old process excludes it until it is rebuilt. | `ReplacementTest.rebootOfTheOldProcessDoesNotExcludeTheReplacement` |
+| Above MsgSeqNum 10,000, numbers are skipped with PossDup Heartbeats, which a strict FIX venue may refuse. | `MessageEncoderTest.highNumberIsSkippedWithAGapFillByDefault` |
 
-See [tls.md](tls.md#latency-and-failover).
+## Security
 
-- The longest wait after a primary's crash is about 19 ms longer with TLS: a median of 46 ms against 27. Most of that is the killed process's slower exit, whose cause is only partly known.
-- p99 at 200,000 requests/s was 1.15 times that of plaintext in three quiet rounds, whose own ratios were 0.82 to 1.43.
-- A FIX session makes its TLS handshake at the takeover, not in advance. Once, QuickFIX/J left a Logon over TLS unanswered after a crash, and the session was down for 3.2 s.
-- A command takes up to 0.5 s longer, so on a busy host `status` can exceed 2 s while a replica is frozen.
-- For a request without a creation time, the time in the kernel's receive buffer does not count as age. Both clients always send one.
-- The simulator runs without TLS.
+| Fault | Test |
+|---|---|
+| A flood of connections from the operator's own address can evict the handshake of a `kill`. | `AcceptorTest.handshakeOutlastsAFloodFromItsOwnHost` |
+| A partitioned or rebuilding replica gives its status to a revoked key. | `AdminKeyTest.replicaThatMayLackARevocationWithholdsTheGroupsState` |
+| A connection outlives the retirement of its CA, until the server restarts. | `TlsCertificateTest.connectionEndsWhenItsCaIsRetired` |
 
-## Slow lookups and shedding
+## Without a test yet
 
-See [retries.md](retries.md#slow-lookups) and [overload.md](overload.md).
+These are from reading, or were seen once.
+
+FIX:
+
+- A venue that resets its numbers on its own, while it still reads a deposed primary's socket, can execute an order of the previous day that ended as unsent. Its check of SendingTime is the only protection.
+- Up to 32 KiB of encoded orders can leave after their deadline or a halt, behind a full socket.
+- `session resync` releases an earlier day's detached order whose cancel was refused, on the operator's word. A detached session with a break is reset only by a resync.
+- A removed session cannot log on from a replica whose disk was replaced, or if it was removed before the upgrade to 0.4.0.
+- A new session that reuses a removed one's CompID starts with a venue break, unless the venue has reset its numbers.
+- A correction of a fill that a resync has recovered is a venue break.
+- A venue that refuses every logon during the day causes two handovers, which cancel resting orders at venues with cancel-on-disconnect.
+- No relay carries a session. A path that accepts TCP connections and carries nothing keeps it down for 11 s, and orders wait 3 s for their `SESSION_DOWN` denial.
+- A venue that needs over 3 s to answer during a recovery has its logon dropped and repeated. With TLS 1.3, MINA 2.1.4 can leave a Logon unread, which also costs 3 s.
+- A gap fill whose entry is lost at a takeover waits for the report timeout if its cause was `possible_duplicates = "gap-fill"`, or a halt that has since ended.
+- A bust of a replaced order that has been deleted has the replace's ID as its order ID. `reconcile` compares no order's terms or final state.
+
+Limits and commands:
+
+- If `format` reaches no other group, a group under a removed ID starts with the file's routes, and can trade them until `config apply` refuses it.
+- In the second around a change of a strategy's rate shares, each group can apply its larger share.
+- The groups' shares of the firm's and of a strategy's limits are fixed. A group can deny orders while another has headroom, and the breaker halts a strategy only in one group.
+- With a limit on the open notional, a member group that has an unanswered overdraft and cannot reach the home group denies reducing orders too.
+- In `per-venue`, unused position allocations count as open notional, and can deny an order that fits the firm's limit.
+- `exposure` and `limits show` above 1,024 rows are not from one journal index. A lost file command leaves names that use capacity.
+- Enabling self-trade prevention paused the engine for 239 ms with a million orders of one account.
+
+Clients:
 
 - While the lookup of a replace's ID waits for the disk, so do the strategy's replaces of older orders, without a limit.
 - A shed ID has no fingerprint. An order that reuses it with other fields gets the denial, not `ID_CONFLICT`.
-- For a client of 0.2.0, a sudden and constant network delay counts as age for only 0.1 s, because it looks like a suspension.
+- For a request without a creation time, the time in the kernel's receive buffer does not count as age. Both clients always send one.
+- Clients of 0.1.0 and 0.2.0 have [limits of their own](../docs/upgrading.md#limits-of-older-clients).
 
-## The start of an overload
+Storage and certificates:
 
-In two of five floods on a shared host, a wait in the first 3 s exceeded the target of 100 ms: 170 ms for a cancel of a working order, and 178 ms for a quiet strategy.
-Neither cause is established. Later waits of up to 1,105 ms in earlier runs, with 230 denials of the quiet strategy in one, are probably pauses of the load generator.
-With a maximum age of 800 ms, the cancel in `OverloadScenarioTest` takes over 100 ms, 2 s into the flood. The cause is not established.
-A flood that cannot be shed had about 60% of the acks of one that can, on one order-path thread. Its cancels still wait in the socket if its client is of 0.2.0 or older.
-[overload.md](overload.md#what-is-queued-ahead-of-a-quiet-strategy) has these runs.
-With one order-path thread on 12 shared cores, three floods of 1,650,000 requests/s had 248,000, 157,000 and 690,000 acked a second. In the second, a generator
-fell 20 s behind. Lack of CPU is the likely cause; a client also sheds at most its limit of pending requests in each round trip.
-[overload.md](overload.md#every-run) has the runs.
+- Archives name no group. `journal verify` cannot tell zeroed last blocks after the latest snapshot from unwritten ones.
+- A virtual machine that is cloned with its memory is not detected.
+- The heap estimate omits detached orders, carried exposure, held requests and shed ranges.
+- `keys retire-ca` checks only its own directory. A simulated venue's expiry, and a `tls_ca_file` that cannot be reloaded, raise no alarm.
+- Without TLS, `/api/status` cannot poll a host name with an underscore.
 
-## The order cache, the price feed and the drop copy
+## Waits over one second that are not reproduced
 
-See [order-cache.md](order-cache.md) and [risk-desk.md](risk-desk.md).
+All are from builds up to 0.3.0, at up to 200,000 requests/s. None lost or repeated an order.
 
-- An update of 3,000 prices is staged twice if a band rises, so a feed completes only about four a second. Its last step pauses the engine for about 0.6 ms.
-- The cost of an order with tags or post-only is not measured.
-- A halt or limit notice has no time, and reaches only a client with a cache.
-- A drop copy's denials have no order, and its orders have no tags. Without a cache or an observer key, an event has neither its order nor its wall-clock time.
+- [16 of 502 FIX takeovers](fix-venue.md#the-final-runs) exceeded one second, including all twelve with 60,000 orders in doubt. Those runs had an eased proxy, and were not repeated.
+- Without idle CPU time, orders waited up to 1,767 ms after all three replicas had restarted, and the primary changed five times in 5 s ([the run](promise-check.md#the-failed-run)).
+- A restarting gateway's JVM delayed the primary beside it by over 2 s at a load average of 65. `demo` and `tools/promise-check` each had waits of about 2.5 s on a saturated machine.
+- A cold JVM had a p99 of 1.58 s at the peak ([warm-up](warm-up.md)), and a restarted replica warms up only after it has rejoined.
+- Single runs had waits of 1.9 to 6 s without an established cause ([memory bounds](memory-bounds.md), [failover time](failover-time.md), [write pacing](write-pacing.md)).
+  Replicas twice stayed behind for 35 and 59 s ([promise check](promise-check.md)).
+- A `per-venue` cluster on one 8-vCPU host waited 4.4 s at 10,000 requests/s ([scale](scale.md)). After a stall with 600 strategies, `kill` took up to 7.6 s ([partitions](partial-partitions.md)).
+- Before Linux 6.15, 5% [packet loss](packet-loss.md) on every host breaks the limit, unless the operator lowers `rto_min`.
 
-## Catching up after an outage
+## Gaps in the checks
 
-[catch-up.md](catch-up.md#at-200-million-entries) has the runs.
-
-- A standby that was down for 20 s rejoined in 3.7 to 5.5 s, equally at 7 and at 233 million entries; the target is 3 s. With random IDs, a large index merge during the outage is copied whole.
-- On a host without spare CPU time, a restarting gateway's JVM delays the primary beside it. At a load average of up to 65 on 32 vCPUs, orders waited over 2 s.
-
-## A saturated group
-
-1,000,000 requests/s is the state machine's capacity, and the busiest strategies bear any excess. Of 15 runs, three had waits of up to 1,135 ms, and five had orders denied as too old.
-With random IDs, 15% old retries and 900,000 working orders, two runs of three had waits of 2.1 s. [retries.md](retries.md#handovers-in-a-saturated-group) has those runs.
-
-With 1,500,000 requests/s offered for 5 s and a profiler attached, six runs of six ended with `FAILED`. Their longest latency to the venue was 1,006 to 1,028 ms,
-and their violations were not kept. [engine-thread-cost.md](engine-thread-cost.md) has the runs. The maximum age now leaves 100 ms for the path to the venue,
-but those runs were not repeated. A longer stall after admission, or a late denial, still breaks the limit.
-
-## Optional limits
-
-See [open-notional.md](open-notional.md), [strategy-limits.md](strategy-limits.md), [valuations.md](valuations.md) and [self-trade-prevention.md](self-trade-prevention.md).
-
-- The groups' shares of the firm's limits are fixed. A group can deny orders while another has headroom, and while one is over its share, the others still use theirs.
-- In `per-venue`, an order that a client sends to another group after it has received `BUSTED` can be acked as if it had preceded the bust. The gateways alone
-  [cannot prevent that](allocations.md#a-bust-in-another-group). A client that carried the overdraft could, for its own orders; that is not built.
-- With a limit on the open notional, a member group that has an unanswered overdraft and cannot reach the home group denies reducing orders too.
-- A strategy's shares are fixed too, and the breaker halts it only in the group whose share it exceeds. A denial's cause calls the share the limit.
-- In `per-venue`, metrics, the live page and the firm's usage count unused position allocations as open notional. Near the firm's limit, those beyond the
-  8,192 that one recall visits can deny an order that fits, and so can any of them for an account that does not span groups.
-- Setting the firm's open notional paused the engine for 59 ms with 990,000 positions, and enabling self-trade prevention for 239 ms with a million orders of one account, on a busy machine.
-- An update of 30,000 prices still has a step of about 20 ms on that machine, probably the one that stores them.
-- Self-trade prevention adds about a third to the engine's cost per entry. With every optional limit and a feed, [p99 was 1.0 to 2.4 ms](risk-desk.md#after-the-warm-up), against 0.9 to 2.2.
-- The simulator only raises a band or an exchange rate, and then restores it. The checker keeps the lower values, so only the engine's tests show that the higher ones are applied.
-
-## The FIX session layer
-
-- A restore recovers no fill and no order from before the venue's last sequence reset, unless the backup has it.
-- A venue that resets its numbers on its own or insists on ResetSeqNumFlag, while it still reads a deposed primary's socket, can execute an order of the previous day that ended as unsent. Its check of SendingTime is the only protection.
-- With `sequence_reset = "logon"`, a deposed primary's delayed reset Logon that arrives after the day's first order is a break that needs `session resync`.
-  The resync books the discarded fills of open orders, but no bust. Random seeds still avoid this case.
-- A reset between two connections [discards the venue's unread busts and corrections](bugs/fix-reset-discards-reports.md). It raises an alarm.
-- After a reset, an order that the venue calls canceled or unknown without a CumQty ends without its discarded fills. No OrderStatusRequest is sent.
-- An idle spare session fetches busts only once a minute.
-- A detached order gets no final event, and a detach is one step of about 47 ms for 500,000 orders. `DetachKnownIssueTest` shows both.
-- A crossing post-only order is `VENUE_REJECTED`, because FIX 4.2 and 4.4 have no reject code for it.
-- A spare session with open orders is held by a frozen host, as its main session is.
-- With a constant Account in `order_tags`, a restore does not book the fills of orders that the backup lacks, if their strategy has several accounts on that session or is not in the backup. Their alarm names the order.
-- If a venue rewrites the Account field, a restore books the fills of orders that the backup lacks under the venue's account name.
-- Up to 32 KiB of encoded orders can leave after their deadline or a halt, behind a full socket.
-- The heap estimate omits 60 bytes for each order of a detached session, and for each request that a venue has confirmed but not answered.
-- A gap fill whose entry is lost at a takeover still waits for the report timeout if its cause was `possible_duplicates = "gap-fill"`, or a halt that has since ended.
-
-## The FIX adapter
-
-- At 200,000 requests/s on one host, [16 of 502 takeovers broke the one-second limit](fix-venue.md#the-final-runs), and a restarted gateway needed up to 14 s to rejoin.
-  Twelve had 60,000 orders in doubt, and two met a slow disk. In one, **a session's recovery stalled for 2 s**, probably after a reordered resend. That case is fixed, but the cause is unconfirmed.
-  Those runs had an eased proxy, and were not repeated.
-- No relay carries a FIX session. A path that accepts TCP connections and carries nothing keeps the session down for 11 s, until the handover.
-- A `tls_ca_file` that cannot be reloaded is logged, and raises no alarm.
-- Above `max_gap_fill_number`, a number is skipped with a PossDup Heartbeat, which the FIX specification does not provide for.
-- A venue that needs over 3 s to answer during a recovery has its logon dropped and repeated.
-- A bust of a replaced order that has been deleted has the replace's ID as its order ID.
-- With TLS 1.3, MINA 2.1.4 leaves a Logon unread if it arrives together with the handshake's end. The local acceptor works around that; at such a venue, that logon costs 3 s and is repeated.
-- `FixAdapterTest` has no TLS case, and a client certificate was checked only in one manual run.
-
-## Certificates
-
-- The expiry metric and alarm cover only a gateway's own certificate and its CA. A simulated venue's expiry shows only in the output of `keys issue`.
-- `keys retire-ca` checks the certificates in its own directory, not those that the servers use. A gateway that gets the new `ca.crt` before its renewed
-  certificate raises an alarm and hands over, and clients with that `ca.crt` cannot connect to it until the certificate arrives.
-- A connection outlives the retirement of the CA that it was verified with. After a leak, restart the servers.
+- Random FIX seeds have no restore, lost ledger, bust with spares, delayed reset, restatement or bust that restores quantity. The simulator runs without TLS.
+- The random operator does not combine account moves, added groups, corrected dates, rate changes, busts and restores. The checker keeps the lower band and rate, and omits a detached venue's orders.
+- The checkers exempt FIX sessions for 6 s after a broken path or a power loss, and the simulator exempts its random fault phase from the one-second limit.
+- In the test venue, `FixMarket.advanceTime` can take a request that `fromApp` has just queued, so a crash can leave a file store with the number of an unrecorded request.
+- `FixAdapterTest` has no TLS case. `tools/multi-host-namespaces --promise-check` needs `--load-hosts 192.0.2.5`.
