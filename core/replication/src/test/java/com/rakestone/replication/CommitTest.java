@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CommitTest extends GroupFixture {
     @Test
@@ -100,6 +101,20 @@ class CommitTest extends GroupFixture {
         long secondTimeNs = group.history.getEntry(group.commitEntry()).journalTimeNs();
 
         assertThat(secondTimeNs - firstTimeNs).isBetween(TimeUnit.SECONDS.toNanos(2), group.timeNs - startTimeNs);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "After an outage of all replicas, earlier orders still count against the rate limit",
+            withExceptions = AssertionError.class)
+    void rateWindowOfOneSecondEndsDuringAnOutage() {
+        long firstTimeNs = group.history.getEntry(group.commitEntry()).journalTimeNs();
+        group.nodes.forEach(TestNode::kill);
+        group.runFor(2000);
+        group.nodes.forEach(TestNode::start);
+
+        assertThat(group.history.getEntry(group.commitEntry()).journalTimeNs() - firstTimeNs)
+                .isGreaterThan(TimeUnit.SECONDS.toNanos(1));
     }
 
     @Test
