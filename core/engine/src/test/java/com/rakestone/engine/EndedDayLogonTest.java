@@ -82,6 +82,17 @@ class EndedDayLogonTest {
         assertThat(mayHaveLostAccount(group, 1)).isEqualTo(listsEveryStrategy);
     }
 
+    @ParameterizedTest
+    @CsvSource({"3, true", "4, false"})
+    void addedStrategyHasLostNoAccountFromVersion4(int version, boolean isListed) {
+        EngineFixture group = new EngineFixture(TOPOLOGY, version);
+
+        group.applyCommand(new Command.ApplyTopology(
+                EngineFixture.extendTopology(TOPOLOGY, List.of(), List.of(new Topology.Strategy(3, List.of("MAIN"))))));
+
+        assertThat(mayHaveLostAccount(group, 3)).isEqualTo(isListed);
+    }
+
     private static boolean mayHaveLostAccount(EngineFixture group, int strategyId) {
         return group.engine.copyReferenceData().permissions().contains(new Permission(strategyId, ""));
     }

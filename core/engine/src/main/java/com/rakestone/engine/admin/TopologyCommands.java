@@ -32,6 +32,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Changes who may trade where: sessions, routes, permissions and capacities. */
@@ -134,11 +135,19 @@ final class TopologyCommands {
 
     private void replaceStrategies(List<Topology.Strategy> strategies) {
         int[] oldIds = state.strategies.streamIds().toArray();
+        Set<Integer> oldIdSet = IntStream.of(oldIds).boxed().collect(Collectors.toSet());
         IntStream.of(oldIds).forEach(state.strategies::removeId);
         recordLostAccounts(strategies);
         state.permissions.deleteAllRows();
         for (Topology.Strategy strategy : strategies) {
             state.strategies.addId(strategy.strategyId());
+            if (!oldIdSet.contains(strategy.strategyId())
+                    && !state.strategies.isSet(strategy.strategyId(), StrategyTable.LAST_SEQUENCE)) {
+                state.strategies.setFlag(
+                        strategy.strategyId(),
+                        StrategyTable.HAS_KEPT_ACCOUNTS,
+                        state.group.isActive(Rule.KEPT_ACCOUNTS_RECORD));
+            }
             state.strategies.set(strategy.strategyId(), StrategyTable.SEND_DEADLINE_MS, strategy.sendDeadlineMs());
             strategy.accounts()
                     .forEach(account -> state.permissions.findOrInsertRow(

@@ -9,10 +9,11 @@ import com.rakestone.client.TerminationReason;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.TradingDays;
 import com.rakestone.transport.TransportContext;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Observes one strategy in one group, from the start of the current trading day and through the later ones. It has one
+ * Observes one strategy in one group, from the start of a trading day and through the later ones. It has one
  * client at a time, so it takes one of the strategy's observer permits.
  */
 final class DayFollower implements AutoCloseable {
@@ -21,6 +22,13 @@ final class DayFollower implements AutoCloseable {
         /** Events from the end of {@code lastDay} up to the start of {@code retainedDay} may be missing. */
         void onMissedDays(int lastDay, int retainedDay);
     }
+
+    /** The day that a follower has reached, or 0 for the current one, and the day that was retained at its start. */
+    record Position(int tradingDay, int retainedDay) {
+        static final Position CURRENT_DAY = new Position(0, 0);
+    }
+
+    private static final long RETRY_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(250);
 
     private enum Step {
         FIND_CURRENT_DAY,
@@ -34,7 +42,7 @@ final class DayFollower implements AutoCloseable {
     private final Listener listener;
     private final TransportContext context;
     private GatewayClient client;
-    private Step step = Step.FIND_RETAINED_DAY;
+    private Step step;
     private @Nullable ClientTerminatedException termination;
 
     // Each is 0 until it is known.
@@ -43,18 +51,31 @@ final class DayFollower implements AutoCloseable {
     private int lastReadDay;
 
     private boolean isReadingMissedDay;
+    private int requestedDay;
+    private long terminationTimeNs;
+    private String lastRefusal = "";
 
-    DayFollower(ClientOptions.Builder options, int groupId, Listener listener, TransportContext context) {
+    DayFollower(
+            ClientOptions.Builder options, int groupId, Position start, Listener listener, TransportContext context) {
         this.options = options;
         this.groupId = groupId;
         this.listener = listener;
         this.context = context;
-        client = createClient(TradingDays.PREVIOUS);
+        retainedDay = start.retainedDay();
+        step = start.tradingDay() == 0 ? Step.FIND_RETAINED_DAY : Step.READ_DAY;
+        client = createClient(start.tradingDay() == 0 ? TradingDays.PREVIOUS : start.tradingDay());
     }
 
     /** Throws {@link ClientTerminatedException} for any reason but the end of a day. */
     int poll() {
         int workCount = client.poll();
+        if (termination != null && isRetryable(termination)) {
+            lastRefusal = termination.getMessage() + "; ";
+            if (context.clock().nanoTime() - terminationTimeNs >= RETRY_INTERVAL_NS) {
+                startStep(step, requestedDay);
+            }
+            return workCount;
+        }
         if (termination != null && termination.getReason() != TerminationReason.WRONG_TRADING_DAY) {
             throw termination;
         }
@@ -73,8 +94,13 @@ final class DayFollower implements AutoCloseable {
         return client.getResumePoint(groupId).tradingDay();
     }
 
+    /** Another strategy's follower that starts here misses no day that this one reads. */
+    Position getPosition() {
+        return new Position(step == Step.READ_DAY ? Math.max(0, getTradingDay()) : lastReadDay, retainedDay);
+    }
+
     String describeStatus() {
-        return client.describeStatus();
+        return lastRefusal + client.describeStatus();
     }
 
     @Override
@@ -82,7 +108,14 @@ final class DayFollower implements AutoCloseable {
         client.close();
     }
 
+    /** Other drop copies hold permits while they search. A new client would repeat the events that were delivered. */
+    private boolean isRetryable(ClientTerminatedException cause) {
+        return String.valueOf(cause.getMessage()).contains("too many observers")
+                && client.getResumePoint(groupId).lastSequence() == 0;
+    }
+
     private void advanceStep(int tradingDay) {
+        lastRefusal = "";
         switch (step) {
             case FIND_CURRENT_DAY -> {
                 currentDay = tradingDay;
@@ -111,6 +144,7 @@ final class DayFollower implements AutoCloseable {
     }
 
     private GatewayClient createClient(int tradingDay) {
+        requestedDay = tradingDay;
         ClientListener stepListener = new ClientListener() {
             @Override
             public void onEvent(int eventGroupId, Event event) {
@@ -127,6 +161,7 @@ final class DayFollower implements AutoCloseable {
             @Override
             public void onTerminated(ClientTerminatedException cause) {
                 termination = cause;
+                terminationTimeNs = context.clock().nanoTime();
             }
         };
         return new GatewayClient(

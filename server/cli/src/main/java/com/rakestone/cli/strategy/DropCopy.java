@@ -2,6 +2,7 @@ package com.rakestone.cli.strategy;
 
 import com.rakestone.admin.AdminException;
 import com.rakestone.admin.Outcome;
+import com.rakestone.cli.strategy.DayFollower.Position;
 import com.rakestone.client.ClientOptions;
 import com.rakestone.client.ClientTerminatedException;
 import com.rakestone.client.GroupRoute;
@@ -18,6 +19,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -30,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * the first ones, and the gateways name the others.
  */
 final class DropCopy implements AutoCloseable {
-    private static final int MAX_CONCURRENT_SEARCHES = 8;
+    private static final int MAX_CONCURRENT_SEARCHES = 4;
     private static final long RETRY_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
 
     private record SourceKey(int strategyId, int groupId) {}
@@ -68,7 +70,7 @@ final class DropCopy implements AutoCloseable {
             for (GroupRoute route : StrategyClients.buildRoutes(configuration, strategy.id())) {
                 configuredKeys.add(new SourceKey(strategy.id(), route.groupId()));
                 if (!Collections.disjoint(accounts, strategy.accounts())) {
-                    Source source = addSource(strategy.id(), route, true);
+                    Source source = addSource(strategy.id(), route, true, findPosition(route.groupId()));
                     source.mustExist |= isFirstCall;
                 }
             }
@@ -108,9 +110,20 @@ final class DropCopy implements AutoCloseable {
         return accountsByStrategy.computeIfAbsent(strategyId, id -> new HashSet<>());
     }
 
-    private Source addSource(int strategyId, GroupRoute route, boolean isRequired) {
+    private Position findPosition(int groupId) {
+        return activeSources.stream()
+                .filter(source -> source.route.groupId() == groupId && source.follower != null)
+                .findFirst()
+                .map(Source::getPosition)
+                .orElse(Position.CURRENT_DAY);
+    }
+
+    private Source addSource(int strategyId, GroupRoute route, boolean isRequired, Position start) {
         Source source = sources.computeIfAbsent(
                 new SourceKey(strategyId, route.groupId()), key -> new Source(strategyId, route));
+        if (source.start == null || (source.isSearched && !source.isRequired)) {
+            source.start = start;
+        }
         source.isRequired |= isRequired;
         hasSourceChange = true;
         return source;
@@ -123,6 +136,9 @@ final class DropCopy implements AutoCloseable {
         boolean isRequired;
         boolean isSearched;
         boolean mustExist;
+
+        @Nullable
+        Position start;
 
         private @Nullable DayFollower follower;
         private long retryTimeNs = context.clock().nanoTime();
@@ -140,7 +156,7 @@ final class DropCopy implements AutoCloseable {
                             .apply(strategyId, route)
                             .observer(true)
                             .maxPendingRequests(1);
-                    follower = new DayFollower(options, route.groupId(), this, context);
+                    follower = new DayFollower(options, route.groupId(), Objects.requireNonNull(start), this, context);
                 }
                 int workCount = follower == null ? 0 : follower.poll();
                 if (follower != null && follower.isReady()) {
@@ -160,6 +176,10 @@ final class DropCopy implements AutoCloseable {
                 onStartFailure(termination);
             }
             return 0;
+        }
+
+        Position getPosition() {
+            return follower == null ? Position.CURRENT_DAY : follower.getPosition();
         }
 
         boolean isReady() {
@@ -196,7 +216,7 @@ final class DropCopy implements AutoCloseable {
                 getAccounts(permittedId).add(account);
             }
             if (account.isEmpty() || accounts.contains(account)) {
-                addSource(permittedId, route, !account.isEmpty());
+                addSource(permittedId, route, !account.isEmpty(), getPosition());
             }
         }
 
@@ -214,7 +234,7 @@ final class DropCopy implements AutoCloseable {
             if (announcingGroupIds.add(route.groupId())) {
                 configuredKeys.stream()
                         .filter(key -> key.groupId() == route.groupId())
-                        .forEach(key -> addSource(key.strategyId(), route, false));
+                        .forEach(key -> addSource(key.strategyId(), route, false, getPosition()));
             }
             if (!isRequired) {
                 endSearch();

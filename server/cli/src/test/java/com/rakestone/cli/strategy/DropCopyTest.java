@@ -19,6 +19,7 @@ import com.rakestone.simulation.cluster.GatewayNode;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -55,6 +56,41 @@ class DropCopyTest {
         fixture.submitOrder(2, ACCOUNT, 7, CROSSING_PRICE);
         fixture.submitOrder(2, "ACCOUNT2", 9, CROSSING_PRICE);
         fixture.awaitDropCopy();
+
+        assertThat(listFills(fixture)).containsExactly("FILLED 7");
+    }
+
+    @Test
+    void strategyThatGainedTheAccountBeforeAMissedRollIsObservedFromThatDay() {
+        DropCopyFixture fixture = new DropCopyFixture(1, options);
+        fixture.startDropCopy();
+
+        fixture.isPaused = true;
+        setAccountsOfSecondStrategy(fixture, "ACCOUNT2", ACCOUNT);
+        fixture.submitOrder(2, ACCOUNT, 7, CROSSING_PRICE);
+        fixture.rollDay();
+        fixture.submitOrder(2, ACCOUNT, 8, CROSSING_PRICE);
+        fixture.isPaused = false;
+        fixture.cluster.runFor(Duration.ofSeconds(1));
+
+        assertThat(listFills(fixture)).containsExactly("FILLED 7", "FILLED 8");
+        assertThat(fixture.printer.listOmissions()).isEmpty();
+    }
+
+    @Test
+    void dropCopyWaitsForAnObserverPermit() {
+        DropCopyFixture fixture = new DropCopyFixture(1, options);
+        fixture.submitOrder(1, ACCOUNT, 7, CROSSING_PRICE);
+        List<GatewayClient> observers = Stream.generate(
+                        () -> fixture.createClient(1, builder -> builder.observer(true), (groupId, event) -> {}))
+                .limit(12)
+                .toList();
+        fixture.cluster.runUntil(
+                () -> observers.stream().mapToInt(GatewayClient::poll).sum() == 0
+                        && observers.stream().allMatch(GatewayClient::isReady));
+
+        // The gateway disconnects the silent observers after 5 s.
+        fixture.startDropCopy();
 
         assertThat(listFills(fixture)).containsExactly("FILLED 7");
     }
