@@ -12,10 +12,12 @@ import com.rakestone.engine.api.ResultData.GroupState;
 import com.rakestone.engine.api.Topology;
 import com.rakestone.protocol.reference.ScopeLimitType;
 import com.rakestone.protocol.sbe.HaltScope;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -25,10 +27,16 @@ public final class GroupComparison {
     private final GroupStates states;
     private final AccountHolders holders;
 
-    /** This and each method throw {@link AdminException} if a group does not answer. */
     public GroupComparison(GroupRequests requests) {
+        this(requests, GroupStates.createEmpty(requests.configuration()).configuredIds());
+    }
+
+    /** This and each method throw {@link AdminException} if one of {@code groupIds} does not answer. */
+    public GroupComparison(GroupRequests requests, Collection<Integer> groupIds) {
         this.requests = requests;
-        states = GroupStates.read(requests).requireEveryGroup();
+        states = GroupStates.createEmpty(requests.configuration());
+        states.readGroups(requests, groupIds);
+        states.requireEveryGroup();
         holders = new AccountHolders(states);
     }
 
@@ -54,9 +62,12 @@ public final class GroupComparison {
                         && states.getState(session.group()).topology().sessions().stream()
                                 .noneMatch(current -> current.sessionId() == session.id()))
                 .map(session -> "group " + session.group() + " lacks session " + session.id() + "; run 'config apply'");
-        Stream.concat(missingSessions, listDifferences("").stream()).findFirst().ifPresent(problem -> {
-            throw new AdminException(Outcome.REFUSED, problem + "; nothing was changed");
-        });
+        Stream.of(missingSessions, new GroupSymbols(requests, states).streamLostSymbols(), listDifferences("").stream())
+                .flatMap(Function.identity())
+                .findFirst()
+                .ifPresent(problem -> {
+                    throw new AdminException(Outcome.REFUSED, problem + "; nothing was changed");
+                });
     }
 
     /** Each group that routes an account must itself know that the others do. */

@@ -10,7 +10,10 @@ import com.rakestone.protocol.reference.SymbolDefinition;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The symbols that each group has journaled. */
 final class GroupSymbols {
@@ -43,6 +46,22 @@ final class GroupSymbols {
         return terms.listDifferences(
                 symbol -> "tick size, lot size, multiplier or exchange rate for symbol '" + symbol + "'",
                 "'symbols apply' or 'symbols set-rate'");
+    }
+
+    /** Describes the symbols that only other groups have. A restored group values their recovered fills when it gets them. */
+    Stream<String> streamLostSymbols() {
+        return rowsByGroupId.entrySet().stream()
+                .filter(group -> states.getState(group.getKey()).isRestoreUnconfirmed())
+                .flatMap(group -> {
+                    Set<String> ownSymbols = group.getValue().stream()
+                            .map(ResultData.SymbolRow::symbol)
+                            .collect(Collectors.toSet());
+                    return rowsByGroupId.values().stream()
+                            .flatMap(List::stream)
+                            .filter(row -> !ownSymbols.contains(row.symbol()))
+                            .map(row -> "group " + group.getKey() + " lacks symbol '" + row.symbol()
+                                    + "'; repeat 'symbols apply'");
+                });
     }
 
     /** An added group has read symbols.csv, which lacks the later prices, exchange rates and symbols. */

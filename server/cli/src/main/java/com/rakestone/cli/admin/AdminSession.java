@@ -75,6 +75,13 @@ public record AdminSession(
         return new GroupComparison(createRequests(createQueryOrigin()));
     }
 
+    /** As {@link #compareGroups()}, for only the groups of {@code results}. */
+    GroupComparison compareGroups(GroupResults results) {
+        return new GroupComparison(
+                createRequests(createQueryOrigin()),
+                results.results().stream().map(GroupResult::groupId).toList());
+    }
+
     private static Command packFile(Command command) {
         try {
             return CommandEncoder.packFile(command);

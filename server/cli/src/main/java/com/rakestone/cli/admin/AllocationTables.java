@@ -62,7 +62,7 @@ final class AllocationTables {
             addLimitState(LimitState.PENDING, report);
             return;
         }
-        List<String> differences = session.compareGroups().listDifferences(account);
+        List<String> differences = session.compareGroups(results).listDifferences(account);
         if (differences.isEmpty()) {
             addLimitState(isConfirmed(results) ? LimitState.CONFIRMED : LimitState.PENDING, report);
         } else {

@@ -74,6 +74,15 @@ class AccountHolderScenarioTest extends GroupChangeScenario {
     }
 
     @Test
+    void restoreIsNotConfirmedWithoutTheSymbolsOfTheOtherGroups() {
+        GroupRequests requests = restoreFromBeforeMove(2);
+        executeCommand(new Command.ApplySymbols(List.of(new SymbolDefinition("ADDED", 1234, 1, 1, 777))));
+
+        assertThatThrownBy(new GroupComparison(requests)::requireConfirmableRestore)
+                .hasMessageContaining("group 2 lacks symbol 'ADDED'");
+    }
+
+    @Test
     void restoredGroupKeepsItsRoutesBeforeVersion4() {
         options.versions = new VersionRange(Versions.MIN_ACTIVE, Versions.V3);
         GroupRequests requests = restoreFromBeforeMove(1);

@@ -19,11 +19,13 @@ import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.engine.api.LimitValues;
 import com.rakestone.engine.api.ResultData;
 import com.rakestone.engine.api.ResultData.GroupState;
+import com.rakestone.gateway.Backup;
 import com.rakestone.protocol.reference.AccountLimits;
 import com.rakestone.protocol.reference.LimitTable;
 import com.rakestone.protocol.reference.SymbolLimits;
 import com.rakestone.protocol.sbe.Role;
 import com.rakestone.simulation.cluster.ClusterOptions;
+import com.rakestone.simulation.cluster.GatewayNode;
 import com.rakestone.simulation.cluster.SimulatedCluster;
 import java.time.Duration;
 import java.util.List;
@@ -278,5 +280,28 @@ class AccountMoveScenarioTest extends GroupChangeScenario {
                         .filledNotional())
                 .as("the filled notional")
                 .isPositive();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a restore of the new group loses a bust that was transferred after its backup",
+            withExceptions = AssertionError.class)
+    void restoredNewGroupRegainsATransferredBust() {
+        startUncheckedCluster("bust_probability=1");
+        otherStrategy.kill();
+        closeDayBeforeBust();
+        moveAccount(2);
+        List<GatewayNode> replicas = cluster.getGroup(2).replicas();
+        Backup backup = cluster.getOperator().takeBackup(replicas.get(0));
+        venue.setPaused(false);
+        cluster.runUntil(() -> !queryState(1).movedExecutions().isEmpty());
+        moveAccount(2);
+        replicas.forEach(replica -> replica.restoreBackup(backup));
+        replicas.forEach(GatewayNode::start);
+        cluster.runFor(Duration.ofSeconds(2));
+
+        moveAccount(2);
+
+        assertThat(queryPosition(2)).as("the restored position").isZero();
     }
 }

@@ -70,6 +70,16 @@ class PartialCommandScenarioTest extends GroupChangeScenario {
         assertThat(getStatus().problems()).as("the problems").isNotEmpty();
     }
 
+    @Test
+    void comparisonOfSomeGroupsNeedsNoOther() {
+        options.builder.layout(Layout.PER_VENUE);
+        startUncheckedCluster();
+        setReachableByOperator(2, false);
+
+        assertThat(new GroupComparison(createRequests(), List.of(1)).listDifferences("ACCOUNT1"))
+                .isEmpty();
+    }
+
     /** Version 3 does not check the modes itself. */
     @Test
     void groupWhoseLimitsCannotBeReadKeepsItsMode() {
