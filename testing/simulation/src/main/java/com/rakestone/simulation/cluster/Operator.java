@@ -82,6 +82,11 @@ public final class Operator {
         return requireDone(command, client.execute(groupId, command, COMMAND_TIMEOUT));
     }
 
+    /** Executes a command that the caller repeats until it has had its effect, so a refusal is no failure. */
+    public void attemptCommand(int groupId, Command command) {
+        client.execute(groupId, command, COMMAND_TIMEOUT);
+    }
+
     private GroupResult requireDone(Command command, GroupResult result) {
         if (result.outcome() != Outcome.DONE) {
             throw new AssertionError(

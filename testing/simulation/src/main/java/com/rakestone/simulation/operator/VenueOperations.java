@@ -87,8 +87,14 @@ final class VenueOperations {
         }
     }
 
-    /** A removed session keeps its venue's old address. Its alarm asks for this command. */
+    /** A removed session keeps its venue's old address. Its alarm asks for a detach; clearing it must end no break. */
     private void releaseRetiredSessions() {
+        if (cluster.getGroups().stream()
+                .flatMap(group -> group.findPrimary().stream())
+                .anyMatch(primary ->
+                        !primary.getEngine().getSummary().retiredSessionIds().isEmpty())) {
+            operator.executeInEveryGroup(new Command.ClearBreaks());
+        }
         cluster.getGroups()
                 .forEach(group -> group.findPrimary().ifPresent(primary -> {
                     EngineSummary summary = primary.getEngine().getSummary();
@@ -96,7 +102,7 @@ final class VenueOperations {
                             .filter(session -> summary.retiredSessionIds().contains(session.sessionId()))
                             .filter(session -> session.isDown() || session.hasBreak())
                             .forEach(session ->
-                                    operator.executeCommand(group.id(), new Command.DetachSessions(session.venueId())));
+                                    operator.attemptCommand(group.id(), new Command.DetachSessions(session.venueId())));
                 }));
     }
 
