@@ -28,6 +28,7 @@ and [missed targets](missed-targets.md) has the speed targets.
 | A FIX restore recovers no fill from before the venue's last sequence reset. | `LostFixOrderTest.fillBeforeTheVenuesLastResetIsRecovered` |
 | A FIX restore books a lost order's fill under the venue's name if the venue rewrites Account. Without Account, it is not booked if its strategy has several accounts. | `LostFixOrderTest.fillWithRewrittenAccountIsBookedToItsOrdersAccount`, `LostFixOrderTest.fillWithoutAccountIsBookedIfItsStrategyHasSeveral` |
 | An account that moved into a group after that group's backup has lost its positions, limits and halts after the restore, until an operator sets them. | `AccountHolderScenarioTest.restoredNewGroupRegainsTheAccountsPosition` |
+| A restore of an account's new group loses a bust that was transferred to it after the backup. | `AccountMoveScenarioTest.restoredNewGroupRegainsATransferredBust` |
 | After a restore, an ID whose denial was lost can trade. | `LostHistoryTest.retryOfLostDenialIsNotAcked` |
 | If the lost history corrected a wrong date that had orders, a restore can open the wrong one. | `LostHistoryTest.correctDayOpensIfNoSessionHasOrdersOfBothDates` |
 
@@ -35,7 +36,7 @@ and [missed targets](missed-targets.md) has the speed targets.
 
 | Fault | Test |
 |---|---|
-| A moved account's bust reaches its new group only with the next `config apply` or position command. An alarm lasts until then. | `AccountMoveScenarioTest.bustInFormerGroupReachesTheNewGroupUnaided` |
+| A moved account's bust reaches its new group only with the next `config apply`, `day open` or position command. An alarm lasts until then. | `AccountMoveScenarioTest.bustInFormerGroupReachesTheNewGroupUnaided` |
 | In `per-venue`, a partitioned group keeps its allocation after a limit cut, and another group can ack an order just after a bust. | `OpenLimitIssuesTest.partitionedGroupAdmitsNothingAboveACutLimit`, `OpenLimitIssuesTest.bustCountsInEveryGroupAtOnce` |
 | Correcting a date renews the day's filled notional if the date was too early and `--correct-date` is omitted, or if the account has just moved. | `OpenAdmissionIssuesTest.correctionToALaterDateWithoutTheOptionKeepsTheFilledNotional`, `AccountMoveScenarioTest.correctedDateKeepsTheFilledNotionalOfAMovedAccount` |
 | A sell that fills above its price band can exceed `max_gross_notional`. | `OpenAdmissionIssuesTest.sellThatFillsAboveTheBandStaysWithinTheGrossLimit` |
@@ -52,6 +53,7 @@ and [missed targets](missed-targets.md) has the speed targets.
 | With 2,000,000 replace IDs of open orders, a cancel that names an evicted one gets `UNKNOWN_ORDER` while the order works. | `OpenCommandIssuesTest.cancelFindsItsOrderByAnEvictedId` |
 | By default, an acked order that cannot be sent within 3 s is canceled, and never reaches its venue. | `OpenAdmissionIssuesTest.ackedOrderIsSentAfterAnOutageOfFourSeconds` |
 | `drop-copy` omits, with a warning, a strategy that was removed after `day close` while that day is still current. | `DropCopyTest.strategyThatWasRemovedAfterTheCloseIsObserved` |
+| After strategies swap accounts on a closed day, `drop-copy` prints the other account's denials. After a corrected roll, two of its lines can have one identity. | `DropCopyTest.denialOfAnotherAccountIsOmittedAfterItsStrategyHasGainedThisOne`, `DropCopyTest.linesOfADateThatIsOpenedTwiceHaveDistinctIdentities` |
 | With fewer than three replicas' files, the audit commands can include acks that were never committed. | `ArchiveSelectionTest.singleReplicaOmitsAckThatWasNeverCommitted` |
 | `status` and the metrics do not show a limit change that one group lacks; `preflight` and `limits show` do. | `PartialCommandScenarioTest.statusShowsAChangeThatOneGroupLacks` |
 | An `order` command that sends a request supersedes the running strategy, which can trigger its cancel-on-disconnect. | `StrategyCommandsTest.orderCommandLeavesTheRunningInstanceConnected` |
@@ -108,6 +110,7 @@ FIX:
 Limits and commands:
 
 - If `format` reaches no other group, a group under a removed ID starts with the file's routes, and can trade them until `config apply` refuses it.
+- With one group, `confirm-restore` passes while a recovered fill has an undefined symbol, which then keeps the multiplier 1.
 - In the second around a change of a strategy's rate shares, each group can apply its larger share.
 - The groups' shares of the firm's and of a strategy's limits are fixed. A group can deny orders while another has headroom, and the breaker halts a strategy only in one group.
 - With a limit on the open notional, a member group that has an unanswered overdraft and cannot reach the home group denies reducing orders too.
@@ -118,6 +121,7 @@ Limits and commands:
 Clients:
 
 - While the lookup of a replace's ID waits for the disk, so do the strategy's replaces of older orders, without a limit.
+- Before version 4, twelve drop copies that search a strategy at once can get its own observer refused.
 - A shed ID has no fingerprint. An order that reuses it with other fields gets the denial, not `ID_CONFLICT`.
 - For a request without a creation time, the time in the kernel's receive buffer does not count as age. Both clients always send one.
 - Clients of 0.1.0 and 0.2.0 have [limits of their own](../docs/upgrading.md#limits-of-older-clients).

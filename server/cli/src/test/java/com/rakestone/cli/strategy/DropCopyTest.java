@@ -213,6 +213,39 @@ class DropCopyTest {
         assertThat(listFills(copyDayOfRemovedStrategy())).containsExactly("FILLED 7");
     }
 
+    @Test
+    @ExpectedToFail(value = "a denial is attributed by the current permissions", withExceptions = AssertionError.class)
+    void denialOfAnotherAccountIsOmittedAfterItsStrategyHasGainedThisOne() {
+        DropCopyFixture fixture = new DropCopyFixture(1, options);
+        fixture.submitOrder(2, "ACCOUNT2", 7, 1);
+        fixture.closeDay();
+        setAccountsOfSecondStrategy(fixture, ACCOUNT);
+
+        fixture.startDropCopy();
+
+        assertThat(fixture.listLines()).map(line -> line.get("type").asString()).doesNotContain("DENIED");
+    }
+
+    @Test
+    @ExpectedToFail(value = "no line tells two openings of a date apart", withExceptions = AssertionError.class)
+    void linesOfADateThatIsOpenedTwiceHaveDistinctIdentities() {
+        options.builder.strategies(DropCopyFixture.createStrategies(List.of(ACCOUNT)));
+        DropCopyFixture fixture = new DropCopyFixture(1, options);
+        int firstDay = fixture.tradingDay;
+        fixture.startDropCopy();
+        fixture.rollDay();
+        fixture.closeDay();
+        fixture.cluster.getOperator().executeCommand(1, new Command.OpenConfirmedDay(firstDay));
+        fixture.submitOrder(2, ACCOUNT, 7, RESTING_PRICE);
+        fixture.cluster.runFor(Duration.ofSeconds(1));
+
+        assertThat(fixture.listLines())
+                .map(line -> Stream.of("strategy", "group", "trading_day", "sequence")
+                        .map(line::get)
+                        .toList())
+                .doesNotHaveDuplicates();
+    }
+
     private DropCopyFixture copyDayOfRemovedStrategy() {
         options.builder.strategies(DropCopyFixture.createStrategies(List.of(ACCOUNT)));
         DropCopyFixture fixture = new DropCopyFixture(1, options);
