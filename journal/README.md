@@ -1,7 +1,7 @@
 # Design decisions
 
 Each entry gives the problem, the options with their measurements, and what failed. [Open faults](open-faults.md) lists what is still wrong,
-[limits of the design](inherent-limits.md) what cannot be fixed, and [missed targets](missed-targets.md) what is slower than intended. `bugs/` has one file for each bug that was fixed.
+[limits of the design](inherent-limits.md) what cannot be fixed, and [missed targets](missed-targets.md) what is slower than intended. `bugs/` has one file for each bug that was fixed. [Their cost](performance-0.4.0.md) is measured against 0.3.0.
 
 ## Replication and failover
 

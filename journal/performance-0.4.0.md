@@ -1,0 +1,15 @@
+# The cost of release 0.4.0's fixes
+
+`bench --rate 200000 --duration 12`, with simulated venues and one SIGKILL of the primary at 8 s, on 32 AMD EPYC vCPUs of a shared host. Commits 307d4428 and 1844b8b9 alternated, three runs each.
+
+| To the venue | 0.3.0 | 0.4.0 |
+|---|---|---|
+| p50, undisturbed (µs) | 690; 522; 501 | 625; 497; 587 |
+| p99, undisturbed (µs) | 3,616; 2,533; 1,805 | 3,386; 1,333; 2,176 |
+| Longest latency in the crash (ms) | 46.8; 30.8; 43.4 | 35.7; 31.8; 58.4 |
+
+The ranges overlap, so these runs show no cost.
+
+The same rate with `--venue-protocol fix`, a crash and a freeze of 5 s, compared 307d4428 with 35d2874b. It decided nothing: the vCPUs waited 183 to 705 s for their host in each run of about 70 s,
+and all six runs had waits of over one second before the first fault. The whole run took 17% more CPU time with the fixes (medians of 1,191 and 1,017 s). The cause is not established.
+The watchdog killed a stalled primary in each of its three runs. The FIX takeovers at the peak are not measured on a quiet host.
