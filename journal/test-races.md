@@ -51,6 +51,12 @@ Only the last of these was observed.
   logged 282 in doubt and `bench` read 0. A status query in the duty cycle that reconciled the last session showed every session trading, but not yet the takeover's record.
   The query now completes the record first; ten more repetitions all read 279 to 295.
 
+## A venue that starts late
+
+The Python failover tests required their first event to have sequence 1, but logged on without a resume point. In a fresh cluster, the venue listens about 0.9 s after the first
+primary, and above 1 s the strategies rightly get `SESSION_DOWN` and `SESSION_UP`. Three tests failed in one run, each starting at sequence 3. They now replay from the start of the day,
+and their assertions are unchanged.
+
 ## Digests at different indexes
 
 `DivergenceScenarioTest` shows that two replicas' states are equal although their events differ. It compared the digests 50 ms after the snapshot command, and an unrelated

@@ -5,7 +5,7 @@ import signal
 import unittest
 
 from local_cluster import LocalCluster, start_cluster
-from rakestone import ClientOptions, Event, EventType, GatewayClient
+from rakestone import ClientOptions, Event, EventType, GatewayClient, ResumePoint
 from support import TIMEOUT_S, poll_until, submit_buy
 
 
@@ -24,7 +24,8 @@ class ClusterTestCase(unittest.TestCase):
 
     def verify_failover(self, strategy_id: int, primary_pid: int, fault_signal: signal.Signals) -> None:
         """Signal the primary with orders in flight, then compare the client's events with the venue's ledger."""
-        client = self.connect_client(strategy_id)
+        # A venue that starts over a second after the gateways causes SESSION_DOWN and SESSION_UP before this logon.
+        client = self.connect_client(strategy_id, ClientOptions(resume_points={1: ResumePoint()}))
         order_ids: list[int] = []
         events: list[Event] = []
         for index in range(2000):
