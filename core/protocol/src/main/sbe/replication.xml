@@ -6,6 +6,7 @@
   <!-- In every message the int64 fields come first and, except for a digest, lie in [0, 2^62). -->
   <types>
     <type name="MemberValues" primitiveType="int64" length="7"/>
+    <type name="VoterAddressValues" primitiveType="int64" length="3"/>
     <enum name="ReplicaRole" encodingType="uint8">
       <validValue name="RECOVERING">1</validValue>
       <validValue name="STANDBY">2</validValue>
@@ -183,5 +184,9 @@
 
   <sbe:message name="MemberReport" id="75">
     <field name="values" id="1" type="MemberValues"/>
+  </sbe:message>
+
+  <sbe:message name="MemberReportExtension" id="241" description="Follows a MemberReport in its frame. Builds before 0.4.0 omit it, and ignore it.">
+    <field name="voterAddresses" id="1" type="VoterAddressValues"/>
   </sbe:message>
 </sbe:messageSchema>

@@ -5,6 +5,7 @@
   <xi:include href="types.xml"/>
   <types>
     <type name="StoredMemberValues" primitiveType="int64" length="7"/>
+    <type name="StoredVoterAddressValues" primitiveType="int64" length="3"/>
   </types>
   <sbe:message name="BatchHeader" id="1" description="Precedes the entry frames of a batch">
     <field name="checksum" id="1" type="int32" description="CRC32C of the rest of the batch"/>
@@ -52,6 +53,10 @@
     <field name="checksum" id="1" type="int32" description="CRC32C of the rest of this record"/>
     <field name="values" id="2" type="StoredMemberValues" description="The member table"/>
     <field name="exclusion" id="3" type="int8"/>
+  </sbe:message>
+  <sbe:message name="MetadataVoterAddresses" id="241" description="Follows MetadataMembers. Builds before 0.4.0 write zeros there, and ignore it.">
+    <field name="checksum" id="1" type="int32" description="CRC32C of the rest of this record"/>
+    <field name="values" id="2" type="StoredVoterAddressValues"/>
   </sbe:message>
   <sbe:message name="SnapshotManifest" id="5" description="Followed by derivedFileCount SnapshotManifestFile records">
     <field name="checksum" id="1" type="int32" description="CRC32C of the rest of the manifest"/>

@@ -1,5 +1,7 @@
 package com.rakestone.replication;
 
+import com.rakestone.storage.metadata.MemberTable;
+import com.rakestone.protocol.sbe.MemberReportExtensionDecoder;
 import com.rakestone.protocol.VersionRange;
 import com.rakestone.protocol.sbe.HandoverRequestDecoder;
 import com.rakestone.protocol.sbe.MemberReportDecoder;
@@ -113,6 +115,7 @@ final class PeerReader implements FrameHandler {
             case SnapshotChunkDecoder.TEMPLATE_ID ->
                 log.snapshotDownload.onChunk((SnapshotChunkDecoder) message, payloadLength);
             case PeerHeartbeatDecoder.TEMPLATE_ID -> onHeartbeat((PeerHeartbeatDecoder) message);
+            case MemberReportDecoder.TEMPLATE_ID -> onMemberReport((MemberReportDecoder) message, payloadLength);
             case VoteRequestDecoder.TEMPLATE_ID -> onVoteRequest((VoteRequestDecoder) message);
             default -> {
                 dispatchValidFrame(message);
@@ -125,7 +128,6 @@ final class PeerReader implements FrameHandler {
     private void dispatchValidFrame(MessageDecoderFlyweight message) {
         RoleState role = roles.getCurrent();
         switch (message.sbeTemplateId()) {
-            case MemberReportDecoder.TEMPLATE_ID -> members.onReport(peer, (MemberReportDecoder) message);
             case PositionRequestDecoder.TEMPLATE_ID ->
                 reporter.sendPositionReply(peer, ((PositionRequestDecoder) message).requestId());
             case PositionReplyDecoder.TEMPLATE_ID -> role.onPositionReply(peer, (PositionReplyDecoder) message);
@@ -172,6 +174,19 @@ final class PeerReader implements FrameHandler {
     private static String describeMember(int groupId, int replicaId, boolean isMemoryDurability) {
         return "replica %d of group %d with %s durability"
                 .formatted(replicaId, groupId, isMemoryDurability ? "memory" : "disk");
+    }
+
+    private boolean onMemberReport(MemberReportDecoder report, int extensionLength) {
+        MemberReportExtensionDecoder extension =
+                new MemberReportExtensionDecoder().wrap(report.buffer(), report.limit(), extensionLength, 0);
+        boolean hasExtension = extensionLength >= MemberReportExtensionDecoder.BLOCK_LENGTH;
+        MemberTable table =
+                MemberTable.create(report::values, replicaId -> hasExtension ? extension.voterAddresses(replicaId) : 0);
+        boolean isValid = table.values().stream().allMatch(value -> value >= 0 && value < FrameDecoders.FIELD_LIMIT);
+        if (isValid) {
+            members.onReport(peer, table);
+        }
+        return isValid;
     }
 
     private boolean onHeartbeat(PeerHeartbeatDecoder heartbeat) {

@@ -11,7 +11,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A second process takes over the replica ID of standby B, which has no inbound connections. */
 class ReplacementTest extends GroupFixture {
@@ -137,15 +136,13 @@ class ReplacementTest extends GroupFixture {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Without move-replica, a reboot of the old process excludes the new one",
-            withExceptions = AssertionError.class)
     void rebootOfTheOldProcessDoesNotExcludeTheReplacement() {
         standbyB.losePower();
         replacement.start();
         group.runUntil(() -> replacement.getStatus().isCaughtUp());
         replacement.isPaused = true;
         replacement.isExclusionExpected = true;
+        standbyB.isExclusionExpected = true;
 
         standbyB.start();
         group.runFor(4000);
@@ -156,22 +153,38 @@ class ReplacementTest extends GroupFixture {
         assertThat(replacement.isRunning()).isTrue();
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "After a force-join, the absent peer and the old process can form a second quorum",
-            withExceptions = AssertionError.class)
-    void absentPeerAndOldProcessElectNoPrimaryAfterAForcedJoin() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void forcedJoinAtANewAddressFormsNoSecondQuorum(boolean isDataDirectoryCopied) {
+        long index = group.commitEntry();
         List.of(standbyA, standbyB).forEach(TestNode::kill);
+        if (isDataDirectoryCopied) {
+            replacement.disk.rollBackTo(standbyB.disk.copy());
+        }
         replacement.start();
         group.runFor(500);
-        replacement.replica.forceJoin(false);
-        group.commitEntry();
+
+        CommandReply reply = replacement.replica.forceJoin(false);
+        group.runWithLoad(1000);
+
+        assertThat(reply.isAccepted()).isFalse();
+        assertThat(reply.message()).contains("new replication_address");
+        assertThat(group.history.getLastIndex()).isEqualTo(index);
         List.of(primary, replacement).forEach(TestNode::kill);
-
         List.of(standbyA, standbyB).forEach(TestNode::start);
-        group.runFor(1000);
+        group.commitEntry();
+    }
 
-        assertThat(group.getPrimary()).isNull();
+    @Test
+    void movedReplicaCanBeForcedToJoinOnceBothPeersKnowIt() {
+        replaceStandby();
+        List.of(standbyA, standbyB).forEach(TestNode::kill);
+        replacement.wipeDisk();
+        replacement.start();
+        group.runFor(500);
+
+        assertThat(replacement.replica.forceJoin(false).isAccepted()).isTrue();
+        group.commitEntry();
     }
 
     private void replaceStandby() {

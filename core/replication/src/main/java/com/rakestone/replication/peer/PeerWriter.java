@@ -1,5 +1,6 @@
 package com.rakestone.replication.peer;
 
+import com.rakestone.protocol.sbe.MemberReportExtensionEncoder;
 import com.rakestone.protocol.sbe.HandoverRequestEncoder;
 import com.rakestone.protocol.sbe.MemberReportEncoder;
 import com.rakestone.protocol.sbe.PeerHeartbeatEncoder;
@@ -60,8 +61,8 @@ public final class PeerWriter {
     private final SnapshotCancelEncoder snapshotCancel = new SnapshotCancelEncoder();
     private final StateDigestReportEncoder stateDigestReport = new StateDigestReportEncoder();
 
-    /** Holds one control frame's body. The heartbeat is the longest. */
-    private final UnsafeBuffer body = new UnsafeBuffer(new byte[PeerHeartbeatEncoder.BLOCK_LENGTH]);
+    /** Holds one control frame's body. */
+    private final UnsafeBuffer body = new UnsafeBuffer(new byte[Math.max(PeerHeartbeatEncoder.BLOCK_LENGTH, MemberReportEncoder.BLOCK_LENGTH + MemberReportExtensionEncoder.BLOCK_LENGTH)]);
 
     private final int chunkLength;
     private final Peer peer;
@@ -88,10 +89,15 @@ public final class PeerWriter {
     public void sendMembers(MemberTable members) {
         sentMembers = members;
         memberReport.wrap(body, 0);
-        for (int index = 0; index < MemberTable.VALUE_COUNT; index++) {
+        for (int index = 0; index < MemberTable.VOTER_ADDRESSES_OFFSET; index++) {
             memberReport.values(index, sentMembers.values().get(index));
         }
-        sendControlFrame(memberReport);
+        MemberReportExtensionEncoder extension =
+                new MemberReportExtensionEncoder().wrap(body, MemberReportEncoder.BLOCK_LENGTH);
+        for (int replicaId = 0; replicaId < MemberReportExtensionEncoder.voterAddressesLength(); replicaId++) {
+            extension.voterAddresses(replicaId, members.getVoterAddress(replicaId));
+        }
+        sendControlFrame(memberReport, MemberReportEncoder.BLOCK_LENGTH + extension.encodedLength());
     }
 
     public void sendMembersIfChanged(MemberTable members) {

@@ -1,6 +1,5 @@
 package com.rakestone.replication.recovery;
 
-import com.rakestone.protocol.sbe.MemberReportDecoder;
 import com.rakestone.protocol.sbe.RefusalReason;
 import com.rakestone.protocol.sbe.ReplicaRole;
 import com.rakestone.replication.CommandReply;
@@ -24,7 +23,8 @@ import java.util.zip.CRC32C;
  * thing that a process reads on a connection, so a replaced one learns that before it can vote or acknowledge. After
  * {@code move-replica}, the peers also refuse every process that is configured with another address.
  *
- * <p>A generation is a counter followed by random bits, and a placement is a counter followed by an address hash.
+ * <p>A generation is a counter followed by random bits, and a placement or a voter address is a counter followed by an
+ * address hash.
  */
 public final class MemberRegistry {
     private static final int SUFFIX_BITS = 28;
@@ -67,14 +67,13 @@ public final class MemberRegistry {
         return checksum.getValue() & SUFFIX_MASK;
     }
 
-    public void onReport(Peer peer, MemberReportDecoder report) {
-        MemberTable reported = MemberTable.create(report::values);
+    public void onReport(Peer peer, MemberTable reported) {
         if (!checkPlacement(peer, getTable().mergeWith(reported))) {
             return;
         }
         peer.members = reported;
         highestReportedGeneration = Math.max(highestReportedGeneration, peer.members.getGeneration(replicaId));
-        if (isSuperseded() && localRole.isVoter()) {
+        if (isSuperseded() && (localRole.isVoter() || hasVotedElsewhereSince(reported))) {
             localRole.excludeReplica(Exclusion.REPLACED, "replica " + peer.id + " knows a later generation");
             return;
         }
@@ -82,6 +81,35 @@ public final class MemberRegistry {
             durableState.markRebuilding();
         }
         updateTable(getTable().mergeWith(peer.members).withGeneration(replicaId, getGeneration()));
+        if (localRole.isVoter()) {
+            recordVoterAddress();
+        }
+    }
+
+    /** Tells a replaced process from one with a rolled-back disk, where no placement decides between two addresses. */
+    private boolean hasVotedElsewhereSince(MemberTable reported) {
+        MemberTable merged = getTable().mergeWith(reported);
+        return merged.getPlacement(replicaId) == 0 && hasVotedHere() && hasVotedElsewhere(merged);
+    }
+
+    private boolean hasVotedHere() {
+        return getTable().getVoterAddress(replicaId) != 0 && !hasVotedElsewhere(getTable());
+    }
+
+    private boolean hasVotedElsewhere(MemberTable table) {
+        return !isPlacedAt(table.getVoterAddress(replicaId), localAddressHash);
+    }
+
+    /** Returns whether the last process that voted with this replica ID had another address than the configured one. */
+    boolean hasNewAddress() {
+        return hasVotedElsewhere(getTable());
+    }
+
+    void recordVoterAddress() {
+        if (!hasVotedHere()) {
+            long voterAddress = createSuccessor(getTable().getVoterAddress(replicaId), 1, localAddressHash);
+            updateTable(getTable().withVoterAddress(replicaId, voterAddress));
+        }
     }
 
     /** Returns whether a recovery of this replica ID is missing from the local disk. */

@@ -135,6 +135,13 @@ public final class RecoveringRole extends RoleState {
                 .filter(peer -> !isBlockingRegistration(peer))
                 .toList();
         CommandReply reply = new ForceJoin(peers, log).assessLoss(reachablePeers);
+        if (reply.isAccepted() && members.hasNewAddress()) {
+            return new CommandReply(
+                    false,
+                    ("replica %d has a new replication_address, so its former process could form a second quorum with a"
+                                    + " replica that does not know of this one. Start both peers, or give this host the former address")
+                            .formatted(peers.getLocalId()));
+        }
         if (reply.isAccepted() && !isDryRun) {
             LOG.warn("Force-join: {}", reply.message());
             requiredPeers = reachablePeers;
@@ -235,10 +242,15 @@ public final class RecoveringRole extends RoleState {
     private void finishAfterSync() {
         if (step == Step.SYNCING_COPY && log.durableState.isEverythingSynced()) {
             log.durableState.markRebuilt();
+            if (members.hasNewAddress()) {
+                // Synced first, so that a crash cannot make a later forced join look like that of a second process.
+                members.recordVoterAddress();
+            }
             moveToStep(Step.SYNCING_METADATA);
         }
         if (step == Step.SYNCING_METADATA && log.durableState.isEverythingSynced()) {
             roles.completeRecovery(isForced ? "the join was forced" : "recovery is complete");
+            members.recordVoterAddress();
         }
     }
 

@@ -8,18 +8,32 @@ import java.util.stream.IntStream;
  * What a replica knows about the members of its group. Every value only rises, so two tables merge by their maxima, in
  * any order. See journal/exclusion.md.
  *
- * @param values three generations and three placements, by replica ID, then the cold start epoch
+ * @param values three generations and three placements, by replica ID, then the cold start epoch, then three voter addresses
  */
 public record MemberTable(List<Long> values) {
     private static final int PLACEMENTS_OFFSET = 3;
     private static final int COLD_START_OFFSET = 6;
 
-    public static final int VALUE_COUNT = COLD_START_OFFSET + 1;
+    /** The values before this offset are those that builds before 0.4.0 store and exchange. */
+    public static final int VOTER_ADDRESSES_OFFSET = COLD_START_OFFSET + 1;
+
+    public static final int VALUE_COUNT = VOTER_ADDRESSES_OFFSET + 3;
     public static final MemberTable EMPTY = create(index -> 0);
 
     public static MemberTable create(IntToLongFunction valueByIndex) {
         return new MemberTable(
                 IntStream.range(0, VALUE_COUNT).mapToLong(valueByIndex).boxed().toList());
+    }
+
+    public static MemberTable create(IntToLongFunction valueByIndex, IntToLongFunction voterAddressByReplicaId) {
+        return create(index -> index < VOTER_ADDRESSES_OFFSET
+                ? valueByIndex.applyAsLong(index)
+                : voterAddressByReplicaId.applyAsLong(index - VOTER_ADDRESSES_OFFSET));
+    }
+
+    /** Identifies the address at which the replica last voted and acknowledged; 0 if that is unknown. */
+    public long getVoterAddress(int replicaId) {
+        return values.get(VOTER_ADDRESSES_OFFSET + replicaId);
     }
 
     /** Identifies the latest recovery of the replica. A process with a lower generation has been replaced. */
@@ -45,6 +59,10 @@ public record MemberTable(List<Long> values) {
         return withValue(PLACEMENTS_OFFSET + replicaId, placement);
     }
 
+    public MemberTable withVoterAddress(int replicaId, long voterAddress) {
+        return withValue(VOTER_ADDRESSES_OFFSET + replicaId, voterAddress);
+    }
+
     public MemberTable withColdStartEpoch(long epoch) {
         return withValue(COLD_START_OFFSET, Math.max(epoch, getColdStartEpoch()));
     }
@@ -53,9 +71,12 @@ public record MemberTable(List<Long> values) {
         return create(index -> Math.max(values.get(index), other.values.get(index)));
     }
 
-    /** Returns a number that rises with every change, so that the sync marker detects an older table. */
+    /**
+     * Returns a number that rises with every change, so that the sync marker detects an older table. It omits the voter
+     * addresses, because a build before 0.4.0 must compute the same number.
+     */
     public long computeRevision() {
-        return values.stream().mapToLong(Long::longValue).sum();
+        return values.stream().limit(VOTER_ADDRESSES_OFFSET).mapToLong(Long::longValue).sum();
     }
 
     private MemberTable withValue(int changedIndex, long value) {

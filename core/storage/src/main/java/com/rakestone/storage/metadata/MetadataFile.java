@@ -1,5 +1,7 @@
 package com.rakestone.storage.metadata;
 
+import com.rakestone.protocol.sbe.MetadataVoterAddressesEncoder;
+import com.rakestone.protocol.sbe.MetadataVoterAddressesDecoder;
 import com.rakestone.protocol.sbe.MetadataMembersDecoder;
 import com.rakestone.protocol.sbe.MetadataMembersEncoder;
 import com.rakestone.protocol.sbe.MetadataSlotDecoder;
@@ -27,6 +29,8 @@ final class MetadataFile implements AutoCloseable {
     private static final int SLOT_LENGTH = MetadataSlotEncoder.BLOCK_LENGTH;
 
     private static final int MEMBERS_LENGTH = MetadataMembersEncoder.BLOCK_LENGTH;
+    private static final int ADDRESSES_OFFSET = SLOT_LENGTH + MEMBERS_LENGTH;
+    private static final int ADDRESSES_LENGTH = MetadataVoterAddressesEncoder.BLOCK_LENGTH;
 
     private final Disk disk;
     private final ReplicaIdentity identity;
@@ -40,7 +44,7 @@ final class MetadataFile implements AutoCloseable {
     MetadataFile(Disk disk, ReplicaIdentity identity) {
         this.disk = disk;
         this.identity = identity;
-        sector = disk.allocateBuffer(SLOT_LENGTH + MEMBERS_LENGTH);
+        sector = disk.allocateBuffer(ADDRESSES_OFFSET + ADDRESSES_LENGTH);
         buffer = new UnsafeBuffer(sector);
     }
 
@@ -79,11 +83,14 @@ final class MetadataFile implements AutoCloseable {
         nextUpdateNumber = slot.updateNumber() + 1;
         MetadataMembersDecoder members = new MetadataMembersDecoder()
                 .wrap(buffer, SLOT_LENGTH, MEMBERS_LENGTH, MetadataMembersDecoder.SCHEMA_VERSION);
+        MetadataVoterAddressesDecoder addresses = new MetadataVoterAddressesDecoder()
+                .wrap(buffer, ADDRESSES_OFFSET, ADDRESSES_LENGTH, MetadataVoterAddressesDecoder.SCHEMA_VERSION);
+        boolean hasAddresses = checksum.isIntact(buffer, ADDRESSES_OFFSET, ADDRESSES_LENGTH);
         return new ReplicaMetadata(
                 slot.promisedEpoch(),
                 slot.rebuilding() != 0,
                 slot.cleanStop() != 0,
-                MemberTable.create(members::values),
+                MemberTable.create(members::values, replicaId -> hasAddresses ? addresses.values(replicaId) : 0),
                 Exclusion.fromCode(members.exclusion()));
     }
 
@@ -109,10 +116,15 @@ final class MetadataFile implements AutoCloseable {
         MetadataMembersEncoder members = new MetadataMembersEncoder()
                 .wrap(buffer, SLOT_LENGTH)
                 .exclusion(metadata.exclusion().getCode());
-        for (int index = 0; index < MemberTable.VALUE_COUNT; index++) {
+        for (int index = 0; index < MemberTable.VOTER_ADDRESSES_OFFSET; index++) {
             members.values(index, metadata.members().values().get(index));
         }
         checksum.seal(buffer, SLOT_LENGTH, MEMBERS_LENGTH);
+        MetadataVoterAddressesEncoder addresses = new MetadataVoterAddressesEncoder().wrap(buffer, ADDRESSES_OFFSET);
+        for (int replicaId = 0; replicaId < MetadataVoterAddressesEncoder.valuesLength(); replicaId++) {
+            addresses.values(replicaId, metadata.members().getVoterAddress(replicaId));
+        }
+        checksum.seal(buffer, ADDRESSES_OFFSET, ADDRESSES_LENGTH);
         file.write((nextUpdateNumber % SLOT_COUNT) * sector.capacity(), sector.clear());
         nextUpdateNumber++;
     }
