@@ -30,7 +30,7 @@ election open, and uses a partition now.
 A peer answers `move-replica` only after it has synced the address. At first it answered at once, and the simulator crashed both peers before
 the sync (seeds 4604, 70071167 and 70121461). They then accepted the old process and refused the new one, although the command had succeeded.
 
-Two cases remain. After a `force-join`, the absent peer and the old process can still form a quorum. A virtual machine that is cloned with its
+`force-join` [refuses a new address](bugs/second-quorum.md). A virtual machine that is cloned with its
 memory has a valid witness, so it takes no new generation.
 
 ## Diverged replicas
@@ -61,8 +61,7 @@ rolled-back peer spread.
 | Send no table to a refused address | Rejected: a recovering peer cannot check the address yet, so the fault remains after a reboot of that peer. A running old process would also never learn that it must stop. |
 | **Send the table after the hello, with the placement that is being checked; a process whose own address differs takes no generation** | One peer that knows the move is enough, synced or not. |
 
-If the new process starts before `move-replica` has reached any peer, a reboot of the old one still excludes it. Nothing tells the two apart
-then, and the runbook has the command first.
+If the new process starts before `move-replica` has reached any peer, [the voter addresses](bugs/old-process-excludes-replacement.md) tell the two apart.
 
 ## A snapshot for the third replica
 

@@ -16,10 +16,7 @@ and [missed targets](missed-targets.md) has the speed targets.
 | An earlier day's fill or bust that arrives after a `positions load` which includes it is counted twice. | `OpenCommandIssuesTest.bustThatALoadedPositionIncludesIsCountedOnce` |
 | A new client instance's retry after the day has rolled trades again, as does an ID that is reused in another group. | `OpenDeliveryIssuesScenarioTest.newInstancesRetryAfterADayRollDoesNotReachTheVenue`, `OpenLimitIssuesTest.idThatAnotherGroupHasAckedIsNotAckedAgain` |
 | A late `order --id` retry without `--day` trades again if its account has moved to a new group and the former one is down or removed. | `FormerGroupOutageTest.retryWithoutDayIsNotSent` |
-| After `force-join`, the absent peer and a moved replica's old process can form a second quorum. | `ReplacementTest.absentPeerAndOldProcessElectNoPrimaryAfterAForcedJoin` |
 | With `durability = "memory"`, two overlapping crashes stop the group until `force-join`, which can lose acked orders. | `OpenDeliveryIssuesScenarioTest.ackedOrderIsServedAfterTwoCrashesWithMemoryDurability` |
-| Another group's snapshot from a release before 0.4.0 is accepted if the journal beside it is damaged. | `SnapshotOwnerTest.releasedManifestOfAnotherGroupIsRefusedBesideADamagedJournal` |
-| Damage in a segment that a snapshot covers is not repaired, and leaves a gap in that replica's archives. | `SegmentRetentionTest.damagedSegmentOfAnEarlierProcessLeavesNoGap` |
 
 ## Restores
 
@@ -77,8 +74,7 @@ and [missed targets](missed-targets.md) has the speed targets.
 | A FIX message whose MsgSeqNum is garbled at every resend keeps its session down. | `SequenceRecoveryTest.messageWithoutAReadableNumberIsPassedAtAResync` |
 | A cancel-all, and the requests behind it, wait without a limit for a slow ID lookup. | `RetryFilterTest.cancelAllWaitsUnderOneSecondForTheLookupOfARetry` |
 | `config apply` with about 240,000 permissions, or `session detach` with about 640,000 orders, can cause a takeover. | `LargeTopologyTest.lastEntryOfATopologyVisitsFewPermissions`, `DetachKnownIssueTest.detachTakesBoundedSteps` |
-| A gateway does not start while its archive volume hangs, or while its clock is beyond its certificate's expiry. | `StalledArchiveTest.startDoesNotQueryTheArchiveVolume`, `TlsCertificateTest.nodeWhoseClockIsAheadStarts` |
-| If a moved replica starts before `move-replica`, a reboot of its old process excludes it until it is rebuilt. | `ReplacementTest.rebootOfTheOldProcessDoesNotExcludeTheReplacement` |
+| A gateway does not start while its clock is beyond its certificate's expiry. | `TlsCertificateTest.nodeWhoseClockIsAheadStarts` |
 | Above MsgSeqNum 10,000, numbers are skipped with PossDup Heartbeats, which a strict FIX venue may refuse. | `MessageEncoderTest.highNumberIsSkippedWithAGapFillByDefault` |
 
 ## Security
@@ -129,7 +125,6 @@ Clients:
 Storage and certificates:
 
 - Archives name no group. `journal verify` cannot tell zeroed last blocks after the latest snapshot from unwritten ones.
-- A virtual machine that is cloned with its memory is not detected.
 - The heap estimate omits detached orders, carried exposure, held requests and shed ranges.
 - `keys retire-ca` checks only its own directory. A simulated venue's expiry, and a `tls_ca_file` that cannot be reloaded, raise no alarm.
 - Without TLS, `/api/status` cannot poll a host name with an underscore.

@@ -16,6 +16,6 @@ account for it.
 election. After a second fault, its intact prefix can also be the only copy of a committed entry.
 
 **Cost:** 12 bytes for each manifest. A replica that an earlier release left between a snapshot's installation and its journal's reset must
-be rebuilt. A released snapshot of another group beside a damaged journal is not detected, and archives still name no group.
+be rebuilt. See also [a released snapshot](released-foreign-snapshot.md).
 
 **Test:** `SnapshotOwnerTest`.

@@ -1,10 +1,9 @@
 package com.rakestone.replication;
 
-import com.rakestone.storage.metadata.MemberTable;
-import com.rakestone.protocol.sbe.MemberReportExtensionDecoder;
 import com.rakestone.protocol.VersionRange;
 import com.rakestone.protocol.sbe.HandoverRequestDecoder;
 import com.rakestone.protocol.sbe.MemberReportDecoder;
+import com.rakestone.protocol.sbe.MemberReportExtensionDecoder;
 import com.rakestone.protocol.sbe.PeerHeartbeatDecoder;
 import com.rakestone.protocol.sbe.PeerHelloDecoder;
 import com.rakestone.protocol.sbe.PeerHelloExtensionDecoder;
@@ -36,6 +35,7 @@ import com.rakestone.replication.peer.Peer;
 import com.rakestone.replication.recovery.MemberRegistry;
 import com.rakestone.storage.LogPosition;
 import com.rakestone.storage.journal.Batch;
+import com.rakestone.storage.metadata.MemberTable;
 import com.rakestone.transport.Connection;
 import com.rakestone.transport.FrameHandler;
 import java.util.Objects;

@@ -65,10 +65,9 @@ public final class Storage implements AutoCloseable {
 
     /** Returns whether the files that name this group account for a snapshot at {@code position} that names none. */
     private boolean isOwnPosition(JournalScan scan, LogPosition position) {
-        if (scan.findDamage(position.index()) != null) {
-            return hasData(disk);
-        }
-        boolean isRestored = scan.isEmpty() && !metadata.get().rebuilding();
+        boolean isRestored = scan.isEmpty()
+                && metadata.get().promisedEpoch() > position.epoch()
+                && !metadata.get().rebuilding();
         return isRestored || scan.containsPosition(position);
     }
 

@@ -37,6 +37,7 @@ public final class GatewayProcess implements AutoCloseable {
     private static final long CATCH_UP_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(30);
     private static final long CATCH_UP_POLL_INTERVAL_MS = 20;
     private static final Duration LIVENESS_TIMEOUT = Duration.ofSeconds(3);
+    private static final Duration ARCHIVE_OPEN_TIMEOUT = Duration.ofSeconds(1);
     private static final Duration FREEZE_TIMEOUT = Duration.ofMillis(250);
 
     private final Gateway gateway;
@@ -207,6 +208,12 @@ public final class GatewayProcess implements AutoCloseable {
                 configuration, new KeyDirectory(configuration).loadClusterSecret(), groupId, replicaId);
     }
 
+    private static void startArchiveOpener(Runnable task) {
+        Thread thread = new Thread(task, "archive-opener");
+        thread.setDaemon(true);
+        thread.start();
+    }
+
     private static GatewayEnvironment openEnvironment(
             GatewayIdentity identity,
             GatewayThreads threads,
@@ -215,7 +222,8 @@ public final class GatewayProcess implements AutoCloseable {
         GatewaySettings settings = identity.configuration().gateway();
         Disk disk = FileSystemDisk.create(identity.getReplica().dataDirectory());
         Disk archiveDisk = settings.findArchiveDirectory(identity.groupId(), identity.replicaId())
-                .<Disk>map(FileSystemDisk::create)
+                .<Disk>map(directory -> FileSystemDisk.createInBackground(
+                        directory, ARCHIVE_OPEN_TIMEOUT, GatewayProcess::startArchiveOpener))
                 .orElse(disk);
         SyncMarker syncMarker = SyncMarker.openForDisk(disk, settings.witnessDirectory(), identity.toReplicaIdentity());
         EpochNanoClock wallClock = new SystemEpochNanoClock();

@@ -1,8 +1,8 @@
 package com.rakestone.replication.peer;
 
-import com.rakestone.protocol.sbe.MemberReportExtensionEncoder;
 import com.rakestone.protocol.sbe.HandoverRequestEncoder;
 import com.rakestone.protocol.sbe.MemberReportEncoder;
+import com.rakestone.protocol.sbe.MemberReportExtensionEncoder;
 import com.rakestone.protocol.sbe.PeerHeartbeatEncoder;
 import com.rakestone.protocol.sbe.PositionRequestEncoder;
 import com.rakestone.protocol.sbe.PreVoteGrantEncoder;
@@ -62,7 +62,11 @@ public final class PeerWriter {
     private final StateDigestReportEncoder stateDigestReport = new StateDigestReportEncoder();
 
     /** Holds one control frame's body. */
-    private final UnsafeBuffer body = new UnsafeBuffer(new byte[Math.max(PeerHeartbeatEncoder.BLOCK_LENGTH, MemberReportEncoder.BLOCK_LENGTH + MemberReportExtensionEncoder.BLOCK_LENGTH)]);
+    private final UnsafeBuffer body = new UnsafeBuffer(
+            new byte
+                    [Math.max(
+                            PeerHeartbeatEncoder.BLOCK_LENGTH,
+                            MemberReportEncoder.BLOCK_LENGTH + MemberReportExtensionEncoder.BLOCK_LENGTH)]);
 
     private final int chunkLength;
     private final Peer peer;

@@ -5,7 +5,7 @@ public final class DiskSpaceMonitor {
     private final Disk dataDisk;
     private final Disk archiveDisk;
     private final long lowBytes;
-    private volatile long archiveFreeBytes;
+    private volatile long archiveFreeBytes = Long.MAX_VALUE;
     private volatile long freeBytes;
     private volatile boolean isLow;
 
@@ -13,7 +13,6 @@ public final class DiskSpaceMonitor {
         this.dataDisk = dataDisk;
         this.archiveDisk = archiveDisk;
         this.lowBytes = lowBytes;
-        sampleArchiveDisk();
         sampleDataDisk();
     }
 

@@ -10,9 +10,14 @@ import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.agrona.BitUtil;
@@ -31,19 +36,28 @@ public final class FileSystemDisk implements Disk {
     private static final int CHUNK_LENGTH = 256 * 1024;
 
     private final Path directory;
-    private final FileStore fileStore;
-    private final boolean directIoSupported;
+    private final CompletableFuture<Volume> volume;
     private final AtomicBoolean isFallbackLogged = new AtomicBoolean();
+
+    private record Volume(FileStore fileStore, boolean isDirectIoSupported) {}
 
     /** Opens an existing directory without writing to it. */
     public FileSystemDisk(Path directory) {
+        this(directory, CompletableFuture.completedFuture(inspectVolume(directory)));
+    }
+
+    private FileSystemDisk(Path directory, CompletableFuture<Volume> volume) {
+        this.directory = directory;
+        this.volume = volume;
+    }
+
+    private static Volume inspectVolume(Path directory) {
         if (!Files.isDirectory(directory)) {
             throw new StorageException("Data directory " + directory + " does not exist");
         }
-        this.directory = directory;
-        fileStore = IoCalls.call("inspect", directory, () -> Files.getFileStore(directory));
+        FileStore fileStore = IoCalls.call("inspect", directory, () -> Files.getFileStore(directory));
         // The JDK aligns direct I/O to the file system's block size.
-        directIoSupported = SECTOR_LENGTH % IoCalls.call("inspect", directory, fileStore::getBlockSize) == 0;
+        return new Volume(fileStore, SECTOR_LENGTH % IoCalls.call("inspect", directory, fileStore::getBlockSize) == 0);
     }
 
     /** Opens {@code directory}, durably creating it and its parents if they are missing. */
@@ -57,14 +71,45 @@ public final class FileSystemDisk implements Disk {
         return new FileSystemDisk(directory);
     }
 
+    /**
+     * As {@link #create}, but waits at most {@code timeout} for the volume. After that, the disk's operations wait for it,
+     * and throw a failure to create the directory.
+     */
+    public static FileSystemDisk createInBackground(Path directory, Duration timeout, Executor executor) {
+        CompletableFuture<Volume> volume =
+                CompletableFuture.supplyAsync(() -> create(directory).awaitVolume(), executor);
+        FileSystemDisk disk = new FileSystemDisk(directory, volume);
+        if (volume.handle((result, failure) -> true)
+                .completeOnTimeout(false, timeout.toNanos(), TimeUnit.NANOSECONDS)
+                .join()) {
+            disk.awaitVolume();
+        } else {
+            LOG.warn("{} has not answered within {} ms; continuing without it", directory, timeout.toMillis());
+        }
+        return disk;
+    }
+
+    private Volume awaitVolume() {
+        try {
+            return volume.join();
+        } catch (CompletionException failure) {
+            throw failure.getCause() instanceof StorageException cause ? cause : failure;
+        }
+    }
+
+    private Path resolvePath(String name) {
+        awaitVolume();
+        return directory.resolve(name);
+    }
+
     @Override
     public DiskFile open(String name, OpenMode mode) {
-        Path path = directory.resolve(name);
+        Path path = resolvePath(name);
         return new FileSystemFile(path, IoCalls.call("open", path, () -> openChannel(path, mode)));
     }
 
     private FileChannel openChannel(Path path, OpenMode mode) throws IOException {
-        if (!mode.isDirect() || !directIoSupported) {
+        if (!mode.isDirect() || !awaitVolume().isDirectIoSupported()) {
             return FileChannel.open(path, getOpenOptions(mode, false));
         }
         try {
@@ -95,13 +140,13 @@ public final class FileSystemDisk implements Disk {
 
     @Override
     public boolean exists(String name) {
-        return Files.exists(directory.resolve(name));
+        return Files.exists(resolvePath(name));
     }
 
     @Override
     public List<String> list(String prefix) {
         return IoCalls.call("list", directory, () -> {
-            try (Stream<Path> paths = Files.list(directory)) {
+            try (Stream<Path> paths = Files.list(resolvePath(""))) {
                 return paths.map(path -> String.valueOf(path.getFileName()))
                         .filter(name -> name.startsWith(prefix))
                         .sorted()
@@ -112,35 +157,33 @@ public final class FileSystemDisk implements Disk {
 
     @Override
     public void rename(String sourceName, String targetName) {
-        Path source = directory.resolve(sourceName);
+        Path source = resolvePath(sourceName);
         IoCalls.run(
-                "rename",
-                source,
-                () -> Files.move(source, directory.resolve(targetName), StandardCopyOption.ATOMIC_MOVE));
+                "rename", source, () -> Files.move(source, resolvePath(targetName), StandardCopyOption.ATOMIC_MOVE));
     }
 
     @Override
     public void createLink(String existingName, String linkName) {
-        Path existing = directory.resolve(existingName);
-        IoCalls.run("create a hard link to", existing, () -> Files.createLink(directory.resolve(linkName), existing));
+        Path existing = resolvePath(existingName);
+        IoCalls.run("create a hard link to", existing, () -> Files.createLink(resolvePath(linkName), existing));
     }
 
     @Override
     public int getLinkCount(String name) {
-        Path path = directory.resolve(name);
+        Path path = resolvePath(name);
         return IoCalls.call("inspect", path, () -> (Integer) Files.getAttribute(path, "unix:nlink"));
     }
 
     @Override
     public void delete(String name) {
-        Path path = directory.resolve(name);
+        Path path = resolvePath(name);
         IoCalls.run("delete", path, () -> Files.deleteIfExists(path));
     }
 
     @Override
     public void syncDirectory() {
         IoCalls.run("sync", directory, () -> {
-            try (FileChannel channel = FileChannel.open(directory)) {
+            try (FileChannel channel = FileChannel.open(resolvePath(""))) {
                 channel.force(true);
             }
         });
@@ -148,7 +191,7 @@ public final class FileSystemDisk implements Disk {
 
     @Override
     public long getFreeBytes() {
-        return IoCalls.call("read the free space of", directory, fileStore::getUsableSpace);
+        return IoCalls.call("read the free space of", directory, awaitVolume().fileStore()::getUsableSpace);
     }
 
     @Override
@@ -168,7 +211,8 @@ public final class FileSystemDisk implements Disk {
 
     @Override
     public Lock lock() {
-        return IoCalls.call("lock", directory, () -> DirectoryLock.acquire(directory.toRealPath()));
+        return IoCalls.call(
+                "lock", directory, () -> DirectoryLock.acquire(resolvePath("").toRealPath()));
     }
 
     @Override

@@ -5,6 +5,8 @@ import com.rakestone.storage.disk.IoRateLimiter;
 import org.agrona.CloseHelper;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.NanoClock;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Does all I/O of the archive volume, so that no other agent waits for it. It archives the segments that {@link
@@ -12,6 +14,8 @@ import org.agrona.concurrent.NanoClock;
  * StreamingArchiver} has no copy.
  */
 final class ArchiveAgent implements Agent, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(ArchiveAgent.class);
+
     private static final long MIN_ARCHIVE_BYTES_PER_SECOND = 16L << 20;
 
     private final JournalContext context;
@@ -125,10 +129,24 @@ final class ArchiveAgent implements Agent, AutoCloseable {
 
     private void recordFinishedArchive() {
         if (!archiver.isActive()) {
-            if (archiver.hasGap()) {
+            if (archiver.hasGap() && !tryRepairGap()) {
+                LOG.error(
+                        "The archives have a gap between indexes {} and {}; copy that range from another replica",
+                        archiver.getFirstIndex(),
+                        archiver.getLastIndex());
                 progress.setLastGapIndex(archiver.getLastIndex());
             }
             progress.setArchivedIndex(archiver.getLastIndex());
+        }
+    }
+
+    private boolean tryRepairGap() {
+        Segment segment = archiver.getSegment();
+        String copyName = streamingArchiver.finishPendingFile(segment.getNumber());
+        try (ArchiveRepair repair =
+                new ArchiveRepair(context.disk(), context.environment().archiveDisk())) {
+            return copyName != null
+                    && repair.tryArchiveCopy(segment, copyName, archiver.getFirstIndex(), archiver.getLastIndex());
         }
     }
 

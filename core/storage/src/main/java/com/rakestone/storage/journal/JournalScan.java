@@ -60,14 +60,16 @@ public final class JournalScan {
         return end.damage();
     }
 
-    /** Returns whether the journal has never had an entry. It must be undamaged. */
+    /** Returns whether the journal has never had an entry. */
     public boolean isEmpty() {
-        return getEnd().lastIndex() == 0;
+        return end != null && end.lastIndex() == 0;
     }
 
-    /** The journal must be undamaged, and start at or before {@code position}. */
+    /** Returns whether the intact part of the journal holds or continues {@code position}. */
     public boolean containsPosition(LogPosition position) {
-        return position.index() <= getEnd().lastIndex()
+        return end != null
+                && position.index() <= end.lastIndex()
+                && position.index() >= buildEpochTable().getBaseIndex()
                 && buildEpochTable().getEpochAt(position.index()) == position.epoch();
     }
 

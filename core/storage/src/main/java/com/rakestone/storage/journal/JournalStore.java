@@ -36,7 +36,8 @@ public final class JournalStore implements AutoCloseable {
                 segments.getActive().getNumber() + 1,
                 () -> segments.getActive().getReadableLength());
         prefetcher = new Prefetcher(context);
-        StreamingArchiver archiver = new StreamingArchiver(environment.archiveDisk(), options, ring);
+        StreamingArchiver archiver =
+                new StreamingArchiver(context, ring, scan.getEnd().lastIndex());
         retention = new SegmentRetention(context, preparer, prefetcher, diskSpace);
         archiveAgent = new ArchiveAgent(context, retention, diskSpace, archiver);
         writer = new JournalWriter(context, ring, preparer, archiver, scan.getEnd());

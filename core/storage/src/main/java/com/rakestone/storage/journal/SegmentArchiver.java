@@ -1,7 +1,9 @@
 package com.rakestone.storage.journal;
 
 import com.rakestone.storage.disk.Disk;
+import java.util.Objects;
 import org.agrona.CloseHelper;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -9,10 +11,12 @@ import org.slf4j.LoggerFactory;
 final class SegmentArchiver implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(SegmentArchiver.class);
 
-    private static final String TEMPORARY_NAME = "archive.tmp";
+    static final String TEMPORARY_NAME = "archive.tmp";
 
     private final SegmentReader reader;
     private final ArchiveWriter writer;
+    private @Nullable Segment segment;
+    private long firstIndex;
     private long lastIndex;
     private long firstArchivedIndex;
     private long firstArchivedEpoch;
@@ -26,9 +30,19 @@ final class SegmentArchiver implements AutoCloseable {
     }
 
     void start(Segment segment, long firstIndex, long lastIndex) {
+        this.segment = segment;
+        this.firstIndex = firstIndex;
         this.lastIndex = lastIndex;
         isActive = reader.openAt(segment, firstIndex);
         hasGap = !isActive;
+    }
+
+    Segment getSegment() {
+        return Objects.requireNonNull(segment);
+    }
+
+    long getFirstIndex() {
+        return firstIndex;
     }
 
     long getLastIndex() {
@@ -74,7 +88,7 @@ final class SegmentArchiver implements AutoCloseable {
             return true;
         }
         hasGap = true;
-        LOG.error("The archives will have a gap; copy that range from another replica: {}", reader.describeDamage());
+        LOG.warn("{}", reader.describeDamage());
         finishArchive();
         return reader.skipToLaterBlock();
     }

@@ -5,14 +5,19 @@ import com.rakestone.storage.disk.Disk;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Queue;
+import java.util.TreeSet;
+import org.agrona.CloseHelper;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.OneToOneConcurrentArrayQueue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compresses each segment's batches from memory while the segment is written, so that archiving reads nothing from the
  * journal's disk. The file keeps a temporary name until its entries are known to be committed. A segment that was
- * truncated, or of which this missed a batch, is left to {@link SegmentArchiver}. See journal/retention.md.
+ * truncated, that an earlier process sealed, or of which this missed a batch, is left to {@link SegmentArchiver}. Its file
+ * stays until the segment is pruned, for {@link ArchiveRepair}. See journal/retention.md.
  */
 final class StreamingArchiver implements Agent, AutoCloseable {
     private static final String TEMPORARY_PREFIX = "pending-archive-";
@@ -29,8 +34,16 @@ final class StreamingArchiver implements Agent, AutoCloseable {
     private final RingFollower follower;
     private final Queue<SegmentStart> segmentStarts = new OneToOneConcurrentArrayQueue<>(MAX_QUEUED_SEGMENTS);
     private final ArchiveWriter writer;
-    private final Batch batch = new Batch();
+    private final Batch ringBatch = new Batch();
     private final Map<Long, PendingArchive> archivesBySegment = new HashMap<>();
+    private final NavigableSet<Long> unpublishedNumbers = new TreeSet<>();
+
+    /** The segment that was active at the start. Its batches up to {@link #resumedLastIndex} are not in the ring. */
+    private final Segment resumedSegment;
+
+    private final long resumedLastIndex;
+    private final SegmentReader resumedReader;
+    private boolean isResuming;
     private long followedSegmentNumber;
     private long segmentNumber;
     private long firstIndex;
@@ -38,8 +51,12 @@ final class StreamingArchiver implements Agent, AutoCloseable {
     private long lastIndex;
     private boolean isStarted;
 
-    StreamingArchiver(Disk archiveDisk, StorageOptions options, JournalRing ring) {
-        disk = archiveDisk;
+    StreamingArchiver(JournalContext context, JournalRing ring, long lastJournalIndex) {
+        StorageOptions options = context.options();
+        disk = context.environment().archiveDisk();
+        resumedSegment = context.segments().getActive();
+        resumedLastIndex = lastJournalIndex;
+        resumedReader = new SegmentReader(context.disk());
         isEnabled = !options.areArchivesDiscarded();
         this.ring = ring;
         follower = new RingFollower(ring, options.getMaxBatchLength());
@@ -56,7 +73,15 @@ final class StreamingArchiver implements Agent, AutoCloseable {
     public int doWork() {
         if (!isStarted) {
             isStarted = true;
-            disk.list(TEMPORARY_PREFIX).forEach(disk::delete);
+            keepFilesOfSealedSegments();
+            long resumedFirstIndex = resumedSegment.getHeader().previous().index() + 1;
+            isResuming = isEnabled
+                    && resumedFirstIndex <= resumedLastIndex
+                    && resumedReader.openAt(resumedSegment, resumedFirstIndex);
+        }
+        if (isResuming) {
+            compressResumedBatches();
+            return 1;
         }
         if (isEnabled && compressBatches()) {
             return 1;
@@ -67,6 +92,38 @@ final class StreamingArchiver implements Agent, AutoCloseable {
         return 0;
     }
 
+    private void keepFilesOfSealedSegments() {
+        for (String name : disk.list(TEMPORARY_PREFIX)) {
+            String suffix = name.substring(TEMPORARY_PREFIX.length());
+            if (isEnabled && suffix.matches("\\d{1,18}") && Long.parseLong(suffix) < resumedSegment.getNumber()) {
+                unpublishedNumbers.add(Long.parseLong(suffix));
+            } else {
+                disk.delete(name);
+            }
+        }
+    }
+
+    private void compressResumedBatches() {
+        long endOffset = resumedReader.getNextBlockOffset() + MAX_LENGTH_PER_CYCLE;
+        while (isResuming && resumedReader.getNextBlockOffset() < endOffset) {
+            Batch resumedBatch = resumedReader.readBatch();
+            if (resumedBatch != null) {
+                appendBatch(resumedSegment.getNumber(), resumedBatch);
+            }
+            isResuming = resumedBatch != null && resumedBatch.getLastIndex() < resumedLastIndex;
+        }
+        if (!isResuming) {
+            resumedReader.close();
+        }
+    }
+
+    /** Completes the segment's file and returns its name, or null if it has none. */
+    @Nullable
+    String finishPendingFile(long number) {
+        endSegment(number);
+        return unpublishedNumbers.contains(number) ? TEMPORARY_PREFIX + number : null;
+    }
+
     /** Makes the segment's file its durable archive if it holds exactly these entries. */
     boolean tryPublishArchive(long number, long firstArchiveIndex, long lastArchiveIndex) {
         endSegment(number);
@@ -75,6 +132,7 @@ final class StreamingArchiver implements Agent, AutoCloseable {
             return false;
         }
         archivesBySegment.remove(number);
+        unpublishedNumbers.remove(number);
         writer.publishFile(TEMPORARY_PREFIX + number, firstArchiveIndex, lastArchiveIndex, archive.firstEpoch());
         return true;
     }
@@ -82,11 +140,10 @@ final class StreamingArchiver implements Agent, AutoCloseable {
     /** Deletes the unpublished files of the segments before {@code firstNumber}, which are pruned. */
     void discardArchivesBefore(long firstNumber) {
         endSegment(firstNumber - 1);
-        for (long number : List.copyOf(archivesBySegment.keySet())) {
-            if (number < firstNumber) {
-                archivesBySegment.remove(number);
-                disk.delete(TEMPORARY_PREFIX + number);
-            }
+        for (long number : List.copyOf(unpublishedNumbers.headSet(firstNumber))) {
+            unpublishedNumbers.remove(number);
+            archivesBySegment.remove(number);
+            disk.delete(TEMPORARY_PREFIX + number);
         }
     }
 
@@ -111,14 +168,13 @@ final class StreamingArchiver implements Agent, AutoCloseable {
             } else if (!follower.readRecord()) {
                 return false;
             } else if (follower.getTag() == JournalTail.BATCH_TAG) {
-                appendBatch(followedSegmentNumber);
+                appendBatch(followedSegmentNumber, ringBatch.wrap(follower.getBody(), 0));
             }
         }
         return follower.getPosition() < releasedPosition;
     }
 
-    private void appendBatch(long number) {
-        batch.wrap(follower.getBody(), 0);
+    private void appendBatch(long number, Batch batch) {
         if (number > segmentNumber) {
             closeSegment();
             segmentNumber = number;
@@ -136,6 +192,7 @@ final class StreamingArchiver implements Agent, AutoCloseable {
     private void closeSegment() {
         if (writer.isOpen()) {
             writer.finishFile();
+            unpublishedNumbers.add(segmentNumber);
             archivesBySegment.put(segmentNumber, new PendingArchive(firstIndex, lastIndex, firstEpoch));
         }
     }
@@ -147,6 +204,6 @@ final class StreamingArchiver implements Agent, AutoCloseable {
 
     @Override
     public void close() {
-        writer.close();
+        CloseHelper.closeAll(writer, resumedReader);
     }
 }

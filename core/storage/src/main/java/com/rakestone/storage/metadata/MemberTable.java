@@ -76,7 +76,10 @@ public record MemberTable(List<Long> values) {
      * addresses, because a build before 0.4.0 must compute the same number.
      */
     public long computeRevision() {
-        return values.stream().limit(VOTER_ADDRESSES_OFFSET).mapToLong(Long::longValue).sum();
+        return values.stream()
+                .limit(VOTER_ADDRESSES_OFFSET)
+                .mapToLong(Long::longValue)
+                .sum();
     }
 
     private MemberTable withValue(int changedIndex, long value) {

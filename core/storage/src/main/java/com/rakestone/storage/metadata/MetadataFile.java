@@ -1,11 +1,11 @@
 package com.rakestone.storage.metadata;
 
-import com.rakestone.protocol.sbe.MetadataVoterAddressesEncoder;
-import com.rakestone.protocol.sbe.MetadataVoterAddressesDecoder;
 import com.rakestone.protocol.sbe.MetadataMembersDecoder;
 import com.rakestone.protocol.sbe.MetadataMembersEncoder;
 import com.rakestone.protocol.sbe.MetadataSlotDecoder;
 import com.rakestone.protocol.sbe.MetadataSlotEncoder;
+import com.rakestone.protocol.sbe.MetadataVoterAddressesDecoder;
+import com.rakestone.protocol.sbe.MetadataVoterAddressesEncoder;
 import com.rakestone.storage.FormatVersion;
 import com.rakestone.storage.ReplicaIdentity;
 import com.rakestone.storage.disk.Checksum;

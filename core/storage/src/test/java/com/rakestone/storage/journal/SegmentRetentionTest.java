@@ -10,7 +10,6 @@ import com.rakestone.storage.memory.MemoryDisk;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SegmentRetentionTest {
     private final MemoryDisk disk = new MemoryDisk();
@@ -127,9 +126,6 @@ class SegmentRetentionTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Damage in a segment that a snapshot covers is not repaired, and leaves a gap in the archives",
-            withExceptions = AssertionError.class)
     void damagedSegmentOfAnEarlierProcessLeavesNoGap() {
         appendAndSnapshot(1);
         disk.flipBit(SegmentNames.getName(1), 5300, 0);
@@ -137,6 +133,34 @@ class SegmentRetentionTest {
         appendAndSnapshot(1);
 
         assertThat(fixture.getJournal().getArchiveProgress().getLastGapIndex()).isZero();
+        assertHistoryIsComplete();
+    }
+
+    @Test
+    void damagedSegmentThatWasActiveAtARestartLeavesNoGap() {
+        batches.addAll(fixture.appendSynced(1, 20));
+        fixture.reopen();
+        appendAndSnapshot(1);
+        disk.flipBit(SegmentNames.getName(1), 5300, 0);
+        appendAndSnapshot(1);
+
+        assertHistoryIsComplete();
+    }
+
+    @Test
+    void copyOfAnotherHistoryFillsNoGap() {
+        appendAndSnapshot(1);
+        MemoryDisk otherArchiveDisk = new MemoryDisk();
+        try (StorageFixture other = new StorageFixture(new MemoryDisk(), otherArchiveDisk, options)) {
+            other.appendSynced(2, 70);
+            other.runUntilIdle();
+        }
+        fixture.reopen();
+        archiveDisk.rollBackTo(otherArchiveDisk.copy());
+        disk.flipBit(SegmentNames.getName(1), 5300, 0);
+        appendAndSnapshot(1);
+
+        assertThat(fixture.readOffline(new ArrayList<>()).problems()).containsExactly("Indexes 21 to 22 are missing");
     }
 
     @Test
@@ -155,17 +179,18 @@ class SegmentRetentionTest {
     void segmentsOfEarlierProcessAreArchivedFromDisk() {
         appendAndSnapshot(1);
         fixture.reopen();
-        fixture.runBackground();
-        assertThat(archiveDisk.list("pending-archive-")).isEmpty();
         appendAndSnapshot(3);
 
+        assertThat(archiveDisk.list("pending-archive-"))
+                .doesNotContain("pending-archive-1", "pending-archive-2", "pending-archive-3");
         assertHistoryIsComplete();
     }
 
     @Test
-    void damagedSegmentIsArchivedAroundTheDamage() {
+    void damagedSegmentWithoutACopyIsArchivedAroundTheDamage() {
         appendAndSnapshot(1);
         fixture.reopen();
+        archiveDisk.delete("pending-archive-1");
         disk.flipBit(SegmentNames.getName(1), 5300, 0);
         appendAndSnapshot(1);
 

@@ -11,13 +11,9 @@ import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class StalledArchiveTest {
     @Test
-    @ExpectedToFail(
-            value = "A start waits for an archive volume that does not answer",
-            withExceptions = AssertionError.class)
     void startDoesNotQueryTheArchiveVolume() {
         MemoryDisk archiveDisk = new MemoryDisk();
         List<String> calls = new ArrayList<>();
@@ -29,7 +25,7 @@ class StalledArchiveTest {
 
         new StorageFixture(new MemoryDisk(), recordingDisk, StorageOptions.small()).close();
 
-        assertThat(calls).doesNotContain("getFreeBytes");
+        assertThat(calls).isSubsetOf("allocateBuffer", "getChunkLength", "getSectorLength");
     }
 
     @Test

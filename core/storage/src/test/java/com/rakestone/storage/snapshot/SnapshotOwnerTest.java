@@ -14,6 +14,7 @@ import com.rakestone.storage.disk.Checksum;
 import com.rakestone.storage.disk.DiskFile;
 import com.rakestone.storage.disk.OpenMode;
 import com.rakestone.storage.memory.MemoryDisk;
+import com.rakestone.storage.metadata.ReplicaMetadata;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -22,7 +23,6 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SnapshotOwnerTest {
     private static final ReplicaIdentity OTHER_GROUP = new ReplicaIdentity(0xC1, 7, 2);
@@ -65,11 +65,22 @@ class SnapshotOwnerTest {
     @Test
     void releasedManifestOpensAfterARestore() throws IOException {
         removeOwner();
-        Storage.format(disk, StorageFixture.IDENTITY, StorageOptions.small());
+        ReplicaMetadata restored =
+                ReplicaMetadata.FORMATTED.withPromisedEpoch(snapshot.position().epoch() + 1);
+        Storage.createData(disk, StorageFixture.IDENTITY, StorageOptions.small(), restored, () -> {});
         copySnapshot();
 
         assertThat(openStorage(StorageFixture.IDENTITY).getJournal().getLastPosition())
                 .isEqualTo(snapshot.position());
+    }
+
+    @Test
+    void releasedManifestIsRefusedInAFormattedDirectory() throws IOException {
+        removeOwner();
+        Storage.format(disk, OTHER_GROUP, StorageOptions.small());
+        copySnapshot();
+
+        assertThatThrownBy(() -> openStorage(OTHER_GROUP)).hasMessageContaining("names no group");
     }
 
     @Test
@@ -92,9 +103,6 @@ class SnapshotOwnerTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Another group's snapshot from a release before 0.4.0 is accepted beside a damaged journal",
-            withExceptions = AssertionError.class)
     void releasedManifestOfAnotherGroupIsRefusedBesideADamagedJournal() throws IOException {
         removeOwner();
         Storage.format(disk, OTHER_GROUP, StorageOptions.small());
