@@ -30,5 +30,4 @@ also among the README's known issues. Not every limit is inherent: a row says so
 | A FIX venue keeps a frozen host's logon | See [the frozen primary](bugs/fix-frozen-primary.md). | 5 |
 | A FIX venue's reset discards a bust | See [discarded reports](bugs/fix-reset-discards-reports.md). | 1, and 3 through the wrong position |
 | A date that was mistyped too early is corrected without `--correct-date` | Its commands equal those of a roll. See [the correction](bugs/correction-to-later-date.md). | 3 |
-| More than 4,096 FIX executions await a search of the event history | The queue is bounded, so a further one raises a venue break, and may be booked twice or not at all. Pausing the session's input instead is possible, and is not built. | 1 and 3 |
 | Two hosts run one replica under one address: a virtual machine is cloned with its memory, or a replica that is forced to join takes the address of a host that still runs | A clone has the original's keys, disk, sync marker and open epoch, so no message tells the two apart. A peer admits one process for each ID, but each copy can reach another peer. It takes an operator's action, and is outside the fault model. | No |

@@ -11,7 +11,6 @@ and [missed targets](missed-targets.md) has the speed targets.
 | After a reset, a FIX order whose cancel is answered without CumQty ends without its discarded fills, with an alarm. | `SequenceRecoveryTest.orderThatEndedBeforeAResetStaysReservedUntilItsFillsAreKnown` |
 | With `sequence_reset = "logon"`, a deposed primary's delayed reset is a venue break that discards unread reports. | `FixScenarioTest.delayedResetLosesNoReport` |
 | A FIX venue behind a proxy that crashes between executing an order and storing its number gets that order again, with PossDupFlag. | `SequenceRecoveryTest.orderThatAVenueBehindAProxyMayHaveExecutedIsNotResent` |
-| While 4,096 FIX executions await a search of the history, a further one is a venue break, and may be booked twice or not at all. | `HeldExecutionOverflowTest.executionBeyondTheQueuesCapacityIsBooked` |
 | A FIX execution without Account, of an order from before the previous trading day, is a venue break and is not booked. | `ExecutionByOrderTest.fillWithoutAccountOfAnOrderThatTheHistoryLacksIsBooked` |
 | An earlier day's fill or bust that arrives after a `positions load` which includes it is counted twice. | `OpenCommandIssuesTest.bustThatALoadedPositionIncludesIsCountedOnce` |
 | A new client instance's retry after the day has rolled trades again, as does an ID that is reused in another group. | `OpenDeliveryIssuesScenarioTest.newInstancesRetryAfterADayRollDoesNotReachTheVenue`, `OpenLimitIssuesTest.idThatAnotherGroupHasAckedIsNotAckedAgain` |

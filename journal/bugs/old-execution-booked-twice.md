@@ -12,7 +12,7 @@ books from that entry, and a new primary repeats an open search. A fill that adv
 
 Rejected without being built: an ExecID index in the event store, which costs every fill a write and changes the stored format; and blocking the session during a search, which delays every other report.
 
-**Remaining.** The store has no day before the previous one. More than 4,096 held executions are a venue break. A held fill of a finished order has no reservation during its search.
+**Remaining.** The store has no day before the previous one. A held fill of a finished order has no reservation during its search.
 
 **Cost.** Up to 2.5 MiB of heap. **Test.** `ExecutionByOrderTest.evictedExecutionsAreDecidedBySearch` and `ExecutionSearchTest`.
 

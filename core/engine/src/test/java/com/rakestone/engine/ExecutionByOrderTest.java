@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.engine.api.Capacities;
 import com.rakestone.engine.api.Command;
-import com.rakestone.engine.state.HeldExecutionTable;
 import com.rakestone.engine.state.RecentExecutionTable;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.FixOrderId;
@@ -241,19 +240,6 @@ class ExecutionByOrderTest {
         fixture.applyEntry(prepareResult().orderId(0));
 
         assertThat(getPosition()).isEqualTo(40);
-    }
-
-    @Test
-    void executionBeyondTheQueuesCapacityIsBreak() {
-        finishOrderInVersion3();
-        for (int count = 0; count < HeldExecutionTable.MAX_ROW_COUNT; count++) {
-            receiveFill(1, FILL_ID + count, 1, message -> {});
-        }
-        assertThat(hasBreak()).isFalse();
-
-        receiveFill(1, 1, 1, message -> {});
-
-        assertThat(hasBreak()).isTrue();
     }
 
     private void openOrder(int version) {

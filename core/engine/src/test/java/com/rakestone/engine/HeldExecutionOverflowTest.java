@@ -3,14 +3,16 @@ package com.rakestone.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.engine.api.Command;
+import com.rakestone.engine.api.OutboundQueue;
 import com.rakestone.engine.state.HeldExecutionTable;
 import com.rakestone.protocol.OrderKeys;
 import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.ExecutionLookupEntryEncoder;
 import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.Side;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Order 1 ends before version 4, and its fills have no account, so each is held for a search of the event history. */
 class HeldExecutionOverflowTest {
@@ -18,29 +20,62 @@ class HeldExecutionOverflowTest {
 
     private final EngineFixture fixture = new DayScenario(Versions.V3).fixture;
 
-    @Test
-    @ExpectedToFail(value = "an execution beyond the queue's capacity is lost", withExceptions = AssertionError.class)
-    void executionBeyondTheQueuesCapacityIsBooked() {
-        SequencedLink link = new SequencedLink(fixture);
+    private final SequencedLink link = new SequencedLink(fixture);
+
+    @BeforeEach
+    void finishOrderInVersion3() {
         link.logOn();
         fixture.submitOrder(TestOrder.buy(1, FILL_COUNT, 20));
         link.receive(InboundType.CANCELED, 1);
         fixture.applyCommand(new Command.ActivateVersion(Versions.V4));
-        for (int count = 1; count <= FILL_COUNT; count++) {
-            long executionId = count;
-            link.receive(InboundType.FILLED, 1, fill -> {
-                fill.executionId = executionId;
-                fill.side = Side.BUY;
-                fill.quantity = 1;
-                fill.price = 20;
-            });
-        }
+    }
 
+    @Test
+    void executionBeyondTheQueuesCapacityIsBooked() {
+        long firstNumber = link.nextInboundNumber;
+        LongStream.rangeClosed(1, FILL_COUNT).forEach(this::receiveFill);
+        assertThat(link.queue.mayConnect()).isFalse();
+        applyLookupResults();
+
+        link.connect();
+        link.receive(InboundType.LOGON, 0);
+        link.nextInboundNumber = link.queue.getNextInboundNumber();
+        assertThat(link.takeMessages()).last().asString().endsWith("RESEND_REQUEST " + link.nextInboundNumber);
+        LongStream.rangeClosed(link.nextInboundNumber - firstNumber + 1, FILL_COUNT)
+                .forEach(this::receiveFill);
+        applyLookupResults();
+
+        assertThat(fixture.getExposure().filledNotional()).as("filledNotional").isEqualTo(FILL_COUNT * 20L);
+        assertThat(fixture.getActiveAlarms()).isEmpty();
+    }
+
+    @Test
+    void onlyASessionWithHeldExecutionsPausesItsInput() {
+        SequencedLink otherLink = new SequencedLink(fixture, 2);
+        otherLink.logOn();
+
+        LongStream.rangeClosed(1, HeldExecutionTable.MAX_ROW_COUNT / 2).forEach(this::receiveFill);
+        assertThat(link.queue.isInputPaused()).isTrue();
+        assertThat(link.queue.getPhase()).isEqualTo(OutboundQueue.Phase.OPEN);
+        assertThat(otherLink.queue.isInputPaused()).isFalse();
+
+        applyLookupResults();
+        assertThat(link.queue.isInputPaused()).isFalse();
+    }
+
+    private void receiveFill(long executionId) {
+        link.receive(InboundType.FILLED, 1, fill -> {
+            fill.executionId = executionId;
+            fill.side = Side.BUY;
+            fill.quantity = 1;
+            fill.price = 20;
+        });
+    }
+
+    private void applyLookupResults() {
         for (int count = 0; count < FILL_COUNT && fixture.engine.getHeldExecutionNumber() != 0; count++) {
             applyLookupResult();
         }
-
-        assertThat(fixture.getExposure().filledNotional()).as("filledNotional").isEqualTo(FILL_COUNT * 20L);
     }
 
     private void applyLookupResult() {

@@ -142,6 +142,21 @@ class FixAdapterTest {
     }
 
     @Test
+    void pausedInputStaysInTheSocketAndIsNoSilence() throws IOException {
+        connectWithExpectedNumber(1);
+        channel.isInputPaused = true;
+        writeMessages("A|34=1");
+        runCycles(adapter, 4_000);
+        assertThat(listMessages()).isEmpty();
+
+        channel.isInputPaused = false;
+        runCycles(adapter, 10);
+
+        assertThat(listMessages()).containsExactly("1 LOGON");
+        assertThat(venueSockets).hasSize(1);
+    }
+
+    @Test
     void closedPortIsJournaledOnce() {
         listener.close();
         adapter.setServingEpoch(EPOCH);

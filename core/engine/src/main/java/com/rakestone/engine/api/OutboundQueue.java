@@ -7,8 +7,11 @@ import com.rakestone.protocol.OutboundMessage;
  * outbound message number with its content. An {@link OutboundCursor} reads them.
  */
 public interface OutboundQueue {
-    /** Is false after a numbering break, and while the session stands by. */
+    /** Is false after a numbering break, while the session stands by, and while its input is paused. */
     boolean mayConnect();
+
+    /** Returns whether so many executions await a search of the event history that the adapter must read no input. */
+    boolean isInputPaused();
 
     /** Returns whether this is a spare session that is not needed now. */
     boolean isStandingBy();

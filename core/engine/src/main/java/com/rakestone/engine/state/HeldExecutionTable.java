@@ -10,7 +10,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** The queue of executions that wait for a search of the event history. Their numbers start at 1. */
 public final class HeldExecutionTable extends KeyedTable {
-    /** The full table takes about 2.5 MiB. */
+    /** The full table takes about 2.5 MiB. A session without a row may still add one. */
     public static final int MAX_ROW_COUNT = 1 << 12;
 
     /** Above the longest body of an inbound entry. */
@@ -29,7 +29,7 @@ public final class HeldExecutionTable extends KeyedTable {
     }
 
     public boolean isFull() {
-        return size() == MAX_ROW_COUNT;
+        return size() >= MAX_ROW_COUNT;
     }
 
     public void appendMessage(int sessionId, InboundMessage message) {

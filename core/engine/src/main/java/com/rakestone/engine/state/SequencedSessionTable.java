@@ -112,6 +112,9 @@ public final class SequencedSessionTable extends SmallTable {
     /** From version 4: the session has carried exposure for orders that the venue reported as open after their end. */
     public static final Column HAS_REOPENED_ORDERS = LAYOUT.addFlag("has_reopened_orders");
 
+    /** From version 4: the session's rows in {@link HeldExecutionTable}. */
+    public static final Column HELD_EXECUTION_COUNT = LAYOUT.addBits("held_execution_count", Integer.SIZE);
+
     SequencedSessionTable() {
         super(LAYOUT, 0);
     }

@@ -1,5 +1,6 @@
 package com.rakestone.engine.venue;
 
+import static com.rakestone.engine.state.SequencedSessionTable.HELD_EXECUTION_COUNT;
 import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
 import com.rakestone.engine.api.ExecutionLookup;
@@ -21,6 +22,9 @@ import java.util.TreeMap;
  * for the disk, so the primary searches the event history and journals the result, for one execution at a time.
  */
 public final class HeldExecutions {
+    /** The rest of the queue is for the executions that the adapters have read before they learn of the pause. */
+    private static final int PAUSE_ROW_COUNT = HeldExecutionTable.MAX_ROW_COUNT / 4;
+
     private final State state;
     private final HeldExecutionTable queue;
 
@@ -64,12 +68,19 @@ public final class HeldExecutions {
                                 <= state.strategies.get(message.strategyId, StrategyTable.HIGHEST_CLIENT_ORDER_ID));
     }
 
-    boolean tryHoldMessage(int sessionId, InboundMessage message) {
-        if (queue.isFull()) {
-            return false;
-        }
+    /** Returns whether the session's adapter must read no input, and open no connection, until searches have completed. */
+    boolean isInputPaused(int sessionId) {
+        return queue.size() >= PAUSE_ROW_COUNT && state.sequencedSessions.isSet(sessionId, HELD_EXECUTION_COUNT);
+    }
+
+    /** Returns whether the session's next execution must stay unconsumed, because it may need a row. */
+    boolean isFull(int sessionId) {
+        return queue.isFull() && isInputPaused(sessionId);
+    }
+
+    void holdMessage(int sessionId, InboundMessage message) {
         queue.appendMessage(sessionId, message);
-        return true;
+        state.sequencedSessions.add(sessionId, HELD_EXECUTION_COUNT, 1);
     }
 
     /**
@@ -82,6 +93,7 @@ public final class HeldExecutions {
         }
         int sessionId = queue.decodeFirstMessage(message);
         queue.removeFirstMessage();
+        state.sequencedSessions.add(sessionId, HELD_EXECUTION_COUNT, -1);
         if (result.orderId() != 0 && hasKnownNames(result.orderKey())) {
             message.strategyId = result.strategyId();
             message.clientOrderId = result.orderId();

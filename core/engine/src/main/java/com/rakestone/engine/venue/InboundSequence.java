@@ -41,6 +41,7 @@ final class InboundSequence {
     private final NumberingResets resets;
     private final SequencedReports reports;
     private final MissedFills missedFills;
+    private final HeldExecutions heldExecutions;
 
     /** {@code message} holds each message while it is applied. */
     InboundSequence(
@@ -56,6 +57,7 @@ final class InboundSequence {
         state = services.state();
         layers = state.sequencedSessions;
         slots = new Slots(services);
+        heldExecutions = new HeldExecutions(state);
         missedFills = new MissedFills(services, reportEntries, restore, slots);
         resets = new NumberingResets(services, message, connections);
         reports = new SequencedReports(services, message, reportEntries, restore, slots);
@@ -164,6 +166,11 @@ final class InboundSequence {
                 // The resend has skipped a number, so the rest of it is ignored. See journal/fix-venue.md.
                 connections.requestResend(sessionId);
             }
+            return;
+        }
+        if (message.isExecution() && heldExecutions.isFull(sessionId)) {
+            // The next connection requests this number again.
+            connections.endConnection(sessionId);
             return;
         }
         advanceNumber(

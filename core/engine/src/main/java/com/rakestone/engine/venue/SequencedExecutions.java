@@ -60,11 +60,8 @@ final class SequencedExecutions {
         prepareReport(sessionId, order);
         isHistoryComplete = executedOrder.isKnown() && !executions.hasEvictedRows() && heldExecutions.isEmpty();
         if (state.group.isActive(Rule.EXECUTIONS_BY_ORDER) && heldExecutions.maySearchFor(message) && isDoubtful()) {
-            if (heldExecutions.tryHoldMessage(sessionId, message)) {
-                return false;
-            }
-            raiseBreak("too many executions await a search, so " + message.type + " with executionId "
-                    + message.executionId + " may be booked twice or not at all");
+            heldExecutions.holdMessage(sessionId, message);
+            return false;
         }
         return bookMessage(false);
     }

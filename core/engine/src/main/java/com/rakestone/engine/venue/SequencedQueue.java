@@ -20,6 +20,7 @@ public final class SequencedQueue implements OutboundQueue {
     private final SequencedSessionTable layers;
     private final OutboundSlotTable slots;
     private final SessionQueue requests;
+    private final HeldExecutions heldExecutions;
     private final int sessionId;
 
     public SequencedQueue(EngineServices services, int sessionId) {
@@ -28,13 +29,21 @@ public final class SequencedQueue implements OutboundQueue {
         layers = state.sequencedSessions;
         slots = state.outboundSlots;
         requests = new SessionQueue(services, sessionId);
+        heldExecutions = new HeldExecutions(state);
     }
 
     @Override
     public boolean mayConnect() {
         return state.sessions.isSequenced(sessionId)
-                ? !layers.isSet(sessionId, SequencedSessionTable.HAS_NUMBERING_BREAK) && !isStandingBy()
+                ? !layers.isSet(sessionId, SequencedSessionTable.HAS_NUMBERING_BREAK)
+                        && !isStandingBy()
+                        && !isInputPaused()
                 : state.sessions.mayBecomeSequenced(sessionId);
+    }
+
+    @Override
+    public boolean isInputPaused() {
+        return state.sessions.isSequenced(sessionId) && heldExecutions.isInputPaused(sessionId);
     }
 
     @Override

@@ -140,7 +140,7 @@ public final class SequencedSession {
 
     /** The adapter reads no message while this is false. */
     public boolean hasCapacity() {
-        return journal.hasCapacity();
+        return journal.hasCapacity() && !journal.isInputPaused();
     }
 
     /** Takes every message of the connection in arrival order, whatever its number. */

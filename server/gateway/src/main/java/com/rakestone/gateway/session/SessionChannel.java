@@ -12,6 +12,7 @@ final class SessionChannel {
     volatile ReferenceSnapshot referenceData = ReferenceSnapshot.EMPTY;
     volatile boolean mayConnect;
     volatile boolean isStandingBy;
+    volatile boolean isInputPaused;
 
     /** Unlike the other values, it is also current on a standby. */
     volatile boolean isDownDuringDay;

@@ -81,6 +81,10 @@ final class SessionFeed {
             channel.isStandingBy = outboundQueue.isStandingBy();
             venueWakeup.run();
         }
+        if (channel.isInputPaused != outboundQueue.isInputPaused()) {
+            channel.isInputPaused = outboundQueue.isInputPaused();
+            venueWakeup.run();
+        }
         OutboundStream stream = channel.outboundStream;
         if (stream == null) {
             return false;

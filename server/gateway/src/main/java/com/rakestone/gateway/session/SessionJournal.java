@@ -163,6 +163,10 @@ public final class SessionJournal {
         return channel.isStandingBy;
     }
 
+    boolean isInputPaused() {
+        return channel.isInputPaused;
+    }
+
     boolean mayConnect() {
         return channel.mayConnect;
     }
