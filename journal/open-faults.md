@@ -10,7 +10,7 @@ and [missed targets](missed-targets.md) has the speed targets.
 | A FIX venue's sequence reset discards a bust or correction that it made while disconnected. The position stays wrong, with an alarm. | `SequenceRecoveryTest.bustBetweenTheLogoutAndAScheduledResetIsBooked` |
 | After a reset, a FIX order whose cancel is answered without CumQty ends without its discarded fills, with an alarm. | `SequenceRecoveryTest.orderThatEndedBeforeAResetStaysReservedUntilItsFillsAreKnown` |
 | With `sequence_reset = "logon"`, a deposed primary's delayed reset is a venue break that discards unread reports. | `FixScenarioTest.delayedResetLosesNoReport` |
-| A FIX venue behind a proxy that crashes between executing an order and storing its number gets that order again, with PossDupFlag. | `SequenceRecoveryTest.orderThatAVenueBehindAProxyMayHaveExecutedIsNotResent` |
+| A FIX venue that loses both an executed order's number and its report in a crash gets that order again, with PossDupFlag, if it is back within a second or the primary fails too. | `HiddenVenueCrashTest.orderIsNotResentAfterACrashThatLeavesNoEvidence` |
 | A FIX execution without Account, of an order from before the previous trading day, is a venue break and is not booked. | `ExecutionByOrderTest.fillWithoutAccountOfAnOrderThatTheHistoryLacksIsBooked` |
 | An earlier day's fill or bust that arrives after a `positions load` which includes it is counted twice. | `OpenCommandIssuesTest.bustThatALoadedPositionIncludesIsCountedOnce` |
 | A new client instance's retry after the day has rolled trades again, as does an ID that is reused in another group. | `OpenDeliveryIssuesScenarioTest.newInstancesRetryAfterADayRollDoesNotReachTheVenue`, `OpenLimitIssuesTest.idThatAnotherGroupHasAckedIsNotAckedAgain` |

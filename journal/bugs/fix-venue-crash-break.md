@@ -12,6 +12,6 @@ the logon. A request for 1 or 2 still means a reset. After a refused connection,
 
 **Failed attempts:** Canceling that first order after every lost connection failed `FixScenarioTest.delayedLogonOfADeposedPrimaryOnlyDelaysTheOrder`: a connection reset must not cost an order.
 
-**Cost:** A venue's restart can cancel orders that it never received. A restart that refuses no connection, as behind a proxy, is not recognized. Needs version 4.
+**Cost:** A venue's restart can cancel orders that it never received. A restart behind a proxy needs [other evidence](fix-resend-after-hidden-crash.md). Needs version 4.
 
 **Test:** `SequenceRecoveryTest.requestForTheLastConfirmedSlotGetsGapFillsAndNoOrder`, `requestedSlotThatAReportConfirmsMeanwhileIsStillFilled` and `orderThatACrashedVenueMayHaveExecutedIsNotResent`.

@@ -376,9 +376,6 @@ class SequenceRecoveryTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a venue's crash that refuses no connection is not recognized",
-            withExceptions = AssertionError.class)
     void orderThatAVenueBehindAProxyMayHaveExecutedIsNotResent() {
         startWithOrder(Versions.V4, ACCEPTED);
         fixture.submitOrder(buy(2, 10, 20));

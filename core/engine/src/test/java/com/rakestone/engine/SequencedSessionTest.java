@@ -140,17 +140,18 @@ class SequencedSessionTest {
         link.nextInboundNumber = 4;
         link.receive(LOGON, 0);
         link.receive(RESEND_REQUEST, 3);
-        assertThat(link.takeMessages())
-                .containsExactly(
-                        "4 LOGON",
-                        "5 RESEND_REQUEST 3",
-                        "3 NEW_ORDER 1 resent",
-                        "4 GAP_FILL",
-                        "5 GAP_FILL",
-                        "6 TEST_REQUEST");
+        assertThat(link.takeMessages()).containsExactly("4 LOGON", "5 RESEND_REQUEST 3");
 
         link.fireTimer(1000);
-        assertThat(link.takeMessages()).containsExactly("7 RESEND_REQUEST 3", "8 TEST_REQUEST");
+        assertThat(link.takeMessages())
+                .containsExactly(
+                        "6 RESEND_REQUEST 3",
+                        "3 GAP_FILL",
+                        "4 GAP_FILL",
+                        "5 GAP_FILL",
+                        "6 GAP_FILL",
+                        "7 TEST_REQUEST",
+                        "8 TEST_REQUEST");
         link.receiveResent(3, GAP_FILL, 6);
         assertThat(link.queue.getPhase()).isEqualTo(Phase.RECOVERING);
         link.confirmSlots();

@@ -174,7 +174,7 @@ public enum Rule {
     /** The ID of a gateway's cancel counts the resets that have followed a request of their trading day. */
     UNIQUE_CANCEL_IDS(Versions.V4),
 
-    /** After a venue has refused connections, an order or replace in the first requested slot is canceled instead of resent. */
+    /** A resend of orders awaits the unread reports. After a venue's outage, the first requested order is canceled instead. */
     NO_RESEND_OF_INTERRUPTED_SLOT(Versions.V4),
 
     /** A restore's replay skips reports only if the venue's first report is that of the backup's numbering. */

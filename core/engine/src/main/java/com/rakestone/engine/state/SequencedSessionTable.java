@@ -57,8 +57,11 @@ public final class SequencedSessionTable extends SmallTable {
     /** An order or replace in a slot below this one is not resent, because the venue may have forgotten consuming it. */
     public static final Column FIRST_RESENDABLE_SLOT = LAYOUT.addLong("first_resendable_slot");
 
-    /** Since the session was last open, the venue has refused a TCP connection, so it may have crashed. */
+    /** Since the session was last open, the venue has refused a connection or left a Logon unanswered, so it may have crashed. */
     public static final Column MAY_HAVE_CRASHED = LAYOUT.addFlag("may_have_crashed");
+
+    /** The epoch of the primary that has lost the open connection; 0 once the session is open again. */
+    public static final Column DISCONNECTION_EPOCH = LAYOUT.addLong("disconnection_epoch");
 
     /** The restarts of the numbers that followed a request of their trading day. */
     public static final Column INTRADAY_RESET_COUNT = LAYOUT.addLong("intraday_reset_count");
@@ -89,6 +92,9 @@ public final class SequencedSessionTable extends SmallTable {
     public static final Column LOGON_SLOT = LAYOUT.addLong("logon_slot");
     public static final Column RESEND_COUNT = LAYOUT.addLong("resend_count");
     public static final Column RESEND_BEGIN_SLOT = LAYOUT.addLong("resend_begin_slot");
+    /** The first slot of a resend that waits for the inbound gap to close; 0 without one. */
+    public static final Column DEFERRED_RESEND_SLOT = LAYOUT.addLong("deferred_resend_slot");
+
     /** The inbound number that revealed the open gap; 0 without one. */
     public static final Column GAP_END_NUMBER = LAYOUT.addLong("gap_end_number");
 

@@ -15,9 +15,13 @@ import com.rakestone.protocol.OutboundMessage;
 import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.sbe.BreakCause;
 import com.rakestone.protocol.sbe.SequenceResetPolicy;
+import java.util.concurrent.TimeUnit;
 
 /** The transitions between the phases of a sequenced session's connection. */
 final class Connections {
+    /** A venue that is still running answers a Logon sooner after a lost connection. */
+    private static final long MIN_RESTART_DURATION_NS = TimeUnit.SECONDS.toNanos(1);
+
     private final EngineServices services;
     private final EntryContext context;
     private final GroupTable group;
@@ -85,6 +89,7 @@ final class Connections {
             layers.set(sessionId, SequencedSessionTable.NUMBERING_DAY, group.getTradingDay());
         }
         layers.set(sessionId, SequencedSessionTable.RESEND_COUNT, 0);
+        layers.set(sessionId, SequencedSessionTable.DEFERRED_RESEND_SLOT, 0);
         layers.set(sessionId, SequencedSessionTable.GAP_END_NUMBER, 0);
         layers.set(sessionId, LOGON_SLOT, layers.get(sessionId, SequencedSessionTable.NEXT_SLOT));
         layers.setPhase(sessionId, phase);
@@ -92,6 +97,10 @@ final class Connections {
     }
 
     void applyLogonReply(int sessionId) {
+        if (context.journalTimeNs - layers.get(sessionId, SequencedSessionTable.LAST_OPEN_TIME_NS)
+                >= MIN_RESTART_DURATION_NS) {
+            recordUnansweredLogon(sessionId);
+        }
         layers.setPhase(sessionId, Phase.RECOVERING);
         layers.setFlag(sessionId, IS_RESET_PENDING, false);
         startRetryInterval(sessionId);
@@ -118,6 +127,7 @@ final class Connections {
         if (layers.getPhase(sessionId) == Phase.RECOVERING) {
             layers.setPhase(sessionId, Phase.OPEN);
             layers.setFlag(sessionId, SequencedSessionTable.MAY_HAVE_CRASHED, false);
+            layers.set(sessionId, SequencedSessionTable.DISCONNECTION_EPOCH, 0);
             startReportTimeout(sessionId);
             restore.checkSession(sessionId, 0);
             lostRequests.applyUnjournaledGapFills(sessionId);
@@ -139,6 +149,23 @@ final class Connections {
         recordEndOfOpenPhase(sessionId);
         slots.assignSlot(sessionId, OutboundMessage.Type.LOGOUT, 0);
         layers.setPhase(sessionId, Phase.LOGOUT_SENT);
+    }
+
+    void applyLostConnection(int sessionId) {
+        if (layers.getPhase(sessionId) == Phase.LOGON_SENT) {
+            recordUnansweredLogon(sessionId);
+        } else if (layers.isLoggedOn(sessionId) && group.isActive(Rule.NO_RESEND_OF_INTERRUPTED_SLOT)) {
+            layers.set(sessionId, SequencedSessionTable.DISCONNECTION_EPOCH, context.epoch);
+        }
+        endConnection(sessionId);
+    }
+
+    /** A proxy accepts connections while its venue restarts. After a takeover, the previous logon explains the delay. */
+    private void recordUnansweredLogon(int sessionId) {
+        if (layers.isSet(sessionId, SequencedSessionTable.DISCONNECTION_EPOCH)
+                && layers.get(sessionId, SequencedSessionTable.DISCONNECTION_EPOCH) == context.epoch) {
+            layers.setFlag(sessionId, SequencedSessionTable.MAY_HAVE_CRASHED, true);
+        }
     }
 
     void applyRefusedConnection(int sessionId) {

@@ -41,6 +41,7 @@ final class InboundSequence {
     private final NumberingResets resets;
     private final SequencedReports reports;
     private final MissedFills missedFills;
+    private final Resends resends;
     private final HeldExecutions heldExecutions;
 
     /** {@code message} holds each message while it is applied. */
@@ -57,6 +58,7 @@ final class InboundSequence {
         state = services.state();
         layers = state.sequencedSessions;
         slots = new Slots(services);
+        resends = new Resends(services);
         heldExecutions = new HeldExecutions(state);
         missedFills = new MissedFills(services, reportEntries, restore, slots);
         resets = new NumberingResets(services, message, connections);
@@ -77,6 +79,9 @@ final class InboundSequence {
                 resets.confirmNumbering(sessionId);
             }
             checkNumber(sessionId);
+            if (layers.isLoggedOn(sessionId) && !layers.isSet(sessionId, GAP_END_NUMBER)) {
+                resends.startDeferredResend(sessionId);
+            }
         }
     }
 
@@ -276,18 +281,7 @@ final class InboundSequence {
         if (message.argument < layers.get(sessionId, LOGON_SLOT)) {
             slots.deferDailyReset(sessionId);
         }
-        if (layers.isSet(sessionId, SequencedSessionTable.MAY_HAVE_CRASHED)
-                && message.argument >= layers.get(sessionId, SequencedSessionTable.FIRST_RESENDABLE_SLOT)) {
-            // The venue may have crashed after it executed that request, and before it stored its number.
-            layers.set(
-                    sessionId,
-                    SequencedSessionTable.FIRST_RESENDABLE_SLOT,
-                    Math.min(message.argument + 1, layers.get(sessionId, NEXT_SLOT)));
-        }
-        layers.add(sessionId, SequencedSessionTable.RESEND_COUNT, 1);
-        layers.set(sessionId, SequencedSessionTable.RESEND_BEGIN_SLOT, message.argument);
-        layers.set(sessionId, SequencedSessionTable.RESEND_END_SLOT, layers.get(sessionId, NEXT_SLOT));
-        slots.sendTestRequest(sessionId);
+        resends.applyRequest(sessionId, message.argument);
         return true;
     }
 

@@ -64,7 +64,7 @@ public final class SequencedSessions {
             case CONNECT -> connections.startConnection(sessionId, entry.logonNumber());
             case TIMER -> timers.applyTimer(sessionId);
             case REFUSED -> connections.applyRefusedConnection(sessionId);
-            default -> connections.endConnection(sessionId);
+            default -> connections.applyLostConnection(sessionId);
         }
         spares.updateStandby(sessionId);
         sendWaitingRequests(sessionId);

@@ -86,6 +86,7 @@ final class SequencedTimers {
         if (hasElapsed(sessionId, SequencedSessionTable.RETRY_TIME_NS, RETRY_INTERVAL_MS)) {
             if (layers.isSet(sessionId, GAP_END_NUMBER) && !connections.hasInboundProgress(sessionId)) {
                 connections.requestResend(sessionId);
+                new Resends(services).startDeferredResend(sessionId);
             }
             if (layers.getPhase(sessionId) == Phase.RECOVERING
                     || sessions.isSet(sessionId, UNANSWERED_COUNT)

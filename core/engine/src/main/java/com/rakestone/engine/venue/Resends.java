@@ -1,0 +1,73 @@
+package com.rakestone.engine.venue;
+
+import static com.rakestone.engine.state.SequencedSessionTable.DEFERRED_RESEND_SLOT;
+import static com.rakestone.engine.state.SequencedSessionTable.FIRST_RESENDABLE_SLOT;
+import static com.rakestone.engine.state.SequencedSessionTable.NEXT_SLOT;
+
+import com.rakestone.engine.order.EngineServices;
+import com.rakestone.engine.state.OutboundSlotTable;
+import com.rakestone.engine.state.SequencedSessionTable;
+import com.rakestone.engine.state.State;
+import com.rakestone.protocol.OutboundMessage;
+import com.rakestone.protocol.Rule;
+import java.util.stream.LongStream;
+
+/**
+ * Answers a venue's ResendRequests. A venue that crashes after executing a request, and before storing its number,
+ * requests that one again. See journal/bugs/fix-resend-after-hidden-crash.md.
+ */
+final class Resends {
+    private final State state;
+    private final SequencedSessionTable layers;
+    private final Slots slots;
+
+    Resends(EngineServices services) {
+        state = services.state();
+        layers = state.sequencedSessions;
+        slots = new Slots(services);
+    }
+
+    /** An unread report may show that the venue has a requested order, so that resend follows the inbound gap. */
+    void applyRequest(int sessionId, long beginSlot) {
+        if (layers.isSet(sessionId, SequencedSessionTable.GAP_END_NUMBER)
+                && state.group.isActive(Rule.NO_RESEND_OF_INTERRUPTED_SLOT)
+                && hasOrderFrom(sessionId, beginSlot)) {
+            layers.set(sessionId, DEFERRED_RESEND_SLOT, beginSlot);
+        } else {
+            startResend(sessionId, beginSlot, false);
+        }
+    }
+
+    /** A venue may close the inbound gap only after the resend. The first requested slot is then in doubt. */
+    void startDeferredResend(int sessionId) {
+        if (layers.isSet(sessionId, DEFERRED_RESEND_SLOT)) {
+            startResend(
+                    sessionId,
+                    layers.get(sessionId, DEFERRED_RESEND_SLOT),
+                    layers.isSet(sessionId, SequencedSessionTable.GAP_END_NUMBER));
+        }
+    }
+
+    private void startResend(int sessionId, long beginSlot, boolean hasUnreadReports) {
+        if ((hasUnreadReports || layers.isSet(sessionId, SequencedSessionTable.MAY_HAVE_CRASHED))
+                && beginSlot >= layers.get(sessionId, FIRST_RESENDABLE_SLOT)) {
+            layers.set(sessionId, FIRST_RESENDABLE_SLOT, Math.min(beginSlot + 1, layers.get(sessionId, NEXT_SLOT)));
+        }
+        layers.set(sessionId, DEFERRED_RESEND_SLOT, 0);
+        layers.add(sessionId, SequencedSessionTable.RESEND_COUNT, 1);
+        layers.set(sessionId, SequencedSessionTable.RESEND_BEGIN_SLOT, beginSlot);
+        layers.set(sessionId, SequencedSessionTable.RESEND_END_SLOT, layers.get(sessionId, NEXT_SLOT));
+        slots.sendTestRequest(sessionId);
+    }
+
+    /** Only the slots of earlier connections count, because a venue's crash ends its connection. */
+    private boolean hasOrderFrom(int sessionId, long beginSlot) {
+        OutboundSlotTable rows = state.outboundSlots;
+        long endSlot = Math.min(
+                layers.get(sessionId, SequencedSessionTable.LOGON_SLOT),
+                beginSlot + OutboundSlotTable.MAX_UNCONFIRMED_COUNT);
+        return LongStream.range(beginSlot, endSlot)
+                .mapToObj(slot -> rows.getType(rows.findRow(sessionId, slot)))
+                .anyMatch(type -> type == OutboundMessage.Type.NEW_ORDER || type == OutboundMessage.Type.REPLACE);
+    }
+}
