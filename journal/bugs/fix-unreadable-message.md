@@ -9,6 +9,6 @@
 **Fix:** An oversized body is skipped while it is read. A number that is garbled on three connections is consumed. Either is a break only if the type can affect an order.
 The field parser cuts long values, and skips raw data and repeated tags.
 
-**Cost:** A garbled message costs three reconnections, and its skip needs version 4. One without a readable MsgSeqNum still blocks the session.
+**Cost:** A garbled message costs three reconnections, and its skip needs version 4. One without a readable MsgSeqNum [needs a resync](fix-garbled-number.md).
 
 **Test:** `LongMessageDecodingTest` and `SequenceRecoveryTest.messageThatIsGarbledOnThreeConnectionsIsSkipped`.

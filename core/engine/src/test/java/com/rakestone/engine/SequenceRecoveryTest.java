@@ -388,9 +388,6 @@ class SequenceRecoveryTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a message whose MsgSeqNum is garbled at every resend blocks the session",
-            withExceptions = AssertionError.class)
     void messageWithoutAReadableNumberIsPassedAtAResync() {
         startWithOrder(Versions.V4, ACCEPTED);
         IntStream.range(0, 5).forEach(count -> receiveGarbledMessage(0, 0));
@@ -398,6 +395,16 @@ class SequenceRecoveryTest {
         fixture.applyCommand(new Command.ResyncSessions(1));
 
         assertThat(receiveGarbledMessage(0, 0)).doesNotEndWith("RESEND_REQUEST 20");
+    }
+
+    @Test
+    void messageWithoutAReadableNumberIsABreakAndAwaitsTheResync() {
+        startWithOrder(Versions.V4, ACCEPTED);
+
+        IntStream.range(0, 5).forEach(count -> receiveGarbledMessage(0, 0));
+
+        assertThat(fixture.getActiveAlarms()).contains(Alarm.Kind.VENUE_BREAK);
+        assertThat(link.queue.getNextInboundNumber()).isEqualTo(20);
     }
 
     private static void addOrderState(InboundMessage message, VenueOrderStatus status, int version) {

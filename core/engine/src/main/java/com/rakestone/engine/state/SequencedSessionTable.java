@@ -86,6 +86,9 @@ public final class SequencedSessionTable extends SmallTable {
 
     public static final Column GARBLED_COUNT = LAYOUT.addBits("garbled_count", Byte.SIZE);
 
+    /** On how many connections garbled input without that number has arrived, while GARBLED_NUMBER was requested. */
+    public static final Column UNNUMBERED_GARBLED_COUNT = LAYOUT.addBits("unnumbered_garbled_count", Byte.SIZE);
+
     // The latest connection.
     public static final Column CONNECTION_EPOCH = LAYOUT.addLong("connection_epoch");
     public static final Column LOGON_NUMBER = LAYOUT.addLong("logon_number");

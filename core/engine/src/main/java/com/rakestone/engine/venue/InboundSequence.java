@@ -1,8 +1,6 @@
 package com.rakestone.engine.venue;
 
 import static com.rakestone.engine.state.SequencedSessionTable.GAP_END_NUMBER;
-import static com.rakestone.engine.state.SequencedSessionTable.GARBLED_COUNT;
-import static com.rakestone.engine.state.SequencedSessionTable.GARBLED_NUMBER;
 import static com.rakestone.engine.state.SequencedSessionTable.LOGON_SLOT;
 import static com.rakestone.engine.state.SequencedSessionTable.NEXT_INBOUND_NUMBER;
 import static com.rakestone.engine.state.SequencedSessionTable.NEXT_SLOT;
@@ -28,8 +26,6 @@ final class InboundSequence {
 
     /** After a reset, the venue has consumed at most a Logon of a deposed primary. */
     private static final int MAX_REQUESTED_SLOT_AFTER_RESET = 2;
-
-    private static final int MAX_GARBLED_COUNT = 3;
 
     private final EngineServices services;
     private final State state;
@@ -69,7 +65,8 @@ final class InboundSequence {
     void applyMessage(int sessionId) {
         boolean awaitsLogon = layers.getPhase(sessionId) == Phase.LOGON_SENT;
         if (message.type == InboundType.GARBLED) {
-            applyGarbledInput(sessionId);
+            raiseAlarm(sessionId, "received garbled input");
+            new GarbledMessages(services).applyInput(sessionId, message);
         } else if (layers.getPhase(sessionId) == Phase.RESET_SENT || resets.tryAnswerReset(sessionId)) {
             applyMessageDuringReset(sessionId);
         } else if (message.type == InboundType.LOGOUT && (awaitsLogon || layers.isLoggedOn(sessionId))) {
@@ -82,34 +79,6 @@ final class InboundSequence {
             if (layers.isLoggedOn(sessionId) && !layers.isSet(sessionId, GAP_END_NUMBER)) {
                 resends.startDeferredResend(sessionId);
             }
-        }
-    }
-
-    /** A message that the venue cannot send intact would otherwise hide every later one. */
-    private void applyGarbledInput(int sessionId) {
-        raiseAlarm(sessionId, "received garbled input");
-        long number = layers.get(sessionId, NEXT_INBOUND_NUMBER);
-        if (message.sequenceNumber != number
-                || !layers.isLoggedOn(sessionId)
-                || !state.group.isActive(Rule.UNREADABLE_MESSAGE_SKIP)) {
-            return;
-        }
-        if (layers.get(sessionId, GARBLED_NUMBER) != number) {
-            layers.set(sessionId, GARBLED_NUMBER, number);
-            layers.set(sessionId, GARBLED_COUNT, 0);
-        }
-        if (layers.add(sessionId, GARBLED_COUNT, 1) < MAX_GARBLED_COUNT) {
-            return;
-        }
-        layers.set(sessionId, NEXT_INBOUND_NUMBER, number + 1);
-        if (message.argument == 0) {
-            MissedFills.recordDiscardedReports(state, sessionId);
-            services.alarms()
-                    .raiseBreak(
-                            sessionId,
-                            BreakCause.REPORTS_UNAVAILABLE,
-                            number,
-                            "the message was garbled on " + MAX_GARBLED_COUNT + " connections: " + message.text);
         }
     }
 

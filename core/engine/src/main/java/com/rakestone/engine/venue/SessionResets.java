@@ -100,6 +100,9 @@ public final class SessionResets {
     private void requestSessionResync(int sessionId) {
         sessions.setFlag(sessionId, IS_RESYNC_REQUESTED, true);
         new DetachedOrders(services).deleteReportedOrders(sessionId);
+        if (sessions.isSequenced(sessionId)) {
+            new GarbledMessages(services).applyResync(sessionId);
+        }
         SequencedSessionTable layers = state.sequencedSessions;
         if (sessions.isSequenced(sessionId) && layers.isSet(sessionId, SequencedSessionTable.HAS_NUMBERING_BREAK)) {
             layers.setFlag(sessionId, SequencedSessionTable.HAS_NUMBERING_BREAK, false);
