@@ -94,7 +94,6 @@ FIX:
 - `session resync` releases an earlier day's detached order whose cancel was refused, on the operator's word. A detached session with a break is reset only by a resync.
 - A removed session cannot log on from a replica whose disk was replaced, or if it was removed before the upgrade to 0.4.0.
 - A new session that reuses a removed one's CompID starts with a venue break, unless the venue has reset its numbers.
-- A correction of a fill that a resync has recovered is a venue break.
 - A venue that refuses every logon during the day causes two handovers, which cancel resting orders at venues with cancel-on-disconnect.
 - No relay carries a session. A path that accepts TCP connections and carries nothing keeps it down for 11 s, and orders wait 3 s for their `SESSION_DOWN` denial.
 - A venue that needs over 3 s to answer during a recovery has its logon dropped and repeated. With TLS 1.3, MINA 2.1.4 can leave a Logon unread, which also costs 3 s.

@@ -7,6 +7,6 @@ Found by independent testing of the recovery of discarded fills, before its rele
 **Cause.** The recovered fill has no ExecID, so it left no row that a repetition or a bust could match.
 
 **Fix.** The order's row for the execution ID 0 has the recovered quantity. A fill within it whose CumQty is already booked is a repetition, and gets a row under its ExecID.
-A bust of an unknown fill is booked from its own terms while the recovered quantity covers it. A correction of such a fill stays a venue break.
+A bust of an unknown fill is booked from its own terms while the recovered quantity covers it. A correction [uses CumQty](correction-of-recovered-fill.md).
 
 **Cost.** None measured. **Test.** `ExecutionByOrderTest.fillThatWasRecoveredWithoutItsIdIsNotBookedAgain` and `bustOfFillThatWasRecoveredWithoutItsIdIsBookedOnce`.

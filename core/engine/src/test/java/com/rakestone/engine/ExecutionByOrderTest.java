@@ -216,6 +216,24 @@ class ExecutionByOrderTest {
         assertBooked(15);
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {50, 60, 65})
+    void correctionOfFillThatWasRecoveredWithoutItsIdIsBookedOnce(long cumulativeQuantity) {
+        receiveFill(1, 0, 60, message -> {});
+
+        for (int count = 0; count < 2; count++) {
+            link.receive(InboundType.CORRECTED, 1, message -> {
+                setTerms(message, 1002, 25);
+                setState(message, cumulativeQuantity);
+                message.referencedExecutionId = FILL_ID;
+                message.price = 19;
+            });
+        }
+
+        assertBooked(cumulativeQuantity);
+        assertThat(fixture.getExposure().filledNotional()).isEqualTo((cumulativeQuantity - 25) * 20 + 25 * 19);
+    }
+
     @Test
     void fillOfDetachedOrderKeepsTheIdOfItsPendingReplace() {
         fixture.replaceOrder(buy(2, 90, 20), 1);

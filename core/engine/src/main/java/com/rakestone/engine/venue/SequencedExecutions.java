@@ -201,10 +201,14 @@ final class SequencedExecutions {
     }
 
     private void putRecoveredQuantity(long quantity) {
-        long executionId = report.executionId;
-        report.executionId = 0;
-        executions.set(executions.putExecution(report, executedOrder.orderId), RecentExecutionTable.QUANTITY, quantity);
-        report.executionId = executionId;
+        int row = findRecoveredFills();
+        if (row == NO_ROW) {
+            long executionId = report.executionId;
+            report.executionId = 0;
+            row = executions.putExecution(report, executedOrder.orderId);
+            report.executionId = executionId;
+        }
+        executions.set(row, RecentExecutionTable.QUANTITY, quantity);
     }
 
     /** An unflagged fill that advances its order's CumQty is new, even if the venue has reused its execution ID. */
@@ -254,6 +258,9 @@ final class SequencedExecutions {
             return false;
         }
         int row = findReferencedExecution();
+        if (hasOwnId && row == NO_ROW && message.quantity > 0 && message.price > 0) {
+            row = identifyRecoveredFill();
+        }
         if (!hasOwnId
                 || row == NO_ROW
                 || executions.isSet(row, RecentExecutionTable.IS_BUSTED)
@@ -271,6 +278,28 @@ final class SequencedExecutions {
         report.isCorrection = true;
         bookExecution(EventType.FILLED);
         return true;
+    }
+
+    /**
+     * Moves the corrected part of the recovered fills to a row with the referenced ID, and returns it, or {@code NO_ROW}.
+     * Only the change of CumQty shows its quantity.
+     */
+    private int identifyRecoveredFill() {
+        long netFilledQuantity = executedOrder.filledQuantity
+                + state.sentRequests.getFillAdjustment(report.strategyId, executedOrder.orderId);
+        long quantity = message.quantity - (message.cumulativeQuantity - netFilledQuantity);
+        if (message.cumulativeQuantity == InboundMessage.ABSENT || quantity <= 0 || quantity > getRecoveredQuantity()) {
+            return NO_ROW;
+        }
+        executions.copyTerms(findRecoveredFills(), report);
+        putRecoveredQuantity(report.quantity - quantity);
+        report.quantity = quantity;
+        services.alarms()
+                .raiseReconciliationNeeded(
+                        report.sessionId,
+                        "the correction of executionId " + report.executionId + " replaces quantity " + quantity
+                                + " of a recovered fill, as its CumQty implies");
+        return executions.putExecution(report, executedOrder.orderId);
     }
 
     /** Once rows have been evicted, a missing {@code row} no longer proves that the execution is new. */
