@@ -73,7 +73,6 @@ and [missed targets](missed-targets.md) has the speed targets.
 | A cancel-all, and the requests behind it, wait without a limit for a slow ID lookup. | `RetryFilterTest.cancelAllWaitsUnderOneSecondForTheLookupOfARetry` |
 | `config apply` with about 240,000 permissions, or `session detach` with about 640,000 orders, can cause a takeover. | `LargeTopologyTest.lastEntryOfATopologyVisitsFewPermissions`, `DetachKnownIssueTest.detachTakesBoundedSteps` |
 | A gateway does not start while its clock is beyond its certificate's expiry. | `TlsCertificateTest.nodeWhoseClockIsAheadStarts` |
-| Above MsgSeqNum 10,000, numbers are skipped with PossDup Heartbeats, which a strict FIX venue may refuse. | `MessageEncoderTest.highNumberIsSkippedWithAGapFillByDefault` |
 
 ## Security
 

@@ -224,6 +224,7 @@ final class FixAdapter implements VenueAdapter {
 
     private void journalMessage(InboundMessage message) {
         silentTickCount = 0;
+        encoder.getSkipSelector().observeMessage(message);
         session.appendMessage(message);
         if (message.type == InboundType.LOGOUT) {
             logoutText = formatText(message);
@@ -250,6 +251,7 @@ final class FixAdapter implements VenueAdapter {
         logFailure();
         socket.close();
         socket = null;
+        encoder.getSkipSelector().observeDisconnection();
         session.onDisconnected();
     }
 

@@ -31,7 +31,7 @@ final class MessageEncoder {
             231, 460, 461, 541, 762);
 
     private final int heartbeatIntervalSeconds;
-    private final int maxGapFillNumber;
+    private final SkipSelector skipSelector;
     private final boolean flagsResentRequests;
     private final Framing framing;
     private final RequestEncoder requestEncoder;
@@ -47,11 +47,14 @@ final class MessageEncoder {
     private final FIXValue originalSendingTime = new FIXValue(TIMESTAMP_CAPACITY);
     private long sendingTimeMs = -1;
 
+    /** A Heartbeat with PossDupFlag consumes exactly its own number, as a GapFill of one slot does. */
+    private boolean skipsWithHeartbeat;
+
     MessageEncoder(int sessionId, SessionProfile profile, TestRequestIds testRequestIds) {
         FixVenueSettings venue = profile.venue();
         this.testRequestIds = testRequestIds;
         heartbeatIntervalSeconds = venue.heartbeatIntervalSeconds();
-        maxGapFillNumber = venue.maxGapFillNumber();
+        skipSelector = new SkipSelector(venue.maxGapFillNumber());
         flagsResentRequests = venue.possibleDuplicates() != FixVenueSettings.PossibleDuplicates.RESEND_UNFLAGGED;
         framing = new Framing(venue.getBeginString());
         requestEncoder = new RequestEncoder(sessionId, venue, new VenueNames(venue.getVenueSymbols()));
@@ -67,11 +70,17 @@ final class MessageEncoder {
                 venue.orderTags().stream().map(FixField::parse).filter(field -> CANCEL_TAGS.contains(field.tag())));
     }
 
+    SkipSelector getSkipSelector() {
+        return skipSelector;
+    }
+
     /** Appends at most {@link #MAX_MESSAGE_LENGTH} bytes to the heap buffer {@code target}. */
     void encodeMessage(OutboundMessage message, ReferenceSnapshot referenceData, long wallClockNs, ByteBuffer target) {
         if (!requestEncoder.canEncode(message, referenceData)) {
             message.convertToGapFill();
         }
+        skipsWithHeartbeat = message.getType() == OutboundMessage.Type.GAP_FILL
+                && skipSelector.selectHeartbeat(message.getSequenceNumber(), wallClockNs);
         body.clear();
         putHeader(message, wallClockNs);
         putBody(message, referenceData);
@@ -108,7 +117,7 @@ final class MessageEncoder {
                 fields.addField(FIX42Tags.EndSeqNo).setInt(message.getResendEndNumber());
             }
             case GAP_FILL -> {
-                if (!skipsWithHeartbeat(message)) {
+                if (!skipsWithHeartbeat) {
                     fields.addField(FIX42Tags.GapFillFlag).setBoolean(true);
                     fields.addField(FIX42Tags.NewSeqNo).setInt(message.getSequenceNumber() + 1);
                 }
@@ -156,11 +165,6 @@ final class MessageEncoder {
         value.setTimestampMillis(timestamp);
     }
 
-    /** A Heartbeat with PossDupFlag consumes exactly its own number, as a GapFill of one slot does. */
-    private boolean skipsWithHeartbeat(OutboundMessage message) {
-        return message.getSequenceNumber() > maxGapFillNumber;
-    }
-
     private char getMessageType(OutboundMessage message) {
         return switch (message.getType()) {
             case LOGON -> FIX42MsgTypes.Logon;
@@ -168,7 +172,7 @@ final class MessageEncoder {
             case HEARTBEAT -> FIX42MsgTypes.Heartbeat;
             case TEST_REQUEST -> FIX42MsgTypes.TestRequest;
             case RESEND_REQUEST -> FIX42MsgTypes.ResendRequest;
-            case GAP_FILL -> skipsWithHeartbeat(message) ? FIX42MsgTypes.Heartbeat : FIX42MsgTypes.SequenceReset;
+            case GAP_FILL -> skipsWithHeartbeat ? FIX42MsgTypes.Heartbeat : FIX42MsgTypes.SequenceReset;
             case NEW_ORDER -> FIX42MsgTypes.OrderSingle;
             case CANCEL -> FIX42MsgTypes.OrderCancelRequest;
             case REPLACE -> FIX42MsgTypes.OrderCancelReplaceRequest;

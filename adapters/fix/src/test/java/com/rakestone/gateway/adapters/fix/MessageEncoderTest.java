@@ -18,7 +18,6 @@ import java.nio.charset.StandardCharsets;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MessageEncoderTest {
     private static final long BUY_DAY = OrderTerms.createAttributes(0, 1, Side.BUY, TimeInForce.DAY);
@@ -88,9 +87,6 @@ class MessageEncoderTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a number above max_gap_fill_number is skipped with a Heartbeat",
-            withExceptions = AssertionError.class)
     void highNumberIsSkippedWithAGapFillByDefault() {
         OutboundMessage message = new OutboundMessage();
         message.reset(OutboundMessage.Type.GAP_FILL, 20_000, 0, CodecFixture.WALL_CLOCK_NS, true);
