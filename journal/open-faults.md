@@ -54,7 +54,6 @@ and [missed targets](missed-targets.md) has the speed targets.
 | `status` and the metrics do not show a limit change that one group lacks; `preflight` and `limits show` do. | `PartialCommandScenarioTest.statusShowsAChangeThatOneGroupLacks` |
 | An `order` command that sends a request supersedes the running strategy, which can trigger its cancel-on-disconnect. | `StrategyCommandsTest.orderCommandLeavesTheRunningInstanceConnected` |
 | The Java client's `close` sends queued orders after an exception, unless `discardUnsentOrders` was called. | `DiscardTest.closeAfterAnExceptionSendsNoQueuedOrder` |
-| A cache drops an order whose old quantity fills while a larger replace is pending, until `REPLACED`. After a restart, it lacks the IDs of pending cancels. | `PendingReplaceTest.orderStaysOpenWhileALargerReplaceIsPending`, `CacheRestartScenarioTest.newCacheFindsAnOrderByItsPendingCancel` |
 | Most denials of shed orders are in no replay. After 1,024 shed ranges in a day, unused IDs between them are denied. | `ShedDenialEventsTest.everyShedOrderHasASequencedDenial`, `ShedRunTest.unusedIdBetweenMergedRangesIsAcked` |
 | In `per-venue`, a slow transfer denies an order that fits, and the breaker can halt a strategy whose identical orders alternate between venues. | `OpenAdmissionIssuesTest.orderWithinTheSharedLimitIsAckedAfterASlowTransfer`, `OpenCommandIssuesTest.ordersThatAlternateBetweenGroupsAreNotIdentical` |
 | Sells are valued too high after a band rise that is not retried, or after a rate has fallen and risen. | `OpenCommandIssuesTest.abandonedBandRiseChangesNoValuation`, `OpenCommandIssuesTest.sellCountsAtItsOwnHighestBandTop` |

@@ -64,6 +64,14 @@ class CachedOrdersTest(unittest.TestCase):
             self.apply_event(EventType.REPLACED, request_id, 20)
         self.assertEqual(list(filter(self.orders.find_order, range(11))), [1, 7, 8, 9, 10])
 
+    def test_filled_order_stays_open_until_its_larger_replace_is_rejected(self) -> None:
+        self.orders.add_amendment(2, 1, 20)
+        self.apply_event(EventType.ACKED, 2)
+        self.apply_event(EventType.FILLED, 1, 10)
+        self.assertEqual(self.list_remaining_quantities(), [0])
+        self.apply_event(EventType.REPLACE_REJECTED, 2)
+        self.assertEqual(self.list_remaining_quantities(), [])
+
     def test_replace_that_is_confirmed_after_its_fill_reopens_the_order(self) -> None:
         self.orders.add_amendment(2, 1)
         self.apply_event(EventType.ACKED, 2)

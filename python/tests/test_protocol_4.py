@@ -23,8 +23,9 @@ class Protocol4Test(SessionTestCase):
         self.primary.send_frame(
             MessageType.IMAGE_ORDER, _wire.IMAGE_ORDER.pack(1, 3, 10, 0, 5, b"A", b"X", 1, Side.BUY, TimeInForce.DAY)
         )
-        for replace_id, is_pending in ((4, True), (3, False), (2, False)):
-            self.primary.send_frame(MessageType.IMAGE_REPLACE, _wire.IMAGE_REPLACE.pack(1, replace_id, is_pending))
+        for replace_id, is_pending, quantity in ((4, True, 20), (3, False, 0), (2, False, 0)):
+            body = _wire.IMAGE_REPLACE.pack(1, replace_id, is_pending, quantity)
+            self.primary.send_frame(MessageType.IMAGE_REPLACE, body)
         self.primary.send_frame(MessageType.IMAGE_END)
         self.wait_until(lambda _: self.client.state_images)
 

@@ -165,7 +165,7 @@ class BaseClient:
         target_id = session.pending.resolve_target(orig_client_order_id)
         return self._queue_request(
             (session,),
-            lambda orders, request_id: orders.add_amendment(request_id, target_id),
+            lambda orders, request_id: orders.add_amendment(request_id, target_id, quantity),
             MessageType.REPLACE_ORDER,
             _wire.REPLACE_ORDER,
             client_order_id,

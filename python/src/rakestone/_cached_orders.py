@@ -15,13 +15,14 @@ class ImageReplace(NamedTuple):
     order_id: int
     client_order_id: int
     is_pending: bool
+    quantity: int
 
 
 @dataclass(slots=True)
 class _Entry:
     order: Order
-    acked_amendment_ids: list[int] = field(default_factory=list)
-    """The acked cancels and replaces that await the venue's answer."""
+    acked_amendments: dict[int, int] = field(default_factory=dict)
+    """The quantities of the acked cancels and replaces that await the venue's answer, by ID."""
 
     def set_status(self, status: OrderStatus, pending_request_increment: int = 0) -> None:
         # This is faster than `_replace`, and runs for each outcome.
@@ -30,33 +31,36 @@ class _Entry:
         self.order = tuple.__new__(Order, (*order[:-3], status, pending_count, order.instructions))
 
     def set_terms(self, client_order_id: int, quantity: int, price: int, filled_quantity: int) -> None:
-        status = self.order.status
-        # A fill of a larger version can precede the confirmation of its replace.
-        if status in (OrderStatus.WORKING, OrderStatus.FILLED):
-            status = get_fill_status(quantity, filled_quantity)
         self.order = self.order._replace(
             client_order_id=client_order_id,
             quantity=quantity,
             price=price,
             filled_quantity=filled_quantity,
-            status=status,
+            status=self._compute_status(quantity, filled_quantity),
         )
 
     def complete_amendment(self, request_id: int) -> None:
-        if request_id in self.acked_amendment_ids:
-            self.acked_amendment_ids.remove(request_id)
-            self.set_status(self.order.status, -1)
+        if self.acked_amendments.pop(request_id, None) is not None:
+            self.update_status(-1)
 
+    def update_status(self, pending_request_increment: int) -> None:
+        """Must follow a change of `acked_amendments`."""
+        self.set_status(self._compute_status(self.order.quantity, self.order.filled_quantity), pending_request_increment)
 
-def get_fill_status(quantity: int, filled_quantity: int) -> OrderStatus:
-    return OrderStatus.WORKING if filled_quantity < quantity else OrderStatus.FILLED
+    def _compute_status(self, quantity: int, filled_quantity: int) -> OrderStatus:
+        """As in the gateway, an order works while any of its versions has quantity left."""
+        if self.order.status not in (OrderStatus.WORKING, OrderStatus.FILLED):
+            return self.order.status
+        can_fill = filled_quantity < quantity or filled_quantity < max(self.acked_amendments.values(), default=0)
+        return OrderStatus.WORKING if can_fill else OrderStatus.FILLED
 
 
 class CachedOrders:
     def __init__(self) -> None:
         self._entries: dict[int, _Entry] = {}
         self._open_entries: dict[int, _Entry] = {}
-        self._unanswered_ids: set[int] = set()
+        self._unanswered_quantities: dict[int, int] = {}
+        """The requests without an outcome, by ID. The value is a replace's total quantity, or 0."""
         self._retained_ids: deque[int] = deque()
 
     def find_order(self, request_id: int) -> Order | None:
@@ -71,7 +75,7 @@ class CachedOrders:
         for order in image.orders:
             fields = order._asdict()
             venue = venue_names.get(fields.pop("venue_id"), f"venue {order.venue_id}")
-            status = get_fill_status(order.quantity, order.filled_quantity)
+            status = OrderStatus.WORKING if order.filled_quantity < order.quantity else OrderStatus.FILLED
             self._load_order(Order(**fields, venue=venue, status=status))
         for replace in reversed(replaces):
             self._load_replace(replace)
@@ -83,8 +87,9 @@ class CachedOrders:
         self.discard_request(request_id)
         self._entries[request_id] = entry
         if replace.is_pending:
-            entry.acked_amendment_ids.append(request_id)
-            entry.set_status(entry.order.status, 1)
+            entry.acked_amendments[request_id] = replace.quantity
+            entry.update_status(1)
+            self._update_open_entries(entry)
         else:
             self._retain_id(request_id)
 
@@ -98,20 +103,19 @@ class CachedOrders:
         """Ignores a retry."""
         if order.order_id not in self._entries:
             self._entries[order.order_id] = self._open_entries[order.order_id] = _Entry(order)
-            self._unanswered_ids.add(order.order_id)
+            self._unanswered_quantities[order.order_id] = 0
 
-    def add_amendment(self, request_id: int, orig_client_order_id: int) -> None:
-        """Ignores a retry, and a cancel or replace of an unknown order."""
+    def add_amendment(self, request_id: int, orig_client_order_id: int, quantity: int = 0) -> None:
+        """Ignores a retry, and a cancel or replace of an unknown order. `quantity` is a replace's total."""
         entry = self._entries.get(orig_client_order_id)
         if entry and request_id not in self._entries:
             self._entries[request_id] = entry
-            self._unanswered_ids.add(request_id)
+            self._unanswered_quantities[request_id] = quantity
             entry.set_status(entry.order.status, 1)
 
     def discard_request(self, request_id: int) -> None:
         """Revert the addition of a request that has no outcome."""
-        if request_id in self._unanswered_ids:
-            self._unanswered_ids.remove(request_id)
+        if self._unanswered_quantities.pop(request_id, None) is not None:
             entry = self._entries.pop(request_id)
             if entry.order.order_id == request_id:
                 entry.set_status(OrderStatus.DENIED)
@@ -139,13 +143,13 @@ class CachedOrders:
         return entry.order
 
     def _apply_outcome(self, entry: _Entry, request_id: int, is_acked: bool) -> None:
-        if request_id not in self._unanswered_ids:
+        quantity = self._unanswered_quantities.pop(request_id, None)
+        if quantity is None:
             return
-        self._unanswered_ids.remove(request_id)
         if request_id == entry.order.order_id:
             entry.set_status(OrderStatus.WORKING if is_acked else OrderStatus.DENIED)
         elif is_acked:
-            entry.acked_amendment_ids.append(request_id)
+            entry.acked_amendments[request_id] = quantity
         else:
             entry.set_status(entry.order.status, -1)
             self._retain_id(request_id)
@@ -159,9 +163,9 @@ class CachedOrders:
                 )
             case EventType.CANCELED | EventType.REJECTED:
                 status = OrderStatus.CANCELED if event.type is EventType.CANCELED else OrderStatus.REJECTED
-                entry.set_status(status, -len(entry.acked_amendment_ids))
-                while entry.acked_amendment_ids:
-                    self._retain_id(entry.acked_amendment_ids.pop())
+                entry.set_status(status, -len(entry.acked_amendments))
+                while entry.acked_amendments:
+                    self._retain_id(entry.acked_amendments.popitem()[0])
             case EventType.REPLACED:
                 self.discard_request(request_id)
                 self._entries[request_id] = entry
@@ -189,5 +193,5 @@ class CachedOrders:
             oldest_id = self._retained_ids.popleft()
             order = self.find_order(oldest_id)
             is_in_use = order and order.is_open and oldest_id in (order.order_id, order.client_order_id)
-            if not is_in_use and oldest_id not in self._unanswered_ids:
+            if not is_in_use and oldest_id not in self._unanswered_quantities:
                 self._entries.pop(oldest_id, None)

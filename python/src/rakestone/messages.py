@@ -144,7 +144,7 @@ class Order(NamedTuple):
 
     @property
     def remaining_quantity(self) -> int:
-        return self.quantity - self.filled_quantity if self.is_open else 0
+        return max(0, self.quantity - self.filled_quantity) if self.is_open else 0
 
     @property
     def decimal_price(self) -> Decimal:

@@ -158,8 +158,9 @@
   <!-- From protocol version 4, for a logon with the cache flag. It follows the ImageOrder of its order; the newest is first. -->
   <sbe:message name="ImageReplace" id="39">
     <field name="orderId" id="1" type="int64"/>
-    <field name="clientOrderId" id="2" type="int64" description="The ID of a replace of that order"/>
+    <field name="clientOrderId" id="2" type="int64" description="The ID of a replace, or of the pending cancel, of that order"/>
     <field name="isPending" id="3" type="uint8" description="1 if the venue has not answered it"/>
+    <field name="quantity" id="4" type="int64" description="The total of a pending replace; otherwise 0"/>
   </sbe:message>
 
   <!-- From protocol version 4, replica to strategy: after the handshake, and then every 250 ms. -->

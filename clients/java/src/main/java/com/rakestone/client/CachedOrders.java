@@ -4,7 +4,8 @@ import com.rakestone.protocol.Event;
 import com.rakestone.protocol.OrderState;
 import com.rakestone.protocol.OrderState.Status;
 import com.rakestone.protocol.sbe.EventType;
-import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -12,7 +13,6 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.collections.LongArrayQueue;
-import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
 /** One group's orders, by the ID of each of their requests. */
@@ -21,8 +21,8 @@ final class CachedOrders {
     static final int RETAINED_ID_COUNT = 65_536;
 
     private static final class Entry {
-        /** The acked cancels and replaces that await the venue's answer, oldest first. */
-        final List<Long> ackedAmendmentIds = new ArrayList<>();
+        /** The quantities of the acked cancels and replaces that await the venue's answer, by ID and oldest first. */
+        final Map<Long, Long> ackedAmendments = new LinkedHashMap<>();
 
         OrderState state;
 
@@ -31,10 +31,23 @@ final class CachedOrders {
         }
 
         void setTerms(long clientOrderId, long quantity, long price, long filledQuantity) {
-            // A fill of a larger version can precede the confirmation of its replace.
-            boolean isTrading = state.status() == Status.WORKING || state.status() == Status.FILLED;
-            Status status = isTrading ? getFillStatus(quantity, filledQuantity) : state.status();
+            Status status = computeStatus(quantity, filledQuantity);
             setState(clientOrderId, quantity, price, filledQuantity, status, state.pendingRequestCount());
+        }
+
+        /** Must follow a change of {@link #ackedAmendments}. */
+        void updateStatus(int pendingRequestIncrement) {
+            setStatus(computeStatus(state.quantity(), state.filledQuantity()), pendingRequestIncrement);
+        }
+
+        /** As in the gateway, an order works while any of its versions has quantity left. */
+        private Status computeStatus(long quantity, long filledQuantity) {
+            if (state.status() != Status.WORKING && state.status() != Status.FILLED) {
+                return state.status();
+            }
+            boolean canFill = filledQuantity < quantity
+                    || ackedAmendments.values().stream().anyMatch(newQuantity -> filledQuantity < newQuantity);
+            return canFill ? Status.WORKING : Status.FILLED;
         }
 
         void setStatus(Status status, int pendingRequestIncrement) {
@@ -68,7 +81,10 @@ final class CachedOrders {
 
     private final Long2ObjectHashMap<Entry> entriesById = new Long2ObjectHashMap<>();
     private final Set<Entry> openEntries = new LinkedHashSet<>();
-    private final LongHashSet unansweredIds = new LongHashSet();
+
+    /** The requests without an outcome. The value is a replace's total quantity, or 0. */
+    private final Long2ObjectHashMap<Long> unansweredQuantitiesById = new Long2ObjectHashMap<>();
+
     private final LongArrayQueue retainedIds = new LongArrayQueue(0L);
 
     void loadImage(StateImage image) {
@@ -87,7 +103,7 @@ final class CachedOrders {
                     order.quantity(),
                     order.price(),
                     order.filledQuantity(),
-                    getFillStatus(order.quantity(), order.filledQuantity()),
+                    order.filledQuantity() < order.quantity() ? Status.WORKING : Status.FILLED,
                     0));
             entriesById.put(order.orderId(), entry);
             entriesById.put(order.clientOrderId(), entry);
@@ -107,8 +123,9 @@ final class CachedOrders {
             discardRequest(id);
             entriesById.put(id, entry);
             if (replace.isPending()) {
-                entry.ackedAmendmentIds.add(id);
-                entry.setStatus(entry.state.status(), 1);
+                entry.ackedAmendments.put(id, replace.quantity());
+                entry.updateStatus(1);
+                updateOpenEntries(entry);
             } else {
                 retainId(id);
             }
@@ -120,24 +137,24 @@ final class CachedOrders {
         if (isUnusedId(order.orderId())) {
             Entry entry = new Entry(order);
             entriesById.put(order.orderId(), entry);
-            unansweredIds.add(order.orderId());
+            unansweredQuantitiesById.put(order.orderId(), Long.valueOf(0));
             openEntries.add(entry);
         }
     }
 
-    /** Ignores a retry, and a cancel or replace of an unknown order. */
-    void addAmendment(long clientOrderId, long origClientOrderId) {
+    /** Ignores a retry, and a cancel or replace of an unknown order. {@code quantity} is a replace's total, or 0. */
+    void addAmendment(long clientOrderId, long origClientOrderId, long quantity) {
         Entry entry = entriesById.get(origClientOrderId);
         if (entry != null && isUnusedId(clientOrderId)) {
             entriesById.put(clientOrderId, entry);
-            unansweredIds.add(clientOrderId);
+            unansweredQuantitiesById.put(clientOrderId, Long.valueOf(quantity));
             entry.setStatus(entry.state.status(), 1);
         }
     }
 
     /** Reverts the addition of a request that has no outcome. */
     void discardRequest(long clientOrderId) {
-        if (unansweredIds.remove(clientOrderId)) {
+        if (unansweredQuantitiesById.remove(clientOrderId) != null) {
             Entry entry = Objects.requireNonNull(entriesById.remove(clientOrderId));
             if (entry.state.orderId() == clientOrderId) {
                 entry.setStatus(Status.DENIED, 0);
@@ -208,13 +225,14 @@ final class CachedOrders {
     }
 
     private void applyOutcome(Entry entry, long id, boolean isAcked) {
-        if (!unansweredIds.remove(id)) {
+        Long quantity = unansweredQuantitiesById.remove(id);
+        if (quantity == null) {
             return;
         }
         if (id == entry.state.orderId()) {
             entry.setStatus(isAcked ? Status.WORKING : Status.DENIED, 0);
         } else if (isAcked) {
-            entry.ackedAmendmentIds.add(id);
+            entry.ackedAmendments.put(id, quantity);
         } else {
             entry.setStatus(entry.state.status(), -1);
             retainId(id);
@@ -222,14 +240,14 @@ final class CachedOrders {
     }
 
     private void endOrder(Entry entry, Status status) {
-        entry.setStatus(status, -entry.ackedAmendmentIds.size());
-        entry.ackedAmendmentIds.forEach(this::retainId);
-        entry.ackedAmendmentIds.clear();
+        entry.setStatus(status, -entry.ackedAmendments.size());
+        entry.ackedAmendments.keySet().forEach(this::retainId);
+        entry.ackedAmendments.clear();
     }
 
     private void completeAmendment(Entry entry, long id) {
-        if (entry.ackedAmendmentIds.remove(id)) {
-            entry.setStatus(entry.state.status(), -1);
+        if (entry.ackedAmendments.remove(id) != null) {
+            entry.updateStatus(-1);
         }
     }
 
@@ -252,7 +270,7 @@ final class CachedOrders {
             long oldestId = retainedIds.pollLong();
             OrderState order = findOrder(oldestId);
             if (order != null
-                    && !unansweredIds.contains(oldestId)
+                    && !unansweredQuantitiesById.containsKey(oldestId)
                     && !(order.isOpen() && (oldestId == order.orderId() || oldestId == order.clientOrderId()))) {
                 entriesById.remove(oldestId);
             }
@@ -261,9 +279,5 @@ final class CachedOrders {
 
     private boolean isUnusedId(long clientOrderId) {
         return clientOrderId > 0 && !entriesById.containsKey(clientOrderId);
-    }
-
-    private static Status getFillStatus(long quantity, long filledQuantity) {
-        return filledQuantity < quantity ? Status.WORKING : Status.FILLED;
     }
 }

@@ -118,7 +118,7 @@ public final class GatewayClient implements AutoCloseable {
     public SendResult cancelOrder(String venue, long clientOrderId, long origClientOrderId) {
         GroupSession session = getRoute(venue).session();
         long targetId = session.getPendingRequests().resolveTarget(origClientOrderId);
-        SendResult result = beginAmendment(session, clientOrderId, targetId, true);
+        SendResult result = beginAmendment(session, clientOrderId, targetId, 0, true);
         if (result == SendResult.QUEUED && !tryShedAmendment(session, clientOrderId, targetId)) {
             int offset =
                     addRequest(session, clientOrderId, CancelOrderEncoder.TEMPLATE_ID, CancelOrderEncoder.BLOCK_LENGTH);
@@ -142,7 +142,7 @@ public final class GatewayClient implements AutoCloseable {
         long resolvedTimeNs = resolveCreationTime(creationTimeNs);
         GroupSession session = getRoute(venue).session();
         long targetId = session.getPendingRequests().resolveTarget(origClientOrderId);
-        SendResult result = beginAmendment(session, clientOrderId, targetId, false);
+        SendResult result = beginAmendment(session, clientOrderId, targetId, quantity, false);
         if (result == SendResult.QUEUED && !tryShedAmendment(session, clientOrderId, targetId)) {
             int offset = addRequest(
                     session, clientOrderId, ReplaceOrderEncoder.TEMPLATE_ID, ReplaceOrderEncoder.BLOCK_LENGTH);
@@ -423,10 +423,10 @@ public final class GatewayClient implements AutoCloseable {
     }
 
     private SendResult beginAmendment(
-            GroupSession session, long clientOrderId, long origClientOrderId, boolean isCancel) {
+            GroupSession session, long clientOrderId, long origClientOrderId, long quantity, boolean isCancel) {
         SendResult result = checkCapacity(session, clientOrderId, isCancel);
         if (result == SendResult.QUEUED) {
-            session.cacheAmendment(clientOrderId, origClientOrderId);
+            session.cacheAmendment(clientOrderId, origClientOrderId, quantity);
         }
         return result;
     }

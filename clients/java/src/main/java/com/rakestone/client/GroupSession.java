@@ -132,9 +132,9 @@ final class GroupSession implements AutoCloseable {
         }
     }
 
-    void cacheAmendment(long clientOrderId, long origClientOrderId) {
+    void cacheAmendment(long clientOrderId, long origClientOrderId, long quantity) {
         if (cache != null) {
-            cache.orders.addAmendment(clientOrderId, origClientOrderId);
+            cache.orders.addAmendment(clientOrderId, origClientOrderId, quantity);
         }
     }
 

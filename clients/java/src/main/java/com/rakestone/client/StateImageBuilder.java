@@ -11,7 +11,7 @@ import java.util.Map;
 
 /** Collects the frames of a state image, so that the listener never sees one that a failover interrupted. */
 final class StateImageBuilder {
-    record Replace(long orderId, long clientOrderId, boolean isPending) {}
+    record Replace(long orderId, long clientOrderId, boolean isPending, long quantity) {}
 
     final List<Replace> replaces = new ArrayList<>();
 
@@ -40,7 +40,7 @@ final class StateImageBuilder {
     }
 
     void addReplace(ImageReplaceDecoder replace) {
-        replaces.add(new Replace(replace.orderId(), replace.clientOrderId(), replace.isPending() != 0));
+        replaces.add(new Replace(replace.orderId(), replace.clientOrderId(), replace.isPending() != 0, replace.quantity()));
     }
 
     void addPosition(ImagePositionDecoder position) {

@@ -25,7 +25,7 @@ class CachedOrdersTest {
     void longReplaceChainKeepsABoundedIndexAndItsFirstId() {
         long lastId = 3L * CachedOrders.RETAINED_ID_COUNT;
         for (long id = 2; id <= lastId; id++) {
-            orders.addAmendment(id, id - 1);
+            orders.addAmendment(id, id - 1, 20);
             applyEvent(EventType.ACKED, id, 0);
             applyEvent(EventType.REPLACED, id, 20);
         }
@@ -35,9 +35,10 @@ class CachedOrdersTest {
         assertThat(orders.findOrder(1).pendingRequestCount()).isZero();
     }
 
+    /** An observer does not know the quantity of a pending replace. */
     @Test
     void replaceThatIsConfirmedAfterItsFillReopensTheOrder() {
-        orders.addAmendment(2, 1);
+        orders.addAmendment(2, 1, 0);
         applyEvent(EventType.ACKED, 2, 0);
 
         assertThat(applyEvent(EventType.FILLED, 2, 12).status()).isEqualTo(Status.FILLED);
@@ -67,7 +68,7 @@ class CachedOrdersTest {
     void discardedRequestsAreReverted() {
         OrderState expected = orders.findOrder(1);
         addOrder(2);
-        orders.addAmendment(3, 1);
+        orders.addAmendment(3, 1, 0);
 
         orders.discardRequest(2);
         orders.discardRequest(3);

@@ -5,24 +5,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.sbe.EventType;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PendingReplaceTest {
     private final CachedOrders orders = new CachedOrders();
 
     @Test
-    @ExpectedToFail(
-            value = "the cache does not know the quantity of a pending replace",
-            withExceptions = AssertionError.class)
     void orderStaysOpenWhileALargerReplaceIsPending() {
         orders.addOrder(ClientFixture.createOrder().setClientOrderId(1).toPendingState());
         applyEvent(EventType.ACKED, 1, 0);
-        orders.addAmendment(2, 1);
+        orders.addAmendment(2, 1, 5);
         applyEvent(EventType.ACKED, 2, 0);
 
         applyEvent(EventType.FILLED, 1, 1);
 
         assertThat(orders.streamOpenOrders()).hasSize(1);
+        applyEvent(EventType.REPLACE_REJECTED, 2, 0);
+        assertThat(orders.streamOpenOrders()).isEmpty();
     }
 
     private void applyEvent(EventType type, long clientOrderId, long quantity) {

@@ -10,7 +10,7 @@ import com.rakestone.protocol.sbe.TimeInForce;
  * @param clientOrderId the current ID: that of the last confirmed replace, or {@code orderId}
  * @param quantity the confirmed total, including what has filled
  * @param filledQuantity includes busted fills, whose quantity does not reopen
- * @param pendingRequestCount the cancels and replaces of this client instance that the venue has not answered
+ * @param pendingRequestCount the cancels and replaces that the venue has not answered
  */
 public record OrderState(
         long orderId,
@@ -42,6 +42,6 @@ public record OrderState(
 
     /** Returns the quantity that can still fill under the confirmed terms. */
     public long getRemainingQuantity() {
-        return isOpen() ? quantity - filledQuantity : 0;
+        return isOpen() ? Math.max(0, quantity - filledQuantity) : 0;
     }
 }

@@ -1,5 +1,9 @@
 package com.rakestone.engine.order;
 
+import com.rakestone.engine.api.VenueQueue;
+import com.rakestone.engine.state.SessionTable;
+import com.rakestone.engine.state.RequestTable;
+import org.agrona.collections.Long2LongHashMap;
 import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
 import com.rakestone.engine.state.AccountTable;
@@ -18,6 +22,8 @@ final class ImageCursor {
     /** A client's cache retains this many IDs. Each order of an image gets an equal share. */
     private static final int MAX_SETTLED_REPLACE_COUNT = 65_536;
 
+    private static final long NO_CANCEL_ID = 0;
+
     final long connectionToken;
     final int strategyId;
 
@@ -28,6 +34,9 @@ final class ImageCursor {
     private final BitSet skippedOrders = new BitSet();
 
     private final BitSet skippedPositions = new BitSet();
+    /** By order row: the strategy's own cancels that were pending at the logon. */
+    private final Long2LongHashMap cancelIdsByOrder = new Long2LongHashMap(NO_CANCEL_ID);
+
     private final boolean hasReplaces;
     private final long maxSettledReplacesPerOrder;
     private long remainingOrderCount;
@@ -43,6 +52,29 @@ final class ImageCursor {
         this.connectionToken = connectionToken;
         remainingOrderCount = state.strategies.get(strategyId, StrategyTable.OPEN_ORDER_COUNT);
         maxSettledReplacesPerOrder = 1 + MAX_SETTLED_REPLACE_COUNT / Math.max(1, remainingOrderCount);
+        if (hasReplaces && remainingOrderCount > 0) {
+            state.sessions
+                    .streamIds()
+                    .filter(sessionId -> state.sessions.isSet(sessionId, SessionTable.UNANSWERED_CANCEL_COUNT))
+                    .forEach(this::collectCancelIds);
+        }
+    }
+
+    /** Only a cancel's request row has its ID. A cancel that the gateway makes itself has none. */
+    private void collectCancelIds(int sessionId) {
+        RequestTable requests = state.requests;
+        for (long number = requests.findNextNumber(sessionId, 0);
+                number != VenueQueue.NO_REQUEST;
+                number = requests.findNextNumber(sessionId, number)) {
+            int request = requests.locateRow(sessionId, number);
+            long cancelId = requests.get(request, RequestTable.ARGUMENT);
+            int order = requests.getInt(request, RequestTable.ORDER);
+            if (requests.getInt(request, RequestTable.KIND) == RequestTable.CANCEL
+                    && cancelId != NO_CANCEL_ID
+                    && state.orders.getInt(order, OrderTable.STRATEGY_ID) == strategyId) {
+                cancelIdsByOrder.put(order, cancelId);
+            }
+        }
     }
 
     /** Returns whether another part remains. */
@@ -110,6 +142,10 @@ final class ImageCursor {
     private int writeOrder(int order) {
         writer.writeOrder(order, connectionToken);
         remainingOrderCount--;
+        long cancelId = cancelIdsByOrder.get(order);
+        if (cancelId != NO_CANCEL_ID) {
+            writer.writeAmendment(order, cancelId, true, 0, connectionToken);
+        }
         return hasReplaces ? writer.writeReplaces(order, maxSettledReplacesPerOrder, connectionToken) : 0;
     }
 

@@ -74,14 +74,25 @@ final class StateImageWriter {
         for (int alias = state.orders.extensions.getInt(order, listHead);
                 alias != SlotTable.NO_ROW && count < maxCount;
                 alias = state.replaceChains.getInt(alias, ReplaceChainTable.NEXT_ALIAS)) {
-            replaceEncoder
-                    .orderId(state.orders.get(order, OrderTable.ORDER_ID))
-                    .clientOrderId(state.replaceChains.get(alias, ReplaceChainTable.CLIENT_ORDER_ID))
-                    .isPending((short) (listHead.equals(OrderExtensionTable.SETTLED_ALIASES) ? 0 : 1));
-            emitFrame(connectionToken, ImageReplaceEncoder.TEMPLATE_ID, ImageReplaceEncoder.BLOCK_LENGTH);
+            boolean isPending = !listHead.equals(OrderExtensionTable.SETTLED_ALIASES);
+            writeAmendment(
+                    order,
+                    state.replaceChains.get(alias, ReplaceChainTable.CLIENT_ORDER_ID),
+                    isPending,
+                    isPending ? state.replaceChains.get(alias, ReplaceChainTable.QUANTITY) : 0,
+                    connectionToken);
             count++;
         }
         return count;
+    }
+
+    void writeAmendment(int order, long clientOrderId, boolean isPending, long quantity, long connectionToken) {
+        replaceEncoder
+                .orderId(state.orders.get(order, OrderTable.ORDER_ID))
+                .clientOrderId(clientOrderId)
+                .isPending((short) (isPending ? 1 : 0))
+                .quantity(quantity);
+        emitFrame(connectionToken, ImageReplaceEncoder.TEMPLATE_ID, ImageReplaceEncoder.BLOCK_LENGTH);
     }
 
     void writePosition(int position, long connectionToken) {

@@ -11,7 +11,6 @@ import com.rakestone.simulation.cluster.GatewayNode;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a cache knows after its strategy or the whole group has restarted. Order 1 is working. */
 class CacheRestartScenarioTest extends ClusterScenario {
@@ -46,7 +45,6 @@ class CacheRestartScenarioTest extends ClusterScenario {
     }
 
     @Test
-    @ExpectedToFail(value = "a state image lacks the ID of a pending cancel", withExceptions = AssertionError.class)
     void newCacheFindsAnOrderByItsPendingCancel() {
         venue.setPaused(true);
         trader.client.cancelOrder("ALPHA", 2, 1);
@@ -56,6 +54,25 @@ class CacheRestartScenarioTest extends ClusterScenario {
         trader.awaitIdle();
 
         assertThat(trader.cache.findOrder(2)).isNotNull();
+        assertThat(trader.cache.findOrder(1).pendingRequestCount()).isOne();
+    }
+
+    /** The venue fills the first replace, and so rejects the second. */
+    @Test
+    void newCacheKeepsAFilledOrderOpenUntilItsLargerReplaceIsRejected() {
+        venue.setPaused(true);
+        trader.client.replaceOrder("ALPHA", 2, 1, 10, CROSSING_PRICE);
+        trader.client.replaceOrder("ALPHA", 3, 2, 20, CROSSING_PRICE);
+        trader.awaitIdle();
+        trader.startClient(new OrderCache());
+        trader.awaitIdle();
+
+        venue.setPaused(false);
+        cluster.runUntil(() -> trader.events.stream().anyMatch(event -> event.type == EventType.REPLACE_REJECTED));
+
+        assertThat(trader.events)
+                .map(event -> event.type + " " + (event.order == null ? "" : event.order.status()))
+                .endsWith("FILLED WORKING", "REPLACE_REJECTED FILLED");
     }
 
     /** The fill is in the last batch before the outage, and is delivered after it. */
