@@ -15,6 +15,10 @@ class EventStream:
     def __init__(self, group_id: int, instance_id: int, options: ClientOptions) -> None:
         resume_point = (options.resume_points or {}).get(group_id, ResumePoint())
         self.trading_day, self.last_sequence = resume_point
+        if not (self.trading_day or options.is_observer):
+            # A retry would trade again in a group that is on a later day than the other resume points.
+            resumed_days = (point.trading_day for point in (options.resume_points or {}).values())
+            self.trading_day = min(filter(None, resumed_days), default=0)
         self.journal_generation = resume_point.journal_generation
         self._announced_generation = 0
         self.state_image: StateImage | None = None

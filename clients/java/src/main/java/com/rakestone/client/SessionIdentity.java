@@ -39,9 +39,20 @@ final class SessionIdentity {
         ResumePoint resumePoint = options.cache()
                 .map(cache -> cache.getStartPoint(groupId))
                 .orElse(options.resumePoints().getOrDefault(groupId, ResumePoint.START_OF_DAY));
-        tradingDay = resumePoint.tradingDay();
+        tradingDay = resumePoint.tradingDay() != 0 || options.isObserver()
+                ? resumePoint.tradingDay()
+                : findResumedDay(options);
         lastSequence = resumePoint.lastSequence();
         journalGeneration = resumePoint.journalGeneration();
+    }
+
+    /** Returns the earliest day of the resume points, or 0. A retry would trade again in a group that is on a later day. */
+    private static int findResumedDay(ClientOptions options) {
+        return options.resumePoints().values().stream()
+                .mapToInt(ResumePoint::tradingDay)
+                .filter(day -> day != 0)
+                .min()
+                .orElse(0);
     }
 
     /** Appends a Logon to the connection's send buffer. Returns false if it does not fit. */
