@@ -8,7 +8,6 @@ import com.rakestone.config.TextFiles;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A late retry after a move from group 1 to group 2, which has never traded, while group 1 is down. */
 @Tag("slow")
@@ -20,7 +19,6 @@ class FormerGroupOutageTest extends ClusterTestBase {
     }
 
     @Test
-    @ExpectedToFail(value = "the retry is sent with a warning", withExceptions = AssertionError.class)
     void retryWithoutDayIsNotSent() {
         submitRestingOrder(1, 1).expectDone();
         writeFile(

@@ -12,7 +12,6 @@ import com.rakestone.config.StrategyClients;
 import com.rakestone.protocol.TradingDays;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 
 /** Finds the groups that retain a strategy's last ended day. After an account move, its routes do not lead to them. */
 record RetainedDays(StrategyCommand command) {
@@ -26,36 +25,39 @@ record RetainedDays(StrategyCommand command) {
     /**
      * Returns the days that have events of the strategy, in the groups of {@code ownRoutes} and in the others.
      *
-     * @throws AdminException if another group does not answer, unless this may be the cluster's first trading day
+     * @throws AdminException if another group does not answer
      */
     List<Day> findDays(List<GroupRoute> ownRoutes) {
         List<Day> days = new ArrayList<>(ownRoutes.stream().map(this::readDay).toList());
-        boolean hasEndedDay = days.stream().anyMatch(day -> day.tradingDay() != 0);
         int oldestDay = days.stream()
                 .mapToInt(day -> day.hasEvents() ? day.tradingDay() : 0)
                 .min()
                 .orElse(0);
         for (GroupRoute route : StrategyClients.buildObserverRoutes(command.configuration.get())) {
             if (ownRoutes.stream().noneMatch(ownRoute -> ownRoute.groupId() == route.groupId())) {
-                readOtherGroup(route, hasEndedDay)
-                        .filter(day -> day.tradingDay() >= oldestDay)
-                        .ifPresent(days::add);
+                Day day = readOtherGroup(route);
+                if (day.tradingDay() >= oldestDay) {
+                    days.add(day);
+                }
             }
         }
         return days.stream().filter(Day::hasEvents).toList();
     }
 
-    private Optional<Day> readOtherGroup(GroupRoute route, boolean isRequired) {
+    /** For a strategy without events of a retained day: returns whether a group that has left the file may have them. */
+    boolean mayLackFormerGroup(GroupRoute ownRoute) {
+        List<GroupRoute> routes = StrategyClients.buildObserverRoutes(command.configuration.get());
+        return routes.stream().anyMatch(route -> route.groupId() > routes.size())
+                || readDay(ownRoute).tradingDay() != 0;
+    }
+
+    private Day readOtherGroup(GroupRoute route) {
         try {
-            return Optional.of(readDay(route));
+            return readDay(route);
         } catch (AdminException | ClientTerminatedException failure) {
             String problem = "the previous day of strategy " + command.strategyId + " in group " + route.groupId()
                     + " is unknown: " + failure.getMessage();
-            if (isRequired) {
-                throw new AdminException(Outcome.REFUSED, problem);
-            }
-            command.printWarning(problem);
-            return Optional.empty();
+            throw new AdminException(Outcome.REFUSED, problem);
         }
     }
 

@@ -27,12 +27,19 @@ record RetryDayCheck(
         try {
             problem = findProblem(route, currentDay);
         } catch (AdminException failure) {
+            if (isRetryOfCurrentDay(route, currentDay)) {
+                return currentDay;
+            }
             throw createRefusal(failure.getOutcome(), String.valueOf(failure.getMessage()), currentDay);
         }
         if (problem.isPresent()) {
             throw createRefusal(Outcome.REFUSED, problem.get(), currentDay);
         }
         return currentDay;
+    }
+
+    private boolean isRetryOfCurrentDay(GroupRoute route, int currentDay) {
+        return requestDay == null && !listEvents(route, currentDay, this::hasId).isEmpty();
     }
 
     private static AdminException createRefusal(Outcome outcome, String problem, int currentDay) {
@@ -53,11 +60,15 @@ record RetryDayCheck(
                 events = listEvents(route, currentDay, this::isExecutionOfEndedDay);
             }
             if (!events.isEmpty()) {
-                return requestDay == null
-                                && !listEvents(route, currentDay, this::hasId).isEmpty()
-                        ? Optional.empty()
-                        : Optional.of(reportUse(day, events));
+                return isRetryOfCurrentDay(route, currentDay) ? Optional.empty() : Optional.of(reportUse(day, events));
             }
+        }
+        if (requestDay == null
+                && days.isEmpty()
+                && new RetainedDays(command).mayLackFormerGroup(route)
+                && !isRetryOfCurrentDay(route, currentDay)) {
+            return Optional.of("no group has an earlier day of strategy " + command.strategyId
+                    + ", so a removed one may have used ID " + clientOrderId);
         }
         return Optional.ofNullable(requestDay).map(day -> describeMissingId(day, days));
     }
