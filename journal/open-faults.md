@@ -52,7 +52,6 @@ and [missed targets](missed-targets.md) has the speed targets.
 | After strategies swap accounts on a closed day, `drop-copy` prints the other account's denials. After a corrected roll, two of its lines can have one identity. | `DropCopyTest.denialOfAnotherAccountIsOmittedAfterItsStrategyHasGainedThisOne`, `DropCopyTest.linesOfADateThatIsOpenedTwiceHaveDistinctIdentities` |
 | With fewer than three replicas' files, the audit commands can include acks that were never committed. | `ArchiveSelectionTest.singleReplicaOmitsAckThatWasNeverCommitted` |
 | `status` and the metrics do not show a limit change that one group lacks; `preflight` and `limits show` do. | `PartialCommandScenarioTest.statusShowsAChangeThatOneGroupLacks` |
-| An `order` command that sends a request supersedes the running strategy, which can trigger its cancel-on-disconnect. | `StrategyCommandsTest.orderCommandLeavesTheRunningInstanceConnected` |
 | The Java client's `close` sends queued orders after an exception, unless `discardUnsentOrders` was called. | `DiscardTest.closeAfterAnExceptionSendsNoQueuedOrder` |
 | Most denials of shed orders are in no replay. After 1,024 shed ranges in a day, unused IDs between them are denied. | `ShedDenialEventsTest.everyShedOrderHasASequencedDenial`, `ShedRunTest.unusedIdBetweenMergedRangesIsAcked` |
 | In `per-venue`, a slow transfer denies an order that fits, and the breaker can halt a strategy whose identical orders alternate between venues. | `OpenAdmissionIssuesTest.orderWithinTheSharedLimitIsAckedAfterASlowTransfer`, `OpenCommandIssuesTest.ordersThatAlternateBetweenGroupsAreNotIdentical` |

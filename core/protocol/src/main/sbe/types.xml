@@ -122,6 +122,7 @@
     <choice name="manual" description="An operator's logon, which neither sets nor stops cancel-on-disconnect">3</choice>
     <choice name="cache" description="Receives risk notices, and every execution as a NamedExecutionEvent">4</choice>
     <choice name="executionHistory" description="Receives only the executions between lastSequence and the logon">5</choice>
+    <choice name="yielding" description="Is refused instead of superseding a running instance that is not manual">6</choice>
     <choice name="sameGeneration" description="Journal only: the client has stated the current journal generation">7</choice>
   </set>
 </types>

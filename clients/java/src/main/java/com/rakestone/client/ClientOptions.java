@@ -32,7 +32,8 @@ public record ClientOptions(
         int bufferCapacity,
         Optional<OrderCache> cache,
         TlsClient tls,
-        boolean observesOrders) {
+        boolean observesOrders,
+        boolean isYielding) {
     private static final int PENDING_REQUESTS_LIMIT = 1 << 22;
     private static final int MIN_BUFFER_CAPACITY = 512;
 
@@ -80,6 +81,7 @@ public record ClientOptions(
                 bufferCapacity,
                 cache,
                 tls,
+                false,
                 false);
     }
 
@@ -144,6 +146,7 @@ public record ClientOptions(
         private boolean isObserver;
         private boolean observesOrders;
         private boolean isManual;
+        private boolean isYielding;
         private Optional<Duration> gracePeriod = Optional.empty();
         private int maxPendingRequests = 131_072;
         private int bufferCapacity = 64 * 1024;
@@ -185,6 +188,12 @@ public record ClientOptions(
          */
         public Builder manual(boolean isManual) {
             this.isManual = isManual;
+            return this;
+        }
+
+        /** From version 4, such a client ends with SESSION_SUPERSEDED instead of superseding one that is not manual. */
+        public Builder yielding(boolean isYielding) {
+            this.isYielding = isYielding;
             return this;
         }
 
@@ -241,7 +250,8 @@ public record ClientOptions(
                     bufferCapacity,
                     cache,
                     tls,
-                    observesOrders);
+                    observesOrders,
+                    isYielding);
         }
     }
 }

@@ -81,6 +81,7 @@ final class SessionIdentity {
                 .clear()
                 .observer(options.isObserver() || isReadingEarlierDay)
                 .manual(options.isManual())
+                .yielding(options.isYielding())
                 .stateImage(needsStateImage && !isReadingEarlierDay)
                 .cache(options.cache().isPresent() || options.hasObservedOrders())
                 .executionHistory(needsExecutionHistory())

@@ -270,6 +270,8 @@ public enum Rule {
     EMPTY_HISTORY_OF_NEW_GROUP(Versions.V4),
     /** Each strategy records whether it has kept all of its accounts since the trading day opened. */
     KEPT_ACCOUNTS_RECORD(Versions.V4),
+    /** A yielding logon is refused while the strategy's own instance is logged on, or may be reconnecting after a takeover. */
+    YIELDING_LOGON(Versions.V4),
 
     // Version 4: executions.
     /** A FIX execution is booked to the order behind any of its ClOrdIDs, after a search of the history if necessary. */

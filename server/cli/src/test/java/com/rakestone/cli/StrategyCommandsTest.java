@@ -14,7 +14,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The exit codes and the output of the commands that connect as a strategy. */
 @Tag("slow")
@@ -44,7 +43,7 @@ class StrategyCommandsTest extends ClusterTestBase {
     @ValueSource(strings = {"--symbol SYM1", "--account ACCOUNT3 --symbol A_SYMBOL_OF_MORE_THAN_24_CHARACTERS"})
     void usageErrorSupersedesNoInstance(String arguments) {
         try (GatewayClient client = connectStrategy(3)) {
-            run("order submit --strategy 3 --venue ALPHA --side BUY --quantity 1 --price 95 " + arguments)
+            run("order submit --strategy 3 --venue ALPHA --side BUY --quantity 1 --price 95 --supersede " + arguments)
                     .expectExitCode(ExitCodes.BAD_INPUT);
 
             assertThatCode(() -> awaitRoundTrip(client)).doesNotThrowAnyException();
@@ -52,14 +51,12 @@ class StrategyCommandsTest extends ClusterTestBase {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a command that sends a request supersedes the running instance",
-            withExceptions = AssertionError.class)
     void orderCommandLeavesTheRunningInstanceConnected() {
         try (GatewayClient client = connectStrategy(3)) {
-            run("order cancel-all --strategy 3 --wait 0.01");
+            run("order cancel-all --strategy 3 --wait 0.01").expectRefusal("has a running instance");
 
             assertThatCode(() -> awaitRoundTrip(client)).doesNotThrowAnyException();
+            run("order cancel-all --strategy 3 --wait 0.01 --supersede").expectDone();
         }
     }
 

@@ -106,6 +106,9 @@ public final class StrategyTable extends TopologyTable {
     /** The strategy has lost no account since the trading day opened, so its permissions cover all of its events. */
     public static final Column HAS_KEPT_ACCOUNTS = LAYOUT.addFlag("has_kept_accounts");
 
+    /** The journal time until which the instance whose logon a takeover has ended counts as running; 0 for none. */
+    public static final Column RECONNECT_DEADLINE_NS = LAYOUT.addLong("reconnect_deadline_ns");
+
     StrategyTable(int initialCapacity) {
         super(LAYOUT, initialCapacity + 1);
     }

@@ -1,5 +1,6 @@
 package com.rakestone.engine.strategy;
 
+import java.util.concurrent.TimeUnit;
 import static com.rakestone.engine.state.StrategyTable.CONNECTION_TOKEN;
 import static com.rakestone.engine.state.StrategyTable.IS_LOGGED_ON;
 import static com.rakestone.engine.state.StrategyTable.LAST_SEQUENCE;
@@ -25,6 +26,9 @@ import com.rakestone.protocol.sbe.Role;
 /** Starts and ends logons. A strategy has at most one, and only its requests are processed. */
 public final class LogonHandler {
     private static final int MAX_LOGON_NUMBER = 0xFFFF;
+
+    /** Twice the time in which a running client follows a takeover. */
+    private static final long RECONNECT_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(2);
 
     private final State state;
     private final StrategyTable strategies;
@@ -99,6 +103,10 @@ public final class LogonHandler {
             state.wallClockOffsets.appendOffset(context);
         }
         for (int strategyId = 1; strategyId < strategies.getRowLimit(); strategyId++) {
+            if (hasRunningInstance(strategyId)) {
+                strategies.set(
+                        strategyId, StrategyTable.RECONNECT_DEADLINE_NS, context.journalTimeNs + RECONNECT_TIMEOUT_NS);
+            }
             if (strategies.isSet(strategyId, IS_LOGGED_ON)) {
                 endLogon(strategyId);
             }
@@ -259,7 +267,18 @@ public final class LogonHandler {
                     "instanceId " + entry.instanceId() + " must not be 0 and gracePeriodMs " + entry.gracePeriodMs()
                             + " must not be negative");
         }
+        if (entry.flags().yielding() && !isCurrentInstance(entry) && hasRunningInstance(entry.strategyId())) {
+            return refuseLogon(
+                    entry, LogoutReason.SESSION_SUPERSEDED, "strategy " + entry.strategyId() + " has a running instance");
+        }
         return checkSupersession(entry);
+    }
+
+    private boolean hasRunningInstance(int strategyId) {
+        return state.group.isActive(Rule.YIELDING_LOGON)
+                && !strategies.isSet(strategyId, StrategyTable.IS_MANUAL_LOGON)
+                && (strategies.isSet(strategyId, IS_LOGGED_ON)
+                        || context.journalTimeNs < strategies.get(strategyId, StrategyTable.RECONNECT_DEADLINE_NS));
     }
 
     private boolean checkSupersession(LogonEntryDecoder entry) {
@@ -285,6 +304,7 @@ public final class LogonHandler {
             strategies.startInstance(strategyId, entry.instanceId());
         }
         strategies.setFlag(strategyId, IS_LOGGED_ON, true);
+        strategies.set(strategyId, StrategyTable.RECONNECT_DEADLINE_NS, 0);
         strategies.set(strategyId, LOGON_NUMBER, strategies.get(strategyId, LOGON_NUMBER) % MAX_LOGON_NUMBER + 1);
         strategies.set(strategyId, CONNECTION_TOKEN, entry.connectionToken());
         strategies.set(strategyId, StrategyTable.KEY_GENERATION, entry.keyGeneration());

@@ -1,5 +1,6 @@
 package com.rakestone.cli.strategy;
 
+import com.rakestone.client.TerminationReason;
 import com.rakestone.admin.AdminException;
 import com.rakestone.admin.Outcome;
 import com.rakestone.cli.Converters;
@@ -20,10 +21,10 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** Sends one request and waits for its outcome. It logs on as the strategy, which supersedes a running instance. */
+/** Sends one request and waits for its outcome. It logs on as the strategy, which has only one instance at a time. */
 abstract class RequestCommand extends StrategyCommand {
     static final String SUPERSEDE_WARNING =
-            "This logs on as the strategy: a running instance of it is disconnected with SESSION_SUPERSEDED and must be restarted. To cancel a running strategy's orders, use 'kill --strategy'.";
+            "This logs on as the strategy, and is refused while an instance of it runs. With --supersede, or before version 4, that instance is disconnected with SESSION_SUPERSEDED and must be restarted. To cancel a running strategy's orders, use 'kill --strategy'.";
 
     private static final Set<EventType> VENUE_REJECTS =
             Set.of(EventType.REJECTED, EventType.CANCEL_REJECTED, EventType.REPLACE_REJECTED);
@@ -52,10 +53,13 @@ abstract class RequestCommand extends StrategyCommand {
             description = "The timeout of the venue's first report after the ack (default: 1).")
     Duration reportTimeout = Duration.ofSeconds(1);
 
+    @Option(names = "--supersede", description = "Disconnect the strategy's running instance, if it has one.")
+    boolean supersedesInstance;
+
     /** Queues the request and returns the number of groups that will answer it. */
     abstract int sendRequest(GatewayClient client, long clientOrderId);
 
-    /** Throws for a usage error. It precedes the logon, which supersedes the running instance. */
+    /** Throws for a usage error. It precedes the logon, which may supersede the running instance. */
     void validateRequest() {}
 
     /** Returns the venue of the request, if the command line names it. */
@@ -78,8 +82,8 @@ abstract class RequestCommand extends StrategyCommand {
         Map<Integer, Integer> checkedDaysByGroupId = checkRequestDay();
         long minAllocatedId = requestId == null ? findNextIdOfOtherGroups() : 1;
         try (GatewayClient client =
-                GatewayClient.connect(buildOptions(selectRoutes()).manual(true).build(), listener)) {
-            awaitReady(client);
+                GatewayClient.connect(buildOptions(selectRoutes()).manual(true).yielding(!supersedesInstance).build(), listener)) {
+            awaitLogon(client);
             checkedDaysByGroupId.forEach((groupId, checkedDay) -> {
                 if (client.getResumePoint(groupId).tradingDay() != checkedDay) {
                     throw new AdminException(
@@ -94,6 +98,20 @@ abstract class RequestCommand extends StrategyCommand {
             }
             boolean isRetry = answers.get(0).sequence == 0;
             return !isRetry && isRejectedByVenue(client, clientOrderId) ? ExitCodes.REFUSED : ExitCodes.DONE;
+        }
+    }
+
+    private void awaitLogon(GatewayClient client) {
+        try {
+            awaitReady(client);
+        } catch (ClientTerminatedException termination) {
+            if (supersedesInstance || termination.getReason() != TerminationReason.SESSION_SUPERSEDED) {
+                throw termination;
+            }
+            throw new AdminException(
+                    Outcome.REFUSED,
+                    "strategy " + strategyId + " has a running instance; nothing was sent. Stop it, or add --supersede"
+                            + " to disconnect it. 'kill --strategy " + strategyId + "' cancels its orders");
         }
     }
 

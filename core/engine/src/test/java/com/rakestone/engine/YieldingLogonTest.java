@@ -1,0 +1,39 @@
+package com.rakestone.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.rakestone.engine.api.Capacities;
+import com.rakestone.protocol.sbe.LogonEntryEncoder;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Strategy 1 is logged on. */
+class YieldingLogonTest {
+    @ParameterizedTest
+    @CsvSource({"3, true", "4, false"})
+    void runningInstanceIsKeptFromVersion4(int version, boolean expectsAcceptance) {
+        EngineFixture group = new EngineFixture(EngineFixture.createTopology(Capacities.DEFAULTS), version);
+
+        assertThat(tryLogOn(group, 70)).isEqualTo(expectsAcceptance);
+    }
+
+    @Test
+    void instanceHasTwoSecondsToFollowATakeover() {
+        EngineFixture group = new EngineFixture();
+        group.startEpoch();
+        group.advanceTime(EngineFixture.SECOND_NS);
+        assertThat(tryLogOn(group, 70)).isFalse();
+
+        group.advanceTime(EngineFixture.SECOND_NS);
+        assertThat(tryLogOn(group, 71)).isTrue();
+        assertThat(tryLogOn(group, 72)).as("the logon after a manual one").isTrue();
+    }
+
+    private static boolean tryLogOn(EngineFixture group, long instanceId) {
+        LogonEntryEncoder logon = group.prepareLogon(1).instanceId(instanceId).connectionToken(instanceId);
+        logon.flags().manual(true).yielding(true);
+        group.applyEntry(logon);
+        return group.output.logons.stream().anyMatch(accepted -> accepted.connectionToken() == instanceId);
+    }
+}
