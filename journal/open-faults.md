@@ -48,8 +48,6 @@ and [missed targets](missed-targets.md) has the speed targets.
 | After `session detach`, the venue's orders get no final event. | `DetachKnownIssueTest.detachedOrderGetsAFinalEventWhenItsVenueCancelsIt` |
 | With 2,000,000 replace IDs of open orders, a cancel that names an evicted one gets `UNKNOWN_ORDER` while the order works. | `OpenCommandIssuesTest.cancelFindsItsOrderByAnEvictedId` |
 | By default, an acked order that cannot be sent within 3 s is canceled, and never reaches its venue. | `OpenAdmissionIssuesTest.ackedOrderIsSentAfterAnOutageOfFourSeconds` |
-| `drop-copy` omits, with a warning, a strategy that was removed after `day close` while that day is still current. | `DropCopyTest.strategyThatWasRemovedAfterTheCloseIsObserved` |
-| After strategies swap accounts on a closed day, `drop-copy` prints the other account's denials. After a corrected roll, two of its lines can have one identity. | `DropCopyTest.denialOfAnotherAccountIsOmittedAfterItsStrategyHasGainedThisOne`, `DropCopyTest.linesOfADateThatIsOpenedTwiceHaveDistinctIdentities` |
 | With fewer than three replicas' files, the audit commands can include acks that were never committed. | `ArchiveSelectionTest.singleReplicaOmitsAckThatWasNeverCommitted` |
 | `status` and the metrics do not show a limit change that one group lacks; `preflight` and `limits show` do. | `PartialCommandScenarioTest.statusShowsAChangeThatOneGroupLacks` |
 | The Java client's `close` sends queued orders after an exception, unless `discardUnsentOrders` was called. | `DiscardTest.closeAfterAnExceptionSendsNoQueuedOrder` |

@@ -151,7 +151,7 @@
 
   <!-- From protocol version 4, for an observer key: before LogonAccepted, and before the events that follow a change. -->
   <sbe:message name="PermissionNotice" id="38">
-    <field name="account" id="1" type="Name" description="An account of the observed strategy; empty if strategyId may have lost any account in this trading day"/>
+    <field name="account" id="1" type="Name" description="An account of the observed strategy; empty if strategyId may have lost any account in this trading day; * if it has lost one"/>
     <field name="strategyId" id="2" type="uint16" description="It may trade the account"/>
   </sbe:message>
 

@@ -298,9 +298,18 @@ public final class GatewayClient implements AutoCloseable {
 
     /** Returns the position of the group's last delivered event, from which another instance can resume. */
     public ResumePoint getResumePoint(int groupId) {
+        return getSession(groupId).getResumePoint();
+    }
+
+    /** For an observer, returns how often the group had opened its date before. Each opening restarts the sequences. */
+    public long getFormerOpeningCount(int groupId) {
+        return isObserver ? getSession(groupId).getInstanceNumber() : 0;
+    }
+
+    private GroupSession getSession(int groupId) {
         for (GroupSession session : sessions) {
             if (session.getGroupId() == groupId) {
-                return session.getResumePoint();
+                return session;
             }
         }
         throw new IllegalArgumentException("groupId " + groupId + " is not in the client's routes");

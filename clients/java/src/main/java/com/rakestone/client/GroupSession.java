@@ -177,6 +177,10 @@ final class GroupSession implements AutoCloseable {
         return identity.getLastSequence();
     }
 
+    long getInstanceNumber() {
+        return identity.getInstanceNumber();
+    }
+
     boolean isAwaitingAnswer() {
         return state != State.CLOSED && getPendingRequestCount() > 0;
     }

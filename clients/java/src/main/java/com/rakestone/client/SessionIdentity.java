@@ -153,6 +153,10 @@ final class SessionIdentity {
         return needsStateImage;
     }
 
+    long getInstanceNumber() {
+        return instanceNumber;
+    }
+
     long getLastSequence() {
         return lastSequence;
     }

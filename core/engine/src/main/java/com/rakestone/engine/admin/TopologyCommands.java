@@ -173,6 +173,11 @@ final class TopologyCommands {
             String account = state.accounts.getName(state.permissions.getInt(row, PermissionTable.ACCOUNT_ID));
             if (!accountsByStrategy.getOrDefault(strategyId, Set.of()).contains(account)) {
                 state.strategies.setFlag(strategyId, StrategyTable.HAS_KEPT_ACCOUNTS, false);
+                state.strategies.setFlag(
+                        strategyId,
+                        StrategyTable.HAS_LOST_ACCOUNT,
+                        state.group.isActive(Rule.KEPT_ACCOUNTS_RECORD)
+                                && state.strategies.isSet(strategyId, StrategyTable.LAST_SEQUENCE));
             }
         });
     }

@@ -50,7 +50,10 @@ public final class PermissionTable extends KeyedTable {
                 .filter(strategyId -> strategies.isConfigured(strategyId)
                         || strategies.isSet(strategyId, StrategyTable.LAST_SEQUENCE))
                 .filter(strategyId -> !strategies.isSet(strategyId, StrategyTable.HAS_KEPT_ACCOUNTS))
-                .mapToObj(strategyId -> new Permission(strategyId, ""))
+                .boxed()
+                .flatMap(strategyId -> strategies.isSet(strategyId, StrategyTable.HAS_LOST_ACCOUNT)
+                        ? Stream.of(new Permission(strategyId, ""), new Permission(strategyId, Permission.LOST_ACCOUNT))
+                        : Stream.of(new Permission(strategyId, "")))
                 .toList();
         if (listedDigest != getDigest() || !former.equals(listedFormerPermissions)) {
             listedDigest = getDigest();

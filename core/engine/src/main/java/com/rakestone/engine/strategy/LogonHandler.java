@@ -136,7 +136,9 @@ public final class LogonHandler {
             return refuseLogon(entry, LogoutReason.NOT_PRIMARY, "the first trading day has not opened yet");
         }
         // A strategy that has moved to another group may not have received its last fills here.
-        boolean mayReplay = isPreviousDayReplay(entry) && strategyId > 0 && strategyId < strategies.getRowLimit();
+        boolean mayReplay = strategyId > 0
+                && strategyId < strategies.getRowLimit()
+                && (isPreviousDayReplay(entry) || isObserverOfDayWithEvents(entry));
         if (!strategies.isConfigured(strategyId) && !mayReplay) {
             return refuseLogon(
                     entry,
@@ -149,6 +151,12 @@ public final class LogonHandler {
                         entry,
                         LogoutReason.KEY_REVOKED,
                         "keyGeneration " + entry.keyGeneration() + " is below the minimum " + minGeneration);
+    }
+
+    private boolean isObserverOfDayWithEvents(LogonEntryDecoder entry) {
+        return state.group.isActive(Rule.REMOVED_STRATEGY_OBSERVERS)
+                && entry.flags().observer()
+                && strategies.isSet(entry.strategyId(), LAST_SEQUENCE);
     }
 
     /** Such a logon only receives the rest of that day's events. It supersedes no instance, and sends no request. */

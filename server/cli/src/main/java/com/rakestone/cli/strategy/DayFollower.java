@@ -21,6 +21,9 @@ final class DayFollower implements AutoCloseable {
     interface Listener extends ClientListener {
         /** Events from the end of {@code lastDay} up to the start of {@code retainedDay} may be missing. */
         void onMissedDays(int lastDay, int retainedDay);
+
+        /** Precedes the permissions and the events of each day that is current when its reading starts. */
+        void onDayStart();
     }
 
     /** The day that a follower has reached, or 0 for the current one, and the day that was retained at its start. */
@@ -76,7 +79,9 @@ final class DayFollower implements AutoCloseable {
             }
             return workCount;
         }
-        if (termination != null && termination.getReason() != TerminationReason.WRONG_TRADING_DAY) {
+        if (termination != null
+                && termination.getReason() != TerminationReason.WRONG_TRADING_DAY
+                && !(step == Step.FIND_CURRENT_DAY && isRemoved())) {
             throw termination;
         }
         if (termination != null || (step != Step.READ_DAY && getTradingDay() > 0)) {
@@ -88,6 +93,18 @@ final class DayFollower implements AutoCloseable {
     /** Returns whether the events of the current day up to the logon have arrived. */
     boolean isReady() {
         return step == Step.READ_DAY && !isReadingMissedDay && client.isReady();
+    }
+
+    /** Returns whether the group does not know the strategy any longer, after the end of a day that was read. */
+    boolean isRemoved() {
+        return termination != null
+                && termination.getReason() == TerminationReason.UNKNOWN_STRATEGY
+                && lastReadDay != 0
+                && client.getResumePoint(groupId).lastSequence() == 0;
+    }
+
+    long getFormerOpeningCount() {
+        return client.getFormerOpeningCount(groupId);
     }
 
     int getTradingDay() {
@@ -126,6 +143,8 @@ final class DayFollower implements AutoCloseable {
                 retainedDay = tradingDay;
                 if (isReadingMissedDay) {
                     listener.onMissedDays(lastReadDay, retainedDay);
+                } else {
+                    listener.onDayStart();
                 }
                 startStep(Step.READ_DAY, isReadingMissedDay ? retainedDay : currentDay);
             }

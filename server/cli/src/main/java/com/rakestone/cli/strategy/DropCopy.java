@@ -140,6 +140,9 @@ final class DropCopy implements AutoCloseable {
         @Nullable
         Position start;
 
+        /** The strategy's accounts in the day that is being read. Empty with a gateway of release 0.3.0. */
+        private final Set<String> announcedAccounts = new HashSet<>();
+
         private @Nullable DayFollower follower;
         private long retryTimeNs = context.clock().nanoTime();
         private String lastFailure = "it has not started";
@@ -169,6 +172,12 @@ final class DropCopy implements AutoCloseable {
                 }
                 onStartFailure(failure);
             } catch (ClientTerminatedException termination) {
+                if (follower != null && follower.isRemoved()) {
+                    isRequired = false;
+                    mustExist = false;
+                    endSearch();
+                    return 0;
+                }
                 if (mustExist || (isRequired && termination.getReason() != TerminationReason.UNKNOWN_STRATEGY)) {
                     throw new AdminException(
                             Outcome.REFUSED, "strategy " + strategyId + ": " + termination.getMessage());
@@ -201,8 +210,15 @@ final class DropCopy implements AutoCloseable {
         @Override
         public void onEvent(int groupId, Event event) {
             replayedEventCount += isReady() ? 0 : 1;
-            int tradingDay = follower == null ? 0 : follower.getTradingDay();
-            if (printer.printEvent(strategyId, getAccounts(strategyId), groupId, tradingDay, event)) {
+            DayFollower reader = Objects.requireNonNull(follower);
+            Set<String> strategyAccounts = announcedAccounts.isEmpty() ? getAccounts(strategyId) : announcedAccounts;
+            if (printer.printEvent(
+                    strategyId,
+                    strategyAccounts,
+                    groupId,
+                    reader.getTradingDay(),
+                    reader.getFormerOpeningCount(),
+                    event)) {
                 hasSourceChange |= !isRequired;
                 isRequired = true;
                 mustExist = true;
@@ -212,12 +228,17 @@ final class DropCopy implements AutoCloseable {
         @Override
         public void onPermission(int groupId, int permittedId, String account) {
             announcingGroupIds.add(groupId);
-            if (!account.isEmpty()) {
-                getAccounts(permittedId).add(account);
+            if (!account.isEmpty() && permittedId == strategyId) {
+                announcedAccounts.add(account);
             }
             if (account.isEmpty() || accounts.contains(account)) {
                 addSource(permittedId, route, !account.isEmpty(), getPosition());
             }
+        }
+
+        @Override
+        public void onDayStart() {
+            announcedAccounts.clear();
         }
 
         @Override

@@ -10,6 +10,9 @@ import java.util.TreeMap;
 
 /** Prints the events of the selected accounts, and records what it cannot print. */
 final class DropCopyPrinter {
+    /** Exceeds the events of any day, so the lines of a date that is opened again follow those of its earlier opening. */
+    private static final long SEQUENCES_PER_OPENING = 1_000_000_000_000L;
+
     private final Set<String> accounts;
     private final PrintWriter output;
     private final PrintWriter errors;
@@ -23,7 +26,7 @@ final class DropCopyPrinter {
     }
 
     /** Returns whether {@code event} was printed. {@code strategyAccounts} are those that its strategy may trade. */
-    boolean printEvent(int strategyId, Set<String> strategyAccounts, int groupId, int tradingDay, Event event) {
+    boolean printEvent(int strategyId, Set<String> strategyAccounts, int groupId, int tradingDay, long formerOpeningCount, Event event) {
         boolean isSelected;
         if (event.executedOrder != null) {
             isSelected = accounts.contains(event.executedOrder.account());
@@ -38,6 +41,7 @@ final class DropCopyPrinter {
         }
         if (isSelected) {
             output.println(StrategyCommand.convertToJson(groupId, event)
+                    .put("sequence", formerOpeningCount * SEQUENCES_PER_OPENING + event.sequence)
                     .put("strategy", strategyId)
                     .put("trading_day", tradingDay));
         }

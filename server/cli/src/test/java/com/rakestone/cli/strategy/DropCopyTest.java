@@ -23,7 +23,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DropCopyTest {
     private final ClusterOptions options = DropCopyFixture.createOptions();
@@ -201,20 +200,17 @@ class DropCopyTest {
     }
 
     @Test
-    void strategyThatWasRemovedAfterTheCloseIsReported() {
+    void strategyThatWasRemovedAfterTheCloseIsReportedBeforeVersion4() {
+        options.versions = new VersionRange(Versions.V1, Versions.V3);
         assertThat(copyDayOfRemovedStrategy().errors.toString()).contains("strategy 2", "its events are omitted");
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a removed strategy cannot be observed in the current day",
-            withExceptions = AssertionError.class)
     void strategyThatWasRemovedAfterTheCloseIsObserved() {
         assertThat(listFills(copyDayOfRemovedStrategy())).containsExactly("FILLED 7");
     }
 
     @Test
-    @ExpectedToFail(value = "a denial is attributed by the current permissions", withExceptions = AssertionError.class)
     void denialOfAnotherAccountIsOmittedAfterItsStrategyHasGainedThisOne() {
         DropCopyFixture fixture = new DropCopyFixture(1, options);
         fixture.submitOrder(2, "ACCOUNT2", 7, 1);
@@ -227,7 +223,33 @@ class DropCopyTest {
     }
 
     @Test
-    @ExpectedToFail(value = "no line tells two openings of a date apart", withExceptions = AssertionError.class)
+    void followerOutlastsTheRemovalOfAStrategy() {
+        DropCopyFixture fixture = copyDayOfRemovedStrategy();
+
+        fixture.openDay(fixture.tradingDay + 1);
+        fixture.submitOrder(1, ACCOUNT, 8, CROSSING_PRICE);
+        fixture.awaitDropCopy();
+
+        assertThat(listFills(fixture)).containsExactly("FILLED 7", "FILLED 8");
+        assertThat(fixture.errors.toString()).isEmpty();
+    }
+
+    @Test
+    void followerPrintsDenialsFromTheDayAfterItsStrategyHasLostTheOtherAccount() {
+        options.builder.strategies(DropCopyFixture.createStrategies(List.of("ACCOUNT2", ACCOUNT)));
+        DropCopyFixture fixture = new DropCopyFixture(1, options);
+        fixture.startDropCopy();
+        fixture.closeDay();
+        setAccountsOfSecondStrategy(fixture, ACCOUNT);
+        fixture.openDay(fixture.tradingDay + 1);
+
+        fixture.submitOrder(2, ACCOUNT, 7, 1);
+        fixture.awaitDropCopy();
+
+        assertThat(fixture.listOrderEvents()).containsExactly("DENIED 0");
+    }
+
+    @Test
     void linesOfADateThatIsOpenedTwiceHaveDistinctIdentities() {
         options.builder.strategies(DropCopyFixture.createStrategies(List.of(ACCOUNT)));
         DropCopyFixture fixture = new DropCopyFixture(1, options);

@@ -257,7 +257,8 @@ final class StrategySession implements FrameHandler, AutoCloseable {
         }
         if (referenceData.tradingDay() != logon.getTradingDay()) {
             endDay(logon);
-        } else if (!referenceData.strategyIds().contains(getStrategyId())) {
+        } else if (!referenceData.strategyIds().contains(getStrategyId())
+                && !referenceData.hasLostAccount(getStrategyId())) {
             logOut(LogoutReason.UNKNOWN_STRATEGY, "strategy " + getStrategyId() + " was removed");
         }
     }
