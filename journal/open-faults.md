@@ -14,7 +14,6 @@ and [missed targets](missed-targets.md) has the speed targets.
 | A FIX execution without Account, of an order from before the previous trading day, is a venue break and is not booked. | `ExecutionByOrderTest.fillWithoutAccountOfAnOrderThatTheHistoryLacksIsBooked` |
 | An earlier day's fill or bust that arrives after a `positions load` which includes it is counted twice. | `OpenCommandIssuesTest.bustThatALoadedPositionIncludesIsCountedOnce` |
 | A new client instance without a resume point that retries after the day has rolled trades again, as does an ID that is reused in another group. | `OpenDeliveryIssuesScenarioTest.newInstancesRetryAfterADayRollDoesNotReachTheVenue`, `OpenLimitIssuesTest.idThatAnotherGroupHasAckedIsNotAckedAgain` |
-| A late `order --id` retry without `--day` trades again if its account has moved to a new group and the former one is down or removed. | `FormerGroupOutageTest.retryWithoutDayIsNotSent` |
 | With `durability = "memory"`, two overlapping crashes stop the group until `force-join`, which can lose acked orders. | `OpenDeliveryIssuesScenarioTest.ackedOrderIsServedAfterTwoCrashesWithMemoryDurability` |
 
 ## Restores

@@ -45,7 +45,9 @@ class _Entry:
 
     def update_status(self, pending_request_increment: int) -> None:
         """Must follow a change of `acked_amendments`."""
-        self.set_status(self._compute_status(self.order.quantity, self.order.filled_quantity), pending_request_increment)
+        self.set_status(
+            self._compute_status(self.order.quantity, self.order.filled_quantity), pending_request_increment
+        )
 
     def _compute_status(self, quantity: int, filled_quantity: int) -> OrderStatus:
         """As in the gateway, an order works while any of its versions has quantity left."""

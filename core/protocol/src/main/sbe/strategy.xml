@@ -163,6 +163,9 @@
     <field name="quantity" id="4" type="int64" description="The total of a pending replace; otherwise 0"/>
   </sbe:message>
 
+  <!-- From protocol version 4, before the LogonAccepted of a manual observer: a group has been removed from the cluster. -->
+  <sbe:message name="RemovedGroupNotice" id="43"/>
+
   <!-- From protocol version 4, replica to strategy: after the handshake, and then every 250 ms. -->
   <sbe:message name="ClockProbe" id="42">
     <field name="gatewayTimeNs" id="1" type="int64" description="The replica's monotonic clock"/>

@@ -20,8 +20,12 @@ public interface ClientListener {
     /**
      * With an observer key, from release 0.4.0 of the gateway: {@code strategyId} may trade {@code account}, which is an
      * account of the observed strategy. If it is empty, {@code strategyId} may have lost any account in this trading day.
+     * If it is {@code *}, {@code strategyId} has lost one.
      */
     default void onPermission(int groupId, int strategyId, String account) {}
+
+    /** At a manual observer's logon, from version 4: the cluster has lost a group, and with it that group's used IDs. */
+    default void onRemovedGroup() {}
 
     /** Called once if the client stops for good. By default it throws, so that the end cannot go unnoticed. */
     default void onTerminated(ClientTerminatedException termination) {

@@ -317,6 +317,8 @@ final class GroupSession implements AutoCloseable {
                 identity.onJournalGeneration(frame.generation.journalGeneration());
             } else if (frame.getKind() == InboundFrame.Kind.CURRENT_TRADING_DAY) {
                 identity.onCurrentTradingDay(frame.currentTradingDay.tradingDay());
+            } else if (frame.getKind() == InboundFrame.Kind.REMOVED_GROUP_NOTICE) {
+                listener.onRemovedGroup();
             } else if (observed != null && frame.getKind() == InboundFrame.Kind.WALL_CLOCK_OFFSET) {
                 observed.offsets.addOffset(frame.wallClockOffset);
             } else if (cache != null && frame.getKind() == InboundFrame.Kind.WALL_CLOCK_OFFSET) {

@@ -15,6 +15,7 @@ import com.rakestone.protocol.sbe.LogonAcceptedDecoder;
 import com.rakestone.protocol.sbe.LogoutDecoder;
 import com.rakestone.protocol.sbe.NamedAckEventDecoder;
 import com.rakestone.protocol.sbe.PermissionNoticeDecoder;
+import com.rakestone.protocol.sbe.RemovedGroupNoticeDecoder;
 import com.rakestone.protocol.sbe.RiskStatusEndDecoder;
 import com.rakestone.protocol.sbe.RoleAnnouncementDecoder;
 import com.rakestone.protocol.sbe.ScopeLimitNoticeDecoder;
@@ -37,6 +38,7 @@ final class InboundFrame implements FrameHandler {
         JOURNAL_GENERATION,
         CURRENT_TRADING_DAY,
         PERMISSION_NOTICE,
+        REMOVED_GROUP_NOTICE,
         LOGON_ACCEPTED,
         LOGOUT,
         SEND_WINDOW,
@@ -118,6 +120,7 @@ final class InboundFrame implements FrameHandler {
                 eventCodec.decodeBody(type, buffer, offset, length, event)
                         ? wrapBody(namedAck, buffer, offset, Kind.EVENT)
                         : Kind.MALFORMED;
+            case RemovedGroupNoticeDecoder.TEMPLATE_ID -> Kind.REMOVED_GROUP_NOTICE;
             case ImageEndDecoder.TEMPLATE_ID -> Kind.IMAGE_END;
             default -> eventCodec.decodeBody(type, buffer, offset, length, event) ? Kind.EVENT : Kind.MALFORMED;
         };

@@ -40,7 +40,8 @@ final class StateImageBuilder {
     }
 
     void addReplace(ImageReplaceDecoder replace) {
-        replaces.add(new Replace(replace.orderId(), replace.clientOrderId(), replace.isPending() != 0, replace.quantity()));
+        replaces.add(
+                new Replace(replace.orderId(), replace.clientOrderId(), replace.isPending() != 0, replace.quantity()));
     }
 
     void addPosition(ImagePositionDecoder position) {

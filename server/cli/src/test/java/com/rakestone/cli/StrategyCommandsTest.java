@@ -53,7 +53,8 @@ class StrategyCommandsTest extends ClusterTestBase {
     @Test
     void orderCommandLeavesTheRunningInstanceConnected() {
         try (GatewayClient client = connectStrategy(3)) {
-            run("order cancel-all --strategy 3 --wait 0.01").expectRefusal("has a running instance");
+            run("order cancel-all --strategy 3 --wait 0.01")
+                    .expectErrorLine(ExitCodes.REFUSED, "has a running instance");
 
             assertThatCode(() -> awaitRoundTrip(client)).doesNotThrowAnyException();
             run("order cancel-all --strategy 3 --wait 0.01 --supersede").expectDone();

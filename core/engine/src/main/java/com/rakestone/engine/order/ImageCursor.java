@@ -1,18 +1,18 @@
 package com.rakestone.engine.order;
 
-import com.rakestone.engine.api.VenueQueue;
-import com.rakestone.engine.state.SessionTable;
-import com.rakestone.engine.state.RequestTable;
-import org.agrona.collections.Long2LongHashMap;
 import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
+import com.rakestone.engine.api.VenueQueue;
 import com.rakestone.engine.state.AccountTable;
 import com.rakestone.engine.state.OrderTable;
 import com.rakestone.engine.state.PositionTable;
+import com.rakestone.engine.state.RequestTable;
+import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.state.StrategyTable;
 import com.rakestone.protocol.sbe.HaltScope;
 import java.util.BitSet;
+import org.agrona.collections.Long2LongHashMap;
 
 /** One unfinished state image: a scan of the order rows, and then of the positions of each permitted account. */
 final class ImageCursor {

@@ -17,6 +17,7 @@ import com.rakestone.protocol.reference.ScopeLimitType;
 import com.rakestone.protocol.sbe.HaltNoticeEncoder;
 import com.rakestone.protocol.sbe.HaltScope;
 import com.rakestone.protocol.sbe.LimitsNoticeEncoder;
+import com.rakestone.protocol.sbe.RemovedGroupNoticeEncoder;
 import com.rakestone.protocol.sbe.RiskStatusEndEncoder;
 import com.rakestone.protocol.sbe.ScopeLimitNoticeEncoder;
 import com.rakestone.protocol.sbe.WallClockOffsetEncoder;
@@ -66,6 +67,10 @@ public final class RiskNotifier {
                         offsets.get(row, WallClockOffsetTable.JOURNAL_TIME_NS),
                         offsets.get(row, WallClockOffsetTable.OFFSET_NS)));
         sendOffset(connectionToken, context.journalTimeNs, context.wallClockNs - context.journalTimeNs);
+    }
+
+    public void sendRemovedGroupNotice(long connectionToken) {
+        sendFrame(connectionToken, new RemovedGroupNoticeEncoder().wrap(frame, HEADER_LENGTH));
     }
 
     private void sendOffset(long connectionToken, long journalTimeNs, long offsetNs) {

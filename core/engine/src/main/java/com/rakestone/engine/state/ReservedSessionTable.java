@@ -21,6 +21,10 @@ public final class ReservedSessionTable extends KeyedTable {
         set(findOrInsertRow(0, sessionId), GROUP_ID, groupId);
     }
 
+    public boolean hasSessionOfRemovedGroup() {
+        return streamRows().anyMatch(row -> !isSet(row, GROUP_ID));
+    }
+
     public List<Command.ReserveSession> listReservations() {
         return streamRows()
                 .mapToObj(row -> new Command.ReserveSession(getInt(row, KEY), getInt(row, GROUP_ID)))

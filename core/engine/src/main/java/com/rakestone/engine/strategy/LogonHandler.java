@@ -1,6 +1,5 @@
 package com.rakestone.engine.strategy;
 
-import java.util.concurrent.TimeUnit;
 import static com.rakestone.engine.state.StrategyTable.CONNECTION_TOKEN;
 import static com.rakestone.engine.state.StrategyTable.IS_LOGGED_ON;
 import static com.rakestone.engine.state.StrategyTable.LAST_SEQUENCE;
@@ -22,6 +21,7 @@ import com.rakestone.protocol.sbe.DisconnectEntryDecoder;
 import com.rakestone.protocol.sbe.LogonEntryDecoder;
 import com.rakestone.protocol.sbe.LogoutReason;
 import com.rakestone.protocol.sbe.Role;
+import java.util.concurrent.TimeUnit;
 
 /** Starts and ends logons. A strategy has at most one, and only its requests are processed. */
 public final class LogonHandler {
@@ -68,6 +68,9 @@ public final class LogonHandler {
         }
         if (entry.flags().cache() && !(entry.flags().observer() && entry.flags().executionHistory())) {
             notifier.sendWallClockOffsets(entry.connectionToken());
+        }
+        if (entry.flags().manual() && entry.flags().observer() && state.reservedSessions.hasSessionOfRemovedGroup()) {
+            notifier.sendRemovedGroupNotice(entry.connectionToken());
         }
         if (isPreviousDayReplay(entry)) {
             output.onLogonAccepted(new AcceptedLogon(
@@ -277,7 +280,9 @@ public final class LogonHandler {
         }
         if (entry.flags().yielding() && !isCurrentInstance(entry) && hasRunningInstance(entry.strategyId())) {
             return refuseLogon(
-                    entry, LogoutReason.SESSION_SUPERSEDED, "strategy " + entry.strategyId() + " has a running instance");
+                    entry,
+                    LogoutReason.SESSION_SUPERSEDED,
+                    "strategy " + entry.strategyId() + " has a running instance");
         }
         return checkSupersession(entry);
     }

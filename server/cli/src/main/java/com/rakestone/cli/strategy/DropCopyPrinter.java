@@ -26,7 +26,13 @@ final class DropCopyPrinter {
     }
 
     /** Returns whether {@code event} was printed. {@code strategyAccounts} are those that its strategy may trade. */
-    boolean printEvent(int strategyId, Set<String> strategyAccounts, int groupId, int tradingDay, long formerOpeningCount, Event event) {
+    boolean printEvent(
+            int strategyId,
+            Set<String> strategyAccounts,
+            int groupId,
+            int tradingDay,
+            long formerOpeningCount,
+            Event event) {
         boolean isSelected;
         if (event.executedOrder != null) {
             isSelected = accounts.contains(event.executedOrder.account());

@@ -11,7 +11,8 @@ import picocli.CommandLine.Option;
 /** {@code rakestone order}. */
 @Command(
         name = "order",
-        description = "Trade as a strategy. Except for 'show' and 'explain', this is refused while an instance of it runs.",
+        description =
+                "Trade as a strategy. Except for 'show' and 'explain', this is refused while an instance of it runs.",
         subcommands = {
             OrderSubmitCommand.class,
             OrderCommand.Cancel.class,

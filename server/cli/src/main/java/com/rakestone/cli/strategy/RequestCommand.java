@@ -1,6 +1,5 @@
 package com.rakestone.cli.strategy;
 
-import com.rakestone.client.TerminationReason;
 import com.rakestone.admin.AdminException;
 import com.rakestone.admin.Outcome;
 import com.rakestone.cli.Converters;
@@ -8,6 +7,7 @@ import com.rakestone.cli.ExitCodes;
 import com.rakestone.client.ClientTerminatedException;
 import com.rakestone.client.GatewayClient;
 import com.rakestone.client.GroupRoute;
+import com.rakestone.client.TerminationReason;
 import com.rakestone.config.InvalidInputException;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.sbe.EventType;
@@ -81,8 +81,12 @@ abstract class RequestCommand extends StrategyCommand {
         validateRequest();
         Map<Integer, Integer> checkedDaysByGroupId = checkRequestDay();
         long minAllocatedId = requestId == null ? findNextIdOfOtherGroups() : 1;
-        try (GatewayClient client =
-                GatewayClient.connect(buildOptions(selectRoutes()).manual(true).yielding(!supersedesInstance).build(), listener)) {
+        try (GatewayClient client = GatewayClient.connect(
+                buildOptions(selectRoutes())
+                        .manual(true)
+                        .yielding(!supersedesInstance)
+                        .build(),
+                listener)) {
             awaitLogon(client);
             checkedDaysByGroupId.forEach((groupId, checkedDay) -> {
                 if (client.getResumePoint(groupId).tradingDay() != checkedDay) {

@@ -2,6 +2,7 @@ package com.rakestone.cli.strategy;
 
 import com.rakestone.admin.AdminException;
 import com.rakestone.admin.Outcome;
+import com.rakestone.client.ClientListener;
 import com.rakestone.client.ClientOptions;
 import com.rakestone.client.ClientTerminatedException;
 import com.rakestone.client.GatewayClient;
@@ -9,9 +10,11 @@ import com.rakestone.client.GroupRoute;
 import com.rakestone.client.ResumePoint;
 import com.rakestone.client.TerminationReason;
 import com.rakestone.config.StrategyClients;
+import com.rakestone.protocol.Event;
 import com.rakestone.protocol.TradingDays;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Finds the groups that retain a strategy's last ended day. After an account move, its routes do not lead to them. */
 record RetainedDays(StrategyCommand command) {
@@ -44,11 +47,30 @@ record RetainedDays(StrategyCommand command) {
         return days.stream().filter(Day::hasEvents).toList();
     }
 
-    /** For a strategy without events of a retained day: returns whether a group that has left the file may have them. */
-    boolean mayLackFormerGroup(GroupRoute ownRoute) {
-        List<GroupRoute> routes = StrategyClients.buildObserverRoutes(command.configuration.get());
-        return routes.stream().anyMatch(route -> route.groupId() > routes.size())
-                || readDay(ownRoute).tradingDay() != 0;
+    /** Returns whether a group has been removed from the cluster. {@link #findDays} lacks its days. */
+    boolean hasRemovedGroup(GroupRoute ownRoute) {
+        AtomicBoolean hasNotice = new AtomicBoolean();
+        ClientListener listener = new ClientListener() {
+            @Override
+            public void onEvent(int groupId, Event event) {}
+
+            @Override
+            public void onRemovedGroup() {
+                hasNotice.set(true);
+            }
+        };
+        ClientOptions options = command.buildOptions(List.of(ownRoute))
+                .replayFromStartOfDay()
+                .observer(true)
+                .manual(true)
+                .build();
+        try (GatewayClient client = GatewayClient.connect(options, listener)) {
+            command.awaitCondition(
+                    client,
+                    () -> client.getResumePoint(ownRoute.groupId()).tradingDay() > 0,
+                    "no primary accepted the logon");
+        }
+        return hasNotice.get();
     }
 
     private Day readOtherGroup(GroupRoute route) {

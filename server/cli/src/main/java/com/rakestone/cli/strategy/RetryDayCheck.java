@@ -64,11 +64,9 @@ record RetryDayCheck(
             }
         }
         if (requestDay == null
-                && days.isEmpty()
-                && new RetainedDays(command).mayLackFormerGroup(route)
+                && new RetainedDays(command).hasRemovedGroup(route)
                 && !isRetryOfCurrentDay(route, currentDay)) {
-            return Optional.of("no group has an earlier day of strategy " + command.strategyId
-                    + ", so a removed one may have used ID " + clientOrderId);
+            return Optional.of("a group that has been removed may have used ID " + clientOrderId);
         }
         return Optional.ofNullable(requestDay).map(day -> describeMissingId(day, days));
     }

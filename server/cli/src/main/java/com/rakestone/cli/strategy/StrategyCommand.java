@@ -170,10 +170,6 @@ abstract class StrategyCommand extends BaseCommand {
         }
     }
 
-    final void printWarning(String text) {
-        getErrorOutput().println("warning: " + text);
-    }
-
     final void printEvent(int groupId, Event event) {
         getOutput().println(isJson ? convertToJson(groupId, event) : event + " group=" + groupId);
     }

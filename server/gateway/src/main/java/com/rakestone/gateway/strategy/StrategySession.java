@@ -19,6 +19,7 @@ import com.rakestone.protocol.sbe.LogonDecoder;
 import com.rakestone.protocol.sbe.LogoutDecoder;
 import com.rakestone.protocol.sbe.LogoutReason;
 import com.rakestone.protocol.sbe.RefusalReason;
+import com.rakestone.protocol.sbe.RemovedGroupNoticeDecoder;
 import com.rakestone.protocol.sbe.RiskStatusEndDecoder;
 import com.rakestone.protocol.sbe.Role;
 import com.rakestone.protocol.sbe.RoleAnnouncementEncoder;
@@ -421,7 +422,9 @@ final class StrategySession implements FrameHandler, AutoCloseable {
     }
 
     private boolean needsVersion4(int type) {
-        return type == ImageReplaceDecoder.TEMPLATE_ID || (type == WallClockOffsetDecoder.TEMPLATE_ID && !isObserving);
+        return type == ImageReplaceDecoder.TEMPLATE_ID
+                || type == RemovedGroupNoticeDecoder.TEMPLATE_ID
+                || (type == WallClockOffsetDecoder.TEMPLATE_ID && !isObserving);
     }
 
     private static boolean isRiskNotice(int type) {
