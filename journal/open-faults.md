@@ -12,7 +12,7 @@ and [missed targets](missed-targets.md) has the speed targets.
 | With `sequence_reset = "logon"`, a deposed primary's delayed reset is a venue break that discards unread reports. | `FixScenarioTest.delayedResetLosesNoReport` |
 | A FIX venue that loses both an executed order's number and its report in a crash gets that order again, with PossDupFlag, if it is back within a second or the primary fails too. | `HiddenVenueCrashTest.orderIsNotResentAfterACrashThatLeavesNoEvidence` |
 | A FIX execution without Account, of an order from before the previous trading day, is a venue break and is not booked. | `ExecutionByOrderTest.fillWithoutAccountOfAnOrderThatTheHistoryLacksIsBooked` |
-| An earlier day's fill or bust that arrives after a `positions load` which includes it is counted twice. | `OpenCommandIssuesTest.bustThatALoadedPositionIncludesIsCountedOnce` |
+| A late fill or bust that a `positions load` includes is counted twice if the load has also changed that position for another reason, or if it reaches another `per-venue` group. One that equals an unrelated change is skipped. Both raise an alarm. | `LateExecutionTest.bustThatALoadIncludesBesideAnotherChangeIsCountedOnce`, `LateExecutionTest.bustThatEqualsAnUnrelatedChangeIsAdded` |
 | A new client instance without a resume point that retries after the day has rolled trades again, as does an ID that is reused in another group. | `OpenDeliveryIssuesScenarioTest.newInstancesRetryAfterADayRollDoesNotReachTheVenue`, `OpenLimitIssuesTest.idThatAnotherGroupHasAckedIsNotAckedAgain` |
 | With `durability = "memory"`, two overlapping crashes stop the group until `force-join`, which can lose acked orders. | `OpenDeliveryIssuesScenarioTest.ackedOrderIsServedAfterTwoCrashesWithMemoryDurability` |
 
@@ -31,13 +31,10 @@ and [missed targets](missed-targets.md) has the speed targets.
 
 | Fault | Test |
 |---|---|
-| A moved account's bust reaches its new group only with the next `config apply`, `day open` or position command. An alarm lasts until then. | `AccountMoveScenarioTest.bustInFormerGroupReachesTheNewGroupUnaided` |
 | In `per-venue`, a partitioned group keeps its allocation after a limit cut, and another group can ack an order just after a bust. | `OpenLimitIssuesTest.partitionedGroupAdmitsNothingAboveACutLimit`, `OpenLimitIssuesTest.bustCountsInEveryGroupAtOnce` |
-| Correcting a date renews the day's filled notional if the date was too early and `--correct-date` is omitted, or if the account has just moved. | `OpenAdmissionIssuesTest.correctionToALaterDateWithoutTheOptionKeepsTheFilledNotional`, `AccountMoveScenarioTest.correctedDateKeepsTheFilledNotionalOfAMovedAccount` |
 | A sell that fills above its price band can exceed `max_gross_notional`. | `OpenAdmissionIssuesTest.sellThatFillsAboveTheBandStaysWithinTheGrossLimit` |
 | An idle FIX spare fetches busts only once a minute, so the position is wrong meanwhile. | `SpareSessionTest.spareThatHasAFillFetchesItsBustsWithinASecond` |
 | After a failover or an outage, a venue can receive more than the rate limit in one second. | `OpenLimitIssuesTest.backlogForAVenueStaysWithinTheRateLimit` |
-| A `--command-id` retry after 4,096 further commands is applied again, so a late `resume` can end a later kill. | `OpenCommandIssuesTest.lateRetryOfAResumeDoesNotEndALaterKill` |
 | After a restart of the whole group, a clock that is behind extends a send deadline. | `StaleRequestScenarioTest.clockOffsetAfterARestartOfTheGroupDoesNotChangeADeadline` |
 
 ## Wrong or missing answers

@@ -6,7 +6,8 @@
 
 **Fix.** `day open --date D --correct-date` continues the filled notional, from version 4.
 
-It cannot be automatic: the commands, and so the journal, of such a correction equal those of an ordinary roll. Using the clock was rejected, because
+The option is implied in the one case that the clock proves: an operator opened a past date today, and now opens today's. Otherwise the commands, and so
+the journal, of such a correction equal those of an ordinary roll. Any wider use of the clock was rejected, because
 an evening job opens a day in advance, and a market's date can differ from that in UTC. For the same reason, a restore takes such a lost correction for a roll.
 
-**Test.** `DayIdentityTest.correctionToLaterDateContinuesFilledNotional`.
+**Test.** `DayIdentityTest.correctionToLaterDateContinuesFilledNotional` and `Version4LimitRulesTest.correctionToALaterDateWithoutTheOptionKeepsTheFilledNotional`.

@@ -70,6 +70,7 @@
       <validValue name="RESERVE_SESSION" description="From version 4. targetId is the session, minKeyGeneration its group">145</validValue>
       <validValue name="ADJUST_POSITION" description="From version 4. Its StagedPosition row has the change">146</validValue>
       <validValue name="END_EXECUTION_TRANSFER" description="From version 4. targetName is the transfer ID in hexadecimal">147</validValue>
+      <validValue name="IMPORT_FILLED_NOTIONAL" description="From version 4. targetId and minKeyGeneration are its high and low 32 bits">148</validValue>
       <validValue name="RESYNC_SESSIONS">70</validValue>
       <validValue name="DETACH_SESSIONS">71</validValue>
     </enum>
@@ -557,6 +558,16 @@
     <sbe:message name="PeerGenerationEntry" id="78">
         <field name="journalGeneration" id="1" type="int64"/>
         <field name="groupId" id="2" type="uint16" description="The sender"/>
+    </sbe:message>
+
+    <!-- From version 4. A group offers a moved account's execution to the others, and the holder returns it as booked. -->
+    <sbe:message name="MovedExecutionEntry" id="228">
+        <field name="transferId" id="1" type="int64"/>
+        <field name="positionChange" id="2" type="int64"/>
+        <field name="account" id="3" type="Name"/>
+        <field name="symbol" id="4" type="Name"/>
+        <field name="groupId" id="5" type="uint16" description="The sender"/>
+        <field name="isBooked" id="6" type="uint8"/>
     </sbe:message>
 
     <!-- A ColdStartEntry whose journal continues a backup. It activates version 3, and starts a journal generation. -->

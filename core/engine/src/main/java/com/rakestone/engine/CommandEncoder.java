@@ -77,6 +77,7 @@ public final class CommandEncoder {
     public static boolean needsVersion4(Command command) {
         return command instanceof Command.ReserveSession
                 || command instanceof Command.CorrectDay
+                || command instanceof Command.ImportFilledNotional
                 || command instanceof Command.AdjustPosition
                 || command instanceof Command.EndExecutionTransfer
                 || command instanceof Command.DerivedLoad;
@@ -241,6 +242,9 @@ public final class CommandEncoder {
     private CommandType encodeAccountMove(Command command) {
         if (command instanceof Command.BeginAccountImport begin) {
             return encodeName(CommandType.BEGIN_ACCOUNT_IMPORT, begin.account());
+        } else if (command instanceof Command.ImportFilledNotional copy) {
+            entry.targetId((int) (copy.filledNotional() >> Integer.SIZE)).minKeyGeneration((int) copy.filledNotional());
+            return encodeName(CommandType.IMPORT_FILLED_NOTIONAL, copy.account());
         } else if (command instanceof Command.EndAccountExport end) {
             return encodeName(CommandType.END_ACCOUNT_EXPORT, end.account());
         } else if (command instanceof Command.AdjustPosition adjust) {

@@ -4,6 +4,7 @@ import com.rakestone.engine.admin.AccountPage;
 import com.rakestone.engine.admin.ExposureScan;
 import com.rakestone.engine.admin.ListQueries;
 import com.rakestone.engine.admin.Queries;
+import com.rakestone.engine.admin.TransferView;
 import com.rakestone.engine.admin.VersionActivation;
 import com.rakestone.engine.allocation.Allocations;
 import com.rakestone.engine.api.AllocationOutbox;
@@ -208,6 +209,11 @@ public final class Engine {
 
     public AllocationOutbox getAllocationOutbox() {
         return allocations.getOutbox();
+    }
+
+    /** Allocates a view; the caller keeps it. */
+    public TransferView getTransferView() {
+        return new TransferView(state);
     }
 
     public AllocationSummary getAllocationSummary() {

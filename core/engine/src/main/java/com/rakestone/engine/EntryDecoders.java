@@ -24,6 +24,7 @@ import com.rakestone.protocol.sbe.ExpiredReplaceEntryDecoder;
 import com.rakestone.protocol.sbe.InboundMessageEntryDecoder;
 import com.rakestone.protocol.sbe.InboundReportEntryDecoder;
 import com.rakestone.protocol.sbe.LogonEntryDecoder;
+import com.rakestone.protocol.sbe.MovedExecutionEntryDecoder;
 import com.rakestone.protocol.sbe.NewOrderEntryDecoder;
 import com.rakestone.protocol.sbe.OrderReportEntryDecoder;
 import com.rakestone.protocol.sbe.OrderWithheldEntryDecoder;
@@ -97,6 +98,7 @@ final class EntryDecoders {
     final ExecutionLookupEntryDecoder executionLookup = registerDecoder(new ExecutionLookupEntryDecoder());
     final UsedIdEntryDecoder usedId = registerDecoder(new UsedIdEntryDecoder());
     final PeerGenerationEntryDecoder peerGeneration = registerDecoder(new PeerGenerationEntryDecoder());
+    final MovedExecutionEntryDecoder movedExecution = registerDecoder(new MovedExecutionEntryDecoder());
     final DiskSpaceEntryDecoder diskSpace = registerDecoder(new DiskSpaceEntryDecoder());
     final ClockOffsetEntryDecoder clockOffset = registerDecoder(new ClockOffsetEntryDecoder());
     final VersionEntryDecoder version = registerDecoder(new VersionEntryDecoder());

@@ -43,6 +43,7 @@ import com.rakestone.protocol.sbe.ExpiredReplaceEntryDecoder;
 import com.rakestone.protocol.sbe.InboundMessageEntryDecoder;
 import com.rakestone.protocol.sbe.InboundReportEntryDecoder;
 import com.rakestone.protocol.sbe.LogonEntryDecoder;
+import com.rakestone.protocol.sbe.MovedExecutionEntryDecoder;
 import com.rakestone.protocol.sbe.NewOrderEntryDecoder;
 import com.rakestone.protocol.sbe.OrderReportEntryDecoder;
 import com.rakestone.protocol.sbe.OrderWithheldEntryDecoder;
@@ -295,6 +296,7 @@ final class EntryDispatcher implements RequestProcessor {
             case ExecutionLookupEntryDecoder.TEMPLATE_ID -> applyExecutionLookup(buffer, frameOffset);
             case UsedIdEntryDecoder.TEMPLATE_ID -> restore.applyUsedId(decoders.usedId);
             case PeerGenerationEntryDecoder.TEMPLATE_ID -> allocations.applyPeerGeneration(decoders.peerGeneration);
+            case MovedExecutionEntryDecoder.TEMPLATE_ID -> applyMovedExecution(buffer, frameOffset);
             case SessionDownEntryDecoder.TEMPLATE_ID -> sessions.applyDown(decoders.sessionDown.sessionId());
             case SessionBreakEntryDecoder.TEMPLATE_ID -> sessions.applyBreak(decoders.sessionBreak);
             case VenueRequestNumberEntryDecoder.TEMPLATE_ID ->
@@ -346,6 +348,14 @@ final class EntryDispatcher implements RequestProcessor {
     private void applyExecutionLookup(DirectBuffer buffer, int frameOffset) {
         if (group.isActive(Rule.EXECUTIONS_BY_ORDER)) {
             sequencedSessions.applyExecutionLookup(decoders.executionLookup);
+        } else {
+            handleUnknownEntry(EntryDecoders.describeHeader(buffer, frameOffset));
+        }
+    }
+
+    private void applyMovedExecution(DirectBuffer buffer, int frameOffset) {
+        if (group.isActive(Rule.MOVED_EXECUTION_TRANSFER)) {
+            commands.applyMovedExecution(decoders.movedExecution);
         } else {
             handleUnknownEntry(EntryDecoders.describeHeader(buffer, frameOffset));
         }

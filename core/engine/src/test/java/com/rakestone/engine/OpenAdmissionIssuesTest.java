@@ -21,22 +21,6 @@ class OpenAdmissionIssuesTest {
     private final EngineFixture fixture = scenario.fixture;
 
     @Test
-    @ExpectedToFail(
-            value = "without --correct-date, a correction to a later date resets the filled notional",
-            withExceptions = AssertionError.class)
-    void correctionToALaterDateWithoutTheOptionKeepsTheFilledNotional() {
-        fixture.setLimit(MAX_GROSS_NOTIONAL, GROSS_LIMIT);
-        scenario.rollDay(DayScenario.CORRECT_DAY - 1);
-        fixture.getVenue(1).fillOrder(fixture.openOrder(buy(1, 45, 20)), 45, 20);
-
-        scenario.rollDay(DayScenario.CORRECT_DAY);
-
-        assertThat(fixture.submitOrder(buy(2, 45, 20)).reason)
-                .as("the reason for a buy of 900 after fills of 900")
-                .isEqualTo(Reason.NOTIONAL_LIMIT);
-    }
-
-    @Test
     @ExpectedToFail(value = "a sell reserves only the band's top", withExceptions = AssertionError.class)
     void sellThatFillsAboveTheBandStaysWithinTheGrossLimit() {
         fixture.setLimit(MAX_GROSS_NOTIONAL, GROSS_LIMIT);

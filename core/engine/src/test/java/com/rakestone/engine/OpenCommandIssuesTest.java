@@ -1,6 +1,5 @@
 package com.rakestone.engine;
 
-import static com.rakestone.engine.EngineFixture.FIRST_DAY;
 import static com.rakestone.engine.TestOrder.buy;
 import static com.rakestone.engine.TestOrder.sell;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,16 +9,13 @@ import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.Versions;
-import com.rakestone.protocol.reference.OpeningPosition;
 import com.rakestone.protocol.reference.ScopeLimitType;
 import com.rakestone.protocol.reference.SymbolDefinition;
 import com.rakestone.protocol.reference.Valuation;
-import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.protocol.sbe.Side;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -27,27 +23,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** Known issues of commands and limits. Each test ends with the assertion that a fix would satisfy. */
 class OpenCommandIssuesTest {
     private final EngineFixture fixture = new EngineFixture();
-    private final FakeVenue venue = fixture.getVenue(1);
-
-    @Test
-    @ExpectedToFail(
-            value = "an earlier day's bust is added to a loaded position that already includes it",
-            withExceptions = AssertionError.class)
-    void bustThatALoadedPositionIncludesIsCountedOnce() {
-        TestOrder order = fixture.openOrder(buy(1, 10, 20));
-        venue.fillOrder(order, 10, 20);
-        fixture.applyCommand(new Command.CloseDay());
-        IntStream.rangeClosed(1, 4).forEach(venueId -> fixture.getVenue(venueId).confirmRequests());
-        fixture.applyCommand(new Command.OpenDay(FIRST_DAY + 1));
-        fixture.applyCommand(new Command.LoadPositions(List.of(new OpeningPosition("MAIN", "XYZ", 6))));
-
-        fixture.applyEntry(
-                venue.prepareFill(order, 4, 20).type(EventType.BUSTED).tradingDay(FIRST_DAY));
-
-        assertThat(fixture.getExposure().positions().get(0).position())
-                .as("the position")
-                .isEqualTo(6);
-    }
 
     @Test
     @ExpectedToFail(
@@ -81,21 +56,6 @@ class OpenCommandIssuesTest {
         assertThat(fixture.getExposure().workingNotional())
                 .as("the working notional")
                 .isEqualTo(9000 * 30);
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "a retry after 4,096 further commands is applied again",
-            withExceptions = AssertionError.class)
-    void lateRetryOfAResumeDoesNotEndALaterKill() {
-        fixture.sendCommand(1, new Command.Resume(HaltTarget.FIRM));
-        IntStream.range(0, 4096).forEach(count -> fixture.applyCommand(new Command.Kill(HaltTarget.FIRM)));
-
-        fixture.sendCommand(1, new Command.Resume(HaltTarget.FIRM));
-
-        assertThat(fixture.submitOrder(buy(1, 1, 20)).reason)
-                .as("the order's reason")
-                .isEqualTo(Reason.HALTED);
     }
 
     @Test

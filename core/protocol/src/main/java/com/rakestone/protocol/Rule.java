@@ -239,6 +239,18 @@ public enum Rule {
     /** A symbol's row without a valuation is refused if the symbol has a multiplier or a currency. */
     EXPLICIT_VALUATION_END(Versions.V4),
 
+    /** Late executions whose sum equals the change that a position load has made are not added to that position. */
+    LOAD_INCLUDES_LATE_EXECUTIONS(Versions.V4),
+
+    /** The ID of a command whose result has been evicted is refused, instead of being applied again. */
+    FORMER_COMMAND_IDS(Versions.V4),
+
+    /** A move copies the closed day's filled notional of its account, which a corrected date continues. */
+    MOVED_FILLED_NOTIONAL(Versions.V4),
+
+    /** Opening today's date corrects a past date that was opened on the same day. */
+    CORRECTION_OF_PAST_DATE(Versions.V4),
+
     // Version 4: trading days and restores.
     /** A report of a mistyped date is one of an ended day, and its execution counts in the corrected day's notional. */
     CORRECTED_DATE_RECORD(Versions.V4),

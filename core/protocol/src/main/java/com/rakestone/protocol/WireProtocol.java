@@ -11,7 +11,7 @@ public enum WireProtocol {
     STRATEGY(1, 4),
     VENUE(2, 3),
     REPLICATION(2, 3),
-    GROUP(2, 2),
+    GROUP(2, 3),
     ADMIN(1, 4);
 
     private final int minVersion;

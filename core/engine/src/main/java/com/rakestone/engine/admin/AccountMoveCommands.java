@@ -6,6 +6,7 @@ import com.rakestone.engine.state.AccountTable;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.protocol.Rule;
+import com.rakestone.protocol.sbe.CommandEntryDecoder;
 import java.util.BitSet;
 import java.util.HexFormat;
 import java.util.stream.IntStream;
@@ -66,7 +67,21 @@ final class AccountMoveCommands {
         Validation.requireCapacity(
                 "maxAccounts", accounts.getSizeWith(Stream.of(account)), state.group.get(GroupTable.MAX_ACCOUNTS));
         setExported(accounts, accounts.internName(account), false);
+        state.group.setFlag(GroupTable.HAS_IMPORTED_ACCOUNT, state.group.isActive(Rule.MOVED_EXECUTION_TRANSFER));
         output.onReferenceDataChanged(state.copyReferenceData());
+        return 1;
+    }
+
+    long importFilledNotional(CommandEntryDecoder entry) {
+        Validation.requireActive(state.group, Rule.MOVED_FILLED_NOTIONAL);
+        int accountId = Validation.requireKnownName("account", accounts, entry.targetName());
+        long notional = (long) entry.targetId() << Integer.SIZE | Integer.toUnsignedLong(entry.minKeyGeneration());
+        Validation.requireRange("filledNotional", notional, 0, Long.MAX_VALUE);
+        if (state.hasRoute(accountId)) {
+            throw new CommandRefusal("account '" + entry.targetName() + "' already has a route in this group");
+        }
+        accounts.set(accountId, AccountTable.FILLED_NOTIONAL, notional);
+        state.scheduleReview(accountId, AccountTable.HAS_NEW_LIMITS);
         return 1;
     }
 

@@ -4,6 +4,7 @@ import com.rakestone.engine.api.CommandResult;
 import com.rakestone.engine.api.CommandResult.Status;
 import com.rakestone.engine.api.ResultData;
 import com.rakestone.engine.state.CommandTable;
+import com.rakestone.engine.state.FormerCommandTable;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.StagingStatusTable;
 import com.rakestone.engine.state.StagingTable;
@@ -20,13 +21,18 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps the results of the latest changes, so that a retry gets its original result and changes nothing. */
 final class AppliedCommands {
+    /** A transfer's ID identifies its execution, whether a command or a message carries it. */
+    private static final long TRANSFER_FINGERPRINT = CommandType.ADJUST_POSITION.value();
+
     private final CommandTable commands;
+    private final FormerCommandTable formerCommands;
     private final GroupTable group;
     private final StagingTable staging;
 
     AppliedCommands(State state) {
         group = state.group;
         commands = state.commands;
+        formerCommands = state.formerCommands;
         staging = state.staging;
     }
 
@@ -43,6 +49,7 @@ final class AppliedCommands {
             // The client selects REOPEN_DAY if the group has closed that day.
             case OPEN_DAY, OPEN_CONFIRMED_DAY, REOPEN_DAY ->
                 Hashes.combineHash(Hashes.combineHash(0, CommandType.OPEN_DAY.value()), entry.targetId());
+            case ADJUST_POSITION -> TRANSFER_FINGERPRINT;
             case APPLY_TOPOLOGY -> entry.rowCount() == 0 ? hashEntry(entry) : hashPlannedTopology();
             case LOAD_POSITIONS, LOAD_CLOSING_POSITIONS ->
                 entry.targetName().isEmpty()
@@ -80,6 +87,13 @@ final class AppliedCommands {
     @Nullable
     CommandResult findResult(long commandId, long fingerprint) {
         OptionalInt match = commands.findCommand(commandId);
+        if (match.isEmpty() && formerCommands.containsId(commandId)) {
+            if (fingerprint == TRANSFER_FINGERPRINT) {
+                return new CommandResult(commandId, 0, Status.APPLIED, "", 1, true, new ResultData.None());
+            }
+            throw new CommandRefusal("commandId " + commandId
+                    + " was applied earlier, and its result is no longer stored; nothing was changed");
+        }
         if (match.isEmpty()) {
             return null;
         }
@@ -94,7 +108,17 @@ final class AppliedCommands {
                 commandId, journalIndex, Status.APPLIED, "", affectedCount, true, new ResultData.None());
     }
 
+    void storeTransfer(long transferId, long journalIndex) {
+        storeResult(
+                new CommandResult(transferId, journalIndex, Status.APPLIED, "", 1, false, new ResultData.None()),
+                TRANSFER_FINGERPRINT);
+    }
+
     void storeResult(CommandResult result, long fingerprint) {
+        if (group.isActive(Rule.FORMER_COMMAND_IDS)) {
+            commands.findReplacedRow()
+                    .ifPresent(row -> formerCommands.addId(commands.get(row, CommandTable.COMMAND_ID)));
+        }
         int row = commands.appendRow();
         commands.set(row, CommandTable.COMMAND_ID, result.commandId());
         commands.set(row, CommandTable.FINGERPRINT, fingerprint);

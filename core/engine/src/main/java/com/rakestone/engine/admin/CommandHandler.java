@@ -13,6 +13,7 @@ import com.rakestone.engine.state.StagingTable;
 import com.rakestone.engine.strategy.LogonHandler;
 import com.rakestone.protocol.sbe.CommandEntryDecoder;
 import com.rakestone.protocol.sbe.CommandType;
+import com.rakestone.protocol.sbe.MovedExecutionEntryDecoder;
 import com.rakestone.protocol.sbe.StagedLimitsDecoder;
 import com.rakestone.protocol.sbe.StagedPositionDecoder;
 import com.rakestone.protocol.sbe.StagedSymbolDecoder;
@@ -55,6 +56,7 @@ public final class CommandHandler {
     private final VersionActivation versions;
     private final SessionCommands sessions;
     private final AccountMoveCommands moves;
+    private final TransferHandler transfers;
     private final QueryCommands queryCommands;
     private final RiskNotifier notifier;
 
@@ -72,7 +74,8 @@ public final class CommandHandler {
         symbols = new SymbolCommands(services, revaluation, positionRevaluation);
         limits = new LimitCommands(
                 services.state(), notifier, services.exposure().getOpenNotionals());
-        positions = new PositionCommands(services.state(), services.exposure().getOpenNotionals());
+        positions = new PositionCommands(services.state(), services.exposure().getOpenNotionals(), services.alarms());
+        transfers = new TransferHandler(services.state(), positions, appliedCommands);
         staging = new Staging(
                 services,
                 Map.of(
@@ -122,6 +125,13 @@ public final class CommandHandler {
         }
         days.startDay(tradingDay);
         services.images().abortImages("trading day " + tradingDay + " opened during the state image");
+    }
+
+    public void applyMovedExecution(MovedExecutionEntryDecoder entry) {
+        if (transfers.applyEntry(entry, services.context().index)) {
+            services.images().abortImages("a moved account's execution was booked during the state image");
+            reevaluation.continueReviews();
+        }
     }
 
     public void applyCommand(CommandEntryDecoder entry, Optional<KeyIdentity> key) {
@@ -226,6 +236,7 @@ public final class CommandHandler {
             case CORRECT_CONFIRMED_DAY -> CommandEffect.ofCount(days.correctDay(entry.targetId(), true));
             case REOPEN_DAY -> CommandEffect.ofCount(days.reopenDay(entry.targetId()));
             case BEGIN_ACCOUNT_IMPORT -> CommandEffect.ofCount(moves.beginImport(entry.targetName()));
+            case IMPORT_FILLED_NOTIONAL -> CommandEffect.ofCount(moves.importFilledNotional(entry));
             case END_ACCOUNT_EXPORT -> CommandEffect.ofCount(moves.endExport(entry.targetName()));
             case ADJUST_POSITION ->
                 CommandEffect.ofCount(

@@ -52,6 +52,12 @@ final class DateValidator {
         return tradingDay == TradingDays.fromDate(getToday());
     }
 
+    /** Returns 0 unless today's date in UTC follows {@code tradingDay}. */
+    int findTodayIfAfter(int tradingDay) {
+        int today = TradingDays.fromDate(getToday());
+        return today > tradingDay ? today : 0;
+    }
+
     private LocalDate getToday() {
         return LocalDate.ofInstant(Instant.EPOCH.plusNanos(context.wallClockNs), ZoneOffset.UTC);
     }

@@ -54,10 +54,13 @@ final class DayCommands {
 
     /** Returns 0 if {@code tradingDay} is already open. */
     long openDay(int tradingDay, boolean isConfirmed) {
-        return openDay(tradingDay, isConfirmed, precedesCurrentDay(tradingDay));
+        // A day that was opened today under a past date has had only today's trading.
+        boolean correctsPastDate =
+                tradingDay == state.group.getInt(GroupTable.LATE_OPENING_DATE) && dates.isToday(tradingDay);
+        return openDay(tradingDay, isConfirmed, precedesCurrentDay(tradingDay) || correctsPastDate);
     }
 
-    /** As {@link #openDay(int, boolean)}. Only the operator can tell a correction to a later date from the next day. */
+    /** As {@link #openDay(int, boolean)}. In general, only the operator can tell a correction from the next day. */
     long correctDay(int tradingDay, boolean isConfirmed) {
         if (state.group.isSet(GroupTable.HAS_MOVE_SINCE_CLOSE) && state.counters.hasRequestOrExecution()) {
             throw new CommandRefusal("'config apply' has ended trading day " + state.group.getTradingDay()
@@ -89,7 +92,11 @@ final class DayCommands {
                 .ifPresent(problem -> {
                     throw new CommandRefusal(problem);
                 });
+        boolean isFirstDay = state.group.getTradingDay() == 0;
         startDay(tradingDay, isCorrection);
+        if (!isFirstDay && state.group.isActive(Rule.CORRECTION_OF_PAST_DATE)) {
+            state.group.set(GroupTable.LATE_OPENING_DATE, dates.findTodayIfAfter(tradingDay));
+        }
         state.group.setFlag(GroupTable.IS_HISTORY_LOST, false);
         return 1;
     }
@@ -133,6 +140,7 @@ final class DayCommands {
             state.replaceChainIndex.deleteOrphans();
         }
         state.group.set(GroupTable.TRADING_DAY, tradingDay);
+        state.group.set(GroupTable.LATE_OPENING_DATE, 0);
         state.group.setFlag(
                 GroupTable.IS_DAY_OPENED_ON_ITS_DATE,
                 state.group.isActive(Rule.OPENING_DATE_RECORD) && dates.isToday(tradingDay));

@@ -5,6 +5,8 @@ import static com.rakestone.engine.risk.Amounts.addSaturated;
 import com.rakestone.engine.api.EngineSummary;
 import com.rakestone.engine.risk.OpenNotionals;
 import com.rakestone.engine.state.AccountTable;
+import com.rakestone.engine.state.Alarms;
+import com.rakestone.engine.state.LoadChangeTable;
 import com.rakestone.engine.state.PositionTable;
 import com.rakestone.engine.state.StagingStatusTable;
 import com.rakestone.engine.state.StagingTable;
@@ -15,6 +17,7 @@ import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.sbe.CommandEntryDecoder;
 import com.rakestone.protocol.sbe.CommandType;
 import com.rakestone.protocol.sbe.StagedPositionDecoder;
+import java.util.BitSet;
 
 /** Loads this group's part of the positions at the start or the end of a trading day. */
 final class PositionCommands implements RowHandler {
@@ -27,9 +30,11 @@ final class PositionCommands implements RowHandler {
     private final State state;
     private final StagingTable staging;
     private final OpenNotionals openNotionals;
+    private final Alarms alarms;
     private final StagedPositionDecoder decoder = new StagedPositionDecoder();
 
-    PositionCommands(State state, OpenNotionals openNotionals) {
+    PositionCommands(State state, OpenNotionals openNotionals, Alarms alarms) {
+        this.alarms = alarms;
         this.openNotionals = openNotionals;
         this.state = state;
         staging = state.staging;
@@ -63,6 +68,9 @@ final class PositionCommands implements RowHandler {
         }
         Column loadedColumn = isClosingPosition ? PositionTable.NET_QUANTITY : PositionTable.OPENING_QUANTITY;
         int rowCount = staging.size();
+        if (state.group.isActive(Rule.LOAD_INCLUDES_LATE_EXECUTIONS)) {
+            recordChanges(loadedColumn, state.group.getTradingDay() - (isClosingPosition ? 0 : 1));
+        }
         for (int row = 1; row <= rowCount; row++) {
             loadPosition(row, loadedColumn, 1);
         }
@@ -79,10 +87,36 @@ final class PositionCommands implements RowHandler {
         Validation.requireActive(state.group, Rule.MOVED_EXECUTION_TRANSFER);
         Validation.requireRange("rowCount", staging.size(), 1, 1);
         int position = staging.getInt(1, StagingTable.TARGET);
-        changePosition(position, staging.get(1, STAGED_QUANTITY));
-        state.scheduleReview(
-                state.positions.getInt(position, PositionTable.ACCOUNT_ID), AccountTable.HAS_NEW_POSITIONS);
+        bookMovedExecution(position, staging.get(1, STAGED_QUANTITY));
         return 1;
+    }
+
+    /** Such an execution precedes the account's move, and so every load of its position in this group. */
+    void bookMovedExecution(int position, long change) {
+        int accountId = state.positions.getInt(position, PositionTable.ACCOUNT_ID);
+        int symbolId = state.positions.getInt(position, PositionTable.SYMBOL_ID);
+        long includedQuantity = state.loadChanges.addLateExecution(accountId, symbolId, 0, change);
+        changePosition(position, change - includedQuantity);
+        if (includedQuantity != 0) {
+            alarms.raiseIncludedExecutions(accountId, symbolId, includedQuantity);
+        }
+        state.scheduleReview(accountId, AccountTable.HAS_NEW_POSITIONS);
+    }
+
+    /** Skips the accounts without a route, whose loads are the steps of a move. */
+    private void recordChanges(Column loadedColumn, int lastIncludedDay) {
+        BitSet routedAccountIds = state.routes.findRoutedAccountIds();
+        int changeCount = 0;
+        for (int row = 1; row <= staging.size() && changeCount < LoadChangeTable.MAX_ROW_COUNT; row++) {
+            int position = staging.getInt(row, StagingTable.TARGET);
+            int accountId = state.positions.getInt(position, PositionTable.ACCOUNT_ID);
+            long change = addSaturated(staging.get(row, STAGED_QUANTITY), -state.positions.get(position, loadedColumn));
+            if (change != 0 && routedAccountIds.get(accountId)) {
+                int symbolId = state.positions.getInt(position, PositionTable.SYMBOL_ID);
+                state.loadChanges.recordChange(accountId, symbolId, Math.max(0, lastIncludedDay), change);
+                changeCount++;
+            }
+        }
     }
 
     private void requireDay(int tradingDay, EngineSummary.DayState expectedState) {

@@ -123,6 +123,9 @@ public sealed interface Command {
     /** Lets this group accept the halts, limits and positions of an account that it does not route yet. */
     record BeginAccountImport(String account) implements Command {}
 
+    /** Sets the closed day's filled notional of an account that this group does not route yet. */
+    record ImportFilledNotional(String account, long filledNotional) implements Command {}
+
     /** Records that another group has the state of an account that this group does not route. */
     record EndAccountExport(String account) implements Command {}
 

@@ -120,6 +120,15 @@ public final class Alarms {
                                 : " with 'positions load --partial'"));
     }
 
+    /** A load may have made the same change for another reason, so the operator must check the position. */
+    public void raiseIncludedExecutions(int accountId, int symbolId, long quantity) {
+        raiseAlarm(
+                Alarm.Kind.PREVIOUS_DAY_EXECUTION,
+                "late executions of " + quantity + " in " + state.symbols.getName(symbolId) + " for account "
+                        + state.accounts.getName(accountId)
+                        + " equal the change of the last position load, and count as included in it");
+    }
+
     public void raiseOverLimit(int accountId) {
         output.onAlarm(createOverLimitAlarm(accountId));
     }

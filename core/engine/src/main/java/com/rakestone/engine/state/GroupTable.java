@@ -86,6 +86,12 @@ public final class GroupTable extends ScalarTable {
     /** An account or a strategy has joined or left the group since the trading day was closed. */
     public static final Column HAS_MOVE_SINCE_CLOSE = LAYOUT.addFlag("has_move_since_close");
 
+    /** An account has moved into the group, so its former group may receive its busts. */
+    public static final Column HAS_IMPORTED_ACCOUNT = LAYOUT.addFlag("has_imported_account");
+
+    /** The date in UTC on which an operator opened the trading day, if that was after its own date; otherwise 0. */
+    public static final Column LATE_OPENING_DATE = LAYOUT.addBits("late_opening_date", Integer.SIZE);
+
     /** The epoch of the latest ColdStartEntry. */
     public static final Column HISTORY_CHECK_EPOCH = LAYOUT.addLong("history_check_epoch");
     /** Some venue has not answered since the latest ColdStartEntry, and no operator has accepted that. */
@@ -132,6 +138,9 @@ public final class GroupTable extends ScalarTable {
 
     /** A row of the {@link OrderIdentityTable}. */
     static final Column LAST_EVICTED_IDENTITY = LAYOUT.addRowNumber("last_evicted_identity");
+
+    /** A row of the {@link LoadChangeTable}. */
+    static final Column LAST_EVICTED_LOAD_CHANGE = LAYOUT.addRowNumber("last_evicted_load_change");
 
     /** A number of the {@link HeldExecutionTable}. */
     static final Column LAST_HELD_EXECUTION = LAYOUT.addLong("last_held_execution");

@@ -92,6 +92,8 @@ public final class HeapEstimate {
             countAliasRows(capacities) * SAMPLE.replaceChains.getBytesPerRow(),
             ReservedSessionTable.MAX_ROW_COUNT * SAMPLE.reservedSessions.getBytesPerRow(),
             MovedExecutionTable.MAX_ROW_COUNT * SAMPLE.movedExecutions.getBytesPerRow(),
+            Math.min(capacities.maxPositions(), LoadChangeTable.MAX_ROW_COUNT) * SAMPLE.loadChanges.getBytesPerRow(),
+            FormerCommandTable.CAPACITY * SAMPLE.formerCommands.getBytesPerRow(),
             capacities.maxAccounts() * (SAMPLE.accounts.getBytesPerRow() + BYTES_PER_NAME),
             capacities.maxSymbols() * (SAMPLE.symbols.getBytesPerRow() + BYTES_PER_NAME),
             capacities.maxStrategies()

@@ -47,10 +47,12 @@ public final class State {
     public final ReservedSessionTable reservedSessions = new ReservedSessionTable();
     public final MovedExecutionTable movedExecutions = new MovedExecutionTable();
 
+    public final LoadChangeTable loadChanges = new LoadChangeTable(group);
     public final AlarmTable alarms = new AlarmTable();
     public final ChangedRowTable changedRows = new ChangedRowTable();
     public final ReviewTable review = new ReviewTable();
     public final CommandTable commands = new CommandTable();
+    public final FormerCommandTable formerCommands = new FormerCommandTable();
     public final LimitHistoryTable limitHistory = new LimitHistoryTable();
     public final ScopeLimitHistoryTable scopeLimitHistory = new ScopeLimitHistoryTable();
     public final WallClockOffsetTable wallClockOffsets = new WallClockOffsetTable();
@@ -111,6 +113,7 @@ public final class State {
                 .addTable("registered_groups", registeredGroups)
                 .addTable("reserved_sessions", reservedSessions)
                 .addTable("moved_executions", movedExecutions)
+                .addTable("load_changes", loadChanges)
                 .addTable("alarms", alarms)
                 .addTable("staging", staging)
                 .addTable("staging_status", staging.status)
@@ -119,6 +122,7 @@ public final class State {
                 .addTable("first_overrides", limits.firstOverrides)
                 .addTable("second_overrides", limits.secondOverrides)
                 .addTable("commands", commands)
+                .addTable("former_commands", formerCommands)
                 .addTable("wall_clock_offsets", wallClockOffsets)
                 .addTable("limit_history", limitHistory)
                 .addTable("scope_limit_history", scopeLimitHistory)
@@ -203,6 +207,12 @@ public final class State {
             accounts.setFlag(accountId, cause, true);
             review.setFlag(ReviewTable.IS_PENDING, true);
         }
+    }
+
+    public boolean hasRoute(int accountId) {
+        return sessions.streamIds()
+                .map(sessionId -> sessions.getInt(sessionId, SessionTable.VENUE_ID))
+                .anyMatch(venueId -> routes.findSessionId(accountId, venueId) != 0);
     }
 
     /** Returns whether {@code sessionId} has a spare session that can send new orders now. */

@@ -1,5 +1,6 @@
 package com.rakestone.engine.table;
 
+import java.util.OptionalInt;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -25,6 +26,12 @@ public class RingTable extends RowTable {
         ensureRow(row);
         clearRow(row);
         return row;
+    }
+
+    /** Returns the row that the next {@link #appendRow} replaces, if the table is full. */
+    public final OptionalInt findReplacedRow() {
+        long count = get(HEADER_ROW, APPENDED_COUNT);
+        return count < capacity ? OptionalInt.empty() : OptionalInt.of(toRow(count));
     }
 
     /** Returns the retained rows, oldest first. */

@@ -3,6 +3,7 @@ package com.rakestone.engine.venue;
 import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
 import com.rakestone.engine.api.Alarm;
+import com.rakestone.engine.api.EngineSummary;
 import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.risk.Amounts;
 import com.rakestone.engine.state.CounterTable;
@@ -74,6 +75,9 @@ public final class ExecutionHandler {
         recoveredFills.recordExecution(report, sign, notional);
         boolean isTransferred = tryKeepForTransfer(report, sign * quantity);
         long positionChange = isTransferred ? 0 : sign * quantity;
+        if (!isTransferred && (!isPartOfCurrentDay || state.getDayState() == EngineSummary.DayState.CLOSED)) {
+            revertIncludedExecutions(report, position, positionChange);
+        }
         services.exposure().bookExecution(position, positionChange, sign * notional);
         if (!isPartOfCurrentDay
                 && state.isEndedDay(report.tradingDay)
@@ -95,7 +99,7 @@ public final class ExecutionHandler {
         // A route cannot be removed while its orders can fill, so today's fills skip the search.
         if ((!isFill || !isCurrentDay || isTransferred)
                 && state.group.isActive(Rule.MOVED_ACCOUNT_ALARM)
-                && !hasRoute(report.accountId)) {
+                && !state.hasRoute(report.accountId)) {
             services.alarms()
                     .raiseMovedAccountExecution(report.accountId, report.symbolId, sign * quantity, isTransferred);
         }
@@ -115,11 +119,15 @@ public final class ExecutionHandler {
                 && state.movedExecutions.tryAddExecution(report, positionChange);
     }
 
-    private boolean hasRoute(int accountId) {
-        return state.sessions
-                .streamIds()
-                .map(sessionId -> state.sessions.getInt(sessionId, SessionTable.VENUE_ID))
-                .anyMatch(venueId -> state.routes.findSessionId(accountId, venueId) != 0);
+    /** Reverts the change of a position load that already includes the late executions. */
+    private void revertIncludedExecutions(VenueReport report, int position, long positionChange) {
+        long includedQuantity = state.loadChanges.addLateExecution(
+                report.accountId, report.symbolId, report.tradingDay, positionChange);
+        if (includedQuantity != 0) {
+            state.positions.add(position, PositionTable.OPENING_QUANTITY, -includedQuantity);
+            services.exposure().bookExecution(position, -includedQuantity, 0);
+            services.alarms().raiseIncludedExecutions(report.accountId, report.symbolId, includedQuantity);
+        }
     }
 
     private boolean hasKnownNames(VenueReport report) {

@@ -5,6 +5,7 @@ import com.rakestone.config.Routes;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.LimitValues;
 import com.rakestone.engine.api.ResultData;
+import com.rakestone.protocol.Rule;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -44,6 +45,7 @@ final class AccountTransfers {
             heldAccounts.removeIf(account -> isPlanned(account, holderId));
             if (!heldAccounts.isEmpty()) {
                 copyPositions(holderId, targetId, heldAccounts);
+                copyFilledNotionals(holderId, targetId, heldAccounts);
             }
         });
     }
@@ -89,6 +91,23 @@ final class AccountTransfers {
                         && plannedRoutes.getGroupIds(row.account()).get(0) == targetId)
                 .forEach(row -> quantities.merge(PositionKey.of(row), row.netQuantity(), Long::sum));
         requests.executeStep(targetId, target.buildLoad(quantities));
+    }
+
+    /** The closed day's date may be corrected, which continues its filled notional. Only the new home group books it. */
+    private void copyFilledNotionals(int holderId, int targetId, Set<String> accounts) {
+        if (!states.getState(targetId).isActive(Rule.MOVED_FILLED_NOTIONAL)) {
+            return;
+        }
+        for (ResultData.AccountExposure exposure : requests.executeStep(holderId, new Command.QueryExposure("", false))
+                .getData(ResultData.Exposures.class)
+                .accounts()) {
+            if (accounts.contains(exposure.account())) {
+                boolean isHome = plannedRoutes.getGroupIds(exposure.account()).get(0) == targetId;
+                requests.executeStep(
+                        targetId,
+                        new Command.ImportFilledNotional(exposure.account(), isHome ? exposure.filledNotional() : 0));
+            }
+        }
     }
 
     private boolean isPlanned(String account, int groupId) {

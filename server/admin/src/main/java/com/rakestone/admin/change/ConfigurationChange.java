@@ -117,6 +117,8 @@ public final class ConfigurationChange {
                 requests.executeStep(groupId, new Command.ApplyTopology(change.buildInterimTopology())));
         // A group refuses halts of what it has released, so this state has them all.
         GroupStates states = GroupStates.read(requests).requireEveryGroup();
+        // What the former holder has booked by itself must not be offered to the next one.
+        ExecutionTransfers.transferExecutions(requests, states);
         AccountTransfers accounts = new AccountTransfers(requests, states);
         GroupSymbols symbols = new GroupSymbols(requests, states);
         changesByGroupId.forEach((groupId, change) -> {

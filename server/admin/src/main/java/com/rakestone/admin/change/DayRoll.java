@@ -7,6 +7,7 @@ import com.rakestone.admin.GroupResult;
 import com.rakestone.admin.Outcome;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.ResultData.GroupState;
+import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.TradingDays;
 import java.time.LocalDate;
 import java.util.List;
@@ -97,10 +98,19 @@ public final class DayRoll {
         }
         tryTransferExecutions();
         List<GroupResult> results = requests.executeInGroups(
-                states.getGroupIds(),
-                origin,
-                groupId -> isClosedOn(states.getState(groupId), tradingDay) ? new Command.ReopenDay(tradingDay) : open);
+                states.getGroupIds(), origin, groupId -> selectOpening(states.getState(groupId), tradingDay, open));
         return new Result(tradingDay, states.mergeFailures(results));
+    }
+
+    private Command selectOpening(GroupState state, int tradingDay, Command open) {
+        if (isClosedOn(state, tradingDay)) {
+            return new Command.ReopenDay(tradingDay);
+        }
+        // An added group has no date from which it could tell a correction.
+        boolean isCorrection = state.tradingDay() == 0
+                && state.isActive(Rule.MOVED_FILLED_NOTIONAL)
+                && tradingDay < findLatestDay(other -> !other.isDayOpen());
+        return isCorrection ? new Command.CorrectDay(tradingDay, true) : open;
     }
 
     /** Reverts the close of the current day. */

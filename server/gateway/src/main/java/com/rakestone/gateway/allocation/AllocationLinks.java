@@ -23,7 +23,7 @@ public final class AllocationLinks implements Agent, AutoCloseable {
     static final int TICKS_PER_TIMEOUT = 10;
 
     private static final long TICK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(50);
-    private static final BufferSizes RECEIVER_BUFFERS = new BufferSizes(16 * 1024, 256);
+    private static final BufferSizes RECEIVER_BUFFERS = new BufferSizes(16 * 1024, 4 * 1024);
 
     /** One for each replica of a group. A further connection replaces the oldest, which its opener has abandoned. */
     private static final int MAX_SENDERS_PER_GROUP = Membership.REPLICA_COUNT;
@@ -56,7 +56,11 @@ public final class AllocationLinks implements Agent, AutoCloseable {
             for (InetSocketAddress address : peer.addresses()) {
                 Dialer dialer = new Dialer(transport, address, credential, RECEIVER_BUFFERS, TICK_INTERVAL_NS);
                 receivers.add(new MessageReceiver(
-                        peer.groupId(), dialer, engine.getAllocationOutbox(), sequencerChannel.engineEntries));
+                        peer.groupId(),
+                        dialer,
+                        engine.getAllocationOutbox(),
+                        sequencerChannel.engineEntries,
+                        createExchange(peer.groupId())));
             }
         }
     }
@@ -84,7 +88,7 @@ public final class AllocationLinks implements Agent, AutoCloseable {
         long nowNs = transport.clock().nanoTime();
         if (timer.pollTick(nowNs)) {
             senders.removeIf(sender -> !sender.isOpen());
-            senders.forEach(MessageSender::onTick);
+            senders.forEach(sender -> sender.onTick(epoch != 0));
             receivers.forEach(MessageReceiver::onTick);
         }
         int workCount = 0;
@@ -117,6 +121,11 @@ public final class AllocationLinks implements Agent, AutoCloseable {
             earlierSenders.get(0).close();
         }
         connection.attach(transport.poller());
-        senders.add(new MessageSender(ownGroupId, peerGroupId, connection, engine.getAllocationOutbox()));
+        senders.add(new MessageSender(
+                ownGroupId, peerGroupId, connection, engine.getAllocationOutbox(), createExchange(peerGroupId)));
+    }
+
+    private TransferExchange createExchange(int peerGroupId) {
+        return new TransferExchange(ownGroupId, peerGroupId, engine.getTransferView(), sequencerChannel.engineEntries);
     }
 }

@@ -18,17 +18,21 @@ final class MessageReceiver implements AutoCloseable {
     private final Dialer dialer;
     private final AllocationOutbox outbox;
     private final ChunkQueue entries;
+    private final TransferExchange transfers;
     private final FrameHandler frameHandler = this::onFrame;
 
     /** Every frame starts with a number and the sender, as a confirmation does. */
     private final AllocationConfirmationEntryDecoder header = new AllocationConfirmationEntryDecoder();
 
     private @Nullable Connection connection;
+    private boolean isPeer;
     private boolean followsMessage;
     private int silentTickCount;
     private int entryCount;
 
-    MessageReceiver(int peerGroupId, Dialer dialer, AllocationOutbox outbox, ChunkQueue entries) {
+    MessageReceiver(
+            int peerGroupId, Dialer dialer, AllocationOutbox outbox, ChunkQueue entries, TransferExchange transfers) {
+        this.transfers = transfers;
         this.peerGroupId = peerGroupId;
         this.dialer = dialer;
         this.outbox = outbox;
@@ -42,13 +46,21 @@ final class MessageReceiver implements AutoCloseable {
         } else if (++silentTickCount > AllocationLinks.TICKS_PER_TIMEOUT) {
             connection.close("group " + peerGroupId + " sends no heartbeat");
             silentTickCount = 0;
+        } else {
+            transfers.sendOffers(connection);
         }
     }
 
     /** Returns the number of entries journaled. */
     int poll(long nowNs) {
         entryCount = 0;
-        connection = outbox.isPeer(peerGroupId) ? dialer.poll(nowNs) : null;
+        boolean isNeeded = outbox.isPeer(peerGroupId) || transfers.needsLink();
+        if (isPeer != outbox.isPeer(peerGroupId) || (!isNeeded && !dialer.isIdle())) {
+            // A connection that served only the transfers has dropped the peer's other frames.
+            dialer.reset();
+            isPeer = outbox.isPeer(peerGroupId);
+        }
+        connection = isNeeded ? dialer.poll(nowNs) : null;
         if (connection != null) {
             connection.flush();
             connection.poll(frameHandler);
@@ -64,6 +76,13 @@ final class MessageReceiver implements AutoCloseable {
 
     private boolean onFrame(int type, DirectBuffer buffer, int offset, int length) {
         silentTickCount = 0;
+        if (transfers.isTransferFrame(type, buffer, offset, length)) {
+            transfers.receiveFrame(Objects.requireNonNull(connection));
+            return true;
+        }
+        if (!isPeer) {
+            return true;
+        }
         boolean isMessage = type == AllocationEntryDecoder.TEMPLATE_ID && length == AllocationEntryDecoder.BLOCK_LENGTH;
         boolean isConfirmation = type == header.sbeTemplateId() && length == header.sbeBlockLength();
         boolean isGeneration = type == PeerGenerationEntryDecoder.TEMPLATE_ID

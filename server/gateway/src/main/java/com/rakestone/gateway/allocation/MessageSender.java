@@ -7,6 +7,7 @@ import com.rakestone.protocol.sbe.AllocationEntryEncoder;
 import com.rakestone.protocol.sbe.PeerGenerationEntryEncoder;
 import com.rakestone.transport.Connection;
 import com.rakestone.transport.FrameHandler;
+import org.agrona.DirectBuffer;
 
 /** Writes this group's messages and confirmations to a connection that another group's primary has opened. */
 final class MessageSender implements AutoCloseable {
@@ -14,24 +15,28 @@ final class MessageSender implements AutoCloseable {
     private final int peerGroupId;
     private final Connection connection;
     private final AllocationOutbox outbox;
-    private final FrameHandler unexpectedFrameHandler;
+    private final TransferExchange transfers;
+    private final FrameHandler frameHandler = this::onFrame;
     private final AllocationConfirmationEntryEncoder confirmation = new AllocationConfirmationEntryEncoder();
     private long numberBase;
     private long lastSentNumber;
     private long lastReportedNumber;
     private long confirmedNumberAtLastCheck;
     private boolean isConfirmationDue = true;
+    private boolean isPrimary;
     private int tickCount;
 
-    MessageSender(int ownGroupId, int peerGroupId, Connection connection, AllocationOutbox outbox) {
+    MessageSender(
+            int ownGroupId,
+            int peerGroupId,
+            Connection connection,
+            AllocationOutbox outbox,
+            TransferExchange transfers) {
+        this.transfers = transfers;
         this.ownGroupId = ownGroupId;
         this.peerGroupId = peerGroupId;
         this.connection = connection;
         this.outbox = outbox;
-        unexpectedFrameHandler = (type, buffer, offset, length) -> {
-            connection.refuseFrame(type, length);
-            return false;
-        };
     }
 
     int getPeerGroupId() {
@@ -43,7 +48,10 @@ final class MessageSender implements AutoCloseable {
     }
 
     /** A confirmation doubles as the heartbeat, so a standby sends it too. */
-    void onTick() {
+    void onTick(boolean isPrimary) {
+        if (isPrimary) {
+            transfers.sendOffers(connection);
+        }
         isConfirmationDue = true;
         if (++tickCount % AllocationLinks.TICKS_PER_TIMEOUT == 0 && outbox.isPeer(peerGroupId)) {
             long confirmedNumber = outbox.getConfirmedNumber(peerGroupId);
@@ -57,7 +65,8 @@ final class MessageSender implements AutoCloseable {
 
     /** Returns the number of messages sent. */
     int poll(boolean isPrimary) {
-        connection.poll(unexpectedFrameHandler);
+        this.isPrimary = isPrimary;
+        connection.poll(frameHandler);
         boolean isPeer = outbox.isPeer(peerGroupId) && !outbox.isSuspended() && tryAnnounceGeneration();
         long receivedNumber = isPeer ? numberBase + outbox.getReceivedNumber(peerGroupId) : 0;
         int messageCount = isPrimary && isPeer ? sendMessages() : 0;
@@ -73,6 +82,17 @@ final class MessageSender implements AutoCloseable {
     @Override
     public void close() {
         connection.close();
+    }
+
+    private boolean onFrame(int type, DirectBuffer buffer, int offset, int length) {
+        if (!transfers.isTransferFrame(type, buffer, offset, length)) {
+            connection.refuseFrame(type, length);
+            return false;
+        }
+        if (isPrimary) {
+            transfers.receiveFrame(connection);
+        }
+        return true;
     }
 
     /** The announcement precedes every number with a new base. Returns false while it does not fit. */

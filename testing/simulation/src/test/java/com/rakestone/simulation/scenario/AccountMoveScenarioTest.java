@@ -231,9 +231,6 @@ class AccountMoveScenarioTest extends GroupChangeScenario {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a moved account's bust reaches its new group only with the next command",
-            withExceptions = AssertionError.class)
     void bustInFormerGroupReachesTheNewGroupUnaided() {
         startUncheckedCluster("bust_probability=1");
         closeDayBeforeBust();
@@ -243,6 +240,24 @@ class AccountMoveScenarioTest extends GroupChangeScenario {
         cluster.runFor(Duration.ofSeconds(2));
 
         assertThat(queryPosition(2)).as("the position").isZero();
+        assertThat(queryState(1).movedExecutions()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 40, 80, 120})
+    void offeredBustIsBookedOnceAcrossATakeoverAndAnotherMove(int takeoverDelayMs) {
+        startUncheckedCluster("bust_probability=1");
+        closeDayBeforeBust();
+        moveAccount(2);
+        venue.setPaused(false);
+        cluster.runUntil(() -> primary.getEngine().getSummary().counters().bustCount() == 1);
+        cluster.runFor(Duration.ofMillis(takeoverDelayMs));
+        cluster.getGroup(2).findPrimary().orElseThrow().kill();
+
+        moveAccount(1);
+        cluster.runFor(Duration.ofSeconds(1));
+
+        assertThat(List.of(queryPosition(1), queryPosition(2))).containsOnly(0L);
     }
 
     @Test
@@ -259,9 +274,6 @@ class AccountMoveScenarioTest extends GroupChangeScenario {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "after a move, a corrected date lacks the account's filled notional",
-            withExceptions = AssertionError.class)
     void correctedDateKeepsTheFilledNotionalOfAMovedAccount() {
         startUncheckedCluster();
         otherStrategy.kill();

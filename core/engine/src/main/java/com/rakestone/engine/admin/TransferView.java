@@ -1,0 +1,62 @@
+package com.rakestone.engine.admin;
+
+import static com.rakestone.engine.table.SlotTable.NO_ROW;
+
+import com.rakestone.engine.state.AccountTable;
+import com.rakestone.engine.state.GroupTable;
+import com.rakestone.engine.state.MovedExecutionTable;
+import com.rakestone.engine.state.State;
+import com.rakestone.protocol.Rule;
+import com.rakestone.protocol.sbe.MovedExecutionEntryDecoder;
+import com.rakestone.protocol.sbe.MovedExecutionEntryEncoder;
+
+/** A read-only view of the executions that groups transfer to each other, for the engine thread between entries. */
+public final class TransferView {
+    private final State state;
+
+    public TransferView(State state) {
+        this.state = state;
+    }
+
+    /** Returns false while the group must journal no MovedExecutionEntry. */
+    public boolean isEnabled() {
+        return state.group.isActive(Rule.MOVED_EXECUTION_TRANSFER);
+    }
+
+    /** Returns whether the group has executions for another one, or another one may have some for it. */
+    public boolean needsLinks() {
+        return state.movedExecutions.size() > 0 || state.group.isSet(GroupTable.HAS_IMPORTED_ACCOUNT);
+    }
+
+    /** Returns the first row after {@code row} that awaits its transfer, or {@code NO_ROW}. */
+    public int findNextOffer(int row) {
+        int nextRow = row + 1;
+        while (nextRow < state.movedExecutions.getRowLimit() && !state.movedExecutions.isAllocated(nextRow)) {
+            nextRow++;
+        }
+        return state.movedExecutions.isAllocated(nextRow) ? nextRow : NO_ROW;
+    }
+
+    public void encodeOffer(int row, MovedExecutionEntryEncoder entry) {
+        MovedExecutionTable moved = state.movedExecutions;
+        entry.transferId(moved.get(row, MovedExecutionTable.TRANSFER_ID))
+                .positionChange(moved.get(row, MovedExecutionTable.POSITION_CHANGE))
+                .account(state.accounts.getName(moved.getInt(row, MovedExecutionTable.ACCOUNT_ID)))
+                .symbol(state.symbols.getName(moved.getInt(row, MovedExecutionTable.SYMBOL_ID)));
+    }
+
+    /** Only the group that routes the account books it, or its home group. A restored group's routes may be outdated. */
+    public boolean canBookExecution(MovedExecutionEntryDecoder offer) {
+        int accountId = state.accounts.findId(offer.account());
+        return accountId >= 0
+                && state.symbols.findId(offer.symbol()) >= 0
+                && !state.group.isSet(GroupTable.IS_RESTORE_UNCONFIRMED)
+                && state.hasRoute(accountId)
+                && state.accounts.isSet(accountId, AccountTable.IS_SHARED)
+                        == state.accounts.isSet(accountId, AccountTable.IS_HOME);
+    }
+
+    public boolean isTransferBooked(long transferId) {
+        return state.commands.findCommand(transferId).isPresent() || state.formerCommands.containsId(transferId);
+    }
+}

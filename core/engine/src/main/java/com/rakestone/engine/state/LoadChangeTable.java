@@ -1,0 +1,47 @@
+package com.rakestone.engine.state;
+
+import com.rakestone.engine.table.Column;
+import com.rakestone.engine.table.EvictingTable;
+import com.rakestone.engine.table.RowLayout;
+
+/**
+ * The latest change that a load has made to each position, keyed by (account ID, symbol ID). A file does not say which
+ * executions it includes. See journal/bugs/late-execution-after-load.md.
+ */
+public final class LoadChangeTable extends EvictingTable {
+    public static final int MAX_ROW_COUNT = 16_384;
+
+    private static final RowLayout LAYOUT = createKeyedLayout();
+
+    /** The last trading day whose executions the file may include. */
+    private static final Column LAST_INCLUDED_DAY = LAYOUT.addBits("last_included_day", Integer.SIZE);
+
+    /** 0 once executions have explained it. */
+    private static final Column LOAD_CHANGE = LAYOUT.addLong("load_change");
+
+    /** The sum of the executions of those days that have arrived since the load. */
+    private static final Column LATE_QUANTITY = LAYOUT.addLong("late_quantity");
+
+    LoadChangeTable(GroupTable group) {
+        super(LAYOUT, MAX_ROW_COUNT, group, GroupTable.LAST_EVICTED_LOAD_CHANGE);
+    }
+
+    public void recordChange(int accountId, int symbolId, int lastIncludedDay, long change) {
+        int row = putRow(accountId, symbolId);
+        set(row, LAST_INCLUDED_DAY, lastIncludedDay);
+        set(row, LOAD_CHANGE, change);
+    }
+
+    /** Returns the load's change if the late executions now sum to it, and otherwise 0. */
+    public long addLateExecution(int accountId, int symbolId, int tradingDay, long positionChange) {
+        int row = findRow(accountId, symbolId);
+        long loadChange = get(row, LOAD_CHANGE);
+        if (loadChange == 0
+                || tradingDay > getInt(row, LAST_INCLUDED_DAY)
+                || add(row, LATE_QUANTITY, positionChange) != loadChange) {
+            return 0;
+        }
+        set(row, LOAD_CHANGE, 0);
+        return loadChange;
+    }
+}

@@ -1,0 +1,17 @@
+# A retry after 4,096 further commands was applied again
+
+**Found by.** A review of the manual.
+
+**Symptom.** A late `resume --command-id` ended a later kill.
+
+**Cause.** A group forgot a command's ID together with its result.
+
+**Fix.** From version 4, it keeps the IDs of the 524,288 commands before those 4,096, and refuses them. An execution's transfer is answered as a retry
+instead, so that `config apply` can end it.
+
+**Rejected, on reading.** A Bloom filter never forgets, but in the end refuses new commands, including kills. IDs that contain a time would exclude the
+operator's own IDs and those of released commands.
+
+**Cost.** Up to 4 MiB, which each new change scans. The memory is still finite: at one change per second it covers six days.
+
+**Test.** `Version4LimitRulesTest.lateRetryOfAResumeDoesNotEndALaterKill` and `lateRetryOfATransferIsBookedOnce`.
