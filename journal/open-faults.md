@@ -20,6 +20,9 @@ and [missed targets](missed-targets.md) has the speed targets.
 
 | Fault | Test |
 |---|---|
+| A restore over a corrected date omits a fill from the day's events if it preceded that date's first acceptance. | `OpenProcedureIssuesScenarioTest.restorePublishesAFillThatPrecedesTheCorrectedDatesFirstAcceptance` |
+| A restore takes a lost `day open --correct-date` for a new day, which renews the filled notional. | `OpenProcedureIssuesScenarioTest.restoreKeepsTheFilledNotionalAcrossALostCorrectionToALaterDate` |
+| A restore of an account's former group, from before the move, loses the busts that it had yet to transfer. | `OpenProcedureIssuesScenarioTest.restoredFormerGroupTransfersABustThatFollowedTheMove` |
 | A FIX restore recovers no fill from before the venue's last sequence reset. | `LostFixOrderTest.fillBeforeTheVenuesLastResetIsRecovered` |
 | A FIX restore books a lost order's fill under the venue's name if the venue rewrites Account. Without Account, it is not booked if its strategy has several accounts. | `LostFixOrderTest.fillWithRewrittenAccountIsBookedToItsOrdersAccount`, `LostFixOrderTest.fillWithoutAccountIsBookedIfItsStrategyHasSeveral` |
 | An account that moved into a group after that group's backup has lost its positions, limits and halts after the restore, until an operator sets them. | `AccountHolderScenarioTest.restoredNewGroupRegainsTheAccountsPosition` |
@@ -31,6 +34,7 @@ and [missed targets](missed-targets.md) has the speed targets.
 
 | Fault | Test |
 |---|---|
+| A FIX order that a bust reopens is neither reserved nor canceled if it is of an earlier date, or was recovered by a restore. | `OpenProcedureIssuesScenarioTest.earlierDatesOrderThatABustReopensIsCanceled` |
 | In `per-venue`, a partitioned group keeps its allocation after a limit cut, and another group can ack an order just after a bust. | `OpenLimitIssuesTest.partitionedGroupAdmitsNothingAboveACutLimit`, `OpenLimitIssuesTest.bustCountsInEveryGroupAtOnce` |
 | A sell that fills above its price band can exceed `max_gross_notional`. | `OpenAdmissionIssuesTest.sellThatFillsAboveTheBandStaysWithinTheGrossLimit` |
 | An idle FIX spare fetches busts only once a minute, so the position is wrong meanwhile. | `SpareSessionTest.spareThatHasAFillFetchesItsBustsWithinASecond` |
@@ -132,8 +136,8 @@ All are from builds up to 0.3.0, at up to 200,000 requests/s. None lost or repea
 
 ## Gaps in the checks
 
-- Random FIX seeds have no restore, lost ledger, bust with spares, delayed reset, restatement or bust that restores quantity. The simulator runs without TLS.
-- The random operator does not combine account moves, added groups, corrected dates, rate changes, busts and restores. The checker keeps the lower band and rate, and omits a detached venue's orders.
+- Random FIX seeds have no lost ledger. The simulator runs without TLS.
+- The [procedure runs](../testing/simulation/README.md#procedure-runs) avoid the known issues, have only crashes and connection resets as faults, and do not use the history checker.
+- The checker keeps the lower band and rate, and omits a detached venue's orders.
 - The checkers exempt FIX sessions for 6 s after a broken path or a power loss, and the simulator exempts its random fault phase from the one-second limit.
-- In the test venue, `FixMarket.advanceTime` can take a request that `fromApp` has just queued, so a crash can leave a file store with the number of an unrecorded request.
 - `FixAdapterTest` has no TLS case. `tools/multi-host-namespaces --promise-check` needs `--load-hosts 192.0.2.5`.

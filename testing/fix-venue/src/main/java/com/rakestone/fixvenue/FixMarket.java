@@ -118,7 +118,7 @@ public final class FixMarket extends ApplicationAdapter {
     public void advanceTime() {
         // A queued message that QuickFIX/J rejects reaches no callback, so it ends no batch.
         for (SessionID fixId : sessionIds.keySet()) {
-            if (!hasQueuedMessages.test(fixId)) {
+            if (!getPendingRequests(fixId).isEmpty() && !hasQueuedMessages.test(fixId)) {
                 processBatch(fixId);
             }
         }
@@ -130,6 +130,23 @@ public final class FixMarket extends ApplicationAdapter {
         if (reportLatencyNs > 0) {
             senders.values().forEach(sender -> sender.sendReports(clock.nanoTime() - reportLatencyNs));
         }
+    }
+
+    /** Lowers {@code fill} to {@code correctedQuantity}: with a bust if that is 0, and otherwise with a correction. */
+    public void reduceFill(LedgerRow fill, long correctedQuantity, boolean restoresQuantity) {
+        applyChange(() -> {
+            market.bustFill(
+                    new LedgerRow()
+                            .copyFrom(fill)
+                            .setField(LedgerField.QUANTITY, fill.getQuantity() - correctedQuantity),
+                    restoresQuantity);
+            uncommittedReports.replaceAll(report -> report.withCorrectedQuantity(correctedQuantity));
+        });
+    }
+
+    /** See {@link Market#restateOrder}. */
+    public void restateOrder(LedgerRow orderRow, long openQuantity) {
+        applyChange(() -> market.restateOrder(orderRow, openQuantity));
     }
 
     /** Sends every committed report. Afterwards only a request adds rows, and its reports are not delayed. */
@@ -175,11 +192,9 @@ public final class FixMarket extends ApplicationAdapter {
         }
     }
 
+    /** Takes the lock even if the queue is empty, because {@link #advanceTime} may hold a request that has no row yet. */
     private void processBatch(SessionID fixId) {
-        Queue<FixRequest> requests = getPendingRequests(fixId);
-        if (!requests.isEmpty()) {
-            applyChange(() -> processRequests(getSessionId(fixId), requests));
-        }
+        applyChange(() -> processRequests(getSessionId(fixId), getPendingRequests(fixId)));
     }
 
     /** Runs {@code change}, writes the ledger, and only then sends the reports. */

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param cause the request that the venue was processing, which may be another session's; null for a background report
  * @param orderQuantity 0 if the order had already ended
  * @param filledQuantity including this report's fill
+ * @param correctedQuantity what remains of the fill that a BUSTED row reduces
  */
 record FixReport(
         LedgerRow row,
@@ -20,7 +21,8 @@ record FixReport(
         String symbol,
         long orderQuantity,
         long filledQuantity,
-        boolean hasOrderArrived) {
+        boolean hasOrderArrived,
+        long correctedQuantity) {
     /** {@code orders} must not have applied {@code row} yet. */
     static FixReport create(
             LedgerRow row, @Nullable FixRequest cause, OrderTable orders, LedgerNames names, boolean hasOrderArrived) {
@@ -36,6 +38,10 @@ record FixReport(
             orderQuantity = type == LedgerRowType.REPLACED ? row.getQuantity() : orders.getQuantity(order);
             filledQuantity = orders.getFilledQuantity(order) + (type == LedgerRowType.FILLED ? row.getQuantity() : 0);
         }
+        if (row.restoresQuantity()) {
+            orderQuantity = order == OrderTable.NO_ORDER ? row.getQuantity() : orderQuantity;
+            filledQuantity = Math.max(0, filledQuantity - row.getQuantity());
+        }
         return new FixReport(
                 new LedgerRow().copyFrom(row),
                 cause,
@@ -43,7 +49,16 @@ record FixReport(
                 names.symbols().getNameOrEmpty(row.getSymbolId()),
                 orderQuantity,
                 filledQuantity,
-                hasOrderArrived);
+                hasOrderArrived,
+                0);
+    }
+
+    FixReport withCorrectedQuantity(long quantity) {
+        return new FixReport(row, cause, account, symbol, orderQuantity, filledQuantity, hasOrderArrived, quantity);
+    }
+
+    boolean isRestatement() {
+        return row.getType() == LedgerRowType.REPLACED && row.getRequestNumber() == 0;
     }
 
     long getLeavesQuantity() {

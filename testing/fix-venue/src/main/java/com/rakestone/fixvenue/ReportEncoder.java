@@ -19,6 +19,7 @@ import quickfix.field.CxlRejReason;
 import quickfix.field.CxlRejResponseTo;
 import quickfix.field.ExecID;
 import quickfix.field.ExecRefID;
+import quickfix.field.ExecRestatementReason;
 import quickfix.field.ExecTransType;
 import quickfix.field.ExecType;
 import quickfix.field.LastPx;
@@ -92,6 +93,7 @@ final class ReportEncoder {
     private void encodeExecutionReport(FixReport report, Message message) {
         LedgerRow row = report.row();
         LedgerRowType type = row.getType();
+        boolean isCorrection = report.correctedQuantity() > 0;
         message.getHeader().setString(MsgType.FIELD, MsgType.EXECUTION_REPORT);
         message.setString(
                 ExecID.FIELD,
@@ -100,8 +102,8 @@ final class ReportEncoder {
                         : "R" + row.getSessionId() + "-" + row.getSequence());
         message.setChar(ExecType.FIELD, getExecutionType(report));
         if (isFix42) {
-            message.setChar(
-                    ExecTransType.FIELD, type == LedgerRowType.BUSTED ? ExecTransType.CANCEL : ExecTransType.NEW);
+            char reductionType = isCorrection ? ExecTransType.CORRECT : ExecTransType.CANCEL;
+            message.setChar(ExecTransType.FIELD, type == LedgerRowType.BUSTED ? reductionType : ExecTransType.NEW);
         }
         message.setString(Account.FIELD, report.account());
         message.setString(Symbol.FIELD, venueSymbols.getOrDefault(report.symbol(), report.symbol()));
@@ -113,10 +115,13 @@ final class ReportEncoder {
         message.setInt(AvgPx.FIELD, 0);
         message.setString(type.isExecution() ? LastPx.FIELD : Price.FIELD, Prices.format(row.getPrice()));
         if (type.isExecution()) {
-            message.setString(LastQty.FIELD, Long.toString(row.getQuantity()));
+            message.setString(
+                    LastQty.FIELD, Long.toString(isCorrection ? report.correctedQuantity() : row.getQuantity()));
         }
         if (type == LedgerRowType.BUSTED) {
             message.setString(ExecRefID.FIELD, Long.toString(row.getExecutionId()));
+        } else if (report.isRestatement()) {
+            message.setInt(ExecRestatementReason.FIELD, ExecRestatementReason.BROKER_OPTION);
         } else if (type == LedgerRowType.REJECTED) {
             message.setInt(OrdRejReason.FIELD, OrdRejReason.BROKER_EXCHANGE_OPTION);
         } else if (row.getReason() == Reason.IOC_EXPIRED) {
@@ -127,13 +132,14 @@ final class ReportEncoder {
 
     private char getExecutionType(FixReport report) {
         char fix42FillType = report.getLeavesQuantity() > 0 ? ExecType.PARTIAL_FILL : ExecType.FILL;
+        char reductionType = report.correctedQuantity() > 0 ? ExecType.TRADE_CORRECT : ExecType.TRADE_CANCEL;
         return switch (report.row().getType()) {
             case ACCEPTED -> ExecType.NEW;
             case REJECTED -> ExecType.REJECTED;
             case CANCELED -> ExecType.CANCELED;
-            case REPLACED -> ExecType.REPLACED;
+            case REPLACED -> report.isRestatement() ? ExecType.RESTATED : ExecType.REPLACED;
             case FILLED -> isFix42 ? fix42FillType : ExecType.TRADE;
-            case BUSTED -> isFix42 ? fix42FillType : ExecType.TRADE_CANCEL;
+            case BUSTED -> isFix42 ? fix42FillType : reductionType;
             default ->
                 throw new IllegalStateException("row type " + report.row().getType() + " has no ExecType");
         };

@@ -22,7 +22,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 
 /** Draws the configuration of one seeded run. */
-final class RandomOptions {
+public final class RandomOptions {
     /** Two strategies share each account, so they compete for its limits. */
     private static final List<StrategyConfiguration> STRATEGIES = List.of(
             new StrategyConfiguration(1, List.of("ACCOUNT1")),
@@ -31,7 +31,7 @@ final class RandomOptions {
 
     private RandomOptions() {}
 
-    static ClusterOptions drawOptions(RandomGenerator random, Layout layout) {
+    public static ClusterOptions drawOptions(RandomGenerator random, Layout layout) {
         ClusterOptions options = new ClusterOptions();
         options.builder.layout(layout).strategies(STRATEGIES).venueSwitches(drawSwitches(random));
         if (random.nextInt(4) == 0) {
@@ -51,7 +51,7 @@ final class RandomOptions {
     }
 
     /** Gives each symbol a multiplier and a currency in some runs. Their product stays near 1, as the limits assume. */
-    static void drawValuations(RandomGenerator random, ClusterOptions options) {
+    public static void drawValuations(RandomGenerator random, ClusterOptions options) {
         options.symbols = options.symbols.stream()
                 .map(symbol -> random.nextInt(4) == 0
                         ? symbol.withValuation(new Valuation(
@@ -63,7 +63,7 @@ final class RandomOptions {
     }
 
     /** Makes every venue, or only the first, a FIX venue with a random dialect and one of {@code sequenceResets}. */
-    static void drawFixVenues(RandomGenerator random, ClusterOptions options, List<String> sequenceResets) {
+    public static void drawFixVenues(RandomGenerator random, ClusterOptions options, List<String> sequenceResets) {
         // A delayed reset is a venue break that loses reports. FixScenarioTest has one.
         options.refusesDelayedResets = true;
         boolean isMixed = random.nextInt(4) == 0;
@@ -87,9 +87,7 @@ final class RandomOptions {
 
     /** An idle spare fetches a bust only once a minute, which is longer than a run. */
     static void addFixSpares(RandomGenerator random, ClusterOptions options) {
-        options.builder
-                .fixSpares(true)
-                .venueSwitches(drawSwitches(random).withOverrides(List.of("bust_probability=0")));
+        options.builder.fixSpares(true).venueSwitches(drawSwitchesWithoutBusts(random));
     }
 
     /** Lets thousands of orders rest. */
@@ -109,7 +107,7 @@ final class RandomOptions {
     }
 
     /** Gives every link and disk its own latency, so that messages and syncs complete in unusual orders. */
-    static void drawLatencies(SimulatedCluster cluster) {
+    public static void drawLatencies(SimulatedCluster cluster) {
         RandomGenerator random = cluster.getRandom();
         for (Node node : cluster.getNodes()) {
             cluster.getNodes()
@@ -175,6 +173,10 @@ final class RandomOptions {
                     drawn.maxOrderQuantity(),
                     drawn.maxOrderNotional());
         }
+    }
+
+    public static VenueSwitches drawSwitchesWithoutBusts(RandomGenerator random) {
+        return drawSwitches(random).withOverrides(List.of("bust_probability=0"));
     }
 
     private static VenueSwitches drawSwitches(RandomGenerator random) {

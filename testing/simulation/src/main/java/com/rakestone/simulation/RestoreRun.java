@@ -5,7 +5,6 @@ import com.rakestone.config.Layout;
 import com.rakestone.engine.api.Command;
 import com.rakestone.gateway.Backup;
 import com.rakestone.protocol.Event;
-import com.rakestone.protocol.JournalGenerations;
 import com.rakestone.protocol.reference.LimitTable;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.simulation.cluster.ClusterOptions;
@@ -17,10 +16,10 @@ import com.rakestone.simulation.cluster.SimulatedCluster;
 import com.rakestone.simulation.cluster.StrategyNode;
 import com.rakestone.simulation.fault.Choices;
 import com.rakestone.simulation.invariant.RestoreCheck;
+import com.rakestone.simulation.procedure.GroupRestores;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 
@@ -91,11 +90,9 @@ final class RestoreRun {
             cluster.runUntil(() -> group.findPrimary().isPresent());
             check.onGroupLost(group);
             group.replicas().forEach(GatewayNode::losePower);
+            paths.countPath("admin", "RESTORE");
         }
-        // Journal generations count seconds, and no operator restores a group twice within one.
-        cluster.runFor(Duration.ofSeconds(1));
-        lostGroups.forEach(this::restoreGroup);
-        cluster.runUntil(() -> lostGroups.stream().allMatch(RestoreRun::hasReplayedVenues));
+        GroupRestores.restoreGroups(cluster, lostGroups, backupsByGroup);
         rollLaggingGroups();
         runTraffic();
         check.onConfirmation();
@@ -103,28 +100,6 @@ final class RestoreRun {
         cluster.runFor(Duration.ofMillis(50));
         check.startAllocationCheck();
         runTraffic();
-    }
-
-    private void restoreGroup(ReplicaGroup group) {
-        paths.countPath("admin", "RESTORE");
-        for (GatewayNode replica : group.replicas()) {
-            replica.restoreBackup(Objects.requireNonNull(backupsByGroup.get(group.id())));
-            replica.start();
-        }
-        if (random.nextBoolean()) {
-            cluster.runUntil(() -> group.findPrimary().isPresent());
-            cluster.runFor(Duration.ofMillis(random.nextInt(30)));
-            group.findPrimary().ifPresent(GatewayNode::restart);
-        }
-    }
-
-    private static boolean hasReplayedVenues(ReplicaGroup group) {
-        return group.findPrimary()
-                .filter(primary -> primary.getEngine()
-                        .hasAppliedColdStart(JournalGenerations.toFirstEpoch(
-                                JournalGenerations.fromEpoch(primary.getPrimaryEpoch()))))
-                .filter(primary -> !primary.getEngine().isHistoryInDoubt())
-                .isPresent();
     }
 
     /** A restored group stays on its backup's day unless a venue has reported a later one. */

@@ -11,6 +11,7 @@ import com.rakestone.simulation.fault.Choices;
 import com.rakestone.simulation.fault.FaultInjector;
 import com.rakestone.simulation.invariant.Invariants;
 import com.rakestone.simulation.operator.RandomOperator;
+import com.rakestone.simulation.procedure.ProcedureRun;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,6 +27,7 @@ public final class SeedRun implements ClusterListener {
     private static final Duration SINGLE_FAULT_DURATION = Duration.ofMillis(1500);
 
     private static final int SEEDS_PER_RESTORE_RUN = 12;
+    private static final int SEEDS_PER_PROCEDURE_RUN = 4;
     private static final int SEEDS_PER_SCHEDULED_RESET_RUN = 4;
 
     private final int phaseCount;
@@ -102,6 +104,14 @@ public final class SeedRun implements ClusterListener {
             RandomGenerator restoreRandom = new SplittableRandom(~seed);
             if (restoreRandom.nextInt(SEEDS_PER_RESTORE_RUN) == 0 && !hasFixVenues) {
                 new RestoreRun(restoreRandom, layout, run.paths).runRestores();
+            }
+            if (seed % SEEDS_PER_PROCEDURE_RUN == 1) {
+                new ProcedureRun(
+                                new SplittableRandom(seed),
+                                layout,
+                                protocol,
+                                name -> run.paths.countPath("procedure", name))
+                        .runProcedures();
             }
             if (hasFixVenues && seed % SEEDS_PER_SCHEDULED_RESET_RUN == 0) {
                 SeedRun scheduledRun = new SeedRun(~seed, layout, true, true);

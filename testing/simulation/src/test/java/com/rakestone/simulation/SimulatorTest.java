@@ -30,6 +30,10 @@ class SimulatorTest {
                 .contains(
                         "durability.MEMORY",
                         "admin.DAY_ROLL",
+                        "procedure.BUST",
+                        "procedure.RESTORE",
+                        "procedure.DATE_CORRECTION",
+                        "procedure.ACCOUNT_MOVE",
                         "venue.FENCED",
                         "replication.STREAM_DIVERGED",
                         "replication.SNAPSHOT_CHUNK");

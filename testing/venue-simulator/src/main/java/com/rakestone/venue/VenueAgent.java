@@ -10,6 +10,7 @@ import com.rakestone.transport.Principal;
 import com.rakestone.transport.TransportContext;
 import com.rakestone.venue.ledger.Ledger;
 import com.rakestone.venue.ledger.LedgerHeader;
+import com.rakestone.venue.ledger.LedgerRow;
 import com.rakestone.venue.market.Market;
 import com.rakestone.venue.market.VenueState;
 import java.util.ArrayList;
@@ -82,6 +83,13 @@ public final class VenueAgent implements Agent {
     /** Ends the ledger after the current duty cycle. Later cycles only send its reports. Any thread may call this. */
     public void stopTrading() {
         isTrading = false;
+    }
+
+    /** Busts {@code fill}, and commits the row. Only the agent's own thread may call this. */
+    public void bustFill(LedgerRow fill) {
+        state.setTimeNs(clock.nanoTime());
+        market.bustFill(fill, false);
+        state.getLedger().commit();
     }
 
     /** Returns 0 unless a row was written or a report sent, so heartbeats do not keep the thread spinning. */

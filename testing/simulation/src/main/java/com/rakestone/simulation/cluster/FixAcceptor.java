@@ -24,6 +24,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quickfix.ApplicationAdapter;
 import quickfix.ConfigError;
@@ -111,8 +112,12 @@ final class FixAcceptor {
 
     /** A report that the latency switch delays would be on the network, so a crash leaves it in the store. */
     void storeDelayedReports() {
+        changeMarket(FixMarket::stopTrading);
+    }
+
+    void changeMarket(Consumer<FixMarket> change) {
         FixClock.callInSimulatedTime(cluster, () -> {
-            market.stopTrading();
+            change.accept(market);
             return market;
         });
     }

@@ -33,7 +33,6 @@ public final class ResumingTrader implements ClusterListener, ClientListener {
     private final int strategyId;
     private final boolean isObserver;
     private final String host;
-    private final List<GroupRoute> routes;
     private final List<String> venues;
     private final Map<Integer, List<Event>> eventsByGroup = new TreeMap<>();
 
@@ -50,8 +49,7 @@ public final class ResumingTrader implements ClusterListener, ClientListener {
         this.isObserver = isObserver;
         random = cluster.getRandom();
         host = "resuming-" + strategyId + "-" + random.nextInt(Integer.MAX_VALUE);
-        routes = StrategyClients.buildRoutes(cluster.getConfiguration(), strategyId);
-        venues = routes.stream()
+        venues = buildRoutes().stream()
                 .flatMap(route -> route.venueIds().keySet().stream())
                 .sorted()
                 .toList();
@@ -85,6 +83,11 @@ public final class ResumingTrader implements ClusterListener, ClientListener {
             GatewayClient previous = client;
             client = createClient(previous::getResumePoint);
         }
+    }
+
+    /** Makes the next step discard the events, and replay the day through the routes of the current file. */
+    public void requestReplay() {
+        isTerminated = true;
     }
 
     /** Sends an order with an unused ID to each venue, and returns the IDs. */
@@ -129,7 +132,7 @@ public final class ResumingTrader implements ClusterListener, ClientListener {
     @Override
     public void onTerminated(ClientTerminatedException termination) {
         switch (termination.getReason()) {
-            case INVALID_SEQUENCE, WRONG_TRADING_DAY -> isTerminated = true;
+            case INVALID_SEQUENCE, WRONG_TRADING_DAY, UNKNOWN_STRATEGY -> isTerminated = true;
             case SESSION_SUPERSEDED -> isSuperseded = true;
             default -> throw termination;
         }
@@ -168,7 +171,12 @@ public final class ResumingTrader implements ClusterListener, ClientListener {
         return ClusterOptions.REFERENCE_PRICE + random.nextInt(-8, 9) * ClusterOptions.TICK_SIZE;
     }
 
+    private List<GroupRoute> buildRoutes() {
+        return StrategyClients.buildRoutes(cluster.getConfiguration(), strategyId);
+    }
+
     private GatewayClient createClient(IntFunction<ResumePoint> resumePointsByGroup) {
+        List<GroupRoute> routes = buildRoutes();
         cluster.getNetwork().crashHost(host);
         ClientOptions.Builder builder = ClientOptions.builder(
                         cluster.deriveCredential(cluster.getStrategyPrincipal(strategyId)), routes)

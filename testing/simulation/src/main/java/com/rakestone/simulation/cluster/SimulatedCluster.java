@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -61,7 +62,7 @@ public final class SimulatedCluster {
     private final ClusterSecret secret;
     private final MemoryNetwork network;
     private final List<VenueNode> venues = new ArrayList<>();
-    private final List<ReplicaGroup> groups;
+    private final List<ReplicaGroup> groups = new ArrayList<>();
     private final Operator operator;
     private ClusterConfiguration configuration;
     private long timeNs;
@@ -80,9 +81,7 @@ public final class SimulatedCluster {
         network = new MemoryNetwork(this::getTimeNs, options.getSocketCapacity());
         network.setObserverFactory(this::createObserver);
         configuration.venues().forEach(this::addVenue);
-        groups = configuration.groups().stream()
-                .map(group -> createGroup(group.id()))
-                .toList();
+        configuration.groups().forEach(group -> groups.add(createGroup(group.id())));
         configuration.strategies().forEach(strategy -> addStrategyInstance(strategy.id()));
         operator = new Operator(this);
     }
@@ -109,6 +108,26 @@ public final class SimulatedCluster {
                 .skip(old.strategies().size())
                 .map(strategy -> addStrategyInstance(strategy.id()))
                 .forEach(strategy -> notifyListeners(listener -> listener.onStrategyAdded(strategy)));
+    }
+
+    /** Formats and starts a group that {@link #setConfiguration} has added. The invariants do not watch it. */
+    public void addGroup(int groupId) {
+        options.addedGroupIds = Set.of(groupId);
+        groups.add(createGroup(groupId));
+    }
+
+    /** Stops the strategies' own hosts for good, for a run with other clients. */
+    public void removeStrategies() {
+        strategies.forEach(Node::kill);
+        nodes.removeAll(strategies);
+        strategies.clear();
+    }
+
+    /** Stops a group for good. */
+    public void removeGroup(ReplicaGroup group) {
+        group.allGateways().forEach(Node::kill);
+        nodes.removeAll(group.allGateways());
+        groups.remove(group);
     }
 
     /** Lets each strategy start {@code tradingDay} once it has read the events of its current day. */
@@ -298,7 +317,10 @@ public final class SimulatedCluster {
     }
 
     public ReplicaGroup getGroup(int groupId) {
-        return groups.get(groupId - 1);
+        return groups.stream()
+                .filter(group -> group.id() == groupId)
+                .findFirst()
+                .orElseThrow();
     }
 
     public List<VenueNode> getVenues() {
@@ -325,7 +347,7 @@ public final class SimulatedCluster {
         listeners.forEach(callback);
     }
 
-    String describeState() {
+    public String describeState() {
         return Stream.concat(
                         groups.stream()
                                 .flatMap(group -> group.replicas().stream())

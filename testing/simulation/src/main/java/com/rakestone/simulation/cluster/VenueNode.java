@@ -5,12 +5,14 @@ import com.rakestone.checker.history.RowSource;
 import com.rakestone.checker.history.VenueRow;
 import com.rakestone.config.FixVenueSettings;
 import com.rakestone.config.VenueConfiguration;
+import com.rakestone.fixvenue.FixMarket;
 import com.rakestone.fixvenue.FixVenueOptions;
 import com.rakestone.storage.memory.MemoryDisk;
 import com.rakestone.storage.memory.SimulatedCrashException;
 import com.rakestone.venue.DirectCancelClient;
 import com.rakestone.venue.VenueAgent;
 import com.rakestone.venue.VenueOptions;
+import com.rakestone.venue.ledger.LedgerNames;
 import com.rakestone.venue.ledger.LedgerReader;
 import com.rakestone.venue.ledger.LedgerRow;
 import com.rakestone.venue.ledger.LedgerRowType;
@@ -23,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +43,8 @@ public final class VenueNode extends Node {
     private VenueConfiguration configuration;
     private @Nullable VenueRun run;
     private @Nullable FixAcceptor fixAcceptor;
+    private @Nullable VenueAgent agent;
+    private @Nullable LedgerNames names;
     private boolean isRestored;
 
     /** @param dutyCycle returns the work count */
@@ -131,6 +136,26 @@ public final class VenueNode extends Node {
         return configuration.name();
     }
 
+    public String getSymbol(LedgerRow row) {
+        return Objects.requireNonNull(names).symbols().getNameOrEmpty(row.getSymbolId());
+    }
+
+    /** Busts {@code fill} at the running venue. */
+    public void bustFill(LedgerRow fill) {
+        if (isFix()) {
+            changeFixMarket(market -> market.reduceFill(fill, 0, false));
+        } else {
+            Objects.requireNonNull(agent).bustFill(fill);
+            publishNewRows(Objects.requireNonNull(run).ledger());
+        }
+    }
+
+    /** Makes the running FIX venue change an order or a fill without a request. */
+    public void changeFixMarket(Consumer<FixMarket> change) {
+        Objects.requireNonNull(fixAcceptor).changeMarket(change);
+        publishNewRows(Objects.requireNonNull(run).ledger());
+    }
+
     /** Returns the ledger's rows of one type. */
     public List<LedgerRow> listRows(LedgerRowType type) {
         return rows.stream().filter(row -> row.getType() == type).toList();
@@ -195,11 +220,12 @@ public final class VenueNode extends Node {
         IntSupplier dutyCycle = isFix() ? startFixAcceptor()::runStep : startAgent()::doWork;
         LedgerReader ledger = LedgerReader.open(disk);
         rows.forEach(knownRow -> ledger.readRow());
+        names = ledger.getNames();
         run = new VenueRun(dutyCycle, ledger);
     }
 
     private VenueAgent startAgent() {
-        VenueAgent agent = new VenueAgent(
+        agent = new VenueAgent(
                 createOptions(cluster, configuration),
                 createTransport(),
                 disk,
@@ -221,6 +247,7 @@ public final class VenueNode extends Node {
             fixAcceptor = null;
         }
         disk.crashProcess();
+        agent = null;
         run = null;
     }
 

@@ -10,7 +10,7 @@ import java.util.Set;
 import org.agrona.collections.Long2LongHashMap;
 
 /** Promise 2, at each ledger row: an ID arrives at most once, and a session's request numbers and epochs never fall. */
-final class VenueArrivals implements Invariant {
+public final class VenueArrivals implements Invariant {
     private record RequestId(int tradingDay, int strategyId, long clientOrderId, int sessionId) {}
 
     private final Set<RequestId> arrivedIds = new HashSet<>();

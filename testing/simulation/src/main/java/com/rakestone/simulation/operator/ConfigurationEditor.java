@@ -13,17 +13,17 @@ import java.util.List;
 import java.util.random.RandomGenerator;
 
 /** A mutable copy of the tables of cluster.toml. */
-final class ConfigurationEditor {
-    final List<GroupConfiguration> groups;
+public final class ConfigurationEditor {
+    public final List<GroupConfiguration> groups;
     final List<VenueConfiguration> venues;
-    final List<SessionConfiguration> sessions;
+    public final List<SessionConfiguration> sessions;
     final List<AdminKeyConfiguration> adminKeys;
     final List<StrategyConfiguration> strategies;
 
     private final ClusterConfiguration original;
     private int lastSessionId;
 
-    ConfigurationEditor(ClusterConfiguration original) {
+    public ConfigurationEditor(ClusterConfiguration original) {
         this.original = original;
         groups = new ArrayList<>(original.groups());
         venues = new ArrayList<>(original.venues());
@@ -65,7 +65,7 @@ final class ConfigurationEditor {
         return ++lastSessionId;
     }
 
-    ClusterConfiguration buildConfiguration() {
+    public ClusterConfiguration buildConfiguration() {
         return new ClusterConfiguration(
                 original.version(),
                 original.clusterId(),

@@ -76,6 +76,11 @@ public final class OrderBook {
                 assignPriority(newestOrder);
             }
             case FILLED -> fillOrder(row.getOrderIndex(), row.getQuantity());
+            case BUSTED -> {
+                if (row.restoresQuantity()) {
+                    restoreQuantity(row);
+                }
+            }
             case REPLACED -> replaceOrder(row.getOrderIndex(), row);
             case REJECTED, CANCELED -> removeOrder(row.getOrderIndex());
             default -> {}
@@ -86,6 +91,16 @@ public final class OrderBook {
         orders.addFill(order, quantity);
         if (orders.getOpenQuantity(order) == 0) {
             removeOrder(order);
+        }
+    }
+
+    /** A filled order works again, with the quantity and the price of {@code bust}. */
+    private void restoreQuantity(LedgerRow bust) {
+        int order = orders.findOrder(bust);
+        if (order == OrderTable.NO_ORDER) {
+            assignPriority(orders.addOrder(bust));
+        } else {
+            orders.addFill(order, -bust.getQuantity());
         }
     }
 

@@ -65,6 +65,11 @@ public final class LedgerRow {
     }
 
     /** Returns the venue's {@link System#nanoTime} when it read the message that caused this row. */
+    /** Returns whether the row is a bust whose quantity works again. */
+    public boolean restoresQuantity() {
+        return getType() == LedgerRowType.BUSTED && getReason() == Reason.VENUE_UNSOLICITED;
+    }
+
     public long getTimeNs() {
         return fields[LedgerField.TIME_NS];
     }

@@ -114,6 +114,23 @@ public final class Market {
         matchOrder(order, TimeInForce.DAY);
     }
 
+    /** Busts the quantity of {@code fill}, a FILLED row with its order's current client order ID. */
+    public void bustFill(LedgerRow fill, boolean restoresQuantity) {
+        state.beginCopiedRow(fill);
+        state.recordRow(LedgerRowType.BUSTED, restoresQuantity ? Reason.VENUE_UNSOLICITED : Reason.NONE);
+    }
+
+    /** Changes the open quantity of the order of {@code orderRow} without a request, unless that order has ended. */
+    public void restateOrder(LedgerRow orderRow, long openQuantity) {
+        int order = orders.findOrder(orderRow);
+        if (order != OrderTable.NO_ORDER) {
+            state.beginOrderRow(order, 0)
+                    .setField(LedgerField.QUANTITY, orders.getFilledQuantity(order) + openQuantity)
+                    .setField(LedgerField.PREVIOUS_CLIENT_ORDER_ID, orders.getClientOrderId(order));
+            state.recordRow(LedgerRowType.REPLACED, Reason.NONE);
+        }
+    }
+
     public void closeDay(LedgerRow row) {
         state.recordRow(LedgerRowType.END_OF_DAY, Reason.NONE);
         savedRequest.copyFrom(row);

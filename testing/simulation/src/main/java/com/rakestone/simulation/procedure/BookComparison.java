@@ -1,0 +1,86 @@
+package com.rakestone.simulation.procedure;
+
+import com.rakestone.engine.api.ResultData;
+import com.rakestone.protocol.reference.OpeningPosition;
+import com.rakestone.protocol.sbe.Reason;
+import com.rakestone.simulation.cluster.ResumingTrader;
+import com.rakestone.simulation.cluster.SimulatedCluster;
+import com.rakestone.simulation.invariant.VenueBooks;
+import com.rakestone.simulation.invariant.VenueBooks.PositionKey;
+import com.rakestone.simulation.invariant.VenueBooks.Quantities;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Compares the gateways' exposure, and the strategies' events, with the venues' books. Every group must have a primary. */
+record BookComparison(
+        SimulatedCluster cluster, VenueBooks books, FilledNotionals notionals, List<ResumingTrader> traders) {
+
+    /** Returns the venues' positions. */
+    List<OpeningPosition> listPositions() {
+        Map<PositionKey, Quantities> totals = books.sumQuantities(order -> true);
+        return books.listKeys().stream()
+                .map(key -> new OpeningPosition(
+                        key.account(),
+                        key.symbol(),
+                        totals.getOrDefault(key, Quantities.ZERO).position()))
+                .toList();
+    }
+
+    Optional<String> findQuantityMismatch() {
+        Map<PositionKey, Quantities> expected = books.sumQuantities(order -> true);
+        Map<PositionKey, Quantities> actual = books.sumGatewayQuantities();
+        return books.listKeys().stream()
+                .filter(key ->
+                        !actual.getOrDefault(key, Quantities.ZERO).equals(expected.getOrDefault(key, Quantities.ZERO)))
+                .map(key -> "EXPOSURE_MISMATCH: " + key + " has " + actual.get(key) + "; expected " + expected.get(key))
+                .findFirst();
+    }
+
+    /** {@code dates} are the current one, and then the wrong ones that it has corrected. */
+    Optional<String> findNotionalMismatch(List<Integer> dates) {
+        return cluster.listAccounts().stream()
+                .flatMap(account -> findNotionalMismatch(account, dates).stream())
+                .findFirst();
+    }
+
+    Optional<String> findEventMismatch(int date) {
+        return traders.stream()
+                .flatMap(trader -> findEventMismatch(trader, date).stream())
+                .findFirst();
+    }
+
+    private Optional<String> findNotionalMismatch(String account, List<Integer> dates) {
+        FilledNotionals.Range expected = notionals.computeNotional(account, dates);
+        long actual = books.listGatewayExposures().stream()
+                .filter(exposure -> exposure.account().equals(account))
+                .mapToLong(ResultData.AccountExposure::filledNotional)
+                .sum();
+        return actual >= expected.min() && actual <= expected.max()
+                ? Optional.empty()
+                : Optional.of("NOTIONAL_MISMATCH: " + account + " has filled " + actual + " on " + dates + "; expected "
+                        + expected);
+    }
+
+    /** A correction is delivered as a bust and a fill, so only the net quantities are comparable. */
+    private Optional<String> findEventMismatch(ResumingTrader trader, int date) {
+        long expected = books.getExecutions().stream()
+                .filter(execution -> execution.row().getStrategyId() == trader.getStrategyId()
+                        && execution.row().getTradingDay() == date)
+                .mapToLong(VenueBooks.Execution::getQuantity)
+                .sum();
+        long actual = trader.getEventsByGroup().values().stream()
+                .flatMap(List::stream)
+                .filter(event -> event.reason != Reason.PREVIOUS_DAY)
+                .mapToLong(event -> switch (event.type) {
+                    case FILLED -> event.quantity;
+                    case BUSTED -> -event.quantity;
+                    default -> 0;
+                })
+                .sum();
+        return actual == expected
+                ? Optional.empty()
+                : Optional.of("DROPPED_FILL: strategy " + trader.getStrategyId() + " has received a quantity of "
+                        + actual + " on " + date + "; expected " + expected);
+    }
+}

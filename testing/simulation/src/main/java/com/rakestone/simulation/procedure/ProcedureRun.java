@@ -1,0 +1,362 @@
+package com.rakestone.simulation.procedure;
+
+import com.rakestone.admin.AdminException;
+import com.rakestone.admin.change.GroupComparison;
+import com.rakestone.config.Durability;
+import com.rakestone.config.Layout;
+import com.rakestone.config.VenueProtocolName;
+import com.rakestone.engine.api.Command;
+import com.rakestone.engine.api.HaltTarget;
+import com.rakestone.gateway.Backup;
+import com.rakestone.protocol.Prices;
+import com.rakestone.protocol.reference.SymbolDefinition;
+import com.rakestone.protocol.reference.Valuation;
+import com.rakestone.simulation.RandomOptions;
+import com.rakestone.simulation.cluster.ClusterListener;
+import com.rakestone.simulation.cluster.ClusterOptions;
+import com.rakestone.simulation.cluster.GatewayNode;
+import com.rakestone.simulation.cluster.Operator;
+import com.rakestone.simulation.cluster.ReplicaGroup;
+import com.rakestone.simulation.cluster.ResumingTrader;
+import com.rakestone.simulation.cluster.SimulatedCluster;
+import com.rakestone.simulation.cluster.VenueNode;
+import com.rakestone.simulation.cluster.WireFrame;
+import com.rakestone.simulation.fault.Choices;
+import com.rakestone.simulation.invariant.VenueArrivals;
+import com.rakestone.simulation.invariant.VenueBooks;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A seeded run of an operator's longer procedures in a random order, under traffic, failovers and late busts. Between
+ * them, the gateways must come to agree with the venues' books.
+ */
+public final class ProcedureRun implements ClusterListener {
+    private static final Logger LOG = LoggerFactory.getLogger(ProcedureRun.class);
+
+    private enum Procedure {
+        DAY_ROLL,
+        DATE_CORRECTION,
+        GROUP_CHANGE,
+        RATE_CHANGE,
+        KILL,
+        BACKUP,
+        RESTORE
+    }
+
+    private final SimulatedCluster cluster;
+    private final RandomGenerator random;
+    private final Operator operator;
+    private final Consumer<String> counter;
+    private final List<ResumingTrader> traders;
+    private final VenueBooks books;
+    private final LedgerLimits limits;
+    private final FilledNotionals notionals;
+    private final Reconciler reconciler;
+    private final VenueChanges venueChanges;
+    private final DayProcedures days;
+    private final GroupChanges groups;
+    private final Map<Integer, Backup> backupsByGroupId = new TreeMap<>();
+    private final Set<Integer> groupIdsWithLostCorrection = new HashSet<>();
+    private final boolean hasSpares;
+    private final boolean hasResets;
+    private final boolean hasContradictions;
+    private final long maxFaultIntervalNs;
+    private int inspectedExecutionCount;
+    private long nextFaultTimeNs = Long.MAX_VALUE;
+
+    /** {@code counter} gets the name of each procedure and of each change that a venue makes. */
+    public ProcedureRun(
+            RandomGenerator optionsRandom, Layout layout, VenueProtocolName protocol, Consumer<String> counter) {
+        this.counter = name -> {
+            LOG.info("Procedure: {}", name);
+            counter.accept(name);
+        };
+        boolean isFix = protocol == VenueProtocolName.FIX;
+        hasSpares = isFix && optionsRandom.nextInt(4) == 0;
+        hasResets = isFix && optionsRandom.nextBoolean();
+        // No gateway can know of an order whose reopening a reset has discarded.
+        hasContradictions = isFix && !hasResets && optionsRandom.nextInt(4) != 0;
+        cluster = new SimulatedCluster(optionsRandom.nextLong(), drawOptions(optionsRandom, layout, isFix));
+        random = cluster.getRandom();
+        operator = cluster.getOperator();
+        cluster.removeStrategies();
+        if (random.nextBoolean()) {
+            RandomOptions.drawLatencies(cluster);
+        }
+        traders = cluster.getConfiguration().strategies().stream()
+                .map(strategy -> new ResumingTrader(cluster, strategy.id(), false))
+                .toList();
+        books = new VenueBooks(cluster);
+        limits = new LedgerLimits(cluster, books);
+        notionals = new FilledNotionals(books, cluster.getSymbols());
+        days = new DayProcedures(cluster);
+        groups = new GroupChanges(cluster, this.counter);
+        venueChanges = new VenueChanges(cluster, books, limits, days, this.counter);
+        reconciler = new Reconciler(
+                new BookComparison(cluster, books, notionals, traders), days, groups, venueChanges, this.counter);
+        maxFaultIntervalNs = TimeUnit.MILLISECONDS.toNanos(Choices.drawLogUniform(random, 600, 6000));
+        traders.forEach(cluster::addListener);
+        Stream.of(new VenueArrivals(), books, limits, venueChanges, this).forEach(cluster::addListener);
+    }
+
+    public void runProcedures() {
+        cluster.runUntilSettled();
+        cluster.getGroups().forEach(this::takeBackup);
+        for (int count = random.nextInt(2, 8); count > 0; count--) {
+            runTraffic();
+            runProcedure(Choices.pickElement(random, List.of(Procedure.values())));
+        }
+        runTraffic();
+        killOrders();
+        compareWithVenues();
+    }
+
+    /** Restarts a primary or a venue, or resets the connections between them. */
+    @Override
+    public void onStep() {
+        if (cluster.getTimeNs() >= nextFaultTimeNs) {
+            nextFaultTimeNs = cluster.getTimeNs() + random.nextLong(maxFaultIntervalNs);
+            VenueNode venue = Choices.pickElement(random, cluster.getVenues());
+            Choices.pickElement(random, cluster.getGroups()).findPrimary().ifPresent(primary -> {
+                LOG.info("Injecting a fault of {} or {}", primary, venue);
+                Choices.<Runnable>pickElement(
+                                random,
+                                List.of(
+                                        primary::restart,
+                                        venue::restart,
+                                        () -> cluster.resetConnections(primary, venue)))
+                        .run();
+            });
+        }
+    }
+
+    /** A restore recovers no fill from before a FIX venue's last reset, which is a known issue. */
+    @Override
+    public void onFrameSent(WireFrame frame) {
+        if (DelayedReset.isReset(frame) && frame.source() instanceof GatewayNode gateway) {
+            backupsByGroupId.remove(gateway.getGroupId());
+        }
+    }
+
+    private ClusterOptions drawOptions(RandomGenerator optionsRandom, Layout layout, boolean isFix) {
+        ClusterOptions options = RandomOptions.drawOptions(optionsRandom, layout);
+        options.builder
+                .durability(Durability.DISK)
+                .venueSwitches(RandomOptions.drawSwitchesWithoutBusts(optionsRandom));
+        options.symbols = options.symbols.stream()
+                .map(symbol -> symbol.withValuation(new Valuation(Prices.SCALE, symbol.symbol(), Valuation.UNIT)))
+                .toList();
+        if (isFix) {
+            RandomOptions.drawFixVenues(optionsRandom, options, List.of(hasResets ? "logon" : "never"));
+            options.builder.fixSessionCount(1).fixSpares(hasSpares);
+            options.refusesDelayedResets = false;
+            options.variesFixReports = optionsRandom.nextBoolean();
+        }
+        return options;
+    }
+
+    private void runProcedure(Procedure procedure) {
+        counter.accept(procedure.name());
+        switch (procedure) {
+            case DAY_ROLL ->
+                changeDay(hasResets && random.nextBoolean() ? this::openDayWithDelayedReset : days::openNextDay);
+            case DATE_CORRECTION -> correctWrongDate();
+            case GROUP_CHANGE -> changeGroups();
+            case RATE_CHANGE -> changeRate();
+            case KILL -> killOrders();
+            case BACKUP -> takeBackup(Choices.pickElement(random, cluster.getGroups()));
+            case RESTORE -> restoreGroup(Choices.pickElement(random, cluster.getGroups()));
+        }
+    }
+
+    private void runTraffic() {
+        setActive(true);
+        boolean raisesQuantities = hasContradictions && random.nextBoolean();
+        venueChanges.setRaisesQuantities(raisesQuantities);
+        cluster.runFor(Duration.ofMillis(Choices.drawLogUniform(random, 50, 600)));
+        venueChanges.setRaisesQuantities(false);
+        if (raisesQuantities || random.nextInt(3) == 0) {
+            compareWithVenues();
+            setActive(true);
+        }
+    }
+
+    /** Starts or stops the requests, the faults and the venues' changes. */
+    private void setActive(boolean isActive) {
+        traders.forEach(trader -> trader.setTrading(isActive));
+        venueChanges.setEnabled(isActive);
+        nextFaultTimeNs = isActive ? cluster.getTimeNs() + random.nextLong(maxFaultIntervalNs) : Long.MAX_VALUE;
+    }
+
+    private void changeDay(Runnable opening) {
+        days.closeDay();
+        opening.run();
+        traders.forEach(ResumingTrader::requestReplay);
+    }
+
+    private void openDayWithDelayedReset() {
+        compareWithVenues();
+        DelayedReset reset = new DelayedReset(cluster);
+        days.openNextDay();
+        traders.forEach(ResumingTrader::requestReplay);
+        if (reset.deliverAfter(() -> {
+            traders.forEach(trader -> trader.setTrading(true));
+            cluster.runFor(Duration.ofMillis(random.nextInt(200)));
+        })) {
+            counter.accept("DELAYED_RESET");
+            limits.suspendCheck();
+            reconciler.recordDelayedReset();
+            compareWithVenues();
+        }
+    }
+
+    private void correctWrongDate() {
+        boolean isTooEarly = random.nextBoolean();
+        changeDay(() -> days.openWrongDate(isTooEarly));
+        if (random.nextInt(4) != 0) {
+            runTraffic();
+        }
+        changeDay(days::correctDate);
+        if (isTooEarly) {
+            // A restore takes the later date for a new day, which is a known issue.
+            backupsByGroupId.clear();
+        }
+        groupIdsWithLostCorrection.addAll(backupsByGroupId.keySet());
+    }
+
+    private void changeGroups() {
+        Optional<ReplicaGroup> emptyGroup = groups.findEmptyGroup().filter(group -> random.nextBoolean());
+        if (cluster.getConfiguration().deriveLayout() == Layout.PER_VENUE || random.nextInt(4) == 0) {
+            changeDay(() -> {
+                groups.replaceSession().ifPresent(backupsByGroupId::remove);
+                days.openNextDay();
+            });
+        } else if (emptyGroup.isPresent()) {
+            venueChanges.endSessions(groups.listSessionIds(emptyGroup.get().id()));
+            compareWithVenues();
+            changeDay(() -> {
+                groups.removeGroup(emptyGroup.get());
+                days.openNextDay();
+            });
+        } else {
+            // A repeated report for a strategy that has left is a false break, which is a known issue.
+            venueChanges.setEnabled(!cluster.getOptions().variesFixReports);
+            changeDay(() -> {
+                // An account that moves into a group after its backup is lost with that group.
+                backupsByGroupId.remove(groups.moveAccount().id());
+                days.openNextDay();
+            });
+        }
+    }
+
+    private void changeRate() {
+        SymbolDefinition old = Choices.pickElement(random, cluster.getSymbols());
+        Valuation valuation =
+                old.valuation().orElseThrow().withExchangeRate(random.nextLong(Valuation.UNIT / 2, 2 * Valuation.UNIT));
+        cluster.getOptions().symbols = cluster.getSymbols().stream()
+                .map(symbol -> symbol.equals(old) ? old.withValuation(valuation) : symbol)
+                .toList();
+        notionals.recordValuation(old.withValuation(valuation));
+        operator.executeInEveryGroup(new Command.SetExchangeRate(valuation.currency(), valuation.exchangeRate()));
+    }
+
+    /** The strategies keep sending, and FIX venues refuse some cancels. */
+    private void killOrders() {
+        cluster.getOptions().refusesFixCancels = cluster.getOptions().variesFixReports;
+        operator.executeInEveryGroup(new Command.Kill(HaltTarget.FIRM));
+        cluster.runFor(Duration.ofMillis(random.nextInt(100)));
+        compareWithVenues();
+        reconciler.awaitNoMismatch(() -> books.getOrders().stream()
+                .filter(order -> order.getOpenQuantity() > 0)
+                .map(order ->
+                        "UNCANCELED_ORDER: order " + order.currentId + " works at " + order.venue + " after a kill")
+                .findFirst());
+        cluster.getOptions().refusesFixCancels = false;
+        operator.executeInEveryGroup(new Command.Resume(HaltTarget.FIRM));
+    }
+
+    private void takeBackup(ReplicaGroup group) {
+        compareWithVenues();
+        discardBackupsBeforeTransfers();
+        groupIdsWithLostCorrection.remove(group.id());
+        backupsByGroupId.put(group.id(), operator.takeBackup(Choices.pickElement(random, group.replicas())));
+    }
+
+    /** Follows the manual: the operator repeats the lost commands, and then confirms. */
+    private void restoreGroup(ReplicaGroup group) {
+        discardBackupsBeforeTransfers();
+        if (!backupsByGroupId.containsKey(group.id())) {
+            takeBackup(group);
+            runTraffic();
+        }
+        if (books.getExecutions().stream().anyMatch(groups::isInFormerGroup)) {
+            // A restore of the former group loses the busts that it has yet to transfer, which is a known issue.
+            compareWithVenues();
+        }
+        discardBackupsBeforeTransfers();
+        Backup backup = backupsByGroupId.get(group.id());
+        if (backup == null) {
+            return;
+        }
+        LOG.info("Restoring group {}", group.id());
+        if (groupIdsWithLostCorrection.contains(group.id())) {
+            reconciler.recordRestoreOfLostCorrection();
+        }
+        group.replicas().forEach(GatewayNode::losePower);
+        notionals.recordRestore();
+        GroupRestores.restoreGroups(cluster, List.of(group), Map.of(group.id(), backup));
+        operator.executeCommand(group.id(), new Command.ApplySymbols(cluster.getSymbols()));
+        days.repeatLostDays(group);
+        repeatConfigurationChange();
+        new GroupComparison(operator.createRequests(cluster.getConfiguration())).requireConfirmableRestore();
+        operator.confirmRestore(group.id());
+        venueChanges.recordRestore();
+        traders.forEach(ResumingTrader::requestReplay);
+        compareWithVenues();
+    }
+
+    /** A session can be removed only on a closed day. */
+    private void repeatConfigurationChange() {
+        try {
+            groups.applyConfiguration();
+        } catch (AdminException refusal) {
+            LOG.info("Closing the day after a refusal: {}", refusal.getMessage());
+            changeDay(() -> {
+                groups.applyConfiguration();
+                days.openNextDay();
+            });
+        }
+    }
+
+    private void compareWithVenues() {
+        setActive(false);
+        if (reconciler.awaitAgreement()) {
+            backupsByGroupId.clear();
+        }
+        notionals.recordBooking();
+        operator.awaitCutConfirmation();
+        limits.clearAllowances();
+    }
+
+    /** A restore loses the busts that were transferred to a group after its backup, which is a known issue. */
+    private void discardBackupsBeforeTransfers() {
+        List<VenueBooks.Execution> executions = books.getExecutions();
+        executions.subList(inspectedExecutionCount, executions.size()).stream()
+                .filter(groups::isInFormerGroup)
+                .flatMap(execution -> groups.listGroupIds(execution.order().key.account()).stream())
+                .forEach(backupsByGroupId::remove);
+        inspectedExecutionCount = executions.size();
+    }
+}

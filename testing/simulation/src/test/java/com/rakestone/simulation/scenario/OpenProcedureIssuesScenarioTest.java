@@ -1,0 +1,120 @@
+package com.rakestone.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.rakestone.config.Layout;
+import com.rakestone.engine.api.Command;
+import com.rakestone.gateway.Backup;
+import com.rakestone.protocol.sbe.EventType;
+import com.rakestone.protocol.sbe.Reason;
+import com.rakestone.simulation.cluster.GatewayNode;
+import com.rakestone.simulation.cluster.ResumingTrader;
+import com.rakestone.simulation.cluster.StrategyNode;
+import com.rakestone.simulation.procedure.GroupRestores;
+import com.rakestone.venue.ledger.LedgerRow;
+import com.rakestone.venue.ledger.LedgerRowType;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The known issues that the random procedures avoid. */
+class OpenProcedureIssuesScenarioTest extends GroupChangeScenario {
+    private static final int LATE_DAY = 20_300_601;
+
+    @Test
+    @ExpectedToFail(
+            value = "a FIX order of an earlier date that works again is neither reserved nor canceled",
+            withExceptions = AssertionError.class)
+    void earlierDatesOrderThatABustReopensIsCanceled() {
+        options.builder.fixVenues("ALPHA"::equals, List.of("sequence_reset=never"));
+        startUncheckedCluster();
+        fillOrder(venue);
+        changeDay(new Command.CorrectDay(NEXT_DAY, true), NEXT_DAY);
+
+        venue.changeFixMarket(market -> market.reduceFill(getFirstFill(), 0, true));
+        cluster.runFor(Duration.ofSeconds(2));
+
+        assertThat(venue.listRows(LedgerRowType.CANCELED)).hasSize(1);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a restore takes a lost correction to a later date for a new day",
+            withExceptions = AssertionError.class)
+    void restoreKeepsTheFilledNotionalAcrossALostCorrectionToALaterDate() {
+        startUncheckedCluster();
+        Backup backup = cluster.getOperator().takeBackup(primary);
+        fillOrder(venue);
+        changeDay(new Command.CorrectDay(NEXT_DAY, true), NEXT_DAY);
+        awaitEvent(sendOrder(), EventType.ACCEPTED);
+
+        restoreFirstGroup(backup);
+        cluster.getOperator().attemptCommand(1, new Command.CorrectDay(NEXT_DAY, true));
+
+        assertThat(group.findPrimary()
+                        .orElseThrow()
+                        .getEngine()
+                        .getExposure("ACCOUNT1")
+                        .filledNotional())
+                .isPositive();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a restore publishes a corrected date's first fill on the wrong date",
+            withExceptions = AssertionError.class)
+    void restorePublishesAFillThatPrecedesTheCorrectedDatesFirstAcceptance() {
+        startUncheckedCluster("fill_before_accept_probability=1");
+        Backup backup = cluster.getOperator().takeBackup(primary);
+        changeDay(new Command.OpenConfirmedDay(LATE_DAY), LATE_DAY);
+        awaitEvent(sendOrder(), EventType.ACCEPTED);
+        changeDay(new Command.OpenConfirmedDay(NEXT_DAY), NEXT_DAY);
+        fillOrder(venue);
+
+        restoreFirstGroup(backup);
+        ResumingTrader observer = new ResumingTrader(cluster, strategy.getStrategyId(), true);
+        cluster.addListener(observer);
+        cluster.runFor(Duration.ofSeconds(1));
+
+        assertThat(observer.getEventsByGroup().values().stream().flatMap(List::stream))
+                .anyMatch(event -> event.type == EventType.FILLED && event.reason != Reason.PREVIOUS_DAY);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a restore of the former group loses a bust that it has not transferred",
+            withExceptions = AssertionError.class)
+    void restoredFormerGroupTransfersABustThatFollowedTheMove() {
+        options.builder.layout(Layout.PER_ACCOUNT);
+        startUncheckedCluster();
+        fillOrder(venue);
+        closeDay();
+        Backup backup = cluster.getOperator().takeBackup(primary);
+        moveAccount(2);
+        venue.bustFill(getFirstFill());
+
+        restoreFirstGroup(backup);
+        moveAccount(2);
+
+        assertThat(queryPosition(2)).isZero();
+    }
+
+    private LedgerRow getFirstFill() {
+        return venue.listRows(LedgerRowType.FILLED).get(0);
+    }
+
+    private void changeDay(Command opening, int tradingDay) {
+        closeDay();
+        executeCommand(opening);
+        otherStrategy.kill();
+        strategy.startTradingDay(tradingDay);
+    }
+
+    private void restoreFirstGroup(Backup backup) {
+        cluster.getStrategies().forEach(StrategyNode::kill);
+        group.replicas().forEach(GatewayNode::losePower);
+        GroupRestores.restoreGroups(cluster, List.of(group), Map.of(1, backup));
+    }
+}
