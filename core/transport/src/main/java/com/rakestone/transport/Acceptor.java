@@ -4,7 +4,8 @@ import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.Map;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
@@ -50,6 +51,7 @@ public final class Acceptor implements AutoCloseable {
         int connectionCount = 0;
         for (int remainingCount = handshakes.size(); remainingCount > 0; remainingCount--) {
             AcceptorHandshake handshake = handshakes.remove();
+            handshake.hasReceivedBytes = handshake.hasReceivedBytes || handshake.socket.isReadable();
             if (handshake.advance()) {
                 dispatchConnection(handshake, handler);
                 connectionCount++;
@@ -95,12 +97,22 @@ public final class Acceptor implements AutoCloseable {
         handshakes.add(new AcceptorHandshake(socket, context, clusterId, credentials, relayCredentials));
     }
 
-    /** Closes the oldest handshake of the host that has the most, so that a flood from one host evicts only its own. */
+    /**
+     * Closes a handshake of the host that has the most, so that a flood from one host evicts only its own. That is the
+     * oldest silent one, or else a random one, so that no rate of connections evicts every attempt of a client.
+     */
     private void evictHandshake() {
-        Map<String, Long> countsByHost = handshakes.stream()
-                .collect(Collectors.groupingBy(handshake -> handshake.remoteHost, Collectors.counting()));
-        AcceptorHandshake evicted = Collections.max(
-                handshakes, Comparator.comparingLong(handshake -> countsByHost.getOrDefault(handshake.remoteHost, 0L)));
+        List<AcceptorHandshake> candidates = Collections.max(
+                handshakes.stream()
+                        .collect(Collectors.groupingBy(handshake -> handshake.remoteHost, LinkedHashMap::new, Collectors.toList()))
+                        .values(),
+                Comparator.comparingInt(List::size));
+        // The newest ones have had no time to send anything.
+        AcceptorHandshake evicted = candidates.stream()
+                .limit(candidates.size() / 2)
+                .filter(handshake -> !handshake.hasReceivedBytes)
+                .findFirst()
+                .orElseGet(() -> candidates.get(context.random().nextInt(candidates.size())));
         evicted.connection.close();
         handshakes.remove(evicted);
     }

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class AcceptorHandshake extends Handshake {
     final long startTimeNs;
     final String remoteHost;
+    boolean hasReceivedBytes;
     private final long clusterId;
     private final CredentialSource credentials;
     private final CredentialSource relayCredentials;

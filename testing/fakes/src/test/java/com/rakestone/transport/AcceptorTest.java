@@ -1,5 +1,6 @@
 package com.rakestone.transport;
 
+import java.nio.ByteBuffer;
 import static com.rakestone.transport.ConnectionPair.CLUSTER_ID;
 import static com.rakestone.transport.ConnectionPair.SECRET;
 import static com.rakestone.transport.ConnectionPair.STRATEGY;
@@ -12,7 +13,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AcceptorTest {
     private static final InetSocketAddress ADDRESS = InetSocketAddress.createUnresolved("gateway", 1);
@@ -27,11 +27,29 @@ class AcceptorTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A flood from the operator's own address evicts the operator's handshake",
-            withExceptions = AssertionError.class)
     void handshakeOutlastsAFloodFromItsOwnHost() throws IOException {
         assertHandshakeOutlastsFlood("operator");
+    }
+
+    @Test
+    void clientConnectsDuringAFloodThatSendsBytes() throws IOException {
+        Acceptor acceptor = new Acceptor(
+                network.createContext("gateway", random), ADDRESS, CLUSTER_ID, SECRET::deriveCredential, SIZES);
+        Dialer dialer = new Dialer(
+                network.createContext("operator", random), ADDRESS, SECRET.deriveCredential(STRATEGY), SIZES, 0);
+        List<Principal> accepted = new ArrayList<>();
+
+        for (int count = 0; count < 20 * Acceptor.MAX_HANDSHAKE_COUNT && accepted.isEmpty(); count++) {
+            if (count % (Acceptor.MAX_HANDSHAKE_COUNT + 9) == 0) {
+                dialer.poll(0);
+            }
+            Socket socket = network.getHost("operator").connect(ADDRESS);
+            socket.finishConnect();
+            socket.write(ByteBuffer.allocate(1));
+            acceptor.poll((principal, connection) -> accepted.add(principal));
+        }
+
+        assertThat(accepted).containsExactly(STRATEGY);
     }
 
     private void assertHandshakeOutlastsFlood(String floodHost) throws IOException {

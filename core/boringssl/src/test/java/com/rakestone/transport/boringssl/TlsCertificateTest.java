@@ -11,7 +11,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.rakestone.certificates.PemPair;
 import com.rakestone.transport.Connection;
-import com.rakestone.transport.Dialer;
 import com.rakestone.transport.boringssl.TlsFixture.Pair;
 import com.rakestone.transport.tls.TlsCertificate;
 import com.rakestone.transport.tls.TlsClient;
@@ -36,7 +35,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TlsCertificateTest {
     private static final String PROVIDERS = "com.rakestone.transport.boringssl.TlsStreamTest#listProviders";
@@ -108,9 +106,6 @@ rA==
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A clock beyond its certificate's expiry keeps a gateway out of its group",
-            withExceptions = AssertionError.class)
     void nodeWhoseClockIsAheadStarts() {
         fixture.writePair(AUTHORITY.issueCertificate("server", List.of(HOST), NOW.minus(Duration.ofDays(400))));
         TrustedAuthorities authorities = TrustedAuthorities.createForNode(fixture.caFile, fixture.warnings::add);
@@ -137,16 +132,44 @@ rA==
     }
 
     @Test
-    @ExpectedToFail(value = "A connection outlives the retirement of its CA", withExceptions = AssertionError.class)
     void connectionEndsWhenItsCaIsRetired() {
-        fixture.listen(BoringSsl.PROVIDER);
-        Dialer dialer = fixture.createDialer(fixture.createClient(BoringSsl.PROVIDER), fixture.address);
-        Connection connection = fixture.connect(dialer).initiated();
+        TlsCertificate certificate = fixture.loadCertificate();
+        TrustedAuthorities authorities = new TrustedAuthorities(fixture.caFile, fixture.warnings::add);
+        fixture.listen(
+                fixture.createServerContext(certificate, Requirement.REQUIRED, BoringSsl.PROVIDER), fixture.address);
+        Pair oldPair = fixture.connect(fixture.createClient(BoringSsl.PROVIDER));
+        writeFile(fixture.caFile, OTHER_AUTHORITY.formatPem().certificate());
+        certificate.closeRetiredConnections(authorities);
+        assertThat(pollAndCheckOpen(oldPair.accepted())).as("open without a new certificate").isTrue();
+        fixture.writePair(OTHER_AUTHORITY.issueCertificate("server", List.of(HOST), NOW));
+        var unused = certificate.loadChain();
+        Pair newPair = fixture.connect(fixture.createClient(BoringSsl.PROVIDER));
 
-        TlsFixture.writeFile(fixture.caFile, OTHER_AUTHORITY.formatPem().certificate());
+        certificate.closeRetiredConnections(authorities);
+
+        assertThat(pollAndCheckOpen(oldPair.accepted())).isFalse();
+        fixture.pollUntil(() -> !pollAndCheckOpen(oldPair.initiated()));
+        assertThat(pollAndCheckOpen(newPair.accepted())).isTrue();
+    }
+
+    private static boolean pollAndCheckOpen(Connection connection) {
         connection.poll((type, buffer, offset, length) -> true);
+        return connection.isOpen();
+    }
 
-        assertThat(dialer.poll(System.nanoTime())).isNull();
+    @Test
+    void nodeAcceptsAnExpiredPeerOnlyWhileItsOwnCertificateHasExpiredToo() {
+        fixture.writePair(AUTHORITY.issueCertificate("server", List.of(HOST), NOW.minus(Duration.ofDays(400))));
+        TrustedAuthorities authorities = TrustedAuthorities.createForNode(fixture.caFile, fixture.warnings::add);
+        TlsCertificate certificate = TlsCertificate.loadForServer(
+                fixture.certificateFile, fixture.keyFile, List.of(HOST), authorities, fixture.warnings::add);
+        fixture.listen(
+                fixture.createServerContext(certificate, Requirement.REQUIRED, BoringSsl.PROVIDER), fixture.address);
+        TrustedAuthorities otherNode = TrustedAuthorities.createForNode(fixture.caFile, fixture.warnings::add);
+
+        fixture.connect(new TlsClient(TlsMode.ON, authorities, BoringSsl.PROVIDER));
+        assertThat(fixture.getFailure(new TlsClient(TlsMode.ON, otherNode, BoringSsl.PROVIDER), fixture.address))
+                .contains("expired at");
     }
 
     @ParameterizedTest(name = "{0}")

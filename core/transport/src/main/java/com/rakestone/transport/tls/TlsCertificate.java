@@ -1,5 +1,6 @@
 package com.rakestone.transport.tls;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -27,7 +28,8 @@ public final class TlsCertificate extends X509ExtendedKeyManager {
     private static final Map<String, String> SIGNATURES_BY_KEY_ALGORITHM =
             Map.of("EC", "SHA256withECDSA", "RSA", "SHA256withRSA");
 
-    private record KeyPair(List<X509Certificate> chain, PrivateKey key) {}
+    /** {@code isRetired} ends the connections that were accepted with this pair. */
+    private record KeyPair(List<X509Certificate> chain, PrivateKey key, AtomicBoolean isRetired) {}
 
     private interface ProblemFinder {
         Optional<String> findProblem(List<X509Certificate> chain, boolean hasPreviousPair);
@@ -62,12 +64,24 @@ public final class TlsCertificate extends X509ExtendedKeyManager {
         return new TlsCertificate(
                 certificateFile,
                 keyFile,
-                // A replacement waits until it is valid, because clients check that.
-                (chain, hasPreviousPair) -> CertificateProblems.findProblem(
-                                chain, hosts, hasPreviousPair ? Instant.now() : authorities.selectValidationTime(chain))
-                        .or(() -> CertificateProblems.findCurveProblem(chain.get(0)))
-                        .or(() -> authorities.findChainProblem(chain)),
+                (chain, hasPreviousPair) -> findServerProblem(chain, hasPreviousPair, hosts, authorities),
                 warningHandler);
+    }
+
+    private static Optional<String> findServerProblem(
+            List<X509Certificate> chain, boolean hasPreviousPair, List<String> hosts, TrustedAuthorities authorities) {
+        if (!hasPreviousPair) {
+            authorities.setOwnChain(chain);
+        }
+        // A replacement waits until it is valid, because clients check that.
+        Instant time = hasPreviousPair ? Instant.now() : authorities.selectValidationTime(chain);
+        Optional<String> problem = CertificateProblems.findProblem(chain, hosts, time)
+                .or(() -> CertificateProblems.findCurveProblem(chain.get(0)))
+                .or(() -> authorities.findChainProblem(chain));
+        if (problem.isEmpty()) {
+            authorities.setOwnChain(chain);
+        }
+        return problem;
     }
 
     /** As {@link #loadForServer}, for a counterparty that asks for a client certificate and whose CAs are unknown. */
@@ -82,6 +96,23 @@ public final class TlsCertificate extends X509ExtendedKeyManager {
     /** Rereads the files and returns the chain in use. The CAs come last. */
     public List<X509Certificate> loadChain() {
         return getPair(currentAlias.loadValue()).chain();
+    }
+
+    /**
+     * Ends the connections that were accepted with an earlier pair whose CA has left {@code authorities}. It ends none
+     * while the current pair's CA is missing too, because no client could connect again.
+     */
+    public void closeRetiredConnections(TrustedAuthorities authorities) {
+        KeyPair current = getPair(currentAlias.loadValue());
+        pairsByAlias.values().stream()
+                .filter(pair -> !pair.equals(current) && !pair.isRetired().get())
+                .filter(pair -> !authorities.hasIssuerOf(pair.chain()) && authorities.hasIssuerOf(current.chain()))
+                .forEach(pair -> pair.isRetired().set(true));
+    }
+
+    /** Returns the flag of the last pair that was read. It does not block. */
+    AtomicBoolean getRetirementFlag() {
+        return getPair(Integer.toString(pairsByAlias.size() - 1)).isRetired();
     }
 
     /** Returns why the files were not used when they were last read. */
@@ -155,7 +186,7 @@ public final class TlsCertificate extends X509ExtendedKeyManager {
             throw new TlsConfigurationException(certificateFile.path(), problem);
         });
         String alias = Integer.toString(pairsByAlias.size());
-        pairsByAlias.put(alias, new KeyPair(chain, key));
+        pairsByAlias.put(alias, new KeyPair(chain, key, new AtomicBoolean()));
         return alias;
     }
 

@@ -88,7 +88,7 @@ public final class TlsClient {
 
     Socket wrapSocket(Socket socket, String host) {
         return mode.isEnabledFor(host)
-                ? new TlsSocket(socket, TlsSocket.Role.CLIENT, () -> createEngine(host), provider)
+                ? new TlsSocket(socket, TlsSocket.Role.CLIENT, () -> createEngine(host), provider, new AtomicBoolean())
                 : socket;
     }
 

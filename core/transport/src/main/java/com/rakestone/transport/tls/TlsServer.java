@@ -15,12 +15,14 @@ public final class TlsServer {
     }
 
     private final Map<Integer, Requirement> requirementsByPort;
+    private final TlsCertificate certificate;
     private final TlsProvider provider;
     private final Supplier<SSLEngine> engineFactory;
 
     /** A port that {@code requirementsByPort} omits accepts only plaintext. */
     public TlsServer(TlsCertificate certificate, Map<Integer, Requirement> requirementsByPort, TlsProvider provider) {
         this.requirementsByPort = Map.copyOf(requirementsByPort);
+        this.certificate = certificate;
         this.provider = provider;
         engineFactory = provider.createServerFactory(certificate);
         HandshakeThreads.INBOUND.prestartAllCoreThreads();
@@ -38,6 +40,6 @@ public final class TlsServer {
         }
         TlsSocket.Role role =
                 requirement == Requirement.REQUIRED ? TlsSocket.Role.SERVER : TlsSocket.Role.OPTIONAL_SERVER;
-        return new TlsSocket(socket, role, engineFactory, provider);
+        return new TlsSocket(socket, role, engineFactory, provider, certificate.getRetirementFlag());
     }
 }

@@ -1,5 +1,6 @@
 package com.rakestone.transport.tls;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import com.rakestone.protocol.sbe.RefusalReason;
 import com.rakestone.transport.Connection;
 import com.rakestone.transport.Poller;
@@ -38,6 +39,7 @@ final class TlsSocket implements Socket {
 
     private final Socket socket;
     private final Role role;
+    private final AtomicBoolean isRetired;
     private final RecordBuffers buffers = RecordBuffers.acquire();
     private final TlsHandshake handshake;
     private State state = State.DETECTING;
@@ -48,7 +50,9 @@ final class TlsSocket implements Socket {
     /** Whether a handshake step was started whose result has not been taken. */
     private boolean hasStep;
 
-    TlsSocket(Socket socket, Role role, Supplier<SSLEngine> engineFactory, TlsProvider provider) {
+    /** Once {@code isRetired} is set, an encrypted connection fails at its next read. */
+    TlsSocket(Socket socket, Role role, Supplier<SSLEngine> engineFactory, TlsProvider provider, AtomicBoolean isRetired) {
+        this.isRetired = isRetired;
         this.socket = socket;
         this.role = role;
         isConnected = role != Role.CLIENT;
@@ -99,7 +103,8 @@ final class TlsSocket implements Socket {
     @Override
     public boolean isReadable() {
         return switch (state) {
-            case ENCRYPTED, PLAINTEXT -> socket.isReadable() || hasBufferedInput();
+            case ENCRYPTED -> socket.isReadable() || hasBufferedInput() || isRetired.get();
+            case PLAINTEXT -> socket.isReadable() || hasBufferedInput();
             case DETECTING, HANDSHAKING ->
                 hasStep ? !handshake.isStepRunning() : socket.isReadable() || buffers.outbound.hasRemaining();
             case CLOSED -> false;
@@ -157,6 +162,9 @@ final class TlsSocket implements Socket {
     }
 
     private int readRecords(RecordCodec recordCodec, ByteBuffer destination) throws IOException {
+        if (isRetired.get()) {
+            throw new SSLException("the CA of this connection's certificate is retired");
+        }
         int startPosition = destination.position();
         boolean isEndOfStream = false;
         int lastReadPosition = -1;

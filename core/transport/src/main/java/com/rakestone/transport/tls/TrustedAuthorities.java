@@ -36,24 +36,28 @@ public final class TrustedAuthorities extends X509ExtendedTrustManager {
     }
 
     private final Path file;
-    private final boolean mayClockBeBehind;
+    private final boolean mayClockBeWrong;
     private final ReloadingFiles<X509ExtendedTrustManager> delegate;
+
+    /** Of the certificate with which this node serves. */
+    private volatile Instant ownExpiryTime = Instant.MAX;
 
     /** It reads {@code file} at the first use. {@code warningHandler} is told of a bad change. */
     public TrustedAuthorities(Path file, Consumer<String> warningHandler) {
         this(file, warningHandler, false);
     }
 
-    private TrustedAuthorities(Path file, Consumer<String> warningHandler, boolean mayClockBeBehind) {
+    private TrustedAuthorities(Path file, Consumer<String> warningHandler, boolean mayClockBeWrong) {
         this.file = file;
-        this.mayClockBeBehind = mayClockBeBehind;
+        this.mayClockBeWrong = mayClockBeWrong;
         delegate = new ReloadingFiles<>(
                 List.of(file), files -> createDelegate(files.get(0).parseCertificates(), null), warningHandler);
     }
 
     /**
      * Returns authorities that also accept a certificate before its start. A power loss can reset a host's clock, and
-     * a group that has rebooted needs all three replicas.
+     * a group that has rebooted needs all three replicas. For that reason they accept an expired one too, but only while
+     * the clock is also beyond the expiry of the node's own.
      */
     public static TrustedAuthorities createForNode(Path file, Consumer<String> warningHandler) {
         return new TrustedAuthorities(file, warningHandler, true);
@@ -128,20 +132,51 @@ public final class TrustedAuthorities extends X509ExtendedTrustManager {
         return new X509Certificate[0];
     }
 
+    void setOwnChain(List<X509Certificate> chain) {
+        ownExpiryTime = getExpiryTime(chain);
+    }
+
     Instant selectValidationTime(List<X509Certificate> chain) {
+        return findSubstituteTime(chain).orElseGet(Instant::now);
+    }
+
+    /** Returns the time at which {@code chain} is checked instead of the clock's. */
+    private Optional<Instant> findSubstituteTime(List<X509Certificate> chain) {
         Instant now = Instant.now();
+        if (!mayClockBeWrong) {
+            return Optional.empty();
+        }
+        if (now.isAfter(ownExpiryTime) && now.isAfter(getExpiryTime(chain))) {
+            return Optional.of(getExpiryTime(chain));
+        }
         return chain.stream()
                 .map(certificate -> certificate.getNotBefore().toInstant())
-                .filter(start -> mayClockBeBehind && start.isAfter(now))
-                .max(Comparator.naturalOrder())
-                .orElse(now);
+                .filter(start -> start.isAfter(now))
+                .max(Comparator.naturalOrder());
+    }
+
+    private static Instant getExpiryTime(List<X509Certificate> chain) {
+        return chain.stream()
+                .map(certificate -> certificate.getNotAfter().toInstant())
+                .min(Comparator.naturalOrder())
+                .orElse(Instant.MAX);
+    }
+
+    /** Returns whether a trusted CA has issued {@code chain}, even if it has expired since. */
+    boolean hasIssuerOf(List<X509Certificate> chain) {
+        try {
+            createDelegate(loadCertificates(), getExpiryTime(chain))
+                    .checkServerTrusted(chain.toArray(X509Certificate[]::new), AUTHENTICATION_TYPE);
+            return true;
+        } catch (CertificateException rejection) {
+            return false;
+        }
     }
 
     private X509ExtendedTrustManager selectDelegate(List<X509Certificate> chain) {
-        Instant time = selectValidationTime(chain);
-        return mayClockBeBehind && time.isAfter(Instant.now())
-                ? createDelegate(loadCertificates(), time)
-                : delegate.loadValue();
+        return findSubstituteTime(chain)
+                .map(time -> createDelegate(loadCertificates(), time))
+                .orElseGet(delegate::loadValue);
     }
 
     private CertificateException explainRejection(X509Certificate[] chain, String host, CertificateException cause) {

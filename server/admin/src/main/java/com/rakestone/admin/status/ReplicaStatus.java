@@ -12,7 +12,7 @@ import java.util.stream.Stream;
  * What one replica reports about itself, in any role and without the journal.
  *
  * @param detail what the replica is waiting for, if anything
- * @param engine empty until the engine has loaded its state
+ * @param engine on the admin port, empty unless the replica is the primary or is caught up
  * @param alarms the alarms of this process; the group's are in {@code engine}
  * @param fixSessionIds the FIX sessions that this process can run, because its file had them at its start
  */
@@ -104,6 +104,12 @@ public record ReplicaStatus(
                         + entry.getValue().map(range -> " supports " + range).orElse(" is unreachable"))
                 .reduce((first, second) -> first + ", " + second)
                 .map(replicas -> "every replica must support version " + version + ", but " + replicas);
+    }
+
+    /** Omits {@code engine} unless it is current: a replica with a past state may lack the revocation of the asking key. */
+    public ReplicaStatus withoutPastState() {
+        return new ReplicaStatus(
+                replicaId, role, epoch, detail, journal, isPrimary() ? engine : findCurrentEngine(), sessions, alarms, replication, fixSessionIds);
     }
 
     public ReplicaStatus withAlarm(String alarm) {

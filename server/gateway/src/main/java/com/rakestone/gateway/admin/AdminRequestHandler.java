@@ -84,7 +84,7 @@ final class AdminRequestHandler {
         }
         CompletableFuture<ReplicaStatus> collection = control.collectStatus();
         var unused = collection.whenComplete((status, failure) -> statusPermits.release());
-        return collection.thenApply(status -> AdminReply.ofStatus(addBootstrapFailure(status)));
+        return collection.thenApply(status -> AdminReply.ofStatus(addBootstrapFailure(status).withoutPastState()));
     }
 
     /** A replica that is not caught up may lack a revocation. {@code action} runs on the admin thread. */

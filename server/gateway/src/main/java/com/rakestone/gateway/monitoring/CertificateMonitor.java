@@ -1,5 +1,8 @@
 package com.rakestone.gateway.monitoring;
 
+import com.rakestone.transport.tls.TlsConfigurationException;
+import com.rakestone.transport.tls.PemFile;
+import com.rakestone.config.FixVenueSettings;
 import com.rakestone.config.CertificateExpiry;
 import com.rakestone.config.NodeTls;
 import com.rakestone.gateway.metrics.MetricSet;
@@ -24,17 +27,26 @@ public final class CertificateMonitor implements AutoCloseable {
     private record Findings(Map<String, X509Certificate> certificatesByKind, List<String> alarms, boolean isRefused) {}
 
     private final NodeTls tls;
+    private final List<FixVenueSettings> fixVenues;
     private final ScheduledExecutorService scheduler =
             Executors.newSingleThreadScheduledExecutor(task -> new Thread(task, "certificate-monitor"));
     private volatile Findings findings = new Findings(Map.of(), List.of(), false);
 
     public CertificateMonitor(NodeTls tls) {
-        this.tls = tls;
+        this(tls, List.of());
     }
 
-    /** Starts no thread in a gateway without a certificate. */
+    /** Also checks the TLS files of {@code fixVenues}. */
+    public CertificateMonitor(NodeTls tls, List<FixVenueSettings> fixVenues) {
+        this.tls = tls;
+        this.fixVenues = fixVenues.stream()
+                .filter(venue -> venue.tlsCaFile().isPresent() || venue.tlsCertificateFile().isPresent())
+                .toList();
+    }
+
+    /** Starts no thread in a gateway without TLS files. */
     void start() {
-        if (tls.findCertificate().isPresent()) {
+        if (tls.findCertificate().isPresent() || !fixVenues.isEmpty()) {
             var unused = scheduler.scheduleWithFixedDelay(
                     () -> checkCertificates(Instant.now()), 0, CHECK_INTERVAL_MS, TimeUnit.MILLISECONDS);
         }
@@ -64,13 +76,34 @@ public final class CertificateMonitor implements AutoCloseable {
     }
 
     void checkCertificates(Instant now) {
-        TlsCertificate certificate = tls.findCertificate().orElseThrow();
+        List<String> alarms = new ArrayList<>(fixVenues.stream()
+                .flatMap(venue -> findFileProblem(venue).stream())
+                .distinct()
+                .toList());
+        findings = tls.findCertificate()
+                .map(certificate -> checkServerCertificate(certificate, now, alarms))
+                .orElseGet(() -> new Findings(Map.of(), List.copyOf(alarms), false));
+    }
+
+    /** A FIX session reads these files only when it connects. */
+    private static Optional<String> findFileProblem(FixVenueSettings venue) {
+        try {
+            venue.tlsCaFile().ifPresent(file -> PemFile.read(file).parseCertificates());
+            venue.tlsCertificateFile()
+                    .ifPresent(file -> TlsCertificate.loadForClient(file, venue.tlsKeyFile().orElseThrow(), warning -> {}));
+            return Optional.empty();
+        } catch (TlsConfigurationException problem) {
+            return Optional.ofNullable(problem.getMessage());
+        }
+    }
+
+    private Findings checkServerCertificate(TlsCertificate certificate, Instant now, List<String> alarms) {
+        certificate.closeRetiredConnections(tls.getAuthorities());
         List<X509Certificate> chain = certificate.loadChain();
         Map<String, X509Certificate> certificatesByKind = new TreeMap<>();
         chain.stream()
                 .min(Comparator.comparing(CertificateMonitor::getExpiryTime))
                 .ifPresent(first -> certificatesByKind.put("server", first));
-        List<String> alarms = new ArrayList<>();
         findAuthority(chain)
                 .ifPresentOrElse(
                         authority -> certificatesByKind.put("ca", authority),
@@ -93,7 +126,7 @@ public final class CertificateMonitor implements AutoCloseable {
                 || certificatesByKind.values().stream()
                         .anyMatch(used -> getExpiryTime(used).isBefore(now)
                                 || used.getNotBefore().toInstant().isAfter(now));
-        findings = new Findings(certificatesByKind, List.copyOf(alarms), isRefused);
+        return new Findings(certificatesByKind, List.copyOf(alarms), isRefused);
     }
 
     /** Only the chain's own CA counts, because a firm's file may list others that have expired. */

@@ -1,5 +1,11 @@
 package com.rakestone.gateway.monitoring;
 
+import java.util.concurrent.CompletionException;
+import java.net.UnknownHostException;
+import java.net.URISyntaxException;
+import java.net.URL;
+import java.net.InetAddress;
+import java.io.IOException;
 import static java.net.HttpURLConnection.HTTP_OK;
 import static java.net.HttpURLConnection.HTTP_UNAUTHORIZED;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
@@ -46,6 +52,10 @@ final class ClusterPoller {
         static final ObjectReader VIEW_READER = VersionedJson.createTolerantReader(ReplicaView.class);
     }
 
+    interface NameResolver {
+        InetAddress resolveName(String host) throws UnknownHostException;
+    }
+
     private final MonitoringOptions options;
     private final Executor formatter;
     private @Nullable HttpClient client;
@@ -79,8 +89,28 @@ final class ClusterPoller {
     }
 
     private CompletableFuture<Response> fetchView(ClusterView.Replica replica, String authorization) {
-        HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(replica.origin() + "/api/replica"))
-                .timeout(REQUEST_TIMEOUT);
+        return resolveUri(URI.create(replica.origin() + "/api/replica"), InetAddress::getByName)
+                .thenCompose(uri -> sendRequest(uri, authorization));
+    }
+
+    /** The HTTP client refuses a host name with an underscore, which only a plaintext address can have. */
+    static CompletableFuture<URI> resolveUri(URI uri, NameResolver resolver) {
+        if (uri.getHost() != null) {
+            return CompletableFuture.completedFuture(uri);
+        }
+        return CompletableFuture.supplyAsync(() -> {
+            try {
+                URL url = uri.toURL();
+                String address = resolver.resolveName(url.getHost()).getHostAddress();
+                return new URI(uri.getScheme(), null, address, url.getPort(), uri.getPath(), null, null);
+            } catch (IOException | URISyntaxException failure) {
+                throw new CompletionException(failure);
+            }
+        });
+    }
+
+    private CompletableFuture<Response> sendRequest(URI uri, String authorization) {
+        HttpRequest.Builder request = HttpRequest.newBuilder(uri).timeout(REQUEST_TIMEOUT);
         if (!authorization.isEmpty()) {
             request.header("Authorization", authorization);
         }

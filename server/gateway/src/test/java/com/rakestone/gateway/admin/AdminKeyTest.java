@@ -18,7 +18,6 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AdminKeyTest {
     private static final Command KILL = new Command.Kill(HaltTarget.FIRM);
@@ -52,9 +51,6 @@ class AdminKeyTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A replica that lacks a revocation gives its status to the revoked key",
-            withExceptions = AssertionError.class)
     void replicaThatMayLackARevocationWithholdsTheGroupsState() {
         AdminReply reply = fixture.connect(Role.ADMIN_VIEW).sendRequest(new AdminRequest.GetStatus());
 

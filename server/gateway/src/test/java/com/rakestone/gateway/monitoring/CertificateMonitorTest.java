@@ -1,5 +1,7 @@
 package com.rakestone.gateway.monitoring;
 
+import com.rakestone.config.NodeTls;
+import com.rakestone.config.FixVenueSettings;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.certificates.CertificateAuthority;
@@ -21,6 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 class CertificateMonitorTest {
     private final Instant issueTime = Instant.now().truncatedTo(ChronoUnit.SECONDS);
     private TlsFiles files;
+    private NodeTls tls;
     private CertificateMonitor monitor;
 
     @BeforeEach
@@ -30,7 +33,8 @@ class CertificateMonitorTest {
                 .addOverrides(List.of("tls=on"))
                 .build(1, directory, () -> Address.ofLoopback(unusedPort.incrementAndGet()));
         files = configuration.getTlsFiles();
-        monitor = new CertificateMonitor(TlsFixture.createTls(configuration, issueTime));
+        tls = TlsFixture.createTls(configuration, issueTime);
+        monitor = new CertificateMonitor(tls);
     }
 
     @Test
@@ -70,6 +74,19 @@ class CertificateMonitorTest {
         assertThat(monitor.isCertificateRefused()).isFalse();
         checkAfterDays(366);
         assertThat(monitor.isCertificateRefused()).isTrue();
+    }
+
+    @Test
+    void unusableCaFileOfAFixVenueIsAlarm() {
+        Path caFile = files.getCaFile().resolveSibling("venue.crt");
+        TextFiles.write(caFile, TextFiles.read(files.getCaFile()));
+        monitor = new CertificateMonitor(
+                tls, List.of(FixVenueSettings.create("VENUE").withOverrides(List.of("tls_ca_file=" + caFile))));
+        assertThat(checkAfterDays(0)).isEmpty();
+
+        TextFiles.write(caFile, "");
+
+        assertThat(checkAfterDays(0)).singleElement().asString().contains(caFile.toString());
     }
 
     private List<String> checkAfterDays(int dayCount) {
