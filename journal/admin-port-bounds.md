@@ -25,4 +25,4 @@ key, unfinished handshakes.
 
 `AdminLimitsTest` leaves 256 MiB of requests unfinished in a JVM with a heap of 64 MiB, and then sends a kill with the same key.
 
-Not bounded by host: a flood of handshakes from the operator's own address evicts the operator's too, if 1,024 connections arrive within it.
+Among the handshakes of one host, [silent ones go first, and then a random one](bugs/flood-evicts-kill.md).

@@ -33,3 +33,7 @@ also among the README's known issues. Not every limit is inherent: a row says so
 | A `--command-id` is reused after 528,384 further commands | Arbitrary IDs cannot be remembered for ever in bounded memory. See [the late retry](bugs/late-command-retry.md). | No; the documented bound |
 | A position load includes some late executions and another change | A file has no execution IDs. See [late executions](bugs/late-execution-after-load.md). | 3, through the wrong position |
 | Two hosts run one replica under one address: a virtual machine is cloned with its memory, or a replica that is forced to join takes the address of a host that still runs | A clone has the original's keys, disk, sync marker and open epoch, so no message tells the two apart. A peer admits one process for each ID, but each copy can reach another peer. It takes an operator's action, and is outside the fault model. | No |
+| A flood that sends bytes from the operator's own address evicts some handshakes of a `kill` | Nothing tells them apart before the authentication. The choice is random, so the client's retries get through. | No |
+| `keys retire-ca` checks only its own directory | It edits one local file, on a host that may be offline, and tells the operator when to copy it. A gateway that gets the file too early raises an alarm, hands over, and keeps its connections. | No |
+| A simulated venue's certificate expires without a warning, and its connections outlive a retired CA | It is a test double, with no status or metrics. `keys issue` lists and renews its certificate. The warning is documented for gateways. | No |
+| An audit of one or two directories that a release before 0.4.0 wrote last can end with uncommitted entries | Those files do not record a commit. The command prints `KNOWN_COMMITTED false`, and is exact with all three. | No |

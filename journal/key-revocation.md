@@ -25,7 +25,7 @@ before the stage knew the logon, and never again. The same held for the removal 
 
 ## Limit
 
-A replica learns a revocation from the journal. One that is cut off or rebuilding still answers that key's status requests until it catches up.
+A replica learns a revocation from the journal. One that is cut off or rebuilding still gives that key its role and indexes until it catches up, but [not the group's state](bugs/status-to-revoked-key.md).
 `RevocationScenarioTest` shows that the key then gets no journaled command and no later state.
 
 `move-replica` and `force-join` exist for a replica without a quorum, which cannot know of a revocation. A revoked `operate` key could send them there.

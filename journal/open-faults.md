@@ -48,7 +48,6 @@ and [missed targets](missed-targets.md) has the speed targets.
 | After `session detach`, the venue's orders get no final event. | `DetachKnownIssueTest.detachedOrderGetsAFinalEventWhenItsVenueCancelsIt` |
 | With 2,000,000 replace IDs of open orders, a cancel that names an evicted one gets `UNKNOWN_ORDER` while the order works. | `OpenCommandIssuesTest.cancelFindsItsOrderByAnEvictedId` |
 | By default, an acked order that cannot be sent within 3 s is canceled, and never reaches its venue. | `OpenAdmissionIssuesTest.ackedOrderIsSentAfterAnOutageOfFourSeconds` |
-| With fewer than three replicas' files, the audit commands can include acks that were never committed. | `ArchiveSelectionTest.singleReplicaOmitsAckThatWasNeverCommitted` |
 | `status` and the metrics do not show a limit change that one group lacks; `preflight` and `limits show` do. | `PartialCommandScenarioTest.statusShowsAChangeThatOneGroupLacks` |
 | The Java client's `close` sends queued orders after an exception, unless `discardUnsentOrders` was called. | `DiscardTest.closeAfterAnExceptionSendsNoQueuedOrder` |
 | Most denials of shed orders are in no replay. After 1,024 shed ranges in a day, unused IDs between them are denied. | `ShedDenialEventsTest.everyShedOrderHasASequencedDenial`, `ShedRunTest.unusedIdBetweenMergedRangesIsAcked` |
@@ -68,15 +67,6 @@ and [missed targets](missed-targets.md) has the speed targets.
 | Until version 4 is active, a limit cut over about 900,000 shared positions exhausts the home group's default heap, also at every restart. | `SharedMemoryBoundsTest.version3RefusesSharedPositionsBeyondTheHeapEstimate` |
 | A cancel-all, and the requests behind it, wait without a limit for a slow ID lookup. | `RetryFilterTest.cancelAllWaitsUnderOneSecondForTheLookupOfARetry` |
 | `config apply` with about 240,000 permissions, or `session detach` with about 640,000 orders, can cause a takeover. | `LargeTopologyTest.lastEntryOfATopologyVisitsFewPermissions`, `DetachKnownIssueTest.detachTakesBoundedSteps` |
-| A gateway does not start while its clock is beyond its certificate's expiry. | `TlsCertificateTest.nodeWhoseClockIsAheadStarts` |
-
-## Security
-
-| Fault | Test |
-|---|---|
-| A flood of connections from the operator's own address can evict the handshake of a `kill`. | `AcceptorTest.handshakeOutlastsAFloodFromItsOwnHost` |
-| A partitioned or rebuilding replica gives its status to a revoked key. | `AdminKeyTest.replicaThatMayLackARevocationWithholdsTheGroupsState` |
-| A connection outlives the retirement of its CA, until the server restarts. | `TlsCertificateTest.connectionEndsWhenItsCaIsRetired` |
 
 ## Without a test yet
 
@@ -116,10 +106,7 @@ Clients:
 
 Storage and certificates:
 
-- Archives name no group. `journal verify` cannot tell zeroed last blocks after the latest snapshot from unwritten ones.
 - The heap estimate omits detached orders, carried exposure, held requests and shed ranges.
-- `keys retire-ca` checks only its own directory. A simulated venue's expiry, and a `tls_ca_file` that cannot be reloaded, raise no alarm.
-- Without TLS, `/api/status` cannot poll a host name with an underscore.
 
 ## Waits over one second that are not reproduced
 

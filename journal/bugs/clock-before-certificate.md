@@ -9,6 +9,6 @@
 **Fix:** A gateway accepts a certificate before its start: its own when it starts, and its peers'. It raises an alarm, and prefers not to
 lead. Clients, FIX sessions and replaced files are checked as before.
 
-**Cost:** A future-dated certificate of a trusted CA is valid early between gateways. A clock beyond the expiry still keeps a gateway out.
+**Cost:** A future-dated certificate of a trusted CA is valid early between gateways.
 
 **Test:** `TlsCertificateTest.nodesWhoseClocksAreBehindStartAndConnect`.

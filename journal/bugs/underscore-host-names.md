@@ -8,6 +8,6 @@
 
 **Fix:** The configuration refuses it for an address that uses TLS.
 
-**Cost:** Without TLS the name stays valid, and `/api/status` still cannot poll it.
+**Cost:** None. Without TLS the name stays valid. The JDK's HTTP client refuses it too, so `/api/status` resolves it first.
 
-**Test:** `NodeTlsTest.hostNameWithAnUnderscoreIsRefusedOnlyWithTls`.
+**Test:** `NodeTlsTest.hostNameWithAnUnderscoreIsRefusedOnlyWithTls` and `ClusterPollerTest`.

@@ -58,6 +58,18 @@
     <field name="checksum" id="1" type="int32" description="CRC32C of the rest of this record"/>
     <field name="values" id="2" type="StoredVoterAddressValues"/>
   </sbe:message>
+  <sbe:message name="CommitPosition" id="242" description="The file commit.position">
+    <field name="checksum" id="1" type="int32" description="CRC32C of the rest of this record"/>
+    <field name="epoch" id="2" type="int64"/>
+    <field name="lastIndex" id="3" type="int64"/>
+  </sbe:message>
+  <sbe:message name="ArchiveOwner" id="243" description="A skippable LZ4 frame that ends an archive. Builds before 0.4.0 omit it, and ignore it.">
+    <field name="frameMagic" id="1" type="int32"/>
+    <field name="contentLength" id="2" type="int32"/>
+    <field name="checksum" id="3" type="int32" description="CRC32C of the rest of this record"/>
+    <field name="clusterId" id="4" type="int64"/>
+    <field name="groupId" id="5" type="int32"/>
+  </sbe:message>
   <sbe:message name="SnapshotManifest" id="5" description="Followed by derivedFileCount SnapshotManifestFile records">
     <field name="checksum" id="1" type="int32" description="CRC32C of the rest of the manifest"/>
     <field name="formatVersion" id="2" type="int32"/>

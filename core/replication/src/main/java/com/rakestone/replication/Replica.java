@@ -19,6 +19,7 @@ import com.rakestone.replication.peer.TimeoutClock;
 import com.rakestone.replication.recovery.ForceJoin;
 import com.rakestone.replication.recovery.MemberRegistry;
 import com.rakestone.replication.recovery.RecoveringRole;
+import com.rakestone.storage.LogPosition;
 import com.rakestone.storage.journal.ArchiveProgress;
 import com.rakestone.transport.Connection;
 import com.rakestone.transport.CredentialSource;
@@ -201,6 +202,13 @@ public final class Replica implements AutoCloseable {
      */
     public void reportStateDigest(long index, long digest) {
         log.digests.onLocalDigest(index, digest);
+    }
+
+    /** Returns the last position that is both committed and synced here, or {@link LogPosition#NONE} if it is pruned. */
+    public LogPosition getSyncedCommitPosition() {
+        long index = Math.min(log.applier.getCommitIndex(), log.journal.getSyncedIndex());
+        long epoch = log.journal.getEpochAt(index);
+        return epoch > 0 ? new LogPosition(epoch, index) : LogPosition.NONE;
     }
 
     /** Returns the smallest heap that a peer last reported, or {@link Long#MAX_VALUE}. Any thread may call it. */

@@ -104,7 +104,8 @@ public final class Acceptor implements AutoCloseable {
     private void evictHandshake() {
         List<AcceptorHandshake> candidates = Collections.max(
                 handshakes.stream()
-                        .collect(Collectors.groupingBy(handshake -> handshake.remoteHost, LinkedHashMap::new, Collectors.toList()))
+                        .collect(Collectors.groupingBy(
+                                handshake -> handshake.remoteHost, LinkedHashMap::new, Collectors.toList()))
                         .values(),
                 Comparator.comparingInt(List::size));
         // The newest ones have had no time to send anything.

@@ -5,16 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.rakestone.audit.replay.GroupJournal;
 import com.rakestone.audit.replay.ReplicaJournal;
 import com.rakestone.protocol.TradingDays;
+import com.rakestone.storage.LogPosition;
 import com.rakestone.storage.disk.Disk;
 import com.rakestone.storage.journal.JournalBackup;
+import com.rakestone.storage.journal.OfflineJournalReader;
 import com.rakestone.storage.memory.MemoryDisk;
+import com.rakestone.storage.metadata.CommitPositionFile;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which files a replay reads where they disagree, or where no replica has them all. */
 class ArchiveSelectionTest {
@@ -56,13 +58,37 @@ class ArchiveSelectionTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "One replica's files do not tell which of its last entries are committed",
-            withExceptions = AssertionError.class)
     void singleReplicaOmitsAckThatWasNeverCommitted() {
         journal.addNewOrder(1, 1);
+        ReplicaJournal replica = journal.writeReplica(1);
 
-        assertThat(exportReplica(journal.writeReplica(1))).doesNotContain(",EVENT,ACKED,");
+        recordCommit(replica, journal.getLastIndex() - 1);
+        assertThat(exportReplica(replica)).doesNotContain(",EVENT,ACKED,");
+
+        recordCommit(replica, journal.getLastIndex());
+        assertThat(exportReplica(replica)).contains(",EVENT,ACKED,");
+    }
+
+    @Test
+    void twoReplicasEndAtTheLastEntryThatEitherShowsToBeCommitted() {
+        journal.addNewOrder(1, 1);
+        ReplicaJournal shorter = journal.writeReplica(1);
+        long sharedIndex = journal.getLastIndex();
+        journal.addNewOrder(2, 1);
+        ReplicaJournal longer = journal.writeReplica(1);
+        recordCommit(longer, 1);
+
+        GroupJournal group = new GroupJournal(1, List.of(shorter, longer));
+
+        assertThat(group.getLastIndex()).isEqualTo(sharedIndex);
+        assertThat(group.getOmittedEntryCount()).isOne();
+    }
+
+    private static void recordCommit(ReplicaJournal replica, long index) {
+        long epoch = OfflineJournalReader.read(replica.disk(), replica.disk(), index, batch -> false)
+                .last()
+                .epoch();
+        new CommitPositionFile(replica.disk()).writePosition(new LogPosition(epoch, index));
     }
 
     private void archiveRange(JournalScript script, long firstIndex, long lastIndex) {

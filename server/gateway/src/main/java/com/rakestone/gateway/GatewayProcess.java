@@ -1,9 +1,11 @@
 package com.rakestone.gateway;
 
 import com.rakestone.config.ClusterConfiguration;
+import com.rakestone.config.FixVenueSettings;
 import com.rakestone.config.GatewaySettings;
 import com.rakestone.config.KeyDirectory;
 import com.rakestone.config.NodeTls;
+import com.rakestone.config.VenueConfiguration;
 import com.rakestone.engine.table.KeyedTable;
 import com.rakestone.gateway.admin.InitialData;
 import com.rakestone.gateway.monitoring.CertificateMonitor;
@@ -17,6 +19,7 @@ import com.rakestone.storage.metadata.SyncMarker;
 import com.rakestone.transport.boringssl.BoringSsl;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -43,6 +46,7 @@ public final class GatewayProcess implements AutoCloseable {
     private final Gateway gateway;
     private final GatewayThreads threads;
     private final MonitoringServer monitoring;
+    private final CommitPositionRecorder commitPositions;
 
     /** Completes with the exception that stopped a stage, or empty after {@link #close}. */
     private final CompletableFuture<Optional<Throwable>> termination = new CompletableFuture<>();
@@ -50,8 +54,9 @@ public final class GatewayProcess implements AutoCloseable {
     private @Nullable Watchdog watchdog;
     private boolean isClosed;
 
-    private GatewayProcess(Gateway gateway, GatewayThreads threads, MonitoringServer monitoring) {
+    private GatewayProcess(Gateway gateway, GatewayThreads threads, MonitoringServer monitoring, Disk disk) {
         this.gateway = gateway;
+        commitPositions = new CommitPositionRecorder(disk, () -> gateway.callReplica(Replica::getSyncedCommitPosition));
         this.monitoring = monitoring;
         this.threads = threads;
     }
@@ -76,20 +81,19 @@ public final class GatewayProcess implements AutoCloseable {
                 BoringSsl.PROVIDER,
                 LOG::warn);
         GatewayThreads threads = new GatewayThreads(identity, tls);
-        CertificateMonitor certificates = new CertificateMonitor(tls);
+        CertificateMonitor certificates = new CertificateMonitor(tls, listFixVenues(configuration, groupId));
         Gateway gateway = null;
         MonitoringServer monitoring = null;
         try {
-            gateway = Gateway.open(
-                    identity,
-                    GatewayOptions.create(identity),
-                    openEnvironment(identity, threads, venueProtocols, certificates));
+            GatewayEnvironment environment = openEnvironment(identity, threads, venueProtocols, certificates);
+            gateway = Gateway.open(identity, GatewayOptions.create(identity), environment);
             monitoring =
                     MonitoringServer.bindPort(gateway.createMonitoringOptions(LIVENESS_TIMEOUT, tls, certificates));
-            GatewayProcess process = new GatewayProcess(gateway, threads, monitoring);
+            GatewayProcess process = new GatewayProcess(gateway, threads, monitoring, environment.disk());
             threads.start(gateway.getAgents(), gateway.getChannels(), process::onStageFailure);
             // Last, so that loading its classes does not delay a restarted replica's recovery.
             monitoring.startServing();
+            process.commitPositions.start();
             if (configuration.hasWatchdog(groupId)) {
                 process.startWatchdog(Duration.ofMillis(configuration.gateway().watchdogTimeoutMs()));
             }
@@ -149,7 +153,12 @@ public final class GatewayProcess implements AutoCloseable {
             leaveGroup();
         }
         CloseHelper.closeAll(
-                failure -> LOG.warn("A resource failed to close", failure), watchdog, threads, gateway, monitoring);
+                failure -> LOG.warn("A resource failed to close", failure),
+                watchdog,
+                commitPositions,
+                threads,
+                gateway,
+                monitoring);
         termination.complete(Optional.empty());
     }
 
@@ -200,6 +209,14 @@ public final class GatewayProcess implements AutoCloseable {
     private boolean callReplica(Function<Replica, Boolean> call, long deadlineNs)
             throws InterruptedException, ExecutionException, TimeoutException {
         return gateway.callReplica(call).get(deadlineNs - System.nanoTime(), TimeUnit.NANOSECONDS);
+    }
+
+    private static List<FixVenueSettings> listFixVenues(ClusterConfiguration configuration, int groupId) {
+        return configuration.getSessionsOfGroup(groupId).stream()
+                .map(session -> configuration.getVenue(session.venue()))
+                .filter(VenueConfiguration::isFix)
+                .map(VenueConfiguration::getFix)
+                .toList();
     }
 
     private static GatewayIdentity loadIdentity(ClusterConfiguration configuration, int groupId, int replicaId) {

@@ -1,6 +1,5 @@
 package com.rakestone.transport;
 
-import java.nio.ByteBuffer;
 import static com.rakestone.transport.ConnectionPair.CLUSTER_ID;
 import static com.rakestone.transport.ConnectionPair.SECRET;
 import static com.rakestone.transport.ConnectionPair.STRATEGY;
@@ -9,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.rakestone.transport.memory.MemoryNetwork;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;

@@ -140,7 +140,9 @@ rA==
         Pair oldPair = fixture.connect(fixture.createClient(BoringSsl.PROVIDER));
         writeFile(fixture.caFile, OTHER_AUTHORITY.formatPem().certificate());
         certificate.closeRetiredConnections(authorities);
-        assertThat(pollAndCheckOpen(oldPair.accepted())).as("open without a new certificate").isTrue();
+        assertThat(pollAndCheckOpen(oldPair.accepted()))
+                .as("open without a new certificate")
+                .isTrue();
         fixture.writePair(OTHER_AUTHORITY.issueCertificate("server", List.of(HOST), NOW));
         var unused = certificate.loadChain();
         Pair newPair = fixture.connect(fixture.createClient(BoringSsl.PROVIDER));

@@ -40,7 +40,7 @@ final class ArchiveAgent implements Agent, AutoCloseable {
         this.diskSpace = diskSpace;
         this.streamingArchiver = streamingArchiver;
         progress = context.segments().archiveProgress;
-        archiver = new SegmentArchiver(context.disk(), context.environment().archiveDisk());
+        archiver = new SegmentArchiver(context);
         clock = context.environment().clock();
         rateLimiter = new IoRateLimiter(clock, MIN_ARCHIVE_BYTES_PER_SECOND);
         sampleTimeNs = clock.nanoTime();
@@ -143,8 +143,7 @@ final class ArchiveAgent implements Agent, AutoCloseable {
     private boolean tryRepairGap() {
         Segment segment = archiver.getSegment();
         String copyName = streamingArchiver.finishPendingFile(segment.getNumber());
-        try (ArchiveRepair repair =
-                new ArchiveRepair(context.disk(), context.environment().archiveDisk())) {
+        try (ArchiveRepair repair = new ArchiveRepair(context)) {
             return copyName != null
                     && repair.tryArchiveCopy(segment, copyName, archiver.getFirstIndex(), archiver.getLastIndex());
         }

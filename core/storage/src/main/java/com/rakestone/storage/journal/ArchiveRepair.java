@@ -15,10 +15,10 @@ final class ArchiveRepair implements AutoCloseable {
     private long firstEpoch;
     private long nextIndex;
 
-    ArchiveRepair(Disk disk, Disk archiveDisk) {
-        this.disk = disk;
-        this.archiveDisk = archiveDisk;
-        writer = new ArchiveWriter(archiveDisk);
+    ArchiveRepair(JournalContext context) {
+        disk = context.disk();
+        archiveDisk = context.environment().archiveDisk();
+        writer = context.createArchiveWriter();
     }
 
     /** Returns whether {@code copyName} holds the whole range, which then has a durable archive. */

@@ -67,6 +67,16 @@ record ArchiveSource(Disk disk, String name, long firstIndex, long lastIndex, lo
 
     @Override
     public boolean readBatches(long fromIndex, Predicate<Batch> handler, Consumer<String> damageHandler) {
+        readFile(handler, damageHandler, false);
+        return true;
+    }
+
+    @Override
+    public void verifyFile(long fromIndex, Consumer<String> damageHandler) {
+        readFile(batch -> true, damageHandler, true);
+    }
+
+    private void readFile(Predicate<Batch> handler, Consumer<String> damageHandler, boolean checksOwner) {
         ExpandableArrayBuffer buffer = new ExpandableArrayBuffer();
         Batch batch = new Batch();
         long nextIndex = firstIndex;
@@ -83,16 +93,18 @@ record ArchiveSource(Disk disk, String name, long firstIndex, long lastIndex, lo
                 }
                 nextIndex = batch.getLastIndex() + 1;
                 if (!handler.test(batch)) {
-                    return true;
+                    return;
                 }
             } while (nextIndex <= lastIndex);
             if (input.read() >= 0) {
                 throw new IOException("it continues after the last index of its name");
             }
+            if (checksOwner && file.read() >= 0 && ArchiveOwner.findInArchive(disk, name) == null) {
+                throw new IOException("its last frame names no group");
+            }
         } catch (IOException e) {
             damageHandler.accept("%s is damaged after index %d: %s".formatted(name, nextIndex - 1, e.getMessage()));
         }
-        return true;
     }
 
     private static boolean readBatch(InputStream input, ExpandableArrayBuffer buffer, Batch batch) throws IOException {

@@ -5,6 +5,7 @@ import com.rakestone.storage.disk.Disk;
 import com.rakestone.storage.disk.DiskOutputStream;
 import com.rakestone.storage.disk.IoCalls;
 import com.rakestone.storage.disk.StorageException;
+import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
@@ -21,13 +22,16 @@ final class ArchiveWriter implements AutoCloseable {
     private static final long UNKNOWN_CONTENT_LENGTH = -1;
 
     private final Disk disk;
+    private final byte[] ownerFrame;
     private final ByteBuffer chunk;
     private final ExpandableArrayBuffer batchBytes = new ExpandableArrayBuffer();
     private @Nullable OpenArchive archive;
 
     private record OpenArchive(DiskOutputStream file, OutputStream compressor) {}
 
-    ArchiveWriter(Disk disk) {
+    /** With a null {@code owner}, the archives name none. */
+    ArchiveWriter(Disk disk, @Nullable ArchiveOwner owner) {
+        ownerFrame = owner == null ? new byte[0] : owner.encodeFrame();
         this.disk = disk;
         chunk = disk.allocateBuffer(disk.getChunkLength());
     }
@@ -58,7 +62,7 @@ final class ArchiveWriter implements AutoCloseable {
         return new OpenArchive(
                 file,
                 new LZ4FrameOutputStream(
-                        file,
+                        new OwnerAppender(file),
                         LZ4FrameOutputStream.BLOCKSIZE.SIZE_64KB,
                         UNKNOWN_CONTENT_LENGTH,
                         LZ4Factory.fastestInstance().fastCompressor(),
@@ -91,6 +95,24 @@ final class ArchiveWriter implements AutoCloseable {
     public void close() {
         if (archive != null) {
             archive.file().abort();
+        }
+    }
+
+    /** Ends the file with the owner's frame when the compressor closes it. */
+    private final class OwnerAppender extends FilterOutputStream {
+        OwnerAppender(OutputStream file) {
+            super(file);
+        }
+
+        @Override
+        public void write(byte[] bytes, int offset, int length) throws IOException {
+            out.write(bytes, offset, length);
+        }
+
+        @Override
+        public void close() throws IOException {
+            out.write(ownerFrame);
+            out.close();
         }
     }
 }

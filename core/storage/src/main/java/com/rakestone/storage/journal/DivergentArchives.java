@@ -40,7 +40,7 @@ final class DivergentArchives {
                                 && first.wallClockNs() < current.wallClockNs() - CLOCK_TOLERANCE_NS);
     }
 
-    private static BatchSource unwrapSource(BatchSource source) {
+    static BatchSource unwrapSource(BatchSource source) {
         return source instanceof SupersededSource superseded ? superseded.source() : source;
     }
 

@@ -38,7 +38,7 @@ public final class JournalBackup implements JournalVisitor {
 
     /** Archives the batches from the one that contains {@code fromIndex}. A gap starts another archive. Returns the entry count. */
     public static long archiveRange(Disk disk, Disk archiveDisk, long fromIndex, long lastIndex, Disk target) {
-        try (ArchiveWriter writer = new ArchiveWriter(target)) {
+        try (ArchiveWriter writer = new ArchiveWriter(target, ArchiveOwner.findInSegments(SegmentListing.read(disk)))) {
             JournalBackup backup = new JournalBackup(writer, lastIndex);
             OfflineJournalReader.read(disk, archiveDisk, fromIndex, backup);
             backup.finishArchive();

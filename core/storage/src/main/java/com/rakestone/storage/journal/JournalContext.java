@@ -14,6 +14,10 @@ record JournalContext(
         StorageOptions options,
         SegmentCatalog segments,
         SnapshotStore snapshots) {
+    ArchiveWriter createArchiveWriter() {
+        return new ArchiveWriter(environment.archiveDisk(), ArchiveOwner.fromIdentity(identity));
+    }
+
     Disk disk() {
         return environment.disk();
     }

@@ -2,12 +2,14 @@ package com.rakestone.storage.journal;
 
 import com.rakestone.storage.LogPosition;
 import com.rakestone.storage.disk.Disk;
+import com.rakestone.storage.disk.StorageException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads and verifies the archives and segments of a replica in index order, continuing after damage. It never writes
@@ -20,6 +22,10 @@ public final class OfflineJournalReader {
     private final DivergentArchives divergentArchives = new DivergentArchives();
     private final JournalVisitor visitor;
     private final Set<String> problems = new LinkedHashSet<>();
+
+    /** That of the segments, or else of the first archive that names one. */
+    private @Nullable ArchiveOwner owner;
+
     private long nextIndex;
     private long firstIndex;
     private long lastEpoch;
@@ -75,6 +81,7 @@ public final class OfflineJournalReader {
     private List<BatchSource> listSources() {
         // Segments are listed first: one that is pruned in between is then among the archives.
         SegmentListing listing = SegmentListing.read(disk);
+        owner = ArchiveOwner.findInSegments(listing);
         listing.damagedNumbers()
                 .forEach(number -> problems.add(SegmentNames.getName(number) + " has a damaged header"));
         List<BatchSource> sources = new ArrayList<>();
@@ -89,6 +96,10 @@ public final class OfflineJournalReader {
         for (int i = 0; i < sources.size() && !isStopped; i++) {
             BatchSource source = sources.get(i);
             if (source.getLastIndex() >= nextIndex
+                    && DivergentArchives.unwrapSource(source) instanceof ArchiveSource archive) {
+                requireOwner(archive);
+            }
+            if (source.getLastIndex() >= nextIndex
                     && !divergentArchives.isLost(source, sources)
                     && !source.readBatches(nextIndex, this::visitBatch, problems::add)) {
                 return false;
@@ -96,6 +107,16 @@ public final class OfflineJournalReader {
             visitor.onProgress(i + 1, sources.size());
         }
         return true;
+    }
+
+    private void requireOwner(ArchiveSource archive) {
+        ArchiveOwner archiveOwner = ArchiveOwner.findInArchive(archive.disk(), archive.name());
+        if (owner == null) {
+            owner = archiveOwner;
+        } else if (archiveOwner != null && !archiveOwner.equals(owner)) {
+            throw new StorageException(
+                    "%s/%s belongs to %s; expected %s".formatted(archive.disk(), archive.name(), archiveOwner, owner));
+        }
     }
 
     private boolean visitBatch(Batch batch) {

@@ -1,6 +1,5 @@
 package com.rakestone.storage.journal;
 
-import com.rakestone.storage.disk.Disk;
 import java.util.Objects;
 import org.agrona.CloseHelper;
 import org.jspecify.annotations.Nullable;
@@ -24,9 +23,9 @@ final class SegmentArchiver implements AutoCloseable {
     private boolean isActive;
     private boolean hasGap;
 
-    SegmentArchiver(Disk disk, Disk archiveDisk) {
-        reader = new SegmentReader(disk);
-        writer = new ArchiveWriter(archiveDisk);
+    SegmentArchiver(JournalContext context) {
+        reader = new SegmentReader(context.disk());
+        writer = context.createArchiveWriter();
     }
 
     void start(Segment segment, long firstIndex, long lastIndex) {

@@ -60,7 +60,7 @@ final class StreamingArchiver implements Agent, AutoCloseable {
         isEnabled = !options.areArchivesDiscarded();
         this.ring = ring;
         follower = new RingFollower(ring, options.getMaxBatchLength());
-        writer = new ArchiveWriter(disk);
+        writer = context.createArchiveWriter();
     }
 
     /** Writer thread: the batches from {@code ringPosition} on, which are not released yet, are in segment {@code number}. */

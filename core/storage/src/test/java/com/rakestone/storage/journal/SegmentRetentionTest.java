@@ -1,8 +1,11 @@
 package com.rakestone.storage.journal;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.rakestone.storage.LogPosition;
+import com.rakestone.storage.ReplicaIdentity;
+import com.rakestone.storage.Storage;
 import com.rakestone.storage.StorageFixture;
 import com.rakestone.storage.StorageOptions;
 import com.rakestone.storage.TestBatch;
@@ -161,6 +164,16 @@ class SegmentRetentionTest {
         appendAndSnapshot(1);
 
         assertThat(fixture.readOffline(new ArrayList<>()).problems()).containsExactly("Indexes 21 to 22 are missing");
+    }
+
+    @Test
+    void archivesOfAnotherGroupAreRefused() {
+        appendAndSnapshot(2);
+        MemoryDisk otherDisk = new MemoryDisk();
+        Storage.format(otherDisk, new ReplicaIdentity(StorageFixture.IDENTITY.clusterId(), 7, 0), options);
+
+        assertThatThrownBy(() -> OfflineJournalReader.read(otherDisk, archiveDisk, 1, batch -> true))
+                .hasMessageContainingAll(ArchiveSource.getName(1, 62, 0), "group 1; expected", "group 7");
     }
 
     @Test

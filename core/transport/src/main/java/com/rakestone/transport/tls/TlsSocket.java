@@ -1,6 +1,5 @@
 package com.rakestone.transport.tls;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import com.rakestone.protocol.sbe.RefusalReason;
 import com.rakestone.transport.Connection;
 import com.rakestone.transport.Poller;
@@ -8,6 +7,7 @@ import com.rakestone.transport.Socket;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
@@ -51,7 +51,12 @@ final class TlsSocket implements Socket {
     private boolean hasStep;
 
     /** Once {@code isRetired} is set, an encrypted connection fails at its next read. */
-    TlsSocket(Socket socket, Role role, Supplier<SSLEngine> engineFactory, TlsProvider provider, AtomicBoolean isRetired) {
+    TlsSocket(
+            Socket socket,
+            Role role,
+            Supplier<SSLEngine> engineFactory,
+            TlsProvider provider,
+            AtomicBoolean isRetired) {
         this.isRetired = isRetired;
         this.socket = socket;
         this.role = role;

@@ -109,7 +109,16 @@ public record ReplicaStatus(
     /** Omits {@code engine} unless it is current: a replica with a past state may lack the revocation of the asking key. */
     public ReplicaStatus withoutPastState() {
         return new ReplicaStatus(
-                replicaId, role, epoch, detail, journal, isPrimary() ? engine : findCurrentEngine(), sessions, alarms, replication, fixSessionIds);
+                replicaId,
+                role,
+                epoch,
+                detail,
+                journal,
+                isPrimary() ? engine : findCurrentEngine(),
+                sessions,
+                alarms,
+                replication,
+                fixSessionIds);
     }
 
     public ReplicaStatus withAlarm(String alarm) {

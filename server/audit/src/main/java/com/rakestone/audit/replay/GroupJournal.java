@@ -12,12 +12,14 @@ import com.rakestone.storage.journal.JournalVisitor;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 
 /**
  * A group's journal, assembled from its replicas' files. Its end is fixed at construction: with all three replicas, at
- * the last entry that two of them hold; with fewer, at the highest position, which may be uncommitted.
+ * the last entry that two of them hold; with fewer, at the last one that they show to be committed. Without a
+ * replica's record of that, it ends at the highest position, which may be uncommitted.
  */
 public final class GroupJournal {
     public static final int UNKNOWN_GROUP = 0;
@@ -44,6 +46,7 @@ public final class GroupJournal {
     private final List<String> tailProblems;
     private final boolean isCommitted;
     private final long lastIndex;
+    private final long omittedEntryCount;
     private final long generation;
 
     public GroupJournal(int groupId, List<ReplicaJournal> replicas) {
@@ -68,12 +71,29 @@ public final class GroupJournal {
         List<Tail> intactTails = tails.stream()
                 .filter(tail -> tail.summary().problems().isEmpty())
                 .toList();
-        isCommitted = intactTails.size() == GroupConfiguration.REPLICA_COUNT;
-        lastIndex = sources.get(isCommitted ? 1 : 0).lastIndex();
+        boolean hasEveryReplica = intactTails.size() == GroupConfiguration.REPLICA_COUNT;
+        OptionalLong commitIndex =
+                hasEveryReplica ? OptionalLong.of(sources.get(1).lastIndex()) : findCommitIndex();
+        isCommitted = commitIndex.isPresent();
+        lastIndex = commitIndex.orElse(sources.get(0).lastIndex());
+        omittedEntryCount = hasEveryReplica ? 0 : sources.get(0).lastIndex() - lastIndex;
         // The damage can hide later entries, unless a quorum is intact or an intact replica ends at the same position.
         boolean isEndConfirmed = intactTails.size() > 1
                 || intactTails.stream().anyMatch(tail -> tail.getPosition().equals(highest.getPosition()));
         tailProblems = isEndConfirmed ? List.of() : highest.summary().problems();
+    }
+
+    private OptionalLong findCommitIndex() {
+        long sharedIndex = sources.size() > 1 ? sources.get(1).lastIndex() : 0;
+        return sources.stream()
+                .flatMapToLong(source -> source.replica().findCommitIndex(source.lastIndex()).stream())
+                .map(index -> Math.max(index, sharedIndex))
+                .max();
+    }
+
+    /** Returns how many entries after {@link #getLastIndex} only the missing replicas could show to be committed. */
+    public long getOmittedEntryCount() {
+        return omittedEntryCount;
     }
 
     public int getGroupId() {

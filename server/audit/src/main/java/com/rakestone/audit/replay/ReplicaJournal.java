@@ -1,14 +1,22 @@
 package com.rakestone.audit.replay;
 
+import com.rakestone.storage.LogPosition;
 import com.rakestone.storage.disk.Disk;
 import com.rakestone.storage.journal.JournalSummary;
 import com.rakestone.storage.journal.JournalVisitor;
 import com.rakestone.storage.journal.OfflineJournalReader;
+import com.rakestone.storage.metadata.CommitPositionFile;
 import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 
 /** The segments and archives of one replica, which may be running. {@code archiveDisks} may include other replicas' archives. */
 public record ReplicaJournal(Disk disk, List<Disk> archiveDisks) {
     private static final long ABSENT = 0;
+    private static final long POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(50);
+    private static final int MAX_POLL_COUNT = 10;
 
     public ReplicaJournal(Disk disk, Disk archiveDisk) {
         this(disk, List.of(archiveDisk));
@@ -20,6 +28,30 @@ public record ReplicaJournal(Disk disk, List<Disk> archiveDisks) {
 
     JournalSummary readLastFile() {
         return OfflineJournalReader.readLastFile(disk, archiveDisks);
+    }
+
+    /**
+     * Returns the index through which the replica has recorded that its journal, which ends at {@code lastIndex}, is
+     * committed; nothing if it has no such record. It waits for a running replica's next record.
+     */
+    OptionalLong findCommitIndex(long lastIndex) {
+        CommitPositionFile file = new CommitPositionFile(disk);
+        Optional<LogPosition> position = file.readPosition();
+        for (int pollCount = 0;
+                pollCount < MAX_POLL_COUNT
+                        && position.isPresent()
+                        && position.get().index() < lastIndex;
+                pollCount++) {
+            LockSupport.parkNanos(POLL_INTERVAL_NS);
+            position = file.readPosition().map(Optional::of).orElse(position);
+        }
+        return position.filter(this::containsPosition).stream()
+                .mapToLong(committed -> Math.min(committed.index(), lastIndex))
+                .findFirst();
+    }
+
+    private boolean containsPosition(LogPosition position) {
+        return findEpoch(position.index()) == position.epoch();
     }
 
     /**

@@ -5,6 +5,7 @@ import com.rakestone.cli.ExitCodes;
 import com.rakestone.cli.Report;
 import com.rakestone.cli.ReportingCommand;
 import com.rakestone.config.InvalidInputException;
+import com.rakestone.storage.LogPosition;
 import com.rakestone.storage.Storage;
 import com.rakestone.storage.disk.StorageException;
 import com.rakestone.storage.journal.Batch;
@@ -12,6 +13,7 @@ import com.rakestone.storage.journal.JournalSummary;
 import com.rakestone.storage.journal.JournalVerifier;
 import com.rakestone.storage.journal.JournalVisitor;
 import com.rakestone.storage.journal.OfflineJournalReader;
+import com.rakestone.storage.metadata.CommitPositionFile;
 import com.rakestone.storage.snapshot.SnapshotFiles;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -60,6 +62,10 @@ public final class JournalCommand {
         @Override
         protected int buildReport(Report report) {
             long snapshotIndex = findSnapshotIndex();
+            long commitIndex = new CommitPositionFile(data.openDataDisk())
+                    .readPosition()
+                    .map(LogPosition::index)
+                    .orElse(0L);
             JournalSummary summary =
                     OfflineJournalReader.read(data.openDataDisk(), data.openArchiveDisk(), firstIndex, this);
             if (summary.entryCount() == 0 && summary.problems().isEmpty() && !Storage.hasData(data.openDataDisk())) {
@@ -75,6 +81,9 @@ public final class JournalCommand {
             if (summary.entryCount() > 0 && summary.last().index() < snapshotIndex) {
                 problems.add("Indexes %d to %d, which the snapshot covers, are missing"
                         .formatted(summary.last().index() + 1, snapshotIndex));
+            } else if (summary.entryCount() > 0 && summary.last().index() < commitIndex) {
+                problems.add("Indexes %d to %d, which the replica had synced, are missing"
+                        .formatted(summary.last().index() + 1, commitIndex));
             }
             report.addValue("intact", problems.isEmpty());
             report.addValue("problems", List.copyOf(problems));

@@ -78,6 +78,12 @@ abstract class ReplayCommand extends ReportingCommand implements ReplayOptions.P
                 journal.getLastIndex(),
                 journal.isCommitted(),
                 dayCompletions.getOrDefault(journal, false)));
+        journals.stream()
+                .filter(journal -> journal.getOmittedEntryCount() > 0)
+                .forEach(journal -> getErrorOutput()
+                        .println("warning: the last " + journal.getOmittedEntryCount() + " entries of "
+                                + journal.describeJournal()
+                                + " are omitted; only the other replicas' files can show whether they are committed"));
     }
 
     static Optional<Long> toCell(long value) {

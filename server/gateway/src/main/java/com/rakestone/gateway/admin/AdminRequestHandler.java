@@ -84,7 +84,8 @@ final class AdminRequestHandler {
         }
         CompletableFuture<ReplicaStatus> collection = control.collectStatus();
         var unused = collection.whenComplete((status, failure) -> statusPermits.release());
-        return collection.thenApply(status -> AdminReply.ofStatus(addBootstrapFailure(status).withoutPastState()));
+        return collection.thenApply(
+                status -> AdminReply.ofStatus(addBootstrapFailure(status).withoutPastState()));
     }
 
     /** A replica that is not caught up may lack a revocation. {@code action} runs on the admin thread. */

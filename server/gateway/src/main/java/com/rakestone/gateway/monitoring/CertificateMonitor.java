@@ -1,12 +1,12 @@
 package com.rakestone.gateway.monitoring;
 
-import com.rakestone.transport.tls.TlsConfigurationException;
-import com.rakestone.transport.tls.PemFile;
-import com.rakestone.config.FixVenueSettings;
 import com.rakestone.config.CertificateExpiry;
+import com.rakestone.config.FixVenueSettings;
 import com.rakestone.config.NodeTls;
 import com.rakestone.gateway.metrics.MetricSet;
+import com.rakestone.transport.tls.PemFile;
 import com.rakestone.transport.tls.TlsCertificate;
+import com.rakestone.transport.tls.TlsConfigurationException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -40,7 +40,8 @@ public final class CertificateMonitor implements AutoCloseable {
     public CertificateMonitor(NodeTls tls, List<FixVenueSettings> fixVenues) {
         this.tls = tls;
         this.fixVenues = fixVenues.stream()
-                .filter(venue -> venue.tlsCaFile().isPresent() || venue.tlsCertificateFile().isPresent())
+                .filter(venue -> venue.tlsCaFile().isPresent()
+                        || venue.tlsCertificateFile().isPresent())
                 .toList();
     }
 
@@ -90,7 +91,8 @@ public final class CertificateMonitor implements AutoCloseable {
         try {
             venue.tlsCaFile().ifPresent(file -> PemFile.read(file).parseCertificates());
             venue.tlsCertificateFile()
-                    .ifPresent(file -> TlsCertificate.loadForClient(file, venue.tlsKeyFile().orElseThrow(), warning -> {}));
+                    .ifPresent(file -> TlsCertificate.loadForClient(
+                            file, venue.tlsKeyFile().orElseThrow(), warning -> {}));
             return Optional.empty();
         } catch (TlsConfigurationException problem) {
             return Optional.ofNullable(problem.getMessage());

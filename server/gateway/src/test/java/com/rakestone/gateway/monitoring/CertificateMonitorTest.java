@@ -1,13 +1,13 @@
 package com.rakestone.gateway.monitoring;
 
-import com.rakestone.config.NodeTls;
-import com.rakestone.config.FixVenueSettings;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.certificates.CertificateAuthority;
 import com.rakestone.config.Address;
 import com.rakestone.config.ClusterBuilder;
 import com.rakestone.config.ClusterConfiguration;
+import com.rakestone.config.FixVenueSettings;
+import com.rakestone.config.NodeTls;
 import com.rakestone.config.TextFiles;
 import com.rakestone.config.TlsFiles;
 import java.nio.file.Path;

@@ -17,6 +17,7 @@ class ClusterPollerTest {
                         name -> InetAddress.getByAddress(new byte[] {127, 0, 0, 1}))
                 .join();
 
-        assertThat(HttpRequest.newBuilder(uri).build().uri()).hasToString("http://" + expectedHost + ":7003/api/replica");
+        assertThat(HttpRequest.newBuilder(uri).build().uri())
+                .hasToString("http://" + expectedHost + ":7003/api/replica");
     }
 }
