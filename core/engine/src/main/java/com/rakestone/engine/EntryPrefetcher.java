@@ -72,6 +72,9 @@ public final class EntryPrefetcher {
     /** The requests that the reports of sequenced sessions may answer. */
     private final LookupBatch sentRequests;
 
+    /** The ClOrdIDs that sequenced sessions will record, and those that they will evict. */
+    private final LookupBatch identities;
+
     private final int[] symbolIds = new int[WINDOW_ENTRY_COUNT];
     private int symbolCount;
     private int entryCount;
@@ -90,6 +93,7 @@ public final class EntryPrefetcher {
         orderBuckets = new LookupBatch(orders, WINDOW_ENTRY_COUNT);
         aliasBuckets = new LookupBatch(replaceChains, WINDOW_ENTRY_COUNT);
         sentRequests = new LookupBatch(state.sentRequests, 2 * WINDOW_ENTRY_COUNT);
+        identities = new LookupBatch(state.orderIdentities, 2 * WINDOW_ENTRY_COUNT);
         targets = new LookupBatch(orders, WINDOW_ENTRY_COUNT);
         targetAliases = new LookupBatch(replaceChains, WINDOW_ENTRY_COUNT);
     }
@@ -114,6 +118,8 @@ public final class EntryPrefetcher {
         positions.loadBuckets();
         orderBuckets.loadBuckets();
         sentRequests.loadBuckets();
+        state.orderIdentities.addKeysOfOldestRows(identities, identities.size());
+        identities.loadBuckets();
         loadedSum += targets.loadFirstRows() + positions.loadFirstRows() + sentRequests.loadFirstRows();
         loadedSum += targets.loadSecondRows() + positions.loadSecondRows();
         classifyTargets();
@@ -122,6 +128,8 @@ public final class EntryPrefetcher {
         symbolCount = 0;
         aliasBuckets.loadBuckets();
         orderBuckets.loadSecondLinks();
+        loadedSum += identities.loadFirstRows();
+        identities.clear();
         orderBuckets.clear();
         aliasBuckets.clear();
         positions.clear();
@@ -217,6 +225,7 @@ public final class EntryPrefetcher {
         sentRequests.addKey(SentRequestTable.packOwner(RequestTable.NEW, strategyId), orderId);
         if (type == InboundType.CANCELED.value()) {
             sentRequests.addKey(SentRequestTable.packOwner(RequestTable.CANCEL, strategyId), orderId);
+            state.orderIdentities.addKeyOfId(identities, strategyId, orderId);
         }
     }
 
@@ -253,6 +262,9 @@ public final class EntryPrefetcher {
                     strategyId,
                     getLong(bytes, offset + CancelEntryDecoder.origClientOrderIdEncodingOffset()),
                     type == CancelEntryDecoder.TEMPLATE_ID);
+            if (state.orderIdentities.size() > 0) {
+                state.orderIdentities.addKeyOfId(identities, strategyId, clientOrderId);
+            }
         } else if (length >= NewOrderEntryDecoder.BLOCK_LENGTH) {
             int symbolId = getInt(bytes, offset + NewOrderEntryDecoder.symbolIdEncodingOffset());
             int accountId = getInt(bytes, offset + NewOrderEntryDecoder.accountIdEncodingOffset());

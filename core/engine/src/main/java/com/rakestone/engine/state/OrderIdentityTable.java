@@ -3,6 +3,7 @@ package com.rakestone.engine.state;
 import com.rakestone.engine.table.Column;
 import com.rakestone.engine.table.EvictingTable;
 import com.rakestone.engine.table.Hashes;
+import com.rakestone.engine.table.LookupBatch;
 import com.rakestone.engine.table.RowLayout;
 import com.rakestone.protocol.FixOrderId;
 import com.rakestone.protocol.OrderKeys;
@@ -40,6 +41,11 @@ public final class OrderIdentityTable extends EvictingTable {
 
     public int findId(int strategyId, int tradingDay, long clientOrderId) {
         return findRow(strategyId, computeKey(tradingDay, clientOrderId));
+    }
+
+    /** Adds the key of a client order ID of the current day to {@code batch}. */
+    public void addKeyOfId(LookupBatch batch, int strategyId, long clientOrderId) {
+        batch.addKey(strategyId, computeKey(state.group.getTradingDay(), clientOrderId));
     }
 
     /** Returns the row with the terms of a deleted order, or {@code NO_ROW}. */

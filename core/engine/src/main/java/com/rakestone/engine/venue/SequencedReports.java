@@ -156,11 +156,11 @@ final class SequencedReports {
 
     /** A report that answers no request repeats an earlier one, or follows a timeout. It changes nothing. */
     private void applyOrderReport(int order) {
-        int newOrder = sentRequests.findNewOrder(order);
         switch (message.type) {
-            case PENDING -> markPending(newOrder);
-            case REJECTED -> rejectOrder(order, newOrder);
+            case PENDING -> markPending(sentRequests.findNewOrder(order));
+            case REJECTED -> rejectOrder(order, sentRequests.findNewOrder(order));
             case DUPLICATE_ORDER -> {
+                int newOrder = sentRequests.findNewOrder(order);
                 if (newOrder != NO_ROW) {
                     lostRequests.cancelOrder(newOrder);
                 }
@@ -170,7 +170,7 @@ final class SequencedReports {
                 if (hasPersistentCancels()) {
                     cancelRejects.applyReject(order);
                 } else {
-                    rejectCancel(order, newOrder);
+                    rejectCancel(order, sentRequests.findNewOrder(order));
                 }
             }
             case STATUS -> applyPendingStatus(order);
