@@ -7,6 +7,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.StringJoiner;
+import org.agrona.AsciiSequenceView;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -141,6 +142,10 @@ public final class VenueDetails {
         int length = Math.min(maxLength, value.length());
         int stringOffset = getStringOffset(stringIndex);
         bytes[offset + LENGTHS_OFFSET + stringIndex] = (byte) length;
+        if (length > 0 && value instanceof AsciiSequenceView view) {
+            view.buffer().getBytes(view.offset(), bytes, stringOffset, length);
+            return;
+        }
         for (int index = 0; index < length; index++) {
             bytes[stringOffset + index] = (byte) value.charAt(index);
         }

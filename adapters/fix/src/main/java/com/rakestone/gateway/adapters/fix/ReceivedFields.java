@@ -2,8 +2,10 @@ package com.rakestone.gateway.adapters.fix;
 
 import com.paritytrading.philadelphia.FIXMessage;
 import com.paritytrading.philadelphia.FIXValue;
+import com.paritytrading.philadelphia.FIXValueOverflowException;
 import com.paritytrading.philadelphia.fix42.FIX42Tags;
 import com.rakestone.protocol.Prices;
+import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.stream.IntStream;
 import org.agrona.AsciiSequenceView;
@@ -20,20 +22,31 @@ final class ReceivedFields {
     private static final int MAX_FIELD_COUNT = 256;
     private static final int MAX_TAG = 999_999_999;
 
+    /** Includes every tag of FIX 4.2 and 4.4. */
+    private static final int INDEXED_TAG_COUNT = 1024;
+
     /** The fields of FIX 4.2 and 4.4 that may contain the separator. The field before each has its length. */
     private static final BitSet DATA_TAGS = IntStream.of(
                     89, 91, 96, 213, 349, 351, 353, 355, 357, 359, 361, 363, 365, 446, 619, 622)
             .collect(BitSet::new, BitSet::set, BitSet::or);
 
     private final FIXMessage message = new FIXMessage(MAX_FIELD_COUNT, MAX_VALUE_LENGTH + 1);
+
+    /** For each tag below the length, one more than the index of its field in {@link #message}, or 0. */
+    private final short[] fieldNumbers = new short[INDEXED_TAG_COUNT];
+
     private final UnsafeBuffer view = new UnsafeBuffer();
     private final AsciiSequenceView value = new AsciiSequenceView();
+    private ByteBuffer input = ByteBuffer.allocate(0);
 
     /** Returns null, or why only the fields before some point are available. Raw data is skipped, and a long value cut. */
     @Nullable
     String parseBody(byte[] bytes, int startOffset, int endOffset) {
-        message.reset();
-        view.wrap(bytes);
+        clearFields();
+        if (view.byteArray() != bytes) {
+            view.wrap(bytes);
+            input = ByteBuffer.wrap(bytes);
+        }
         int dataLength = 0;
         for (int offset = startOffset; offset < endOffset; ) {
             int tag = 0;
@@ -62,7 +75,10 @@ final class ReceivedFields {
 
     @Nullable
     FIXValue findValue(int tag) {
-        return message.valueOf(tag);
+        if (tag >= INDEXED_TAG_COUNT) {
+            return message.valueOf(tag);
+        }
+        return fieldNumbers[tag] == 0 ? null : message.valueAt(fieldNumbers[tag] - 1);
     }
 
     FIXValue getRequiredText(int tag) throws InvalidFieldException {
@@ -114,6 +130,15 @@ final class ReceivedFields {
         return new InvalidFieldException(tag, findValue(tag), expected);
     }
 
+    private void clearFields() {
+        for (int index = 0; index < message.getFieldCount(); index++) {
+            if (message.tagAt(index) < INDEXED_TAG_COUNT) {
+                fieldNumbers[message.tagAt(index)] = 0;
+            }
+        }
+        message.reset();
+    }
+
     /** Only a long message is searched for repeated tags, which its repeating groups consist of. */
     private boolean tryAddField(int tag) {
         if (message.getFieldCount() >= MAX_FIELD_COUNT / 4 && findValue(tag) != null) {
@@ -122,8 +147,24 @@ final class ReceivedFields {
         if (message.getFieldCount() == MAX_FIELD_COUNT) {
             return false;
         }
-        message.addField(tag).setString(value);
+        copyValue(message.addField(tag));
+        if (tag < INDEXED_TAG_COUNT && fieldNumbers[tag] == 0) {
+            fieldNumbers[tag] = (short) message.getFieldCount();
+        }
         return true;
+    }
+
+    /** {@link FIXValue#get} is faster than {@link FIXValue#setString}, but cannot cut a value. */
+    private void copyValue(FIXValue target) {
+        if (value.length() == MAX_VALUE_LENGTH) {
+            target.setString(value);
+            return;
+        }
+        try {
+            target.get(input.position(value.offset()));
+        } catch (FIXValueOverflowException cause) {
+            throw new IllegalStateException("a value of " + value.length() + " bytes exceeds its field", cause);
+        }
     }
 
     private static boolean isDataLengthTag(int tag) {
