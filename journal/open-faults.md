@@ -39,16 +39,15 @@ and [missed targets](missed-targets.md) has the speed targets.
 | A sell that fills above its price band can exceed `max_gross_notional`. | `OpenAdmissionIssuesTest.sellThatFillsAboveTheBandStaysWithinTheGrossLimit` |
 | An idle FIX spare fetches busts only once a minute, so the position is wrong meanwhile. | `SpareSessionTest.spareThatHasAFillFetchesItsBustsWithinASecond` |
 | After a failover or an outage, a venue can receive more than the rate limit in one second. | `OpenLimitIssuesTest.backlogForAVenueStaysWithinTheRateLimit` |
-| After a restart of the whole group, a clock that is behind extends a send deadline. | `StaleRequestScenarioTest.clockOffsetAfterARestartOfTheGroupDoesNotChangeADeadline` |
+| After a restart of the whole group, a clock that has gone back by less than the outage extends a send deadline by as much. | `StaleRequestScenarioTest.clockOffsetWithinTheOutageDoesNotChangeADeadline` |
 
 ## Wrong or missing answers
 
 | Fault | Test |
 |---|---|
 | After `session detach`, the venue's orders get no final event. | `DetachKnownIssueTest.detachedOrderGetsAFinalEventWhenItsVenueCancelsIt` |
-| With 2,000,000 replace IDs of open orders, a cancel that names an evicted one gets `UNKNOWN_ORDER` while the order works. | `OpenCommandIssuesTest.cancelFindsItsOrderByAnEvictedId` |
+| With 2,000,000 replace IDs of open orders, a cancel that names an evicted one is denied, with `TARGET_ID_EVICTED`. | `OpenCommandIssuesTest.cancelFindsItsOrderByAnEvictedId` |
 | By default, an acked order that cannot be sent within 3 s is canceled, and never reaches its venue. | `OpenAdmissionIssuesTest.ackedOrderIsSentAfterAnOutageOfFourSeconds` |
-| `status` and the metrics do not show a limit change that one group lacks; `preflight` and `limits show` do. | `PartialCommandScenarioTest.statusShowsAChangeThatOneGroupLacks` |
 | The Java client's `close` sends queued orders after an exception, unless `discardUnsentOrders` was called. | `DiscardTest.closeAfterAnExceptionSendsNoQueuedOrder` |
 | Most denials of shed orders are in no replay. After 1,024 shed ranges in a day, unused IDs between them are denied. | `ShedDenialEventsTest.everyShedOrderHasASequencedDenial`, `ShedRunTest.unusedIdBetweenMergedRangesIsAcked` |
 | In `per-venue`, a slow transfer denies an order that fits, and the breaker can halt a strategy whose identical orders alternate between venues. | `OpenAdmissionIssuesTest.orderWithinTheSharedLimitIsAckedAfterASlowTransfer`, `OpenCommandIssuesTest.ordersThatAlternateBetweenGroupsAreNotIdentical` |

@@ -34,7 +34,7 @@ On a local cluster, bursts of 1,000 and 10,000 replaces had no denial and ended 
 | One FIFO queue per strategy, with lazy deletion | Dead IDs behind one long-lived order would fill the table and displace live ones. |
 | **Keep every ID until the table is full, then evict the largest holder's least recently used** | Chosen. An order's first, current and pending IDs are never evicted. |
 
-An evicted ID gets `UNKNOWN_ORDER`. The links add 8 bytes to each order row and alias row.
+An evicted ID [is denied](bugs/evicted-id-reported-unknown.md). The links add 8 bytes to each order row and alias row.
 
 ## Shares
 

@@ -286,6 +286,14 @@ groups:
           summary: "Another group has not confirmed a limit cut by group {{ $labels.group }}."
           runbook: docs/operating/runbooks.md#rakestonelimitcutpending
 
+      - alert: RakestoneLimitsDiffer
+        expr: count by (job, pseudonym) (count by (job, pseudonym, hash) (rakestone_shared_limits and on (job, instance) rakestone:current)) > 1
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "A group lacks a change of the limits."
+          runbook: docs/operating/runbooks.md#rakestonelimitsdiffer
+
       - alert: RakestoneHaltInForce
         expr: max by (job, group, scope) (rakestone_halts and on (job, instance) rakestone:current) > 0
         labels: { severity: info }

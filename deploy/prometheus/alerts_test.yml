@@ -456,6 +456,29 @@ tests:
         exp_samples:
           - { labels: '{alertname="RakestoneFirmPositionNearLimit"}', value: 1 }
 
+  - name: different limits fire until the groups agree
+    interval: 5s
+    input_series:
+      - series: rakestone_caught_up{instance="a", group="1", replica="0"}
+        values: 1x60
+      - series: rakestone_caught_up{instance="b", group="2", replica="0"}
+        values: 1x60
+      - series: rakestone_role{instance="a", group="1", replica="0", role="PRIMARY"}
+        values: 1x60
+      - series: rakestone_role{instance="b", group="2", replica="0", role="PRIMARY"}
+        values: 1x60
+      - series: rakestone_shared_limits{instance="a", group="1", replica="0", pseudonym="a1", hash="new"}
+        values: 1x60
+      - series: rakestone_shared_limits{instance="b", group="2", replica="0", pseudonym="a1", hash="old"}
+        values: 1x20 stale
+      - series: rakestone_shared_limits{instance="b", group="2", replica="0", pseudonym="a1", hash="new"}
+        values: _x21 1x30
+    promql_expr_test:
+      - eval_time: 90s
+        expr: *firing
+        exp_samples: [{ labels: '{alertname="RakestoneLimitsDiffer"}', value: 1 }]
+      - { eval_time: 3m, exp_samples: [], expr: *firing }
+
   - name: a certificate fires from 30 days before its expiry until it is renewed
     interval: 5s
     input_series:

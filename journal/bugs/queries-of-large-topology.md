@@ -8,7 +8,6 @@
 
 **Fix:** The permission table keeps its lists until its digest changes.
 
-**Cost:** The lists stay on the heap. `config apply` still handles every permission in one step: a validation in steps needs replicated
-progress, and was not built.
+**Cost:** The lists stay on the heap. [`config apply`](large-configuration-step.md) had a cause of its own.
 
 **Test:** `LargeTopologyTest`, which counts the bytes that one step allocates.

@@ -89,6 +89,7 @@ class Reason(IntEnum):
     VENUE_POST_ONLY = 68
     PREVIOUS_DAY = 80
     CORRECTION = 81
+    TARGET_ID_EVICTED = 87
 
 
 class TerminationReason(IntEnum):

@@ -105,6 +105,7 @@
     <validValue name="VENUE_POST_ONLY">68</validValue>
     <validValue name="PREVIOUS_DAY">80</validValue>
     <validValue name="CORRECTION">81</validValue>
+    <validValue name="TARGET_ID_EVICTED">87</validValue>
   </enum>
   <enum name="LogoutReason" encodingType="uint8">
     <validValue name="NOT_PRIMARY">1</validValue>

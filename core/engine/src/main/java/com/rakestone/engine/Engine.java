@@ -1,5 +1,6 @@
 package com.rakestone.engine;
 
+import com.rakestone.protocol.Rule;
 import com.rakestone.engine.admin.AccountPage;
 import com.rakestone.engine.admin.ExposureScan;
 import com.rakestone.engine.admin.ListQueries;
@@ -97,6 +98,15 @@ public final class Engine {
         context.epoch = epoch;
         context.journalTimeNs = journalTimeNs;
         context.wallClockNs = wallClockNs;
+        if (state.group.isActive(Rule.DEADLINE_END_AT_CLOCK_SETBACK)) {
+            context.previousWallClockNs = state.group.get(GroupTable.LAST_WALL_CLOCK_NS);
+            state.group.set(GroupTable.LAST_WALL_CLOCK_NS, wallClockNs);
+        }
+        if (state.needsPreallocatedHeap()) {
+            // The prefetcher's pending hashes are of the larger indexes.
+            prefetcher.loadRows();
+            state.releasePreallocation();
+        }
         state.rateWindow.expireAdmissions(journalTimeNs);
     }
 

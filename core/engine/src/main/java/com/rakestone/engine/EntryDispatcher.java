@@ -95,7 +95,8 @@ final class EntryDispatcher implements RequestProcessor {
     private final CommandHandler commands;
     private final VersionActivation versions;
     private final GroupTable group;
-    private final Allocations allocations;
+    private final ClockOffsets clockOffsets;
+private final Allocations allocations;
     private final WaitingRequests waitingRequests;
     private final HeldRequests heldRequests;
 
@@ -117,7 +118,8 @@ final class EntryDispatcher implements RequestProcessor {
         staging = commands.getStaging();
         versions = new VersionActivation(services);
         group = services.state().group;
-        allocations = services.allocations();
+        clockOffsets = new ClockOffsets(group, services.context());
+allocations = services.allocations();
         waitingRequests = new WaitingRequests(allocations, this);
         heldRequests = new HeldRequests(
                 services.state().group,
@@ -217,7 +219,7 @@ final class EntryDispatcher implements RequestProcessor {
         } else {
             applyValidEntry(buffer, frameOffset, false);
         }
-        if (type != AllocationEntryDecoder.TEMPLATE_ID) {
+        if (type != AllocationEntryDecoder.TEMPLATE_ID && !clockOffsets.isOffsetProvisional()) {
             waitingRequests.finishEntry();
         }
     }
@@ -270,8 +272,9 @@ final class EntryDispatcher implements RequestProcessor {
                 sequencedSessions.applyEpochStart();
                 waitingRequests.shortenWaits();
                 staging.discardRows();
+clockOffsets.applyEpochStart();
             }
-            case ClockOffsetEntryDecoder.TEMPLATE_ID -> group.addClockOffset(decoders.clockOffset.offsetNs());
+            case ClockOffsetEntryDecoder.TEMPLATE_ID -> clockOffsets.applyMeasuredOffset(decoders.clockOffset.offsetNs());
             case LogonEntryDecoder.TEMPLATE_ID -> logons.applyLogon(decoders.logon);
             case DisconnectEntryDecoder.TEMPLATE_ID -> logons.applyDisconnect(decoders.disconnect);
             case UnknownNameOrderEntryDecoder.TEMPLATE_ID ->

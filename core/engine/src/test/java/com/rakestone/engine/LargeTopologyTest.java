@@ -33,10 +33,10 @@ class LargeTopologyTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "config apply handles every permission in one engine step",
-            withExceptions = AssertionError.class)
     void lastEntryOfATopologyVisitsFewPermissions() {
+        // The first change of a topology in a JVM allocates for its classes and lambdas.
+        EngineFixture small = new EngineFixture();
+        small.applyCommand(new Command.ApplyTopology(EngineFixture.createTopology(Capacities.DEFAULTS)));
         List<byte[]> frames = CommandEncoder.encodeFrames(1, "", "", new Command.ApplyTopology(createTopology()));
         frames.subList(0, frames.size() - 1).forEach(this::applyFrame);
 

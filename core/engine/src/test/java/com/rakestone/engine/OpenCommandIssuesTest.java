@@ -26,7 +26,7 @@ class OpenCommandIssuesTest {
 
     @Test
     @ExpectedToFail(
-            value = "a cancel that names an evicted replace ID gets UNKNOWN_ORDER",
+            value = "a cancel that names an evicted replace ID is denied",
             withExceptions = AssertionError.class)
     void cancelFindsItsOrderByAnEvictedId() {
         int aliasCapacity = 20_000;

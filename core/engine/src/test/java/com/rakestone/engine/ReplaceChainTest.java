@@ -85,7 +85,7 @@ class ReplaceChainTest {
         }
 
         assertAcked(fixture.replaceOrder(buy(3, 10, 22).withStrategy(2), 2));
-        assertDenied(fixture.cancelOrder(LAST_ID + 1, 3), Reason.UNKNOWN_ORDER);
+        assertDenied(fixture.cancelOrder(LAST_ID + 1, 3), Reason.TARGET_ID_EVICTED);
         assertAcked(fixture.cancelOrder(LAST_ID + 2, 2));
     }
 

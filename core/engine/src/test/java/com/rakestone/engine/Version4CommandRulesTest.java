@@ -1,5 +1,7 @@
 package com.rakestone.engine;
 
+import java.util.ArrayList;
+import com.rakestone.protocol.sbe.EventType;
 import static com.rakestone.engine.EngineFixture.FIRST_DAY;
 import static com.rakestone.engine.TestOrder.buy;
 import static com.rakestone.engine.TestOrder.sell;
@@ -183,6 +185,24 @@ class Version4CommandRulesTest {
         assertThat(getGroupState().movedExecutions())
                 .hasSize(isVersion4 ? 32 : 0)
                 .allMatch(execution -> execution.transferId() > 0);
+    }
+
+    @Test
+    void bustsOfTwoOrdersWithOneExecutionIdHaveDistinctTransferIds() {
+        List<TestOrder> orders = List.of(buy(1, 10, 20), buy(2, 10, 20));
+        orders.forEach(order -> venue.fillOrder(fixture.openOrder(order), 10, 20));
+        releaseAccount();
+        List<Long> transferIds = new ArrayList<>();
+
+        for (TestOrder order : orders) {
+            fixture.applyEntry(venue.prepareFill(order, 10, 20).type(EventType.BUSTED).executionId(1));
+            for (ResultData.MovedExecution execution : getGroupState().movedExecutions()) {
+                transferIds.add(execution.transferId());
+                fixture.applyCommand(new Command.EndExecutionTransfer(execution.transferId()));
+            }
+        }
+
+        assertThat(transferIds).hasSize(isVersion4 ? 2 : 0).doesNotHaveDuplicates();
     }
 
     @Test

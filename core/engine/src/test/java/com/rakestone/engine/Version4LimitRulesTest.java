@@ -1,5 +1,8 @@
 package com.rakestone.engine;
 
+import com.rakestone.engine.api.Capacities;
+import static com.rakestone.engine.EngineFixture.SECOND_NS;
+import com.rakestone.engine.api.VenueQueue;
 import static com.rakestone.engine.TestOrder.buy;
 import static com.rakestone.protocol.reference.LimitType.MAX_GROSS_NOTIONAL;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -20,12 +23,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 @ParameterizedClass
 @ValueSource(ints = {Versions.V3, Versions.V4})
 class Version4LimitRulesTest {
-    private final boolean isVersion4;
+    private final int version;
+private final boolean isVersion4;
     private final DayScenario scenario;
     private final EngineFixture fixture;
 
     Version4LimitRulesTest(int version) {
-        isVersion4 = version == Versions.V4;
+        this.version = version;
+isVersion4 = version == Versions.V4;
         scenario = new DayScenario(version);
         fixture = scenario.fixture;
     }
@@ -83,5 +88,36 @@ class Version4LimitRulesTest {
 
         assertThat(fixture.engine.getExposure("MOVED").filledNotional()).isEqualTo(isVersion4 ? notional : 0);
         assertThat(scenario.getFilledNotional()).isZero();
+    }
+
+@Test
+    void cancelOfAnEvictedIdDoesNotReportItsOrderAsUnknown() {
+        int aliasCapacity = 17_000;
+        int lastId = aliasCapacity + 1000;
+        Capacities capacities = new Capacities(64, aliasCapacity, 4, 4, 4, 16, 1_000_000, 100_000, 500);
+        EngineFixture small = new EngineFixture(EngineFixture.createTopology(capacities), version);
+        small.openOrder(buy(1, 10, 20));
+        for (int id = 2; id <= lastId; id++) {
+            small.replaceOrder(buy(id, 10, 20), id - 1);
+            small.getVenue(1).confirmRequests();
+        }
+
+        assertThat(small.cancelOrder(lastId + 1, 2).reason)
+                .isEqualTo(isVersion4 ? Reason.TARGET_ID_EVICTED : Reason.UNKNOWN_ORDER);
+        assertThat(small.cancelOrder(lastId + 2, lastId + 1).reason).isEqualTo(Reason.UNKNOWN_ORDER);
+        assertThat(small.cancelOrder(lastId + 3, 1).reason).isEqualTo(Reason.NONE);
+    }
+
+    @Test
+    void clockThatIsBehindTheJournalEndsTheEarlierDeadlines() {
+        fixture.submitOrder(buy(1, 1, 20));
+        fixture.wallClockNs -= 60 * SECOND_NS;
+
+        fixture.failOver();
+        fixture.submitOrder(buy(2, 1, 20));
+
+        VenueQueue queue = fixture.getVenue(1).queue;
+        assertThat(queue.isWithheld(1, fixture.wallClockNs)).isEqualTo(isVersion4);
+        assertThat(queue.isWithheld(2, fixture.wallClockNs)).isFalse();
     }
 }

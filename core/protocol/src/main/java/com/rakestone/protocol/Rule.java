@@ -251,6 +251,12 @@ public enum Rule {
     /** Opening today's date corrects a past date that was opened on the same day. */
     CORRECTION_OF_PAST_DATE(Versions.V4),
 
+    /** A cancel or replace whose target may be an evicted ID is denied with TARGET_ID_EVICTED instead of UNKNOWN_ORDER. */
+    EVICTED_ID_DENIAL(Versions.V4),
+
+    /** The earlier send deadlines end if a new primary's clock is behind the journal's, and it has measured no offset. */
+    DEADLINE_END_AT_CLOCK_SETBACK(Versions.V4),
+
     // Version 4: trading days and restores.
     /** A report of a mistyped date is one of an ended day, and its execution counts in the corrected day's notional. */
     CORRECTED_DATE_RECORD(Versions.V4),

@@ -89,7 +89,7 @@ class MonitoringTest extends ClusterTestBase {
 
         assertThat(findMatches("rakestone_\\w+", metrics))
                 // PerVenueCommandsTest and CertificateRotationTest check the metrics that only their clusters export.
-                .containsAll(findMatches("rakestone_(?!shared_limit_use_ratio|certificate_expiry)\\w+", rules));
+                .containsAll(findMatches("rakestone_(?!shared_limit|certificate_expiry)\\w+", rules));
         assertThat(findMatches("(?<=# )Rakestone\\w+", TextFiles.read(Path.of("../../docs/operating/runbooks.md"))))
                 .containsExactlyInAnyOrderElementsOf(findMatches("(?<=alert: )\\w+", rules));
     }

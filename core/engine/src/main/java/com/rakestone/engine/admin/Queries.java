@@ -36,12 +36,14 @@ import org.agrona.collections.IntArrayList;
 public final class Queries {
     private final State state;
     private final Limits limits;
-    private final Alarms alarms;
+    private final LimitsHashes limitsHashes;
+private final Alarms alarms;
     private final AllocationQueries allocations;
 
     public Queries(EngineServices services) {
         state = services.state();
         limits = state.limits;
+limitsHashes = new LimitsHashes(state);
         alarms = services.alarms();
         allocations = services.allocations().createQueries();
     }
@@ -68,7 +70,8 @@ public final class Queries {
                         .filter(accountId -> state.accounts.isSet(accountId, AccountTable.IS_RELEASED))
                         .mapToObj(state.accounts::getName)
                         .toList(),
-                state.sessions.streamRetiredIds().boxed().toList());
+                state.sessions.streamRetiredIds().boxed().toList(),
+limitsHashes.listHashes());
     }
 
     public ResultData.Exposures getExposures(AccountPage page) {
@@ -175,8 +178,15 @@ public final class Queries {
     }
 
     Topology getTopology() {
+        return getTopology(state.permissions.getAccountsByStrategy(state.accounts));
+    }
+
+    Topology getTopologyWithoutPermissions() {
+        return getTopology(Map.of());
+    }
+
+    private Topology getTopology(Map<Integer, List<String>> accountsByStrategy) {
         RouteTable routes = state.routes;
-        Map<Integer, List<String>> accountsByStrategy = state.permissions.getAccountsByStrategy(state.accounts);
         return new Topology(
                 state.group.getInt(GroupTable.RULES_VERSION),
                 state.group.getCapacities(),

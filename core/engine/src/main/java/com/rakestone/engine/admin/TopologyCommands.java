@@ -58,25 +58,30 @@ final class TopologyCommands {
         List<Topology.Session> sessions = SessionChanges.decodeSessions(state.staging);
         List<Topology.Session> omittedSessions = SessionChanges.decodeOmittedSessions(state, sessions);
         List<Topology.Route> routes = decodeRoutes();
-        List<Topology.Strategy> strategies = decodeStrategies();
+        Map<Integer, Integer> deadlinesByStrategy = decodeSendDeadlines();
+        StagedPermissions permissions = new StagedPermissions(state);
+        // The accounts stay in the staged rows.
+        List<Topology.Strategy> strategies = permissions.listStrategyIds().stream()
+                .map(id -> new Topology.Strategy(id, List.of(), deadlinesByStrategy.getOrDefault(id, 0)))
+                .toList();
         Topology.Sharing sharing = decodeSharing();
         List<Topology> topologies = state.staging.decodeRows(
                 new StagedSettingsDecoder(),
                 row -> new Topology(row.rulesVersion(), decodeCapacities(row), sessions, routes, strategies, sharing));
         Validation.requireRange("settings row count", topologies.size(), 1, 1);
-        TopologyValidator validator = new TopologyValidator(state, topologies.get(0));
-        Topology current = queries.getTopology();
+        TopologyValidator validator = new TopologyValidator(state, topologies.get(0), permissions);
+        Topology current = queries.getTopologyWithoutPermissions();
         validator.validateChange(current);
         if (!isDryRun) {
             BitSet oldRoutedAccountIds = state.routes.findRoutedAccountIds();
             omittedSessions.forEach(session -> state.sessions.addresses.storeAddress(session, false));
-            replaceTopology(topologies.get(0));
-            recordMoves(current, oldRoutedAccountIds);
+            replaceTopology(topologies.get(0), permissions);
+            recordMoves(current, oldRoutedAccountIds, permissions.hasRemoval());
         }
-        return (long) sessions.size() + routes.size() + strategies.size();
+        return (long) sessions.size() + routes.size() + permissions.getRowCount();
     }
 
-    private void recordMoves(Topology oldTopology, BitSet oldRoutedAccountIds) {
+    private void recordMoves(Topology oldTopology, BitSet oldRoutedAccountIds, boolean hasRemovedPermission) {
         if (!state.group.isActive(Rule.ACCOUNT_MOVE_TRACKING)) {
             return;
         }
@@ -88,15 +93,10 @@ final class TopologyCommands {
                 || !oldStrategyIds.equals(state.strategies.streamIds().boxed().toList())
                 || oldTopology.routes().stream().anyMatch(this::isVenueUnreachable)
                 || (state.group.isActive(Rule.MID_DAY_PERMISSION_RETENTION)
-                        && oldTopology.listPermissions().stream().anyMatch(this::isRemoved));
+                        && hasRemovedPermission);
         if (hasMove && !state.group.isSet(GroupTable.IS_DAY_OPEN)) {
             state.group.setFlag(GroupTable.HAS_MOVE_SINCE_CLOSE, true);
         }
-    }
-
-    private boolean isRemoved(Topology.Permission oldPermission) {
-        return state.permissions.findRow(oldPermission.strategyId(), state.accounts.findId(oldPermission.account()))
-                == SlotTable.NO_ROW;
     }
 
     /** Another group may now route the account to that venue, and would not recognize a retry. */
@@ -105,12 +105,12 @@ final class TopologyCommands {
         return state.routes.findSessionId(state.accounts.internName(oldRoute.account()), venueId) == 0;
     }
 
-    private void replaceTopology(Topology topology) {
+    private void replaceTopology(Topology topology, StagedPermissions permissions) {
         state.group.set(GroupTable.RULES_VERSION, topology.rulesVersion());
         state.group.setCapacities(topology.capacities());
         replaceSessions(topology.sessions());
         replaceRoutes(topology.routes());
-        replaceStrategies(topology.strategies());
+        replaceStrategies(topology.strategies(), permissions);
         allocations.applySharing(topology.sharing());
         output.onReferenceDataChanged(state.copyReferenceData());
     }
@@ -133,12 +133,11 @@ final class TopologyCommands {
         }
     }
 
-    private void replaceStrategies(List<Topology.Strategy> strategies) {
+    private void replaceStrategies(List<Topology.Strategy> strategies, StagedPermissions permissions) {
         int[] oldIds = state.strategies.streamIds().toArray();
         Set<Integer> oldIdSet = IntStream.of(oldIds).boxed().collect(Collectors.toSet());
         IntStream.of(oldIds).forEach(state.strategies::removeId);
-        recordLostAccounts(strategies);
-        state.permissions.deleteAllRows();
+        permissions.replacePermissions();
         for (Topology.Strategy strategy : strategies) {
             state.strategies.addId(strategy.strategyId());
             if (!oldIdSet.contains(strategy.strategyId())
@@ -149,9 +148,7 @@ final class TopologyCommands {
                         state.group.isActive(Rule.KEPT_ACCOUNTS_RECORD));
             }
             state.strategies.set(strategy.strategyId(), StrategyTable.SEND_DEADLINE_MS, strategy.sendDeadlineMs());
-            strategy.accounts()
-                    .forEach(account -> state.permissions.findOrInsertRow(
-                            strategy.strategyId(), state.accounts.internName(account)));
+            
         }
         for (int strategyId : oldIds) {
             if (!state.strategies.isConfigured(strategyId)) {
@@ -161,25 +158,6 @@ final class TopologyCommands {
                         "strategy " + strategyId + " was removed from the topology");
             }
         }
-    }
-
-    private void recordLostAccounts(List<Topology.Strategy> strategies) {
-        Map<Integer, Set<String>> accountsByStrategy = new HashMap<>();
-        strategies.forEach(strategy -> accountsByStrategy
-                .computeIfAbsent(strategy.strategyId(), id -> new HashSet<>())
-                .addAll(strategy.accounts()));
-        state.permissions.forEachRow(row -> {
-            int strategyId = state.permissions.getInt(row, PermissionTable.STRATEGY_ID);
-            String account = state.accounts.getName(state.permissions.getInt(row, PermissionTable.ACCOUNT_ID));
-            if (!accountsByStrategy.getOrDefault(strategyId, Set.of()).contains(account)) {
-                state.strategies.setFlag(strategyId, StrategyTable.HAS_KEPT_ACCOUNTS, false);
-                state.strategies.setFlag(
-                        strategyId,
-                        StrategyTable.HAS_LOST_ACCOUNT,
-                        state.group.isActive(Rule.KEPT_ACCOUNTS_RECORD)
-                                && state.strategies.isSet(strategyId, StrategyTable.LAST_SEQUENCE));
-            }
-        });
     }
 
     private Topology.Sharing decodeSharing() {
@@ -206,20 +184,14 @@ final class TopologyCommands {
                 row -> new Topology.Route(requireName("account", row.account()), row.sessionId()));
     }
 
-    /** Returns one element for each permission, so a strategy ID can repeat. */
-    private List<Topology.Strategy> decodeStrategies() {
+    private Map<Integer, Integer> decodeSendDeadlines() {
         Map<Integer, Integer> deadlinesByStrategy = new HashMap<>();
         state.staging
                 .decodeRows(
                         new StagedSendDeadlineDecoder(),
                         row -> Map.entry(row.strategyId(), requireBound("sendDeadlineMs", row.sendDeadlineMs())))
                 .forEach(entry -> deadlinesByStrategy.put(entry.getKey(), entry.getValue()));
-        return state.staging.decodeRows(
-                new StagedPermissionDecoder(),
-                row -> new Topology.Strategy(
-                        requireId("strategyId", row.strategyId()),
-                        row.account().isEmpty() ? List.of() : List.of(requireName("account", row.account())),
-                        deadlinesByStrategy.getOrDefault(row.strategyId(), 0)));
+        return deadlinesByStrategy;
     }
 
     private static Capacities decodeCapacities(StagedSettingsDecoder row) {

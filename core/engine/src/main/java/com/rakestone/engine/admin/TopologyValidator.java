@@ -18,9 +18,11 @@ import java.util.stream.Stream;
 final class TopologyValidator {
     private final State state;
     private final Topology topology;
-    private final Set<Integer> strategyIds;
+    private final StagedPermissions permissions;
+private final Set<Integer> strategyIds;
 
-    TopologyValidator(State state, Topology topology) {
+    TopologyValidator(State state, Topology topology, StagedPermissions permissions) {
+this.permissions = permissions;
         this.state = state;
         this.topology = topology;
         strategyIds = topology.strategies().stream()
@@ -45,7 +47,7 @@ final class TopologyValidator {
             requireRetained("route", current.routes(), Set.copyOf(topology.routes()));
             requireRetained("strategy", state.strategies.streamIds().boxed().toList(), strategyIds);
             if (state.group.isActive(Rule.MID_DAY_PERMISSION_RETENTION)) {
-                requireRetained("permission", current.listPermissions(), new HashSet<>(topology.listPermissions()));
+                requireRetained("permission", permissions.findRemoval().stream().toList(), Set.of());
             }
         }
     }
@@ -90,7 +92,7 @@ final class TopologyValidator {
     private void validateCounts() {
         Stream<String> accounts = Stream.concat(
                 topology.routes().stream().map(Topology.Route::account),
-                topology.strategies().stream().flatMap(strategy -> strategy.accounts().stream()));
+                permissions.streamNewAccounts());
         Validation.requireCapacity(
                 "maxAccounts",
                 state.accounts.getSizeWith(accounts),

@@ -28,7 +28,11 @@ public record EngineSummary(
         AllocationSummary allocations,
         List<Integer> registeredGroupIds,
         List<String> releasedAccounts,
-        List<Integer> retiredSessionIds) {
+        List<Integer> retiredSessionIds,
+        List<LimitsHash> limitsHashes) {
+    /** Every group that reports {@code scope} must have the same {@code hash}. */
+    public record LimitsHash(String scope, String hash) {}
+
     public enum DayState {
         OPEN,
         /** New orders are denied, and a venue has not confirmed the end of the day yet. */

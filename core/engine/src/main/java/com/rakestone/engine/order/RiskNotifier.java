@@ -1,5 +1,6 @@
 package com.rakestone.engine.order;
 
+import java.util.BitSet;
 import static com.rakestone.protocol.Frame.HEADER_LENGTH;
 
 import com.rakestone.engine.api.EngineOutput;
@@ -84,7 +85,12 @@ public final class RiskNotifier {
 
     /** Must follow a change of permissions or routes. */
     public void notifyTopologyChange() {
-        state.permissions.forEachRow(this::sendResumeOfAccount);
+        BitSet loggedOnIds = new BitSet();
+        streamLoggedOnIds().forEach(loggedOnIds::set);
+        state.permissions
+                .streamRows()
+                .filter(permission -> loggedOnIds.get(getStrategyId(permission)))
+                .forEach(this::sendResumeOfAccount);
         streamLoggedOnIds().forEach(this::sendStatus);
     }
 

@@ -122,6 +122,14 @@ public final class GroupTable extends ScalarTable {
     /** The sum of the journaled offsets between successive primaries' wall clocks. Stored send deadlines exclude it. */
     private static final Column CLOCK_OFFSET_NS = LAYOUT.addLong("clock_offset_ns");
 
+    /** The wall-clock time of the latest batch. */
+    public static final Column LAST_WALL_CLOCK_NS = LAYOUT.addLong("last_wall_clock_ns");
+
+    /** The last offset that was assumed for a clock that was behind, and the index of its entry. */
+    public static final Column ASSUMED_CLOCK_OFFSET_NS = LAYOUT.addLong("assumed_clock_offset_ns");
+
+    public static final Column ASSUMED_CLOCK_OFFSET_INDEX = LAYOUT.addLong("assumed_clock_offset_index");
+
     /** The firm has a row in the {@link ScopeLimitTable}, and that row bounds its open notional. */
     public static final Column HAS_FIRM_LIMITS = LAYOUT.addFlag("has_firm_limits");
 

@@ -1,9 +1,12 @@
 package com.rakestone.engine.state;
 
+import java.util.Arrays;
+import java.util.stream.LongStream;
 import com.rakestone.engine.api.ReferenceSnapshot.Permission;
 import com.rakestone.engine.table.Column;
 import com.rakestone.engine.table.KeyedTable;
 import java.util.Comparator;
+import java.util.AbstractList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -58,13 +61,43 @@ public final class PermissionTable extends KeyedTable {
         if (listedDigest != getDigest() || !former.equals(listedFormerPermissions)) {
             listedDigest = getDigest();
             listedFormerPermissions = former;
-            Stream<Permission> current = streamRows()
-                    .mapToObj(
-                            row -> new Permission(getInt(row, STRATEGY_ID), accounts.getName(getInt(row, ACCOUNT_ID))));
-            listedPermissions = Stream.concat(current, former.stream())
-                    .sorted(Comparator.comparingInt(Permission::strategyId).thenComparing(Permission::account))
-                    .toList();
+            listedPermissions = sortPermissions(accounts, former);
         }
         return listedPermissions;
+    }
+
+/** Sorts by strategy ID and account. A permission is one word until it is read, which another thread does. */
+    private List<Permission> sortPermissions(AccountTable accounts, List<Permission> former) {
+        String[] names = Stream.concat(
+                        IntStream.range(0, accounts.size()).mapToObj(accounts::getName),
+                        former.stream().map(Permission::account))
+                .distinct()
+                .sorted()
+                .toArray(String[]::new);
+        int[] ranks = IntStream.range(0, accounts.size())
+                .map(accountId -> Arrays.binarySearch(names, accounts.getName(accountId)))
+                .toArray();
+        long[] keys = new long[size() + former.size()];
+        int keyCount = 0;
+        for (int row = NO_ROW + 1; row < getRowLimit(); row++) {
+            if (isAllocated(row)) {
+                keys[keyCount++] = get(row, STRATEGY_ID) << Integer.SIZE | ranks[getInt(row, ACCOUNT_ID)];
+            }
+        }
+        for (Permission row : former) {
+            keys[keyCount++] = (long) row.strategyId() << Integer.SIZE | Arrays.binarySearch(names, row.account());
+        }
+        Arrays.sort(keys);
+        return new AbstractList<>() {
+            @Override
+            public Permission get(int index) {
+                return new Permission((int) (keys[index] >>> Integer.SIZE), names[(int) keys[index]]);
+            }
+
+            @Override
+            public int size() {
+                return keys.length;
+            }
+        };
     }
 }

@@ -71,6 +71,13 @@ public final class ReplaceChainIndex {
                 : replaceChains.getInt(alias, ORDER);
     }
 
+    /** Returns whether an ID that has no alias may still belong to an open order. */
+    public boolean mayBeEvicted(int strategyId, long clientOrderId) {
+        return clientOrderId > 0
+                && clientOrderId >= strategies.get(strategyId, StrategyTable.LOWEST_EVICTED_ID)
+                && clientOrderId <= strategies.get(strategyId, StrategyTable.HIGHEST_EVICTED_ID);
+    }
+
     public int addPendingAlias(int order, long clientOrderId, long quantity, long price) {
         int alias = insertAlias(order, clientOrderId, quantity, price);
         pending.addAlias(alias);
@@ -176,11 +183,24 @@ public final class ReplaceChainIndex {
                 MAX_EVICTIONS_PER_SEARCH, (strategies.get(strategyId, StrategyTable.EVICTABLE_ALIAS_COUNT) + 1) / 2);
         for (int count = 0; count < evictionCount; count++) {
             int alias = strategies.getInt(strategyId, StrategyTable.OLDEST_EVICTABLE_ALIAS);
+            if (group.isActive(Rule.EVICTED_ID_DENIAL)) {
+                recordEviction(strategyId, replaceChains.get(alias, ReplaceChainTable.CLIENT_ORDER_ID));
+            }
             linkAliases(
                     replaceChains.getInt(alias, ORDER),
                     replaceChains.getInt(alias, PREVIOUS_ALIAS),
                     replaceChains.getInt(alias, NEXT_ALIAS));
             deleteAlias(alias);
+        }
+    }
+
+    private void recordEviction(int strategyId, long clientOrderId) {
+        long lowestId = strategies.get(strategyId, StrategyTable.LOWEST_EVICTED_ID);
+        if (lowestId == 0 || clientOrderId < lowestId) {
+            strategies.set(strategyId, StrategyTable.LOWEST_EVICTED_ID, clientOrderId);
+        }
+        if (clientOrderId > strategies.get(strategyId, StrategyTable.HIGHEST_EVICTED_ID)) {
+            strategies.set(strategyId, StrategyTable.HIGHEST_EVICTED_ID, clientOrderId);
         }
     }
 

@@ -1,5 +1,6 @@
 package com.rakestone.engine.state;
 
+import java.util.Arrays;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import com.rakestone.engine.table.BytesColumn;
@@ -30,6 +31,11 @@ public final class StagingTable extends ListTable {
     public final StagingStatusTable status = new StagingStatusTable();
     private final UnsafeBuffer body = new UnsafeBuffer(new byte[BODY.getLength()]);
 
+    /** The first and the last row of each entry type, so that a few rows are found without a scan of a large file. */
+    private final int[] firstRowsByType = new int[1 << Byte.SIZE];
+
+    private final int[] lastRowsByType = new int[1 << Byte.SIZE];
+
     StagingTable(int initialCapacity) {
         super(LAYOUT, initialCapacity);
     }
@@ -37,7 +43,8 @@ public final class StagingTable extends ListTable {
     /** Discards the rows of any earlier command. */
     public void beginCommand(long commandId, long journalIndex) {
         truncateRows();
-        status.resetStatus(commandId, journalIndex);
+rebuildIndexes();
+status.resetStatus(commandId, journalIndex);
     }
 
     public boolean isStaging(long commandId) {
@@ -52,6 +59,7 @@ public final class StagingTable extends ListTable {
         body.putBytes(0, buffer, frameOffset + Frame.HEADER_LENGTH, Frame.getBodyLength(buffer, frameOffset));
         setBytes(row, BODY, body, 0);
         set(row, ENTRY_TYPE, type);
+indexRow(row);
         int hashedLength = Math.max(StagedLimitsDecoder.BLOCK_LENGTH, Frame.getBodyLength(buffer, frameOffset));
         status.set(
                 StagingStatusTable.FINGERPRINT,
@@ -82,8 +90,9 @@ public final class StagingTable extends ListTable {
 
     /** Converts the rows of the decoder's message type, in journal order. */
     public <D extends MessageDecoderFlyweight, R> List<R> decodeRows(D decoder, Function<D, R> converter) {
-        return IntStream.rangeClosed(1, size())
-                .filter(row -> getInt(row, ENTRY_TYPE) == decoder.sbeTemplateId())
+        int type = decoder.sbeTemplateId();
+return IntStream.rangeClosed(Math.max(1, firstRowsByType[type]), lastRowsByType[type])
+                .filter(row -> getInt(row, ENTRY_TYPE) == type)
                 .mapToObj(row -> converter.apply(decodeRow(row, decoder)))
                 .toList();
     }
@@ -91,5 +100,20 @@ public final class StagingTable extends ListTable {
     /** Returns the column of the field at {@code fieldOffset}, a multiple of 8, in a row's message. */
     public static Column getFieldColumn(int fieldOffset) {
         return BODY.getWordColumn(fieldOffset / Long.BYTES);
+    }
+
+@Override
+    protected void rebuildIndexes() {
+        Arrays.fill(firstRowsByType, 0);
+        Arrays.fill(lastRowsByType, 0);
+        IntStream.rangeClosed(1, size()).forEach(this::indexRow);
+    }
+
+    private void indexRow(int row) {
+        int type = getInt(row, ENTRY_TYPE);
+        if (firstRowsByType[type] == 0) {
+            firstRowsByType[type] = row;
+        }
+        lastRowsByType[type] = row;
     }
 }

@@ -1,5 +1,7 @@
 package com.rakestone.engine.state;
 
+import com.rakestone.engine.table.RowTable;
+import java.util.stream.Stream;
 import com.rakestone.engine.api.Capacities;
 import com.rakestone.engine.api.EngineSummary;
 import com.rakestone.engine.api.OutboundQueue;
@@ -76,6 +78,8 @@ public final class State {
     public final CancelableOrderIndex cancelableOrders;
     public final TableSet tables = new TableSet();
 
+private boolean hasPreallocation = true;
+
     public State(Capacities preallocation) {
         staging = new StagingTable(HeapEstimate.countFileRows(preallocation));
         strategies = new StrategyTable(preallocation.maxStrategies());
@@ -149,12 +153,31 @@ public final class State {
                 .addTable("detached_orders", detachedOrders)
                 .addTable("recent_executions", recentExecutions);
         shared.addTables(tables);
+        }
+
+    /** Positions from before {@link Rule#SHARED_POSITION_CAPACITY} can need more holders than the heap estimate has. */
+    public boolean needsPreallocatedHeap() {
+        return hasPreallocation && shared.holders.size() > PositionCapacity.MIN_HOLDER_COUNT;
+    }
+
+    /** Frees the unused rows of the tables that follow the order flow. It must not run during an entry. */
+    public void releasePreallocation() {
+        hasPreallocation = false;
+        Stream.of(orders, orders.extensions, orders.instructions, ownBooks.heaps, ownBooks.roots, replaceChains, requests, rateWindow)
+                .forEach(RowTable::trimCapacity);
+    }
+
+    private void prepareTableLoad(RowTable table, int rowLimit) {
+        if ((table == shared.holders && rowLimit > PositionCapacity.MIN_HOLDER_COUNT)
+                || (table == shared.outbox && rowLimit > 2 * PositionCapacity.MIN_HOLDER_COUNT)) {
+            releasePreallocation();
+        }
     }
 
     /** After an exception the state is empty. */
     public void loadSnapshot(InputStream input) throws IOException {
         try {
-            tables.loadSnapshot(input);
+            tables.loadSnapshot(input, this::prepareTableLoad);
             orders.streamRows()
                     .filter(order -> orders.getAttributes(order) == 0)
                     .forEach(this::migrateFormat8Order);

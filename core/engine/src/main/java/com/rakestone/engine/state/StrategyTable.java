@@ -92,6 +92,11 @@ public final class StrategyTable extends TopologyTable {
 
     static final Column LAST_SHED_ID = LAYOUT.addLong("last_shed_id");
 
+    /** The range of the replace IDs that were evicted in this trading day; 0 for none. */
+    static final Column LOWEST_EVICTED_ID = LAYOUT.addLong("lowest_evicted_id");
+
+    static final Column HIGHEST_EVICTED_ID = LAYOUT.addLong("highest_evicted_id");
+
     /** The strategy's marks in the {@link RateWindowTable}, which it gets only while it has the matching limit. */
     public static final Column ORDERS_IN_WINDOW = LAYOUT.addBits("orders_in_window", Integer.SIZE);
 
@@ -151,6 +156,8 @@ public final class StrategyTable extends TopologyTable {
         set(strategyId, HIGHEST_LOST_ID, 0);
         set(strategyId, SHED_RANGE_COUNT, 0);
         set(strategyId, LAST_SHED_ID, 0);
+set(strategyId, LOWEST_EVICTED_ID, 0);
+set(strategyId, HIGHEST_EVICTED_ID, 0);
         setFlag(strategyId, HAS_UNINDEXED_ALIAS, false);
         setFlag(strategyId, HAS_LOST_ACCOUNT, false);
     }

@@ -41,14 +41,14 @@ final class OrderAmendment {
 
     void cancelOrder(RequestEntry entry) {
         int order = findOrder(entry.strategyId, entry.origClientOrderId);
-        if (checkOpen(order) && checkNoCancelPending(order)) {
+        if (checkOpen(entry, order) && checkNoCancelPending(order)) {
             lifecycle.queueCancel(order, entry.clientOrderId, Reason.CANCEL_REQUESTED);
         }
     }
 
     void replaceOrder(RequestEntry entry) {
         int order = findOrder(entry.strategyId, entry.origClientOrderId);
-        if (!checkOpen(order) || (isVersion1() && !checkVersion1AliasCapacity(order))) {
+        if (!checkOpen(entry, order) || (isVersion1() && !checkVersion1AliasCapacity(order))) {
             return;
         }
         boolean isAdmitted = admission.checkReplaceAge(entry, order)
@@ -70,8 +70,11 @@ final class OrderAmendment {
         return order == NO_ROW ? targetId : orders.get(order, OrderTable.ORDER_ID);
     }
 
-    private boolean checkOpen(int order) {
+    private boolean checkOpen(RequestEntry entry, int order) {
         outcome.setOrderId(orders.get(order, OrderTable.ORDER_ID));
+        if (order == NO_ROW && state.replaceChainIndex.mayBeEvicted(entry.strategyId, entry.origClientOrderId)) {
+            return outcome.deny(Reason.TARGET_ID_EVICTED);
+        }
         return orders.isSet(order, OrderTable.IS_OPEN) || outcome.deny(Reason.UNKNOWN_ORDER);
     }
 

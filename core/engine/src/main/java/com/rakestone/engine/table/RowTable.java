@@ -32,7 +32,9 @@ public class RowTable {
     /** Follows the last row, so that even a column of another table cannot address a word outside the array. */
     private static final int MAX_ROW_WORD_COUNT = 128;
 
-    private final TableLayout layout;
+    private static final int MIN_SPARE_ROW_COUNT = 16_384;
+
+private final TableLayout layout;
     private final Column[] firstRowColumns;
     private final Column[] columns;
     private final int rowWidth;
@@ -203,6 +205,15 @@ public class RowTable {
 
     /** Recomputes what a subclass derives from the rows, after the table has grown or has been loaded. */
     protected void rebuildIndexes() {}
+
+    /** Frees the rows that were never used. The table grows again by copying. No caller may hold its array. */
+    public final void trimCapacity() {
+        if (capacity > rowLimit + MIN_SPARE_ROW_COUNT) {
+            capacity = rowLimit + MIN_SPARE_ROW_COUNT;
+            words = Arrays.copyOf(words, computeArrayLength());
+            rebuildIndexes();
+        }
+    }
 
     final int getCapacity() {
         return capacity;

@@ -6,11 +6,12 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.ObjIntConsumer;
 import java.util.Objects;
 import java.util.stream.Stream;
 
 /** Reads a snapshot into empty tables. */
-record SnapshotLoader(TableSet tables, SnapshotReader reader) {
+record SnapshotLoader(TableSet tables, SnapshotReader reader, ObjIntConsumer<RowTable> beforeAllocation) {
     private static final String FORMAT_8_DESCRIPTION = "format-8.txt";
 
     void readTables() throws IOException {
@@ -44,6 +45,10 @@ record SnapshotLoader(TableSet tables, SnapshotReader reader) {
     private StoredTable readTable(String description) throws IOException {
         int rowLimit = reader.readIndex("row limit", 1 << RowLayout.ROW_NUMBER_BITS);
         String name = description.split(" ", 2)[0];
+RowTable table = tables.getTablesByName().get(name);
+        if (table != null) {
+            beforeAllocation.accept(table, rowLimit);
+        }
         try {
             return new StoredTable(
                     name,

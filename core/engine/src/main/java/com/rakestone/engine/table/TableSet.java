@@ -1,5 +1,6 @@
 package com.rakestone.engine.table;
 
+import java.util.HashMap;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
@@ -7,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.function.ObjIntConsumer;
 import org.agrona.CloseHelper;
 import org.agrona.collections.LongArrayList;
 import org.agrona.concurrent.OneToOneConcurrentArrayQueue;
@@ -27,7 +29,8 @@ public final class TableSet {
     /** Kept between snapshots, so that copy-on-write allocates only until it has reached its largest backlog. */
     private final Queue<long[]> freeBlocks = new OneToOneConcurrentArrayQueue<>(MAX_FREE_BLOCK_COUNT);
 
-    private @Nullable SnapshotCursor lastSnapshot;
+    
+private @Nullable SnapshotCursor lastSnapshot;
 
     /** A {@code name} that a release has stored must keep its meaning. */
     public TableSet addTable(String name, RowTable table) {
@@ -64,10 +67,15 @@ public final class TableSet {
 
     /** Replaces the content of every table and closes an open cursor. After an exception the tables are empty. */
     public void loadSnapshot(InputStream input) throws IOException {
+        loadSnapshot(input, (table, rowLimit) -> {});
+    }
+
+    /** {@code beforeAllocation} gets each table with its stored row limit, before the table grows to that. */
+    public void loadSnapshot(InputStream input, ObjIntConsumer<RowTable> beforeAllocation) throws IOException {
         CloseHelper.close(lastSnapshot);
         tables.forEach(RowTable::clearRows);
         try {
-            new SnapshotLoader(this, new SnapshotReader(input)).readTables();
+            new SnapshotLoader(this, new SnapshotReader(input), beforeAllocation).readTables();
         } catch (IOException failure) {
             tables.forEach(RowTable::clearRows);
             throw failure;

@@ -1,5 +1,8 @@
 package com.rakestone.admin.status;
 
+import java.util.stream.Collectors;
+import java.util.Map;
+import java.util.TreeMap;
 import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.config.Durability;
 import com.rakestone.config.Layout;
@@ -18,20 +21,38 @@ public record ClusterStatus(
     public static ClusterStatus evaluate(ClusterConfiguration configuration, List<GroupStatus> groups) {
         List<TradingState> states =
                 groups.stream().map(GroupStatus::state).distinct().toList();
-        List<Problem> problems = groups.stream()
+        List<Problem> differences = listLimitDifferences(groups);
+        Stream<Problem> groupProblems = groups.stream()
                 .flatMap(group -> group.problems().stream()
                         .map(problem -> new Problem(
                                 problem.severity(),
                                 "group " + group.groupId() + ": " + problem.description(),
-                                problem.nextStep())))
-                .sorted(Comparator.comparing(Problem::severity))
+                                problem.nextStep())));
+        List<Problem> problems = Stream.concat(groupProblems, differences.stream()).sorted(Comparator.comparing(Problem::severity))
                 .toList();
         return new ClusterStatus(
-                states.size() == 1 ? states.get(0) : TradingState.DEGRADED,
+                states.size() == 1 && (differences.isEmpty() || states.get(0) != TradingState.TRADING) ? states.get(0) : TradingState.DEGRADED,
                 problems,
                 configuration.deriveLayout(),
                 configuration.durability(),
                 groups);
+    }
+
+    private static List<Problem> listLimitDifferences(List<GroupStatus> groups) {
+        Map<String, Set<String>> hashesByScope = groups.stream()
+                .flatMap(group -> group.findCurrentEngine().stream())
+                .flatMap(engine -> engine.limitsHashes().stream())
+                .collect(Collectors.groupingBy(
+                        EngineSummary.LimitsHash::scope,
+                        TreeMap::new,
+                        Collectors.mapping(EngineSummary.LimitsHash::hash, Collectors.toSet())));
+        return hashesByScope.entrySet().stream()
+                .filter(entry -> entry.getValue().size() > 1)
+                .map(entry -> new Problem(
+                        Problem.Severity.CRITICAL,
+                        "the groups do not have the same limits for " + entry.getKey(),
+                        "rakestone limits show, then repeat the last change"))
+                .toList();
     }
 
     /** Adds the problems that only a comparison with the operator's file shows. An omitted group may be trading. */

@@ -1,5 +1,6 @@
 package com.rakestone.gateway.monitoring;
 
+import com.rakestone.engine.api.EngineSummary;
 import com.rakestone.engine.api.ExposureReport;
 import com.rakestone.engine.api.ResultData.AccountExposure;
 import com.rakestone.engine.api.ResultData.ScopeLimits;
@@ -18,11 +19,21 @@ final class LimitMetrics {
     private LimitMetrics() {}
 
     static void addMetrics(MetricSet metrics, ReplicaView view, UnaryOperator<String> pseudonymizer) {
+        view.getStatus().findCurrentEngine().ifPresent(engine -> addLimitsHashes(metrics, engine, pseudonymizer));
         view.exposures().ifPresent(report -> {
             addHighestUses(metrics, report.accounts());
             addScopeUses(metrics, report.scopeLimits());
             addSharedUses(metrics, view.hasSharedAccounts() ? report.accounts() : List.of(), pseudonymizer);
         });
+    }
+
+    /** A plain hash of a few round numbers would reveal them. */
+    private static void addLimitsHashes(MetricSet metrics, EngineSummary engine, UnaryOperator<String> pseudonymizer) {
+        Family hashes = metrics.addGauge("shared_limits", "1 for the hash of limits that the groups must agree on.");
+        for (EngineSummary.LimitsHash row : engine.limitsHashes()) {
+            hashes.addValue(
+                    1, "pseudonym", pseudonymizer.apply(row.scope()), "hash", pseudonymizer.apply(row.scope() + "\n" + row.hash()));
+        }
     }
 
     private static void addHighestUses(MetricSet metrics, List<AccountExposure> accounts) {

@@ -1,5 +1,6 @@
 package com.rakestone.simulation.scenario;
 
+import com.rakestone.admin.status.TradingState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -59,7 +60,6 @@ class PartialCommandScenarioTest extends GroupChangeScenario {
     }
 
     @Test
-    @ExpectedToFail(value = "status does not compare the groups' limits", withExceptions = AssertionError.class)
     void statusShowsAChangeThatOneGroupLacks() {
         options.builder.layout(Layout.PER_VENUE);
         startUncheckedCluster();
@@ -68,6 +68,10 @@ class PartialCommandScenarioTest extends GroupChangeScenario {
         cluster.runUntilSettled();
 
         assertThat(getStatus().problems()).as("the problems").isNotEmpty();
+        assertThat(getStatus().state()).isEqualTo(TradingState.DEGRADED);
+        cluster.getOperator().executeInEveryGroup(createLimitChange(LimitType.MAX_ORDER_QUANTITY));
+        cluster.runUntilSettled();
+        assertThat(getStatus().problems()).isEmpty();
     }
 
     @Test

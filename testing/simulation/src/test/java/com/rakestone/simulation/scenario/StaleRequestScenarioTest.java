@@ -153,17 +153,24 @@ class StaleRequestScenarioTest extends ClusterScenario {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "after a restart of the whole group, a clock that is behind extends a send deadline",
-            withExceptions = AssertionError.class)
     void clockOffsetAfterARestartOfTheGroupDoesNotChangeADeadline() {
+        assertNoOrderIsSentAfterRestart(Duration.ofMinutes(-1));
+    }
+
+    @Test
+    @ExpectedToFail(value = "a clock that is behind by less than the outage extends a send deadline", withExceptions = AssertionError.class)
+    void clockOffsetWithinTheOutageDoesNotChangeADeadline() {
+        assertNoOrderIsSentAfterRestart(Duration.ofSeconds(-9));
+    }
+
+    private void assertNoOrderIsSentAfterRestart(Duration clockOffset) {
         startUncheckedCluster();
         venue.kill();
         awaitEvent(sendOrder(strategy, venue, CROSSING_PRICE), EventType.ACKED);
 
         group.replicas().forEach(GatewayNode::kill);
         cluster.runFor(Duration.ofSeconds(10));
-        group.replicas().forEach(replica -> replica.setWallClockOffset(Duration.ofMinutes(-1)));
+        group.replicas().forEach(replica -> replica.setWallClockOffset(clockOffset));
         venue.start();
         group.replicas().forEach(GatewayNode::start);
         cluster.runFor(Duration.ofSeconds(2));
