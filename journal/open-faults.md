@@ -65,7 +65,7 @@ and [missed targets](missed-targets.md) has the speed targets.
 | After two or three hosts reboot, one unreachable venue blocks all trading until `accept-journal`. | `RebootOutageScenarioTest.reachableVenueTradesAfterAllHostsRebootWhileAnotherIsUnreachable` |
 | Until version 4 is active, a limit cut over about 900,000 shared positions exhausts the home group's default heap, also at every restart. | `SharedMemoryBoundsTest.version3RefusesSharedPositionsBeyondTheHeapEstimate` |
 | A cancel-all, and the requests behind it, wait without a limit for a slow ID lookup. | `RetryFilterTest.cancelAllWaitsUnderOneSecondForTheLookupOfARetry` |
-| `config apply` with about 240,000 permissions, or `session detach` with about 640,000 orders, can cause a takeover. | `LargeTopologyTest.lastEntryOfATopologyVisitsFewPermissions`, `DetachKnownIssueTest.detachTakesBoundedSteps` |
+| `session detach` with about 640,000 orders can cause a takeover. | `DetachKnownIssueTest.detachTakesBoundedSteps` |
 
 ## Without a test yet
 

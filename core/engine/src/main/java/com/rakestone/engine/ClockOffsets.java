@@ -1,9 +1,10 @@
 package com.rakestone.engine;
 
+import com.rakestone.engine.api.Topology;
 import com.rakestone.engine.state.EntryContext;
 import com.rakestone.engine.state.GroupTable;
 import java.util.concurrent.TimeUnit;
-import com.rakestone.engine.api.Topology;
+
 /** Keeps the send deadlines independent of each primary's wall clock. See journal/bugs/deadline-after-clock-setback.md. */
 final class ClockOffsets {
     /** Exceeds the offsets that a primary does not journal, because they may be network delay. */

@@ -96,7 +96,7 @@ final class EntryDispatcher implements RequestProcessor {
     private final VersionActivation versions;
     private final GroupTable group;
     private final ClockOffsets clockOffsets;
-private final Allocations allocations;
+    private final Allocations allocations;
     private final WaitingRequests waitingRequests;
     private final HeldRequests heldRequests;
 
@@ -119,7 +119,7 @@ private final Allocations allocations;
         versions = new VersionActivation(services);
         group = services.state().group;
         clockOffsets = new ClockOffsets(group, services.context());
-allocations = services.allocations();
+        allocations = services.allocations();
         waitingRequests = new WaitingRequests(allocations, this);
         heldRequests = new HeldRequests(
                 services.state().group,
@@ -272,9 +272,10 @@ allocations = services.allocations();
                 sequencedSessions.applyEpochStart();
                 waitingRequests.shortenWaits();
                 staging.discardRows();
-clockOffsets.applyEpochStart();
+                clockOffsets.applyEpochStart();
             }
-            case ClockOffsetEntryDecoder.TEMPLATE_ID -> clockOffsets.applyMeasuredOffset(decoders.clockOffset.offsetNs());
+            case ClockOffsetEntryDecoder.TEMPLATE_ID ->
+                clockOffsets.applyMeasuredOffset(decoders.clockOffset.offsetNs());
             case LogonEntryDecoder.TEMPLATE_ID -> logons.applyLogon(decoders.logon);
             case DisconnectEntryDecoder.TEMPLATE_ID -> logons.applyDisconnect(decoders.disconnect);
             case UnknownNameOrderEntryDecoder.TEMPLATE_ID ->

@@ -1,7 +1,5 @@
 package com.rakestone.engine;
 
-import java.util.ArrayList;
-import com.rakestone.protocol.sbe.EventType;
 import static com.rakestone.engine.EngineFixture.FIRST_DAY;
 import static com.rakestone.engine.TestOrder.buy;
 import static com.rakestone.engine.TestOrder.sell;
@@ -25,8 +23,10 @@ import com.rakestone.protocol.reference.OpeningPosition;
 import com.rakestone.protocol.reference.ScopeLimitType;
 import com.rakestone.protocol.reference.SymbolDefinition;
 import com.rakestone.protocol.reference.Valuation;
+import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.protocol.sbe.Role;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -195,7 +195,8 @@ class Version4CommandRulesTest {
         List<Long> transferIds = new ArrayList<>();
 
         for (TestOrder order : orders) {
-            fixture.applyEntry(venue.prepareFill(order, 10, 20).type(EventType.BUSTED).executionId(1));
+            fixture.applyEntry(
+                    venue.prepareFill(order, 10, 20).type(EventType.BUSTED).executionId(1));
             for (ResultData.MovedExecution execution : getGroupState().movedExecutions()) {
                 transferIds.add(execution.transferId());
                 fixture.applyCommand(new Command.EndExecutionTransfer(execution.transferId()));

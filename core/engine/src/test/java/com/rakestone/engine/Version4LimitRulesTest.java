@@ -1,15 +1,15 @@
 package com.rakestone.engine;
 
-import com.rakestone.engine.api.Capacities;
 import static com.rakestone.engine.EngineFixture.SECOND_NS;
-import com.rakestone.engine.api.VenueQueue;
 import static com.rakestone.engine.TestOrder.buy;
 import static com.rakestone.protocol.reference.LimitType.MAX_GROSS_NOTIONAL;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.rakestone.engine.api.Capacities;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.CommandResult;
 import com.rakestone.engine.api.HaltTarget;
+import com.rakestone.engine.api.VenueQueue;
 import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.reference.OpeningPosition;
 import com.rakestone.protocol.sbe.Reason;
@@ -24,13 +24,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 @ValueSource(ints = {Versions.V3, Versions.V4})
 class Version4LimitRulesTest {
     private final int version;
-private final boolean isVersion4;
+    private final boolean isVersion4;
     private final DayScenario scenario;
     private final EngineFixture fixture;
 
     Version4LimitRulesTest(int version) {
         this.version = version;
-isVersion4 = version == Versions.V4;
+        isVersion4 = version == Versions.V4;
         scenario = new DayScenario(version);
         fixture = scenario.fixture;
     }
@@ -90,7 +90,7 @@ isVersion4 = version == Versions.V4;
         assertThat(scenario.getFilledNotional()).isZero();
     }
 
-@Test
+    @Test
     void cancelOfAnEvictedIdDoesNotReportItsOrderAsUnknown() {
         int aliasCapacity = 17_000;
         int lastId = aliasCapacity + 1000;

@@ -148,8 +148,10 @@ class PerVenueCommandsTest extends ClusterTestBase {
     void groupsExportAnAccountsUseUnderOnePseudonym() {
         await().atMost(TIMEOUT)
                 .untilAsserted(() -> assertThat(findUsedSeries(1)).hasSize(1).isEqualTo(findUsedSeries(2)));
-        assertThat(sendGet(getUrl(1) + "/metrics").body()).contains("rakestone_shared_limits{").doesNotContain("ACCOUNT1");
-}
+        assertThat(sendGet(getUrl(1) + "/metrics").body())
+                .contains("rakestone_shared_limits{")
+                .doesNotContain("ACCOUNT1");
+    }
 
     @Test
     void pageShowsFirmWideLimitUse() {

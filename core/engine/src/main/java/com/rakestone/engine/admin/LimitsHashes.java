@@ -1,21 +1,22 @@
 package com.rakestone.engine.admin;
 
-import com.rakestone.engine.state.AccountTable;
-import java.util.ArrayList;
-import com.rakestone.engine.state.GroupTable;
-import com.rakestone.engine.table.Hashes;
-import com.rakestone.protocol.reference.LimitType;
-import java.util.List;
-import java.util.Map;
 import static com.rakestone.engine.table.SlotTable.NO_ROW;
+
+import com.rakestone.engine.api.EngineSummary.LimitsHash;
+import com.rakestone.engine.state.AccountTable;
+import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.OverrideTable;
 import com.rakestone.engine.state.PositionTable;
-import com.rakestone.protocol.reference.ScopeLimitType;
-import java.util.Set;
 import com.rakestone.engine.state.State;
+import com.rakestone.engine.table.Hashes;
+import com.rakestone.protocol.reference.LimitType;
+import com.rakestone.protocol.reference.ScopeLimitType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import com.rakestone.engine.api.EngineSummary.LimitsHash;
 
 /** Hashes the limits that several groups must agree on. Names enter by their hashes, because each group has its own IDs. */
 final class LimitsHashes {
@@ -32,7 +33,8 @@ final class LimitsHashes {
     /** A sole group has none, nor has one without accounts. */
     List<LimitsHash> listHashes() {
         if (state.routes.size() == 0
-                || (state.registeredGroups.listIds().size() < 2 && !state.group.isSet(GroupTable.HAS_SHARED_ACCOUNTS))) {
+                || (state.registeredGroups.listIds().size() < 2
+                        && !state.group.isSet(GroupTable.HAS_SHARED_ACCOUNTS))) {
             return List.of();
         }
         List<LimitsHash> hashes = new ArrayList<>(listAccountHashes());

@@ -37,13 +37,13 @@ public final class Queries {
     private final State state;
     private final Limits limits;
     private final LimitsHashes limitsHashes;
-private final Alarms alarms;
+    private final Alarms alarms;
     private final AllocationQueries allocations;
 
     public Queries(EngineServices services) {
         state = services.state();
         limits = state.limits;
-limitsHashes = new LimitsHashes(state);
+        limitsHashes = new LimitsHashes(state);
         alarms = services.alarms();
         allocations = services.allocations().createQueries();
     }
@@ -71,7 +71,7 @@ limitsHashes = new LimitsHashes(state);
                         .mapToObj(state.accounts::getName)
                         .toList(),
                 state.sessions.streamRetiredIds().boxed().toList(),
-limitsHashes.listHashes());
+                limitsHashes.listHashes());
     }
 
     public ResultData.Exposures getExposures(AccountPage page) {

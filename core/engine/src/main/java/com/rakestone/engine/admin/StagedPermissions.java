@@ -1,19 +1,20 @@
 package com.rakestone.engine.admin;
 
-import java.util.BitSet;
-import org.agrona.collections.IntArrayList;
-import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.Optional;
+import com.rakestone.engine.api.Topology;
 import com.rakestone.engine.state.PermissionTable;
-import com.rakestone.protocol.Rule;
-import java.util.Set;
-import com.rakestone.protocol.sbe.StagedPermissionDecoder;
 import com.rakestone.engine.state.StagingTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.state.StrategyTable;
+import com.rakestone.protocol.Rule;
+import com.rakestone.protocol.sbe.StagedPermissionDecoder;
+import java.util.BitSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
-import com.rakestone.engine.api.Topology;
+import org.agrona.collections.IntArrayList;
+
 /** The permissions of the staged topology. There can be 262,144, so it creates no object for one. */
 final class StagedPermissions {
     private final State state;

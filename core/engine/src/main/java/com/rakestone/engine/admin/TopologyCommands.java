@@ -9,17 +9,14 @@ import com.rakestone.engine.api.EngineOutput;
 import com.rakestone.engine.api.Topology;
 import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.state.GroupTable;
-import com.rakestone.engine.state.PermissionTable;
 import com.rakestone.engine.state.RouteTable;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.state.StrategyTable;
 import com.rakestone.engine.strategy.LogonHandler;
-import com.rakestone.engine.table.SlotTable;
 import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.sbe.LogoutReason;
 import com.rakestone.protocol.sbe.StagedAccountGroupDecoder;
-import com.rakestone.protocol.sbe.StagedPermissionDecoder;
 import com.rakestone.protocol.sbe.StagedRouteDecoder;
 import com.rakestone.protocol.sbe.StagedSendDeadlineDecoder;
 import com.rakestone.protocol.sbe.StagedSettingsDecoder;
@@ -27,7 +24,6 @@ import com.rakestone.protocol.sbe.StagedSharingDecoder;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -92,8 +88,7 @@ final class TopologyCommands {
         boolean hasMove = !oldRoutedAccountIds.equals(state.routes.findRoutedAccountIds())
                 || !oldStrategyIds.equals(state.strategies.streamIds().boxed().toList())
                 || oldTopology.routes().stream().anyMatch(this::isVenueUnreachable)
-                || (state.group.isActive(Rule.MID_DAY_PERMISSION_RETENTION)
-                        && hasRemovedPermission);
+                || (state.group.isActive(Rule.MID_DAY_PERMISSION_RETENTION) && hasRemovedPermission);
         if (hasMove && !state.group.isSet(GroupTable.IS_DAY_OPEN)) {
             state.group.setFlag(GroupTable.HAS_MOVE_SINCE_CLOSE, true);
         }
@@ -148,7 +143,6 @@ final class TopologyCommands {
                         state.group.isActive(Rule.KEPT_ACCOUNTS_RECORD));
             }
             state.strategies.set(strategy.strategyId(), StrategyTable.SEND_DEADLINE_MS, strategy.sendDeadlineMs());
-            
         }
         for (int strategyId : oldIds) {
             if (!state.strategies.isConfigured(strategyId)) {

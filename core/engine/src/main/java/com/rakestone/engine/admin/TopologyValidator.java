@@ -19,10 +19,10 @@ final class TopologyValidator {
     private final State state;
     private final Topology topology;
     private final StagedPermissions permissions;
-private final Set<Integer> strategyIds;
+    private final Set<Integer> strategyIds;
 
     TopologyValidator(State state, Topology topology, StagedPermissions permissions) {
-this.permissions = permissions;
+        this.permissions = permissions;
         this.state = state;
         this.topology = topology;
         strategyIds = topology.strategies().stream()
@@ -90,9 +90,8 @@ this.permissions = permissions;
     }
 
     private void validateCounts() {
-        Stream<String> accounts = Stream.concat(
-                topology.routes().stream().map(Topology.Route::account),
-                permissions.streamNewAccounts());
+        Stream<String> accounts =
+                Stream.concat(topology.routes().stream().map(Topology.Route::account), permissions.streamNewAccounts());
         Validation.requireCapacity(
                 "maxAccounts",
                 state.accounts.getSizeWith(accounts),

@@ -1,6 +1,5 @@
 package com.rakestone.engine.order;
 
-import java.util.BitSet;
 import static com.rakestone.protocol.Frame.HEADER_LENGTH;
 
 import com.rakestone.engine.api.EngineOutput;
@@ -22,6 +21,7 @@ import com.rakestone.protocol.sbe.RemovedGroupNoticeEncoder;
 import com.rakestone.protocol.sbe.RiskStatusEndEncoder;
 import com.rakestone.protocol.sbe.ScopeLimitNoticeEncoder;
 import com.rakestone.protocol.sbe.WallClockOffsetEncoder;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;

@@ -10,7 +10,6 @@ public final class EntryContext {
     /** Of the previous batch; 0 before {@link com.rakestone.protocol.Rule#DEADLINE_END_AT_CLOCK_SETBACK}. */
     public long previousWallClockNs;
 
-
     /** The journal time for which the request being applied has waited in the state machine; otherwise 0. */
     public long requestDelayNs;
 

@@ -34,7 +34,14 @@ public final class MovedExecutionTable extends KeyedTable {
             return false;
         }
         // A FIX venue's execution ID may be unique only within its order.
-        long hash = LongStream.of(report.sessionId, report.tradingDay, report.strategyId, report.orderId, report.executionId, report.price, positionChange)
+        long hash = LongStream.of(
+                        report.sessionId,
+                        report.tradingDay,
+                        report.strategyId,
+                        report.orderId,
+                        report.executionId,
+                        report.price,
+                        positionChange)
                 .reduce(0, Hashes::combineHash);
         long transferId = 1 + (hash >>> (Long.SIZE - TRANSFER_ID_BITS));
         while (findRow(0, transferId) != NO_ROW) {

@@ -1,12 +1,10 @@
 package com.rakestone.engine.state;
 
-import java.util.Arrays;
-import java.util.stream.LongStream;
 import com.rakestone.engine.api.ReferenceSnapshot.Permission;
 import com.rakestone.engine.table.Column;
 import com.rakestone.engine.table.KeyedTable;
-import java.util.Comparator;
 import java.util.AbstractList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -66,7 +64,7 @@ public final class PermissionTable extends KeyedTable {
         return listedPermissions;
     }
 
-/** Sorts by strategy ID and account. A permission is one word until it is read, which another thread does. */
+    /** Sorts by strategy ID and account. A permission is one word until it is read, which another thread does. */
     private List<Permission> sortPermissions(AccountTable accounts, List<Permission> former) {
         String[] names = Stream.concat(
                         IntStream.range(0, accounts.size()).mapToObj(accounts::getName),

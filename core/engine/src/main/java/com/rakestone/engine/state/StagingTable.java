@@ -1,6 +1,5 @@
 package com.rakestone.engine.state;
 
-import java.util.Arrays;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import com.rakestone.engine.table.BytesColumn;
@@ -10,6 +9,7 @@ import com.rakestone.engine.table.ListTable;
 import com.rakestone.engine.table.RowLayout;
 import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.sbe.StagedLimitsDecoder;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -43,8 +43,8 @@ public final class StagingTable extends ListTable {
     /** Discards the rows of any earlier command. */
     public void beginCommand(long commandId, long journalIndex) {
         truncateRows();
-rebuildIndexes();
-status.resetStatus(commandId, journalIndex);
+        rebuildIndexes();
+        status.resetStatus(commandId, journalIndex);
     }
 
     public boolean isStaging(long commandId) {
@@ -59,7 +59,7 @@ status.resetStatus(commandId, journalIndex);
         body.putBytes(0, buffer, frameOffset + Frame.HEADER_LENGTH, Frame.getBodyLength(buffer, frameOffset));
         setBytes(row, BODY, body, 0);
         set(row, ENTRY_TYPE, type);
-indexRow(row);
+        indexRow(row);
         int hashedLength = Math.max(StagedLimitsDecoder.BLOCK_LENGTH, Frame.getBodyLength(buffer, frameOffset));
         status.set(
                 StagingStatusTable.FINGERPRINT,
@@ -91,7 +91,7 @@ indexRow(row);
     /** Converts the rows of the decoder's message type, in journal order. */
     public <D extends MessageDecoderFlyweight, R> List<R> decodeRows(D decoder, Function<D, R> converter) {
         int type = decoder.sbeTemplateId();
-return IntStream.rangeClosed(Math.max(1, firstRowsByType[type]), lastRowsByType[type])
+        return IntStream.rangeClosed(Math.max(1, firstRowsByType[type]), lastRowsByType[type])
                 .filter(row -> getInt(row, ENTRY_TYPE) == type)
                 .mapToObj(row -> converter.apply(decodeRow(row, decoder)))
                 .toList();
@@ -102,7 +102,7 @@ return IntStream.rangeClosed(Math.max(1, firstRowsByType[type]), lastRowsByType[
         return BODY.getWordColumn(fieldOffset / Long.BYTES);
     }
 
-@Override
+    @Override
     protected void rebuildIndexes() {
         Arrays.fill(firstRowsByType, 0);
         Arrays.fill(lastRowsByType, 0);

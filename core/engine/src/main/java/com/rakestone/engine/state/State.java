@@ -1,18 +1,18 @@
 package com.rakestone.engine.state;
 
-import com.rakestone.engine.table.RowTable;
-import java.util.stream.Stream;
 import com.rakestone.engine.api.Capacities;
 import com.rakestone.engine.api.EngineSummary;
 import com.rakestone.engine.api.OutboundQueue;
 import com.rakestone.engine.api.ReferenceSnapshot;
 import com.rakestone.engine.table.Column;
+import com.rakestone.engine.table.RowTable;
 import com.rakestone.engine.table.TableSet;
 import com.rakestone.protocol.Names;
 import com.rakestone.protocol.OrderTerms;
 import com.rakestone.protocol.Rule;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.stream.Stream;
 
 /** All replicated state. Nothing outside these tables influences a later entry, except the event history. */
 public final class State {
@@ -78,7 +78,7 @@ public final class State {
     public final CancelableOrderIndex cancelableOrders;
     public final TableSet tables = new TableSet();
 
-private boolean hasPreallocation = true;
+    private boolean hasPreallocation = true;
 
     public State(Capacities preallocation) {
         staging = new StagingTable(HeapEstimate.countFileRows(preallocation));
@@ -153,7 +153,7 @@ private boolean hasPreallocation = true;
                 .addTable("detached_orders", detachedOrders)
                 .addTable("recent_executions", recentExecutions);
         shared.addTables(tables);
-        }
+    }
 
     /** Positions from before {@link Rule#SHARED_POSITION_CAPACITY} can need more holders than the heap estimate has. */
     public boolean needsPreallocatedHeap() {
@@ -163,7 +163,15 @@ private boolean hasPreallocation = true;
     /** Frees the unused rows of the tables that follow the order flow. It must not run during an entry. */
     public void releasePreallocation() {
         hasPreallocation = false;
-        Stream.of(orders, orders.extensions, orders.instructions, ownBooks.heaps, ownBooks.roots, replaceChains, requests, rateWindow)
+        Stream.of(
+                        orders,
+                        orders.extensions,
+                        orders.instructions,
+                        ownBooks.heaps,
+                        ownBooks.roots,
+                        replaceChains,
+                        requests,
+                        rateWindow)
                 .forEach(RowTable::trimCapacity);
     }
 

@@ -156,8 +156,8 @@ public final class StrategyTable extends TopologyTable {
         set(strategyId, HIGHEST_LOST_ID, 0);
         set(strategyId, SHED_RANGE_COUNT, 0);
         set(strategyId, LAST_SHED_ID, 0);
-set(strategyId, LOWEST_EVICTED_ID, 0);
-set(strategyId, HIGHEST_EVICTED_ID, 0);
+        set(strategyId, LOWEST_EVICTED_ID, 0);
+        set(strategyId, HIGHEST_EVICTED_ID, 0);
         setFlag(strategyId, HAS_UNINDEXED_ALIAS, false);
         setFlag(strategyId, HAS_LOST_ACCOUNT, false);
     }

@@ -34,7 +34,7 @@ public class RowTable {
 
     private static final int MIN_SPARE_ROW_COUNT = 16_384;
 
-private final TableLayout layout;
+    private final TableLayout layout;
     private final Column[] firstRowColumns;
     private final Column[] columns;
     private final int rowWidth;

@@ -6,8 +6,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.ObjIntConsumer;
 import java.util.Objects;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.Stream;
 
 /** Reads a snapshot into empty tables. */
@@ -45,7 +45,7 @@ record SnapshotLoader(TableSet tables, SnapshotReader reader, ObjIntConsumer<Row
     private StoredTable readTable(String description) throws IOException {
         int rowLimit = reader.readIndex("row limit", 1 << RowLayout.ROW_NUMBER_BITS);
         String name = description.split(" ", 2)[0];
-RowTable table = tables.getTablesByName().get(name);
+        RowTable table = tables.getTablesByName().get(name);
         if (table != null) {
             beforeAllocation.accept(table, rowLimit);
         }

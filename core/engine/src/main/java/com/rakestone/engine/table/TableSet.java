@@ -1,6 +1,5 @@
 package com.rakestone.engine.table;
 
-import java.util.HashMap;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
@@ -29,8 +28,7 @@ public final class TableSet {
     /** Kept between snapshots, so that copy-on-write allocates only until it has reached its largest backlog. */
     private final Queue<long[]> freeBlocks = new OneToOneConcurrentArrayQueue<>(MAX_FREE_BLOCK_COUNT);
 
-    
-private @Nullable SnapshotCursor lastSnapshot;
+    private @Nullable SnapshotCursor lastSnapshot;
 
     /** A {@code name} that a release has stored must keep its meaning. */
     public TableSet addTable(String name, RowTable table) {

@@ -1,8 +1,5 @@
 package com.rakestone.admin.status;
 
-import java.util.stream.Collectors;
-import java.util.Map;
-import java.util.TreeMap;
 import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.config.Durability;
 import com.rakestone.config.Layout;
@@ -10,8 +7,11 @@ import com.rakestone.engine.api.EngineSummary;
 import com.rakestone.protocol.Versions;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The state of every group. The cluster is DEGRADED unless all of its groups have the same state. */
@@ -28,10 +28,13 @@ public record ClusterStatus(
                                 problem.severity(),
                                 "group " + group.groupId() + ": " + problem.description(),
                                 problem.nextStep())));
-        List<Problem> problems = Stream.concat(groupProblems, differences.stream()).sorted(Comparator.comparing(Problem::severity))
+        List<Problem> problems = Stream.concat(groupProblems, differences.stream())
+                .sorted(Comparator.comparing(Problem::severity))
                 .toList();
         return new ClusterStatus(
-                states.size() == 1 && (differences.isEmpty() || states.get(0) != TradingState.TRADING) ? states.get(0) : TradingState.DEGRADED,
+                states.size() == 1 && (differences.isEmpty() || states.get(0) != TradingState.TRADING)
+                        ? states.get(0)
+                        : TradingState.DEGRADED,
                 problems,
                 configuration.deriveLayout(),
                 configuration.durability(),

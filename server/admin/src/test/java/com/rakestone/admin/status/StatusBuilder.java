@@ -100,7 +100,8 @@ public final class StatusBuilder {
                 AllocationSummary.EMPTY,
                 List.of(),
                 List.of(),
-                List.of(), List.of());
+                List.of(),
+                List.of());
         return new ReplicaStatus(
                 replicaId,
                 role,

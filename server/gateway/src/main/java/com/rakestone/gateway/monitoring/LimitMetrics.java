@@ -32,7 +32,11 @@ final class LimitMetrics {
         Family hashes = metrics.addGauge("shared_limits", "1 for the hash of limits that the groups must agree on.");
         for (EngineSummary.LimitsHash row : engine.limitsHashes()) {
             hashes.addValue(
-                    1, "pseudonym", pseudonymizer.apply(row.scope()), "hash", pseudonymizer.apply(row.scope() + "\n" + row.hash()));
+                    1,
+                    "pseudonym",
+                    pseudonymizer.apply(row.scope()),
+                    "hash",
+                    pseudonymizer.apply(row.scope() + "\n" + row.hash()));
         }
     }
 

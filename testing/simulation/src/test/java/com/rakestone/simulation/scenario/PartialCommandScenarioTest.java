@@ -1,6 +1,5 @@
 package com.rakestone.simulation.scenario;
 
-import com.rakestone.admin.status.TradingState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,6 +11,7 @@ import com.rakestone.admin.change.ConfigurationChange;
 import com.rakestone.admin.change.GroupComparison;
 import com.rakestone.admin.change.LimitLoad;
 import com.rakestone.admin.change.LimitShares;
+import com.rakestone.admin.status.TradingState;
 import com.rakestone.config.Layout;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.HaltTarget;
@@ -32,7 +32,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A command reaches only some groups, or one of its steps fails. */
 class PartialCommandScenarioTest extends GroupChangeScenario {

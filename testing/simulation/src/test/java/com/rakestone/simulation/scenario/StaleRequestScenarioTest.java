@@ -158,7 +158,9 @@ class StaleRequestScenarioTest extends ClusterScenario {
     }
 
     @Test
-    @ExpectedToFail(value = "a clock that is behind by less than the outage extends a send deadline", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "a clock that is behind by less than the outage extends a send deadline",
+            withExceptions = AssertionError.class)
     void clockOffsetWithinTheOutageDoesNotChangeADeadline() {
         assertNoOrderIsSentAfterRestart(Duration.ofSeconds(-9));
     }
