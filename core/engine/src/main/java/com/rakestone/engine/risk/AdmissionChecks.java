@@ -5,10 +5,12 @@ import static com.rakestone.engine.state.Strides.STRATEGIES;
 import static com.rakestone.engine.state.Strides.SYMBOLS;
 import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
+import com.rakestone.engine.api.VenueQueue;
 import com.rakestone.engine.state.AccountTable;
 import com.rakestone.engine.state.Candidate;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.PositionCapacity;
+import com.rakestone.engine.state.SequencedSessionTable;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.state.StrategyTable;
@@ -95,10 +97,9 @@ public final class AdmissionChecks {
             return outcome.deny(Reason.SESSION_DOWN);
         }
         if (SessionTable.SPARE_SESSION_ID.isSet(words, session) && isSentBySpare(candidate)) {
-            return checkQueue(
-                    candidate, words, SESSIONS.getOffset((int) SessionTable.SPARE_SESSION_ID.get(words, session)));
+            return checkQueue(candidate, words, (int) SessionTable.SPARE_SESSION_ID.get(words, session));
         }
-        return checkQueue(candidate, words, session);
+        return checkQueue(candidate, words, candidate.sessionId);
     }
 
     private boolean isSentBySpare(Candidate candidate) {
@@ -107,15 +108,17 @@ public final class AdmissionChecks {
                 && group.isActive(Rule.SPARE_QUEUE_ADMISSION);
     }
 
-    /** {@code session} is the offset in {@code words} of the session that will send the request. */
-    private boolean checkQueue(Candidate candidate, long[] words, long session) {
+    /** {@code sessionId} is the session that will send the request. */
+    private boolean checkQueue(Candidate candidate, long[] words, int sessionId) {
+        long session = SESSIONS.getOffset(sessionId);
         long unansweredCount = SessionTable.UNANSWERED_COUNT.get(words, session);
         long requestsPerSecond = SessionTable.MAX_REQUESTS_PER_SECOND.get(words, session);
         long ownCount = StrategyTable.UNANSWERED_ADMISSION_COUNT.get(
                 state.strategies.getWords(), STRATEGIES.getOffset(candidate.strategyId));
         long admissionCount = unansweredCount - SessionTable.UNANSWERED_CANCEL_COUNT.get(words, session);
         long capacity = group.get(GroupTable.MAX_UNANSWERED_REQUESTS);
-        return (requestsPerSecond == 0 || checkThrottle(requestsPerSecond, unansweredCount, ownCount))
+        return (requestsPerSecond == 0
+                        || checkThrottle(requestsPerSecond, countQueuedRequests(sessionId, unansweredCount), ownCount))
                 && (!CapacityShares.isScarce(capacity, admissionCount)
                         || checkShare(capacity, admissionCount, ownCount));
     }
@@ -154,14 +157,27 @@ public final class AdmissionChecks {
         return used < limit || outcome.deny(Reason.CAPACITY, limit, used, 1);
     }
 
+    /** A FIX request that the venue has read delays no other, however long it stays unanswered. */
+    private long countQueuedRequests(int sessionId, long unansweredCount) {
+        if (!state.sessions.isSequenced(sessionId) || !group.isActive(Rule.THROTTLE_QUEUE_OF_UNREAD_REQUESTS)) {
+            return unansweredCount;
+        }
+        SequencedSessionTable layers = state.sequencedSessions;
+        long firstWaitingNumber = state.requests.findNextNumber(
+                sessionId, layers.get(sessionId, SequencedSessionTable.LAST_ASSIGNED_NUMBER));
+        long waitingCount = firstWaitingNumber == VenueQueue.NO_REQUEST
+                ? 0
+                : state.sessions.get(sessionId, SessionTable.LAST_REQUEST_NUMBER) - firstWaitingNumber + 1;
+        long unconfirmedCount = layers.get(sessionId, SequencedSessionTable.LAST_REQUEST_SLOT)
+                - layers.get(sessionId, SequencedSessionTable.CONFIRMED_SLOT);
+        return Math.min(unansweredCount, waitingCount + Math.max(0, unconfirmedCount));
+    }
+
     /** A request waits for those ahead of it, so the bound on its wait is a bound on the length of the queue. */
-    private boolean checkThrottle(long requestsPerSecond, long unansweredCount, long ownCount) {
+    private boolean checkThrottle(long requestsPerSecond, long queueLength, long ownCount) {
         long maxQueueLength =
                 1 + requestsPerSecond * group.get(GroupTable.MAX_THROTTLE_WAIT_MS) / MILLISECONDS_PER_SECOND;
         return outcome.checkLimit(
-                Reason.VENUE_THROTTLE,
-                CapacityShares.computeLimit(group, maxQueueLength, ownCount),
-                unansweredCount,
-                1);
+                Reason.VENUE_THROTTLE, CapacityShares.computeLimit(group, maxQueueLength, ownCount), queueLength, 1);
     }
 }

@@ -46,6 +46,9 @@ public final class SequencedSessionTable extends SmallTable {
 
     /** The requests above this number have no slot, so no primary has sent them. */
     public static final Column LAST_ASSIGNED_NUMBER = LAYOUT.addLong("last_assigned_number");
+    /** From version 4: the latest slot of a request in the current numbering. */
+    public static final Column LAST_REQUEST_SLOT = LAYOUT.addLong("last_request_slot");
+
     /** The latest trading day with a slot for a request, or with a report. */
     public static final Column LAST_REQUEST_DAY = LAYOUT.addBits("last_request_day", Integer.SIZE);
 

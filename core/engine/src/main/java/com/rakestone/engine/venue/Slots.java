@@ -241,6 +241,7 @@ final class Slots {
         layers.set(sessionId, SequencedSessionTable.RESEND_END_SLOT, 0);
         layers.set(sessionId, SequencedSessionTable.FIRST_RESENDABLE_SLOT, 0);
         layers.set(sessionId, SequencedSessionTable.LAST_ANSWERED_SLOT, 0);
+        layers.set(sessionId, SequencedSessionTable.LAST_REQUEST_SLOT, 0);
         for (long number = state.requests.findNextNumber(sessionId, 0);
                 number != VenueQueue.NO_REQUEST;
                 number = state.requests.findNextNumber(sessionId, number)) {
@@ -283,6 +284,9 @@ final class Slots {
         sentRequests.set(sentRequest, SentRequestTable.LAST_SLOT, layers.get(sessionId, NEXT_SLOT));
         if (type != OutboundMessage.Type.NEW_ORDER) {
             state.orderIdentities.recordRequest(sentRequest, sessionId);
+        }
+        if (state.group.isActive(Rule.THROTTLE_QUEUE_OF_UNREAD_REQUESTS)) {
+            layers.set(sessionId, SequencedSessionTable.LAST_REQUEST_SLOT, layers.get(sessionId, NEXT_SLOT));
         }
         int row = assignSlot(sessionId, type, previousId);
         rows.set(row, OutboundSlotTable.REQUEST_NUMBER, sentRequests.get(sentRequest, SentRequestTable.REQUEST_NUMBER));
