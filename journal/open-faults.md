@@ -37,7 +37,6 @@ and [missed targets](missed-targets.md) has the speed targets.
 | A FIX order that a bust reopens is neither reserved nor canceled if it is of an earlier date, or was recovered by a restore. | `OpenProcedureIssuesScenarioTest.earlierDatesOrderThatABustReopensIsCanceled` |
 | In `per-venue`, a partitioned group keeps its allocation after a limit cut, and another group can ack an order just after a bust. | `OpenLimitIssuesTest.partitionedGroupAdmitsNothingAboveACutLimit`, `OpenLimitIssuesTest.bustCountsInEveryGroupAtOnce` |
 | A sell that fills above its price band can exceed `max_gross_notional`. | `OpenAdmissionIssuesTest.sellThatFillsAboveTheBandStaysWithinTheGrossLimit` |
-| An idle FIX spare fetches busts only once a minute, so the position is wrong meanwhile. | `SpareSessionTest.spareThatHasAFillFetchesItsBustsWithinASecond` |
 | After a failover or an outage, a venue can receive more than the rate limit in one second. | `OpenLimitIssuesTest.backlogForAVenueStaysWithinTheRateLimit` |
 | After a restart of the whole group, a clock that has gone back by less than the outage extends a send deadline by as much. | `StaleRequestScenarioTest.clockOffsetWithinTheOutageDoesNotChangeADeadline` |
 

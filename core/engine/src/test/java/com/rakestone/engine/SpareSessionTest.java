@@ -22,7 +22,6 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Session 5 is the spare of session 1. Each test starts after its first logon, with order 1 sent on session 1. */
 class SpareSessionTest {
@@ -71,7 +70,6 @@ class SpareSessionTest {
     }
 
     @Test
-    @ExpectedToFail(value = "an idle spare fetches a bust only once a minute", withExceptions = AssertionError.class)
     void spareThatHasAFillFetchesItsBustsWithinASecond() {
         openOrderOnSpare(buy(2, 10, 20));
         main.logOn();

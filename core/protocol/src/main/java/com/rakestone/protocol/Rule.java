@@ -198,6 +198,9 @@ public enum Rule {
     /** SESSION_DOWN and SESSION_UP alternate, also with a spare, and a day that opens during an outage has SESSION_DOWN. */
     PAIRED_SESSION_EVENTS(Versions.V4),
 
+    /** An idle spare with a fill of the current or the previous trading day logs on each second while the day is open. */
+    SPARE_BUST_POLLS(Versions.V4),
+
     /** A FIX session's throttle queue omits the unanswered requests that the venue has read. */
     THROTTLE_QUEUE_OF_UNREAD_REQUESTS(Versions.V4),
 

@@ -54,6 +54,9 @@ public final class SequencedSessionTable extends SmallTable {
 
     /** The waiting requests up to this number have been considered for the spare session. */
     public static final Column LAST_MOVE_CHECK_NUMBER = LAYOUT.addLong("last_move_check_number");
+    /** From version 4, in a spare session: the trading day on which it last got an execution. */
+    public static final Column LAST_EXECUTION_DAY = LAYOUT.addBits("last_execution_day", Integer.SIZE);
+
     /** A spare session that is not needed, and does not connect. */
     public static final Column IS_STANDING_BY = LAYOUT.addFlag("is_standing_by");
 

@@ -75,6 +75,7 @@ public final class SequencedSessions {
         int sessionId = codec.decodeBody(entryType, buffer, bodyOffset, message);
         if (sessionHandler.checkConnectionEntry(sessionId) && sessions.isSequenced(sessionId)) {
             inbound.applyMessage(sessionId);
+            spares.observeMessage(sessionId, message);
             events.discardVenueDetails();
             sendWaitingRequests(sessionId);
         }

@@ -8,11 +8,15 @@ import com.rakestone.engine.api.OutboundQueue.Phase;
 import com.rakestone.engine.api.VenueQueue;
 import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.order.SessionNotifier;
+import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.OrderTable;
 import com.rakestone.engine.state.RequestTable;
 import com.rakestone.engine.state.SequencedSessionTable;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
+import com.rakestone.protocol.InboundMessage;
+import com.rakestone.protocol.Rule;
+import com.rakestone.protocol.sbe.InboundType;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -25,6 +29,9 @@ final class SpareSessions {
 
     /** An idle spare logs on this often, to fetch trade cancels and to show that it works. */
     private static final long CHECK_INTERVAL_NS = TimeUnit.SECONDS.toNanos(60);
+
+    /** With the delay of the next timer entry, this is under a second. */
+    private static final long BUST_POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(700);
 
     private final EngineServices services;
     private final State state;
@@ -80,6 +87,18 @@ final class SpareSessions {
         layers.setFlag(spareId, IS_STANDING_BY, !isNeeded && phase != Phase.LOGON_SENT && phase != Phase.RECOVERING);
     }
 
+    /** A poll for busts ends as soon as its session is open, because a frozen primary would keep that logon. */
+    void observeMessage(int sessionId, InboundMessage message) {
+        if (!sessions.isSet(sessionId, SessionTable.MAIN_SESSION_ID) || !state.group.isActive(Rule.SPARE_BUST_POLLS)) {
+            return;
+        }
+        if (message.isExecution()) {
+            layers.set(sessionId, SequencedSessionTable.LAST_EXECUTION_DAY, state.group.getTradingDay());
+        } else if (message.type == InboundType.HEARTBEAT && mayGetBusts(sessionId)) {
+            updateStandby(sessionId);
+        }
+    }
+
     /** Moves the waiting orders of the pair that {@code sessionId} belongs to, if only its spare can send. */
     void moveWaitingOrders(int sessionId) {
         int spareId = getSpareId(sessionId);
@@ -124,7 +143,17 @@ final class SpareSessions {
                 || slots.isDailyResetDue(spareId)
                 || layers.isSet(spareId, SequencedSessionTable.IS_RESET_PENDING)
                 || !layers.isSet(spareId, SequencedSessionTable.CONFIRMED_SLOT)
-                || (layers.getPhase(spareId) != Phase.OPEN && idleTimeNs >= CHECK_INTERVAL_NS);
+                || (layers.getPhase(spareId) != Phase.OPEN
+                        && idleTimeNs >= (mayGetBusts(spareId) ? BUST_POLL_INTERVAL_NS : CHECK_INTERVAL_NS));
+    }
+
+    /** No order is checked against a position while the day is closed. */
+    private boolean mayGetBusts(int spareId) {
+        int executionDay = layers.getInt(spareId, SequencedSessionTable.LAST_EXECUTION_DAY);
+        return executionDay != 0
+                && state.group.isSet(GroupTable.IS_DAY_OPEN)
+                && (executionDay == state.group.getTradingDay()
+                        || executionDay == state.group.getInt(GroupTable.PREVIOUS_TRADING_DAY));
     }
 
     private boolean isBlocked(int mainId) {

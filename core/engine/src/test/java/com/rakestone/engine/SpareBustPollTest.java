@@ -1,0 +1,34 @@
+package com.rakestone.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.rakestone.protocol.Versions;
+import com.rakestone.protocol.sbe.InboundType;
+import com.rakestone.protocol.sbe.SessionControlType;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SpareBustPollTest {
+    @ParameterizedTest
+    @ValueSource(ints = {Versions.V3, Versions.V4})
+    void pollFollowsAFillAndLogsOutAtOnce(int version) {
+        EngineFixture fixture = new EngineFixture(SpareSessionTest.createTopology(), version);
+        SequencedLink main = new SequencedLink(fixture);
+        SequencedLink spare = new SequencedLink(fixture, SpareSessionTest.SPARE_ID);
+        spare.mainSessionId = main.sessionId;
+        main.connect();
+        main.fireTimer(200);
+        spare.logOn();
+        fixture.submitOrder(TestOrder.buy(1, 10, 20));
+        main.logOn();
+        spare.receiveExecution(InboundType.FILLED, 1, 71, 0, 10);
+        spare.fireTimer(200);
+        spare.applyControl(SessionControlType.DISCONNECT);
+
+        spare.fireTimer(800);
+        assertThat(spare.queue.mayConnect()).isEqualTo(version == Versions.V4);
+        spare.logOn();
+
+        assertThat(spare.queue.isStandingBy()).isEqualTo(version == Versions.V4);
+    }
+}
