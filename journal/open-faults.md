@@ -8,7 +8,6 @@ and [missed targets](missed-targets.md) has the speed targets.
 | Fault | Test |
 |---|---|
 | A FIX venue's sequence reset discards a bust or correction that it made while disconnected. The position stays wrong, with an alarm. | `SequenceRecoveryTest.bustBetweenTheLogoutAndAScheduledResetIsBooked` |
-| After a reset, a FIX order whose cancel is answered without CumQty ends without its discarded fills, with an alarm. | `SequenceRecoveryTest.orderThatEndedBeforeAResetStaysReservedUntilItsFillsAreKnown` |
 | With `sequence_reset = "logon"`, a deposed primary's delayed reset is a venue break that discards unread reports. | `FixScenarioTest.delayedResetLosesNoReport` |
 | A FIX venue that loses both an executed order's number and its report in a crash gets that order again, with PossDupFlag, if it is back within a second or the primary fails too. | `HiddenVenueCrashTest.orderIsNotResentAfterACrashThatLeavesNoEvidence` |
 | A FIX execution without Account, of an order from before the previous trading day, is a venue break and is not booked. | `ExecutionByOrderTest.fillWithoutAccountOfAnOrderThatTheHistoryLacksIsBooked` |
@@ -44,7 +43,6 @@ and [missed targets](missed-targets.md) has the speed targets.
 
 | Fault | Test |
 |---|---|
-| After `session detach`, the venue's orders get no final event. | `DetachKnownIssueTest.detachedOrderGetsAFinalEventWhenItsVenueCancelsIt` |
 | With 2,000,000 replace IDs of open orders, a cancel that names an evicted one is denied, with `TARGET_ID_EVICTED`. | `OpenCommandIssuesTest.cancelFindsItsOrderByAnEvictedId` |
 | By default, an acked order that cannot be sent within 3 s is canceled, and never reaches its venue. | `OpenAdmissionIssuesTest.ackedOrderIsSentAfterAnOutageOfFourSeconds` |
 | The Java client's `close` sends queued orders after an exception, unless `discardUnsentOrders` was called. | `DiscardTest.closeAfterAnExceptionSendsNoQueuedOrder` |
@@ -65,6 +63,7 @@ and [missed targets](missed-targets.md) has the speed targets.
 | Until version 4 is active, a limit cut over about 900,000 shared positions exhausts the home group's default heap, also at every restart. | `SharedMemoryBoundsTest.version3RefusesSharedPositionsBeyondTheHeapEstimate` |
 | A cancel-all, and the requests behind it, wait without a limit for a slow ID lookup. | `RetryFilterTest.cancelAllWaitsUnderOneSecondForTheLookupOfARetry` |
 | `session detach` with about 640,000 orders can cause a takeover. | `DetachKnownIssueTest.detachTakesBoundedSteps` |
+| `config apply` with about 240,000 permissions can cause a takeover. | `LargeTopologyTest.lastEntryOfATopologyVisitsFewPermissions` |
 
 ## Without a test yet
 

@@ -34,7 +34,7 @@ A day close resets a broken session too, but leaves the break: the operator has 
 Keeping its order rows fails, because their key (strategy, client order ID) is used again on the next day, and a day in the key would
 widen every lookup. So `session detach` sums their reservations by position and side, and deletes the rows. The same reset releases the
 sums when the venue answers. The orders get no `CANCELED`: at the detach it would be a guess, and on the next day a released client
-would apply it to the new order with that ID.
+would apply it to the new order with that ID. They now get it [at the reset, with a negated ID](bugs/detached-order-without-final-event.md).
 
 ## Session addresses
 

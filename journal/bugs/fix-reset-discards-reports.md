@@ -13,7 +13,7 @@ Any gateway therefore acts alike in both, and is wrong in one. Only information 
 **Fix:** Every reset between two connections raises `RECONCILIATION_NEEDED`, and that of a scheduled reset names the first unread number. An open or detached order is canceled, and the excess
 of the answer's CumQty, or the remainder at OrdStatus Filled, is booked as one fill.
 
-**Not fixed:** Discarded busts and corrections, execution IDs and single prices. An answer without a quantity shows no partial fill. A venue that later repeats a discarded fill has it booked twice, under the same alarm.
+**Not fixed:** Discarded busts and corrections, execution IDs and single prices. An answer without a quantity needs [a status request](cancel-answer-without-cumqty.md). A venue that later repeats a discarded fill has it booked twice, under the same alarm.
 
 **Cost:** An alarm each day at a venue that resets between connections. Needs version 4.
 

@@ -8,14 +8,12 @@ import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.EventType;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DetachKnownIssueTest {
     private final ReportingVenue venue = new ReportingVenue(Versions.SUPPORTED.max());
     private final EngineFixture fixture = venue.fixture;
 
     @Test
-    @ExpectedToFail(value = "a detached order gets no final event", withExceptions = AssertionError.class)
     void detachedOrderGetsAFinalEventWhenItsVenueCancelsIt() {
         venue.openOrder(1, 10);
         detachSession();
@@ -26,9 +24,6 @@ class DetachKnownIssueTest {
 
     /** A kill handles 8,192 orders in a step. */
     @Test
-    @ExpectedToFail(
-            value = "a detach handles all of a session's orders in one step",
-            withExceptions = AssertionError.class)
     void detachTakesBoundedSteps() {
         LongStream.rangeClosed(1, 20_000).forEach(id -> fixture.applyEntry(fixture.prepareOrder(buy(id, 1, 20))));
         detachSession();

@@ -305,7 +305,7 @@ class SequenceRecoveryTest {
 
         assertThat(events)
                 .extracting(event -> event.type + " " + event.quantity)
-                .containsExactly("FILLED 4");
+                .containsExactly("FILLED 4", "CANCELED 6");
     }
 
     @Test
@@ -361,9 +361,6 @@ class SequenceRecoveryTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "after a reset, an order ends without its discarded fills if no answer has CumQty",
-            withExceptions = AssertionError.class)
     void orderThatEndedBeforeAResetStaysReservedUntilItsFillsAreKnown() {
         startResyncWithReset(Versions.V4);
 

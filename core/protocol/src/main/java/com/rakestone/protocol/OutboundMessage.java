@@ -22,7 +22,8 @@ public final class OutboundMessage {
         resetCount = 0;
         this.originalSendingTimeNs = originalSendingTimeNs;
         this.isResent = isResent;
-        hasRequest = type == Type.NEW_ORDER || type == Type.CANCEL || type == Type.REPLACE;
+        hasRequest =
+                type == Type.NEW_ORDER || type == Type.CANCEL || type == Type.REPLACE || type == Type.STATUS_REQUEST;
     }
 
     public Type getType() {
@@ -108,6 +109,8 @@ public final class OutboundMessage {
         /** The argument is the client order ID of the order's previous version. */
         CANCEL,
         /** The argument is that of a {@link #CANCEL}. */
-        REPLACE
+        REPLACE,
+        /** An OrderStatusRequest. The argument is the client order ID of the order's version. */
+        STATUS_REQUEST
     }
 }

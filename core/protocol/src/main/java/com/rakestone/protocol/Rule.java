@@ -198,6 +198,12 @@ public enum Rule {
     /** SESSION_DOWN and SESSION_UP alternate, also with a spare, and a day that opens during an outage has SESSION_DOWN. */
     PAIRED_SESSION_EVENTS(Versions.V4),
 
+    /** A detached order gets a final event. If a FIX venue may have discarded its fills, only their quantity or 'clear-breaks' releases it. */
+    DETACHED_ORDER_OUTCOMES(Versions.V4),
+
+    /** A detach carries the orders of a session in bounded steps. */
+    BOUNDED_DETACH(Versions.V4),
+
     /** An idle spare with a fill of the current or the previous trading day logs on each second while the day is open. */
     SPARE_BUST_POLLS(Versions.V4),
 

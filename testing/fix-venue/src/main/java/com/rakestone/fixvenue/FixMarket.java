@@ -36,6 +36,7 @@ import quickfix.Message;
 import quickfix.Session;
 import quickfix.SessionID;
 import quickfix.UnsupportedMessageType;
+import quickfix.field.MsgType;
 
 /**
  * The QuickFIX/J application of a venue. Every request that the session layer delivers becomes a ledger row, whatever
@@ -56,6 +57,7 @@ public final class FixMarket extends ApplicationAdapter {
     private final Map<Integer, Throttle> throttles = new HashMap<>();
     private final Map<SessionID, Queue<FixRequest>> pendingRequests = new HashMap<>();
     private final OrderDirectory directory = new OrderDirectory();
+    private final OrderStatuses statuses = new OrderStatuses(directory);
     private final List<FixReport> uncommittedReports = new ArrayList<>();
     private final RequestParser parser;
     private final NanoClock clock;
@@ -185,6 +187,16 @@ public final class FixMarket extends ApplicationAdapter {
     @Override
     public void fromApp(Message message, SessionID fixId)
             throws FieldNotFound, IncorrectTagValue, UnsupportedMessageType {
+        if (message.getHeader().getString(MsgType.FIELD).equals(MsgType.ORDER_STATUS_REQUEST)) {
+            processBatch(fixId);
+            Message answer;
+            synchronized (this) {
+                answer = statuses.createAnswer(
+                        message, getSessionId(fixId), state.getBook().getOrders());
+            }
+            Objects.requireNonNull(senders.get(getSessionId(fixId))).sendStatus(answer);
+            return;
+        }
         Queue<FixRequest> requests = getPendingRequests(fixId);
         requests.add(parser.parseRequest(message));
         if (isStopped || requests.size() >= MAX_BATCH_SIZE || !hasQueuedMessages.test(fixId)) {
@@ -276,6 +288,7 @@ public final class FixMarket extends ApplicationAdapter {
 
     private void observeRow(LedgerRow row, OrderTable orders) {
         directory.applyRow(row);
+        statuses.applyRow(row);
         if (isRecovered && row.getType().isReport()) {
             uncommittedReports.add(
                     FixReport.create(row, currentRequest, orders, ledger.getNames(), directory.hasOrderArrived(row)));

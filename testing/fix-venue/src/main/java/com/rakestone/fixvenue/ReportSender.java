@@ -38,4 +38,10 @@ final class ReportSender {
                     .forEach(sessionLookup.get()::send);
         }
     }
+
+    /** A status follows every report that it reflects. */
+    synchronized void sendStatus(Message status) {
+        sendReports(Long.MAX_VALUE);
+        sessionLookup.get().send(status);
+    }
 }

@@ -87,7 +87,7 @@ final class RequestParser {
         return instructions;
     }
 
-    private static FixOrderId parseOrderId(Message message, int tag) throws FieldNotFound, IncorrectTagValue {
+    static FixOrderId parseOrderId(Message message, int tag) throws FieldNotFound, IncorrectTagValue {
         FixOrderId id = new FixOrderId();
         if (!id.tryParse(message.getString(tag))) {
             throw new IncorrectTagValue(tag, message.getString(tag));

@@ -103,6 +103,7 @@ public final class CommandHandler {
         return services.kills().isPending()
                 || reevaluation.isPending()
                 || revaluation.isPending()
+                || services.state().sessions.findDetachingId() != 0
                 || positionRevaluation.isPending()
                 || services.state().replaceChainIndex.hasOrphans()
                 || staging.hasStaleRows();
@@ -111,6 +112,7 @@ public final class CommandHandler {
     /** Takes one bounded step of each kind of work that applied commands have left. */
     public void continueCommands() {
         services.kills().continueKills();
+        sessions.continueDetaches();
         revaluation.continueRevaluation();
         positionRevaluation.continueRevaluation();
         services.state().replaceChainIndex.deleteOrphans();
@@ -248,9 +250,11 @@ public final class CommandHandler {
             case UNREGISTER_GROUP -> CommandEffect.ofCount(moves.unregisterGroup(entry.targetId()));
             case RESYNC_SESSIONS -> CommandEffect.ofCount(sessions.resyncSessions(entry.targetId()));
             case DETACH_SESSIONS -> CommandEffect.ofCount(sessions.detachSessions(entry.targetId()));
-            case CLEAR_BREAKS ->
-                CommandEffect.ofCount(services.alarms().clearAlarms()
+            case CLEAR_BREAKS -> {
+                sessions.releaseUnreconciledExposure();
+                yield CommandEffect.ofCount(services.alarms().clearAlarms()
                         + (long) new SessionRetirement(services).removeFailedSessions());
+            }
             case ACTIVATE_VERSION -> CommandEffect.ofCount(versions.applyCommand(entry.targetId()));
             case ACCEPT_JOURNAL -> CommandEffect.ofCount(sessions.acceptJournal());
             case CONFIRM_RESTORE -> CommandEffect.ofCount(sessions.confirmRestore());

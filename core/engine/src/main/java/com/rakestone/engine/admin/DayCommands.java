@@ -167,6 +167,7 @@ final class DayCommands {
                             + currentDay
                             + " closed, without that day's client order IDs and filled notional; open the next day");
         }
+        requireNoDetach();
         // Allocation that a later day has freed must not be used a second time in this one.
         int peerDay = state.group.getInt(GroupTable.LATEST_PEER_DAY);
         if (peerDay > currentDay) {
@@ -241,7 +242,15 @@ final class DayCommands {
         staging.discardRows();
     }
 
+    private void requireNoDetach() {
+        int sessionId = state.sessions.findDetachingId();
+        if (sessionId != 0) {
+            throw CommandRefusal.ofTemporary(state.sessions.describeSession(sessionId) + " is still being detached");
+        }
+    }
+
     private void requireDayClosed() {
+        requireNoDetach();
         int currentDay = state.group.getTradingDay();
         if (state.group.isSet(GroupTable.IS_DAY_OPEN)) {
             throw new CommandRefusal("trading day " + currentDay + " is still open; close it first");

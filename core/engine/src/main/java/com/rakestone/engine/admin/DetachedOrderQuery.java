@@ -51,6 +51,7 @@ final class DetachedOrderQuery {
 
     private IntStream streamSumRows() {
         return sums.streamRows()
+                .filter(row -> sums.getInt(row, CarriedExposureTable.OWNER) != CarriedExposureTable.UNRECONCILED)
                 .filter(row -> !state.sessions.isSequenced(sums.getInt(row, CarriedExposureTable.OWNER)))
                 .filter(row -> isInScope(
                         sums.getInt(row, CarriedExposureTable.OWNER),

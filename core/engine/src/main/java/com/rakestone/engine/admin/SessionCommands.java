@@ -73,6 +73,14 @@ final class SessionCommands {
         resets.closeDetachedSessions();
     }
 
+    void continueDetaches() {
+        resets.continueDetaches();
+    }
+
+    void releaseUnreconciledExposure() {
+        resets.releaseUnreconciledExposure();
+    }
+
     private int requireVenue(int venueId) {
         if (state.sessions.listSessions().stream().noneMatch(session -> session.venueId() == venueId)) {
             throw new CommandRefusal("unknown venue " + venueId);

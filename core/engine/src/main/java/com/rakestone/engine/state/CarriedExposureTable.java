@@ -11,6 +11,9 @@ import java.util.stream.IntStream;
  * of their accounts and positions. Orders cannot be kept instead, because their IDs are used again on the next day.
  */
 public final class CarriedExposureTable extends KeyedTable {
+    /** The session ID of the rows with {@link #HAS_UNKNOWN_FILLS} that have outlasted their session's reset. */
+    public static final int UNRECONCILED = 0;
+
     private static final RowLayout LAYOUT = createKeyedLayout();
 
     public static final Column QUANTITY = LAYOUT.addLong("quantity");
@@ -21,6 +24,9 @@ public final class CarriedExposureTable extends KeyedTable {
 
     /** From version 4: the highest {@link OwnBooks#computePriority} of the row's orders; 0 if none can rest. */
     public static final Column PRIORITY = LAYOUT.addLong("priority");
+
+    /** From version 4: one of the row's orders has ended with fills that may be unknown. */
+    public static final Column HAS_UNKNOWN_FILLS = LAYOUT.addFlag("has_unknown_fills");
 
     CarriedExposureTable() {
         super(LAYOUT, 0);

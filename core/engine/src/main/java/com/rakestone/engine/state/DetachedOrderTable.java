@@ -35,6 +35,18 @@ public final class DetachedOrderTable extends KeyedTable {
     /** From version 4: the unfilled quantity that is carried exposure for this row's order. */
     public static final Column LEAVES_QUANTITY = LAYOUT.addLong("leaves_quantity");
 
+    /** From version 4: the order ID in {@link DetachedOutcomeTable}; 0 if the order has had its final event. */
+    public static final Column OUTCOME_ID = LAYOUT.addLong("outcome_id");
+
+    /** The row's slot is an OrderStatusRequest instead of a cancel. */
+    public static final Column REQUESTS_STATUS = LAYOUT.addFlag("requests_status");
+
+    /** The slot of the refused cancel that the status request follows, and whose timeout it keeps; otherwise 0. */
+    public static final Column REFUSED_SLOT = LAYOUT.addLong("refused_slot");
+
+    /** The venue has no open order with this ID, and only its filled quantity is unknown. */
+    public static final Column HAS_END_PROOF = LAYOUT.addFlag("has_end_proof");
+
     DetachedOrderTable() {
         super(LAYOUT, 0);
     }

@@ -9,6 +9,8 @@ import static com.rakestone.engine.state.ReplaceChainTable.QUANTITY;
 import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
 import com.rakestone.engine.table.Column;
+import java.util.List;
+import java.util.function.IntConsumer;
 import org.agrona.collections.IntArrayList;
 
 /**
@@ -73,6 +75,16 @@ public final class PendingAliases {
             }
         }
         return newest;
+    }
+
+    public void forEachAlias(int order, IntConsumer visitor) {
+        for (Column stack : List.of(OLDER_PENDING_ALIASES, PENDING_ALIASES)) {
+            for (int alias = extensions.getInt(order, stack);
+                    alias != NO_ROW;
+                    alias = replaceChains.getInt(alias, NEXT_ALIAS)) {
+                visitor.accept(alias);
+            }
+        }
     }
 
     /** Visits every pending replace of the order. */

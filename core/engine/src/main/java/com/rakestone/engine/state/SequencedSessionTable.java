@@ -124,7 +124,7 @@ public final class SequencedSessionTable extends SmallTable {
     public static final Column CHECKPOINT_SLOT = LAYOUT.addLong("checkpoint_slot");
     /** From version 4: the slot of the request that the venue has answered last. */
     public static final Column LAST_ANSWERED_SLOT = LAYOUT.addLong("last_answered_slot");
-    /** From version 4: the session has carried exposure for orders that the venue reported as open after their end. */
+    /** From version 4: the session has carried exposure without being detached, as for orders that work after their end. */
     public static final Column HAS_REOPENED_ORDERS = LAYOUT.addFlag("has_reopened_orders");
 
     /** From version 4: the session's rows in {@link HeldExecutionTable}. */

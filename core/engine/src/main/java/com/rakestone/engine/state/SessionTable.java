@@ -47,6 +47,9 @@ public final class SessionTable extends TopologyTable {
     /** A day closed without the venue. The session has no order, and its exposure is in {@link CarriedExposureTable}. */
     public static final Column IS_DETACHED = LAYOUT.addFlag("is_detached");
 
+    /** From version 4: a detached session still has orders or requests, which later steps delete. */
+    public static final Column IS_DETACHING = LAYOUT.addFlag("is_detaching");
+
     public static final Column DIRECT_CANCEL_COUNT = LAYOUT.addLong("direct_cancel_count");
 
     /** The first request number that the journal lacked at a cold start; 0 once the venue has answered. */
@@ -113,6 +116,16 @@ public final class SessionTable extends TopologyTable {
 
     public IntStream streamUncheckedIds() {
         return streamIds().filter(sessionId -> isSet(sessionId, FIRST_UNKNOWN_NUMBER));
+    }
+
+    /** Returns 0 if no session has {@link #IS_DETACHING}. */
+    public int findDetachingId() {
+        for (int sessionId = 1; sessionId < getRowLimit(); sessionId++) {
+            if (isSet(sessionId, IS_DETACHING)) {
+                return sessionId;
+            }
+        }
+        return 0;
     }
 
     public boolean isAnyClosing() {

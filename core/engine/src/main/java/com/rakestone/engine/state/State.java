@@ -28,6 +28,7 @@ public final class State {
     public final OrderIdentityTable orderIdentities = new OrderIdentityTable(this);
     public final HeldExecutionTable heldExecutions = new HeldExecutionTable(group);
     public final DetachedOrderTable detachedOrders = new DetachedOrderTable();
+    public final DetachedOutcomeTable detachedOutcomes = new DetachedOutcomeTable();
     public final CarriedExposureTable carriedExposure = new CarriedExposureTable();
     public final RouteTable routes = new RouteTable();
     public final PermissionTable permissions = new PermissionTable();
@@ -151,6 +152,7 @@ public final class State {
                 .addTable("order_identities", orderIdentities)
                 .addTable("held_executions", heldExecutions)
                 .addTable("detached_orders", detachedOrders)
+                .addTable("detached_outcomes", detachedOutcomes)
                 .addTable("recent_executions", recentExecutions);
         shared.addTables(tables);
     }

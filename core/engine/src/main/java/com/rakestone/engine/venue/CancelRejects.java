@@ -59,7 +59,9 @@ final class CancelRejects {
         if (!orders.isSet(order, OrderTable.IS_OPEN)) {
             rejectLateCancel(cancel);
         } else if (isUnreported(order) && showsAbsence(isRepeatedClaim)) {
-            booking.endAbsentOrder(order, cancel, true);
+            if (!booking.tryAwaitFills(order, cancel)) {
+                booking.endAbsentOrder(order, cancel, true);
+            }
         } else if (answersLastSlot) {
             applyLastReject(order, cancel, isRepeatedClaim);
         }
@@ -134,6 +136,9 @@ final class CancelRejects {
 
     /** The venue lacks the open order, although no report has ended it. */
     private void applyEndAtVenue(int order, int cancel, boolean isRepeatedClaim) {
+        if (booking.tryAwaitFills(order, cancel)) {
+            return;
+        }
         lostRequests.rejectReplaces(booking.getSessionId(), cancel);
         boolean lacksFills = message.orderStatus == VenueOrderStatus.FILLED;
         boolean isEndExpected = booking.isEndingOrders() || orders.getCancelReason(order) == Reason.VENUE_UNSOLICITED;

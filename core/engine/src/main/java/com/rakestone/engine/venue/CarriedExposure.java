@@ -14,7 +14,6 @@ import com.rakestone.engine.table.SlotTable;
 import com.rakestone.protocol.OrderTerms;
 import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.VenueReport;
-import java.util.stream.IntStream;
 
 /** Keeps the exposure of a detached session reserved after its orders are deleted. */
 final class CarriedExposure {
@@ -39,6 +38,7 @@ final class CarriedExposure {
         if (state.group.isActive(Rule.DETACHED_ORDER_TRACKING)) {
             rows.raisePriority(row, state.ownBooks.computePriority(order));
         }
+        new DetachedOutcomes(services).recordOrder(order);
         services.lifecycle().finishOrder(order);
         rows.set(row, CarriedExposureTable.FACTOR, 0);
         addAmounts(row, quantity, notional);
@@ -79,12 +79,30 @@ final class CarriedExposure {
         }
     }
 
-    /** Returns whether the session has no row left. */
+    /** Ends the session's deleted orders first. Returns whether the session has no row left. */
     boolean releaseSession(int sessionId, int maxRowCount) {
+        if (!new DetachedOutcomes(services).endOrders(sessionId, maxRowCount)) {
+            return false;
+        }
         int[] releasedRows =
                 rows.streamSessionRows(sessionId).limit(maxRowCount).toArray();
-        IntStream.of(releasedRows).forEach(this::releaseRow);
+        for (int row : releasedRows) {
+            if (rows.isSet(row, CarriedExposureTable.HAS_UNKNOWN_FILLS)) {
+                keepUnreconciledRow(row);
+            } else {
+                releaseRow(row);
+            }
+        }
         return releasedRows.length < maxRowCount;
+    }
+
+    /** The account's totals do not change. */
+    private void keepUnreconciledRow(int row) {
+        int keptRow = rows.findOrInsertRow(CarriedExposureTable.UNRECONCILED, rows.get(row, CarriedExposureTable.KEY));
+        rows.set(keptRow, CarriedExposureTable.FACTOR, 0);
+        rows.add(keptRow, QUANTITY, rows.get(row, QUANTITY));
+        rows.add(keptRow, NOTIONAL, rows.get(row, NOTIONAL));
+        rows.deleteRow(row);
     }
 
     private void releaseRow(int row) {

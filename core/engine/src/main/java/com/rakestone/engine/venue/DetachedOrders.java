@@ -1,6 +1,9 @@
 package com.rakestone.engine.venue;
 
+import static com.rakestone.engine.state.DetachedOrderTable.HAS_END_PROOF;
 import static com.rakestone.engine.state.DetachedOrderTable.IS_REPORTED;
+import static com.rakestone.engine.state.DetachedOrderTable.REFUSED_SLOT;
+import static com.rakestone.engine.state.DetachedOrderTable.REQUESTS_STATUS;
 import static com.rakestone.engine.state.DetachedOrderTable.SLOT;
 import static com.rakestone.engine.state.DetachedOrderTable.TRADING_DAY;
 import static com.rakestone.engine.table.SlotTable.NO_ROW;
@@ -11,10 +14,12 @@ import com.rakestone.engine.state.DetachedOrderTable;
 import com.rakestone.engine.state.OrderIdentityTable;
 import com.rakestone.engine.state.OrderTable;
 import com.rakestone.engine.state.OutboundSlotTable;
+import com.rakestone.engine.state.ReplaceChainTable;
 import com.rakestone.engine.state.RequestTable;
 import com.rakestone.engine.state.SequencedSessionTable;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
+import com.rakestone.engine.table.Column;
 import com.rakestone.protocol.FixOrderId;
 import com.rakestone.protocol.InboundMessage;
 import com.rakestone.protocol.OutboundMessage;
@@ -24,6 +29,7 @@ import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.VenueOrderStatus;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
 
 /**
@@ -31,19 +37,24 @@ import java.util.stream.Collectors;
  * gateway's trading day has ended, so they could still fill. See journal/fix-sessions.md.
  */
 final class DetachedOrders {
+    /** The OrdRejReason "Unknown order". */
+    private static final int UNKNOWN_ORDER = 5;
+
     private final EngineServices services;
     private final State state;
     private final DetachedOrderTable rows;
     private final Slots slots;
+    private final DetachedOutcomes outcomes;
 
     DetachedOrders(EngineServices services) {
         this.services = services;
         state = services.state();
         rows = state.detachedOrders;
         slots = new Slots(services);
+        outcomes = new DetachedOutcomes(services);
     }
 
-    /** Must precede the deletion of the session's orders and requests. */
+    /** Before version 4. Must precede the deletion of the session's orders and requests. */
     void recordOrders(int sessionId) {
         OrderTable orders = state.orders;
         new SessionOrders(services)
@@ -59,7 +70,29 @@ final class DetachedOrders {
         }
     }
 
-    private void recordVersion(int order, long clientOrderId) {
+    /**
+     * Adds a row for each ID that an open order may have at the venue.
+     *
+     * @param hasEnded whether the venue has proven the order's end, so that only its status is requested
+     */
+    void recordOrder(int order, boolean hasEnded) {
+        IntConsumer marker = row -> {
+            rows.set(row, DetachedOrderTable.OUTCOME_ID, state.orders.get(order, OrderTable.ORDER_ID));
+            rows.setFlag(row, REQUESTS_STATUS, hasEnded);
+            rows.setFlag(row, HAS_END_PROOF, hasEnded);
+        };
+        marker.accept(recordVersion(order, state.orders.getCurrentId(order)));
+        if (state.orders.getPendingReplaceCount(order) > 0) {
+            state.replaceChainIndex.pending.forEachAlias(order, alias -> {
+                long replaceId = state.replaceChains.get(alias, ReplaceChainTable.CLIENT_ORDER_ID);
+                if (state.sentRequests.findReplace(order, replaceId) != NO_ROW) {
+                    marker.accept(recordVersion(order, replaceId));
+                }
+            });
+        }
+    }
+
+    private int recordVersion(int order, long clientOrderId) {
         int row = rows.addOrder(state.orders, order, state.group.getTradingDay(), clientOrderId);
         if (state.group.isActive(Rule.ORDER_STATE_CHECKS)) {
             rows.set(row, DetachedOrderTable.LEAVES_QUANTITY, state.orders.get(order, OrderTable.RESERVED_QUANTITY));
@@ -67,13 +100,14 @@ final class DetachedOrders {
         if (state.orders.getPendingReplaceCount(order) > 0 && state.group.isActive(Rule.UNCONFIRMED_ORDER_VERSIONS)) {
             rows.set(row, DetachedOrderTable.ORDER_ID, state.orders.get(order, OrderTable.ORDER_ID));
         }
+        return row;
     }
 
     boolean hasOrders(int sessionId) {
         return rows.streamSessionRows(sessionId).findAny().isPresent();
     }
 
-    /** Sends the due cancels that fit the window of the open session. */
+    /** Sends the due cancels and status requests that fit the window of the open session. */
     void sendCancels(int sessionId) {
         deleteEndedOrders(sessionId);
         int[] dueRows = rows.streamSessionRows(sessionId)
@@ -82,7 +116,12 @@ final class DetachedOrders {
                 .toArray();
         for (int row : dueRows) {
             rows.set(row, SLOT, state.sequencedSessions.get(sessionId, SequencedSessionTable.NEXT_SLOT));
-            int slotRow = slots.assignSlot(sessionId, OutboundMessage.Type.CANCEL, rows.getClientOrderId(row));
+            int slotRow = slots.assignSlot(
+                    sessionId,
+                    rows.isSet(row, REQUESTS_STATUS)
+                            ? OutboundMessage.Type.STATUS_REQUEST
+                            : OutboundMessage.Type.CANCEL,
+                    rows.getClientOrderId(row));
             state.outboundSlots.set(slotRow, OutboundSlotTable.DETACHED_ORDER, row);
             state.orderIdentities.recordDetachedCancel(row);
         }
@@ -121,18 +160,92 @@ final class DetachedOrders {
     /** Deletes the row that {@code message} names, if it shows that the venue has no open order with that ID. */
     void applyReport(int sessionId, InboundMessage message) {
         int row = rows.findOrder(message.strategyId, message.tradingDay, message.clientOrderId);
-        boolean isFinished = (message.type == InboundType.CANCELED && !message.hasWorkingQuantity())
-                || (message.type == InboundType.CANCEL_REJECTED && rows.isSet(row, SLOT) && message.provesOrderEnd());
-        if (!isFinished || rows.get(row, DetachedOrderTable.SESSION_ID) != sessionId) {
+        if (rows.get(row, DetachedOrderTable.SESSION_ID) != sessionId) {
             return;
         }
-        if (rows.isSet(row, DetachedOrderTable.ORDER_ID)
-                && message.hasFinishedStatus()
-                && message.orderStatus != VenueOrderStatus.FILLED) {
+        boolean isStatusRequested = rows.isSet(row, REQUESTS_STATUS);
+        if (message.type == InboundType.CANCEL_REJECTED) {
+            if (rows.isSet(row, SLOT) && !isStatusRequested) {
+                applyCancelReject(row, message);
+            }
+        } else if (message.type == InboundType.CANCELED && !message.hasWorkingQuantity()) {
+            if (isStatusRequested || !tryRequestFills(row, message)) {
+                endVersion(row, message);
+            }
+        } else if (isStatusRequested && (message.type == InboundType.STATUS || message.type == InboundType.REJECTED)) {
+            applyStatus(row, message);
+        }
+    }
+
+    /** Returns whether {@code slotRow}, which the venue has rejected, has a status request. */
+    boolean tryApplyMessageReject(int sessionId, int slotRow, long slot) {
+        if (state.outboundSlots.getType(slotRow) != OutboundMessage.Type.STATUS_REQUEST) {
+            return false;
+        }
+        int row = state.outboundSlots.getInt(slotRow, OutboundSlotTable.DETACHED_ORDER);
+        if (rows.hasSlot(row, sessionId, slot) && rows.isSet(row, HAS_END_PROOF)) {
+            rows.deleteRow(row);
+        }
+        return true;
+    }
+
+    /** A venue that refuses the cancel of an earlier day's order may still report its status. */
+    private void applyCancelReject(int row, InboundMessage message) {
+        if (message.provesOrderEnd()) {
+            if (!tryRequestFills(row, message)) {
+                endVersion(row, message);
+            }
+        } else if (!message.hasOpenStatus()
+                && rows.get(row, TRADING_DAY) != state.group.getTradingDay()
+                && state.group.isActive(Rule.DETACHED_ORDER_OUTCOMES)) {
+            rows.setFlag(row, REQUESTS_STATUS, true);
+            rows.set(row, REFUSED_SLOT, rows.get(row, SLOT));
+            rows.set(row, SLOT, 0);
+        }
+    }
+
+    /** An OrderCancelReject has no CumQty, so only an OrderStatusRequest shows the fills that a reset has discarded. */
+    private boolean tryRequestFills(int row, InboundMessage message) {
+        if (message.cumulativeQuantity != InboundMessage.ABSENT || !outcomes.mayLackFills(findOutcome(row))) {
+            return false;
+        }
+        rows.setFlag(row, REQUESTS_STATUS, true);
+        rows.setFlag(row, HAS_END_PROOF, true);
+        rows.set(row, SLOT, 0);
+        return true;
+    }
+
+    /** An order that is open after all is canceled again at the report timeout. */
+    private void applyStatus(int row, InboundMessage message) {
+        if (message.hasOpenStatus()) {
+            rows.setFlag(row, REQUESTS_STATUS, false);
+            rows.setFlag(row, HAS_END_PROOF, false);
+        } else if (message.hasFinishedStatus()
+                || message.rejectCode == UNKNOWN_ORDER
+                || rows.isSet(row, HAS_END_PROOF)) {
+            endVersion(row, message);
+        }
+    }
+
+    private void endVersion(int row, InboundMessage message) {
+        boolean hasOtherVersions = rows.isSet(row, DetachedOrderTable.ORDER_ID);
+        boolean endsEveryVersion = message.hasFinishedStatus() && message.orderStatus != VenueOrderStatus.FILLED;
+        if (endsEveryVersion
+                || (!hasOtherVersions && (message.type == InboundType.CANCELED || message.hasFinishedStatus()))) {
+            outcomes.applyEnd(findOutcome(row), message);
+        }
+        if (hasOtherVersions && endsEveryVersion) {
             rows.setFlag(row, DetachedOrderTable.HAS_ORDER_ENDED, true);
         } else {
             rows.deleteRow(row);
         }
+    }
+
+    private int findOutcome(int row) {
+        return state.detachedOutcomes.findOrder(
+                rows.getInt(row, DetachedOrderTable.OWNER),
+                rows.getInt(row, TRADING_DAY),
+                rows.get(row, DetachedOrderTable.OUTCOME_ID));
     }
 
     /**
@@ -183,7 +296,10 @@ final class DetachedOrders {
 
     /** Makes every unanswered cancel due again, because the numbering may have restarted since its slot. */
     void repeatCancels(int sessionId) {
-        rows.streamSessionRows(sessionId).forEach(row -> rows.set(row, SLOT, 0));
+        rows.streamSessionRows(sessionId).forEach(row -> {
+            rows.set(row, SLOT, 0);
+            rows.set(row, REFUSED_SLOT, 0);
+        });
     }
 
     /**
@@ -193,11 +309,17 @@ final class DetachedOrders {
     void expireCancels(int sessionId, long lastSlot) {
         deleteEndedOrders(sessionId);
         int[] expiredRows = rows.streamSessionRows(sessionId)
-                .filter(row -> rows.isSet(row, SLOT) && rows.get(row, SLOT) <= lastSlot)
+                .filter(row -> isExpired(row, SLOT, lastSlot) || isExpired(row, REFUSED_SLOT, lastSlot))
                 .toArray();
         boolean hasNewRefusal = false;
         for (int row : expiredRows) {
+            if (rows.isSet(row, HAS_END_PROOF)) {
+                rows.deleteRow(row);
+                continue;
+            }
             rows.set(row, SLOT, 0);
+            rows.setFlag(row, REQUESTS_STATUS, false);
+            rows.set(row, REFUSED_SLOT, 0);
             if (rows.get(row, TRADING_DAY) != state.group.getTradingDay() && !rows.isSet(row, IS_REPORTED)) {
                 reportOrder(sessionId, row);
                 hasNewRefusal = true;
@@ -206,6 +328,10 @@ final class DetachedOrders {
         if (hasNewRefusal) {
             raiseBreak(sessionId, lastSlot);
         }
+    }
+
+    private boolean isExpired(int row, Column slot, long lastSlot) {
+        return rows.isSet(row, slot) && rows.get(row, slot) <= lastSlot;
     }
 
     /** With a resync, the operator states that the reported orders have ended at the venue. */

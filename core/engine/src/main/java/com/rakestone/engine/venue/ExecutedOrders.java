@@ -3,6 +3,8 @@ package com.rakestone.engine.venue;
 import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
 import com.rakestone.engine.risk.Amounts;
+import com.rakestone.engine.state.DetachedOrderTable;
+import com.rakestone.engine.state.DetachedOutcomeTable;
 import com.rakestone.engine.state.OrderIdentityTable;
 import com.rakestone.engine.state.OrderTable;
 import com.rakestone.engine.state.State;
@@ -20,9 +22,13 @@ final class ExecutedOrders {
     /** The sum of the order's fills, which no bust lowers. */
     long filledQuantity;
 
+    /** The limit price of an order that awaits its final event; otherwise 0. */
+    long price;
+
     private final State state;
     private final OrderIdentityTable identities;
     private int identityRow;
+    private int outcomeRow;
 
     ExecutedOrders(State state) {
         this.state = state;
@@ -76,6 +82,28 @@ final class ExecutedOrders {
             currentId = orders.getCurrentId(order);
             filledQuantity = orders.getFilledQuantity(order);
         }
+        outcomeRow = findOutcome(message);
+        price = order == NO_ROW ? 0 : orders.get(order, OrderTable.PRICE);
+        if (outcomeRow != NO_ROW) {
+            DetachedOutcomeTable outcomes = state.detachedOutcomes;
+            orderKey = outcomes.get(outcomeRow, DetachedOutcomeTable.ORDER_KEY);
+            orderId = outcomes.getOrderId(outcomeRow);
+            currentId = outcomes.get(outcomeRow, DetachedOutcomeTable.CURRENT_ID);
+            filledQuantity = outcomes.get(outcomeRow, DetachedOutcomeTable.FILLED_QUANTITY);
+            price = outcomes.get(outcomeRow, DetachedOutcomeTable.PRICE);
+        }
+    }
+
+    /** Returns whether the order is deleted, and awaits its final event. */
+    boolean isDetached() {
+        return outcomeRow != NO_ROW;
+    }
+
+    /** Returns what busts and corrections have added to {@link #filledQuantity}; 0 for an ended order of an earlier day. */
+    long getFillAdjustment(InboundMessage message) {
+        return message.tradingDay == state.group.getTradingDay()
+                ? state.sentRequests.getFillAdjustment(message.strategyId, orderId)
+                : state.detachedOutcomes.get(outcomeRow, DetachedOutcomeTable.FILL_ADJUSTMENT);
     }
 
     boolean isKnown() {
@@ -88,5 +116,19 @@ final class ExecutedOrders {
             identities.set(
                     identityRow, OrderIdentityTable.FILLED_QUANTITY, Amounts.addSaturated(filledQuantity, quantity));
         }
+    }
+
+    /** Later orders can evict the identity of a detached order, however long its venue is absent. */
+    private int findOutcome(InboundMessage message) {
+        if (state.detachedOutcomes.size() == 0) {
+            return NO_ROW;
+        }
+        long outcomeId = isKnown()
+                ? orderId
+                : state.detachedOrders.get(
+                        state.detachedOrders.findOrder(message.strategyId, message.tradingDay, message.clientOrderId),
+                        DetachedOrderTable.OUTCOME_ID);
+        return state.detachedOutcomes.findOrder(
+                message.strategyId, message.tradingDay, outcomeId == 0 ? message.clientOrderId : outcomeId);
     }
 }

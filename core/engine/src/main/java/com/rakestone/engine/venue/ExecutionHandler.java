@@ -14,6 +14,7 @@ import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.state.StrategyTable;
 import com.rakestone.engine.state.SymbolTable;
+import com.rakestone.engine.table.SlotTable;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.OrderKeys;
 import com.rakestone.protocol.Rule;
@@ -29,6 +30,7 @@ public final class ExecutionHandler {
     private final State state;
     private final CarriedExposure carriedExposure;
     private final RecoveredFills recoveredFills;
+    private final DetachedOutcomes detachedOutcomes;
     private final OrderTable orders;
 
     public ExecutionHandler(EngineServices services) {
@@ -38,6 +40,7 @@ public final class ExecutionHandler {
         orders = state.orders;
         carriedExposure = new CarriedExposure(services);
         recoveredFills = new RecoveredFills(services);
+        detachedOutcomes = new DetachedOutcomes(services);
     }
 
     public void applyReport(VenueReport report) {
@@ -60,6 +63,7 @@ public final class ExecutionHandler {
         if (isFill && !report.isCorrection && hasCarriedExposure(report)) {
             carriedExposure.releaseFill(report, position);
         }
+        detachedOutcomes.countExecution(report);
         long sign = isFill ? 1 : -1;
         if (report.message != null
                 && isCurrentDay
@@ -108,6 +112,9 @@ public final class ExecutionHandler {
 
     /** A FIX venue may also report a late fill of a finished order, which must not release that of the detached ones. */
     private boolean hasCarriedExposure(VenueReport report) {
+        if (state.sessions.isSet(report.sessionId, SessionTable.IS_DETACHING)) {
+            return detachedOutcomes.findOrder(report) != SlotTable.NO_ROW;
+        }
         return (report.message != null && state.group.isActive(Rule.DETACHED_ORDER_TRACKING))
                 ? state.detachedOrders.findOrder(report.strategyId, report.tradingDay, report.clientOrderId) != NO_ROW
                 : state.sessions.isSet(report.sessionId, SessionTable.IS_DETACHED);

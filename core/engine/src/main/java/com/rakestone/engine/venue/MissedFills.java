@@ -51,10 +51,9 @@ final class MissedFills {
             return;
         }
         // Venues differ in whether a bust or a correction changes CumQty, so the larger reading counts as booked.
-        long bookedQuantity = executedOrders.filledQuantity
-                + Math.max(0, state.sentRequests.getFillAdjustment(report.strategyId, executedOrders.orderId));
+        long bookedQuantity = executedOrders.filledQuantity + Math.max(0, executedOrders.getFillAdjustment(report));
         long quantity = getEarlierFilledQuantity(order, report) - bookedQuantity;
-        long limitPrice = order == NO_ROW ? report.orderPrice : orders.get(order, OrderTable.PRICE);
+        long limitPrice = order == NO_ROW && report.orderPrice > 0 ? report.orderPrice : executedOrders.price;
         boolean hasAveragePrice = report.averagePrice > 0 && (bookedQuantity == 0 || limitPrice <= 0);
         if (quantity <= 0 || (!hasAveragePrice && limitPrice <= 0)) {
             return;
@@ -79,7 +78,7 @@ final class MissedFills {
     private boolean isBeingCanceled(int sessionId, int order, InboundMessage report) {
         return order == NO_ROW
                 ? state.detachedOrders.findOrder(report.strategyId, report.tradingDay, report.clientOrderId) != NO_ROW
-                        && state.sessions.isSet(sessionId, SessionTable.IS_DETACHED)
+                        && (executedOrders.isDetached() || state.sessions.isSet(sessionId, SessionTable.IS_DETACHED))
                 : orders.isSet(order, OrderTable.IS_OPEN)
                         && state.sessions.isSet(sessionId, SessionTable.IS_RESYNC_REQUESTED);
     }

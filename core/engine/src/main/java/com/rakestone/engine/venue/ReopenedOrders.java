@@ -75,7 +75,7 @@ final class ReopenedOrders {
     }
 
     private boolean isOutdated() {
-        long adjustment = state.sentRequests.getFillAdjustment(message.strategyId, identity.orderId);
+        long adjustment = identity.getFillAdjustment(message);
         return message.precedesFills(identity.filledQuantity + Math.min(0, adjustment))
                 && !(message.changesEarlierFill() && state.sentRequests.mayLackAdjustments());
     }

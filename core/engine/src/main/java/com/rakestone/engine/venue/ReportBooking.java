@@ -94,12 +94,35 @@ final class ReportBooking {
             lifecycle.endOrder(
                     order, EventType.CANCELED, isEndingOrders() ? Reason.DAY_EXPIRED : Reason.VENUE_UNSOLICITED);
         }
+        retireEarlierRequests(order, cancel);
+        lostRequests.retireRequest(cancel);
+    }
+
+    /**
+     * Applies an answer to {@code cancel} that proves the end of an open order, if it omits CumQty and reports have been
+     * discarded. The order then keeps its exposure, and awaits its final event, as a detached one does.
+     */
+    boolean tryAwaitFills(int order, int cancel) {
+        int sessionId = report.sessionId;
+        if (!message.hasOrderState
+                || message.cumulativeQuantity != InboundMessage.ABSENT
+                || !state.sequencedSessions.isSet(sessionId, SequencedSessionTable.HAS_DISCARDED_REPORTS)) {
+            return false;
+        }
+        new DetachedOrders(services).recordOrder(order, true);
+        new CarriedExposure(services).carryOrder(order);
+        state.sequencedSessions.setFlag(sessionId, SequencedSessionTable.HAS_REOPENED_ORDERS, true);
+        retireEarlierRequests(order, cancel);
+        bookAnswer(cancel, EventType.CANCEL_REJECTED, Reason.TOO_LATE);
+        return true;
+    }
+
+    private void retireEarlierRequests(int order, int cancel) {
         lostRequests.rejectReplaces(report.sessionId, cancel);
         int newOrder = sentRequests.findNewOrder(order);
         if (newOrder != NO_ROW) {
             lostRequests.retireRequest(newOrder);
         }
-        lostRequests.retireRequest(cancel);
     }
 
     /** The venue may have rejected or delayed the replace that {@code cancel} named, or applied one presumed lost. */

@@ -184,8 +184,7 @@ final class SequencedExecutions {
                 && message.cumulativeQuantity <= executedOrder.filledQuantity
                 && message.quantity > 0
                 && message.quantity <= getRecoveredQuantity()
-                && (message.isPossibleResend
-                        || state.sentRequests.getFillAdjustment(report.strategyId, executedOrder.orderId) == 0);
+                && (message.isPossibleResend || executedOrder.getFillAdjustment(message) == 0);
     }
 
     private int findRecoveredFills() {
@@ -285,8 +284,7 @@ final class SequencedExecutions {
      * Only the change of CumQty shows its quantity.
      */
     private int identifyRecoveredFill() {
-        long netFilledQuantity = executedOrder.filledQuantity
-                + state.sentRequests.getFillAdjustment(report.strategyId, executedOrder.orderId);
+        long netFilledQuantity = executedOrder.filledQuantity + executedOrder.getFillAdjustment(message);
         long quantity = message.quantity - (message.cumulativeQuantity - netFilledQuantity);
         if (message.cumulativeQuantity == InboundMessage.ABSENT || quantity <= 0 || quantity > getRecoveredQuantity()) {
             return NO_ROW;

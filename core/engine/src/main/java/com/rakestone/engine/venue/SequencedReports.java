@@ -127,6 +127,9 @@ final class SequencedReports {
     /** Returns false unless the rejected slot has an unanswered request. */
     boolean tryApplyMessageReject(int sessionId) {
         int row = state.outboundSlots.findRow(sessionId, message.argument);
+        if (detachedOrders.tryApplyMessageReject(sessionId, row, message.argument)) {
+            return true;
+        }
         int sentRequest =
                 sentRequests.findByNumber(sessionId, state.outboundSlots.get(row, OutboundSlotTable.REQUEST_NUMBER));
         if (row == NO_ROW && hasPersistentCancels()) {
@@ -266,6 +269,9 @@ final class SequencedReports {
                 && ((hasStateChecks() && message.requestId.isPresent())
                         ? booking.namesCancel(cancel)
                         : message.reason == Reason.NONE);
+        if (isAnswer && !message.hasWorkingQuantity() && booking.tryAwaitFills(order, cancel)) {
+            return;
+        }
         if (hasStateChecks() && !stateChecks.checkCancel(order, isAnswer)) {
             return;
         }

@@ -67,6 +67,9 @@ final class SequencedTimers {
         if (layers.isLoggedOn(sessionId)) {
             sendSessionMessages(sessionId);
         }
+        if (sessions.isSet(sessionId, SessionTable.IS_DETACHING)) {
+            return;
+        }
         if (layers.getPhase(sessionId) == Phase.OPEN) {
             // A SessionDownEntry can follow the entry that opened the session.
             sessionHandler.markSessionUp(sessionId);

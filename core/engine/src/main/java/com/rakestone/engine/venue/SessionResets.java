@@ -3,11 +3,13 @@ package com.rakestone.engine.venue;
 import static com.rakestone.engine.state.SessionTable.HAS_BREAK;
 import static com.rakestone.engine.state.SessionTable.IS_CLOSING;
 import static com.rakestone.engine.state.SessionTable.IS_DETACHED;
+import static com.rakestone.engine.state.SessionTable.IS_DETACHING;
 import static com.rakestone.engine.state.SessionTable.IS_RESYNC_REQUESTED;
 import static com.rakestone.engine.state.SessionTable.LAST_REQUEST_NUMBER;
 
 import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.order.SessionNotifier;
+import com.rakestone.engine.state.CarriedExposureTable;
 import com.rakestone.engine.state.SequencedSessionTable;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
@@ -72,6 +74,19 @@ public final class SessionResets {
                 .forEach(this::detachSession);
     }
 
+    /** Takes one bounded step of an unfinished detach, if there is one. */
+    public void continueDetaches() {
+        int sessionId = sessions.findDetachingId();
+        if (sessionId != 0) {
+            continueDetach(sessionId);
+        }
+    }
+
+    /** With 'clear-breaks', the operator states that the positions have the fills that no venue has reported. */
+    public void releaseUnreconciledExposure() {
+        carriedExposure.releaseSession(CarriedExposureTable.UNRECONCILED, Integer.MAX_VALUE);
+    }
+
     /** Takes one bounded step. The primary repeats the entry while a reset is due. */
     public void applyReset(SessionResetEntryDecoder entry) {
         if (!sessions.isSequenced(entry.sessionId())) {
@@ -81,7 +96,9 @@ public final class SessionResets {
 
     /** Takes one bounded step, if a reset is due. */
     void resetSession(int sessionId, long venueRequestNumber) {
-        if (!sessions.isConfigured(sessionId) || !sessions.isResetDue(sessionId)) {
+        if (!sessions.isConfigured(sessionId)
+                || !sessions.isResetDue(sessionId)
+                || sessions.isSet(sessionId, IS_DETACHING)) {
             return;
         }
         if (venueRequestNumber < 0 || venueRequestNumber > MAX_VENUE_NUMBER) {
@@ -148,19 +165,46 @@ public final class SessionResets {
         }
     }
 
-    /** The day is closed, so no order waits for this entry, whose work grows with the session's orders. */
     private void detachSession(int sessionId) {
+        if (state.group.isActive(Rule.BOUNDED_DETACH)) {
+            sessions.setFlag(sessionId, IS_DETACHING, true);
+            markDetached(sessionId);
+            continueDetach(sessionId);
+            return;
+        }
         if (sessions.isSequenced(sessionId)) {
             new DetachedOrders(services).recordOrders(sessionId);
         }
         // Orders come first, because retiring a pending replace would lower the reservation.
         sessionOrders.finishOrders(sessionId, Integer.MAX_VALUE, carriedExposure::carryOrder);
         sessionOrders.retireRequests(sessionId, Long.MAX_VALUE, Integer.MAX_VALUE);
+        markDetached(sessionId);
+        sessionOrders.finishClosing(sessionId);
+    }
+
+    private void markDetached(int sessionId) {
         sessions.setFlag(sessionId, IS_DETACHED, true);
         sessions.setFlag(sessionId, SessionTable.IS_DOWN, true);
         services.alarms().raiseSessionDown(sessionId);
         notifier.notifyChange(sessionId);
-        sessionOrders.finishClosing(sessionId);
+    }
+
+    private void continueDetach(int sessionId) {
+        DetachedOrders detachedOrders = new DetachedOrders(services);
+        int orderCount = sessionOrders.finishOrders(sessionId, MAX_ROWS_PER_STEP, order -> {
+            if (sessions.isSequenced(sessionId)) {
+                detachedOrders.recordOrder(order, false);
+            }
+            carriedExposure.carryOrder(order);
+        });
+        if (orderCount == MAX_ROWS_PER_STEP) {
+            return;
+        }
+        sessionOrders.retireRequests(sessionId, Long.MAX_VALUE, MAX_ROWS_PER_STEP);
+        if (!sessions.isSet(sessionId, SessionTable.UNANSWERED_COUNT)) {
+            sessions.setFlag(sessionId, IS_DETACHING, false);
+            sessionOrders.finishClosing(sessionId);
+        }
     }
 
     private int[] findSessions(int venueId, Column... anyFlag) {

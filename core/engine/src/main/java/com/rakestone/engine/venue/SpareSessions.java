@@ -103,7 +103,7 @@ final class SpareSessions {
     void moveWaitingOrders(int sessionId) {
         int spareId = getSpareId(sessionId);
         int mainId = sessions.getInt(spareId, SessionTable.MAIN_SESSION_ID);
-        if (!state.isDivertedToSpare(mainId)) {
+        if (!state.isDivertedToSpare(mainId) || sessions.isSet(mainId, SessionTable.IS_DETACHING)) {
             return;
         }
         long lastNumber = Math.max(layers.get(mainId, LAST_MOVE_CHECK_NUMBER), slots.getLastPossiblySentNumber(mainId));

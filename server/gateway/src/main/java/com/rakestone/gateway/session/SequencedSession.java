@@ -183,7 +183,8 @@ public final class SequencedSession {
         return RequestRecord.isWithheld(message.getWords(), message.getOffset(), wallClockNs)
                 || (message.isPossibleDuplicate()
                         && !settings.resendsOrders()
-                        && message.getType() != OutboundMessage.Type.CANCEL);
+                        && (message.getType() == OutboundMessage.Type.NEW_ORDER
+                                || message.getType() == OutboundMessage.Type.REPLACE));
     }
 
     private void appendControl(SessionControlType type, long logonNumber) {

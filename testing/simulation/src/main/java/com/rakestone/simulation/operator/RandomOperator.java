@@ -113,6 +113,7 @@ public final class RandomOperator {
     }
 
     public void closeLastDay() {
+        venues.releaseUnreconciledExposure();
         days.closeDay();
         days.awaitClosedDay();
     }

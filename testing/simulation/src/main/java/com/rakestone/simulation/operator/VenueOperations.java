@@ -2,6 +2,7 @@ package com.rakestone.simulation.operator;
 
 import com.rakestone.admin.status.ReplicaStatus;
 import com.rakestone.admin.status.SessionStatus;
+import com.rakestone.engine.api.Alarm;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.EngineSummary;
 import com.rakestone.engine.api.HaltTarget;
@@ -72,6 +73,17 @@ final class VenueOperations {
         days.closeDay();
         if (executeForVenue(venue, new Command.DetachSessions(venue.getId()), "SESSION_DETACHED")) {
             invariants.getResets().recordDetach(venue);
+        }
+    }
+
+    /** A FIX venue that has reset its numbers and calls a detached order unknown leaves its exposure to the operator. */
+    void releaseUnreconciledExposure() {
+        if (cluster.getGroups().stream()
+                .flatMap(group -> group.findPrimary().stream())
+                .flatMap(primary -> primary.getEngine().getSummary().alarms().stream())
+                .anyMatch(alarm -> alarm.kind() == Alarm.Kind.RECONCILIATION_NEEDED)) {
+            invariants.checkAlarms();
+            operator.executeInEveryGroup(new Command.ClearBreaks());
         }
     }
 

@@ -30,6 +30,9 @@ final class MessageEncoder {
             1, 76, 109, 376, 581, 660, 447, 448, 452, 453, 523, 802, 803, 22, 48, 65, 167, 200, 201, 202, 205, 206, 207,
             231, 460, 461, 541, 762);
 
+    /** The {@link #CANCEL_TAGS} that an OrderStatusRequest lacks: ComplianceID and AccountType. */
+    private static final Set<Integer> CANCEL_ONLY_TAGS = Set.of(376, 581);
+
     private final int heartbeatIntervalSeconds;
     private final SkipSelector skipSelector;
     private final boolean flagsResentRequests;
@@ -40,6 +43,7 @@ final class MessageEncoder {
     private final byte[] logonFields;
     private final byte[] orderFields;
     private final byte[] cancelFields;
+    private final byte[] statusFields;
     private final FIXMessage fields = new FIXMessage(MAX_FIELD_COUNT, ReceivedFields.MAX_VALUE_LENGTH + 1);
     private final ByteBuffer body = ByteBuffer.allocate(MAX_MESSAGE_LENGTH - Framing.MAX_ENVELOPE_LENGTH);
     private final FIXTimestamp timestamp = new FIXTimestamp();
@@ -68,6 +72,9 @@ final class MessageEncoder {
         orderFields = encodeFields(venue.orderTags().stream().map(FixField::parse));
         cancelFields = encodeFields(
                 venue.orderTags().stream().map(FixField::parse).filter(field -> CANCEL_TAGS.contains(field.tag())));
+        statusFields = encodeFields(venue.orderTags().stream()
+                .map(FixField::parse)
+                .filter(field -> CANCEL_TAGS.contains(field.tag()) && !CANCEL_ONLY_TAGS.contains(field.tag())));
     }
 
     SkipSelector getSkipSelector() {
@@ -126,6 +133,10 @@ final class MessageEncoder {
                 addRequest(message, referenceData);
                 flushFields().put(cancelFields);
             }
+            case STATUS_REQUEST -> {
+                requestEncoder.addStatusFields(fields, message, referenceData);
+                flushFields().put(statusFields);
+            }
             case NEW_ORDER, REPLACE -> {
                 addRequest(message, referenceData);
                 flushFields().put(orderFields);
@@ -176,6 +187,7 @@ final class MessageEncoder {
             case NEW_ORDER -> FIX42MsgTypes.OrderSingle;
             case CANCEL -> FIX42MsgTypes.OrderCancelRequest;
             case REPLACE -> FIX42MsgTypes.OrderCancelReplaceRequest;
+            case STATUS_REQUEST -> FIX42MsgTypes.OrderStatusRequest;
         };
     }
 

@@ -15,7 +15,7 @@ import com.rakestone.protocol.sbe.TimeInForce;
 import org.agrona.AsciiSequenceView;
 import org.agrona.concurrent.UnsafeBuffer;
 
-/** Adds the fields of a NewOrderSingle, an OrderCancelRequest or an OrderCancelReplaceRequest. */
+/** Adds the fields of a NewOrderSingle, an OrderCancelRequest, an OrderCancelReplaceRequest or an OrderStatusRequest. */
 final class RequestEncoder {
     private static final char AUTOMATED_HANDLING = '1';
     private static final char LIMIT_ORDER = '2';
@@ -57,17 +57,35 @@ final class RequestEncoder {
             addInstructions(fields, isCancel);
         }
         addIds(fields, message);
+        addOrderKey(fields, words, offset, referenceData);
+        fields.addField(FIX42Tags.TransactTime).set(transactTime);
+        fields.addField(FIX42Tags.OrderQty).setInt(RequestRecord.getQuantity(words, offset));
+        if (!isCancel) {
+            addTerms(fields, RequestRecord.getPrice(words, offset), attributes);
+        }
+    }
+
+    void addStatusFields(FIXMessage fields, OutboundMessage message, ReferenceSnapshot referenceData) {
+        long[] words = message.getWords();
+        int offset = message.getOffset();
+        FixOrderId.encode(
+                id,
+                0,
+                RequestRecord.getTradingDay(words, offset),
+                RequestRecord.getStrategyId(words, offset),
+                message.getArgument());
+        fields.addField(FIX42Tags.ClOrdID).setString(idView);
+        addOrderKey(fields, words, offset, referenceData);
+    }
+
+    private void addOrderKey(FIXMessage fields, long[] words, int offset, ReferenceSnapshot referenceData) {
+        long attributes = RequestRecord.getAttributes(words, offset);
         if (!hasConstantAccount) {
             int accountId = RequestRecord.getAccountId(words, offset);
             fields.addField(FIX42Tags.Account).setString(names.getAccount(referenceData, accountId));
         }
         fields.addField(FIX42Tags.Symbol).setString(names.getSymbol(referenceData, OrderTerms.getSymbolId(attributes)));
         fields.addField(FIX42Tags.Side).setChar(encodeSide(OrderTerms.getSide(attributes)));
-        fields.addField(FIX42Tags.TransactTime).set(transactTime);
-        fields.addField(FIX42Tags.OrderQty).setInt(RequestRecord.getQuantity(words, offset));
-        if (!isCancel) {
-            addTerms(fields, RequestRecord.getPrice(words, offset), attributes);
-        }
     }
 
     private void addInstructions(FIXMessage fields, boolean isCancel) {

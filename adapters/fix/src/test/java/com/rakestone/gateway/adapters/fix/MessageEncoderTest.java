@@ -95,6 +95,12 @@ class MessageEncoderTest {
     }
 
     @Test
+    void statusRequestNamesTheOrderItsSymbolAndItsSide() {
+        assertThat(encodeMessage(createRequest(OutboundMessage.Type.STATUS_REQUEST, 0, BUY_DAY, false)))
+                .contains("|35=H|", CodecFixture.expandIds("|11=#1|1="), "|55=", "|54=1|10=");
+    }
+
+    @Test
     void gatewaysOwnCancelCannotShareAStrategysId() {
         String message = encodeMessage(createRequest(OutboundMessage.Type.CANCEL, 0, BUY_DAY, false));
         FixOrderId id = new FixOrderId();

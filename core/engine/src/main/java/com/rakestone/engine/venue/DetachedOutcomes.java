@@ -1,0 +1,147 @@
+package com.rakestone.engine.venue;
+
+import static com.rakestone.engine.state.DetachedOutcomeTable.CURRENT_ID;
+import static com.rakestone.engine.state.DetachedOutcomeTable.FILLED_QUANTITY;
+import static com.rakestone.engine.state.DetachedOutcomeTable.FILL_ADJUSTMENT;
+import static com.rakestone.engine.state.DetachedOutcomeTable.HAS_PENDING_REPLACE;
+import static com.rakestone.engine.state.DetachedOutcomeTable.ORDER_KEY;
+import static com.rakestone.engine.state.DetachedOutcomeTable.SESSION_ID;
+import static com.rakestone.engine.table.SlotTable.NO_ROW;
+
+import com.rakestone.engine.order.EngineServices;
+import com.rakestone.engine.risk.Amounts;
+import com.rakestone.engine.state.CarriedExposureTable;
+import com.rakestone.engine.state.DetachedOutcomeTable;
+import com.rakestone.engine.state.OrderTable;
+import com.rakestone.engine.state.SequencedSessionTable;
+import com.rakestone.engine.state.SessionTable;
+import com.rakestone.engine.state.State;
+import com.rakestone.engine.table.Column;
+import com.rakestone.protocol.Event;
+import com.rakestone.protocol.InboundMessage;
+import com.rakestone.protocol.OrderKeys;
+import com.rakestone.protocol.Rule;
+import com.rakestone.protocol.VenueReport;
+import com.rakestone.protocol.sbe.EventType;
+import com.rakestone.protocol.sbe.Reason;
+
+/** Publishes the final events of the orders that were deleted before their outcome was known. */
+final class DetachedOutcomes {
+    private final EngineServices services;
+    private final State state;
+    private final DetachedOutcomeTable rows;
+
+    DetachedOutcomes(EngineServices services) {
+        this.services = services;
+        state = services.state();
+        rows = state.detachedOutcomes;
+    }
+
+    /** Must precede the deletion of {@code order}. */
+    void recordOrder(int order) {
+        if (!state.group.isActive(Rule.DETACHED_ORDER_OUTCOMES)) {
+            return;
+        }
+        OrderTable orders = state.orders;
+        int strategyId = orders.getInt(order, OrderTable.STRATEGY_ID);
+        long orderId = orders.get(order, OrderTable.ORDER_ID);
+        int row = rows.addOrder(strategyId, state.group.getTradingDay(), orderId);
+        rows.set(row, SESSION_ID, orders.get(order, OrderTable.SESSION_ID));
+        rows.setFlag(row, HAS_PENDING_REPLACE, orders.getPendingReplaceCount(order) > 0);
+        rows.set(
+                row,
+                ORDER_KEY,
+                OrderKeys.packKey(
+                        orders.getInt(order, OrderTable.ACCOUNT_ID), state.getSymbolId(order), orders.getSide(order)));
+        rows.set(row, CURRENT_ID, orders.getCurrentId(order));
+        rows.set(row, DetachedOutcomeTable.QUANTITY, orders.get(order, OrderTable.QUANTITY));
+        rows.set(row, DetachedOutcomeTable.PRICE, orders.get(order, OrderTable.PRICE));
+        rows.set(row, FILLED_QUANTITY, orders.getFilledQuantity(order));
+        rows.set(row, FILL_ADJUSTMENT, state.sentRequests.getFillAdjustment(strategyId, orderId));
+    }
+
+    int findOrder(VenueReport report) {
+        int row = rows.size() == 0 ? NO_ROW : rows.findOrder(report.strategyId, report.tradingDay, report.orderId);
+        return rows.getInt(row, SESSION_ID) == report.sessionId ? row : NO_ROW;
+    }
+
+    /** The fill that completes an order is its final event. */
+    void countExecution(VenueReport report) {
+        int row = findOrder(report);
+        if (row == NO_ROW) {
+            return;
+        }
+        boolean isFill = report.getType() == EventType.FILLED;
+        Column column = isFill && !report.isCorrection ? FILLED_QUANTITY : FILL_ADJUSTMENT;
+        rows.set(row, column, Amounts.addSaturated(rows.get(row, column), isFill ? report.quantity : -report.quantity));
+        if (rows.getOpenQuantity(row) == 0 && !rows.isSet(row, HAS_PENDING_REPLACE)) {
+            rows.deleteRow(row);
+        }
+    }
+
+    /** Returns false for {@code NO_ROW}. */
+    boolean mayLackFills(int row) {
+        int sessionId = rows.getInt(row, SESSION_ID);
+        return state.sessions.isSequenced(sessionId)
+                && state.sequencedSessions.isSet(sessionId, SequencedSessionTable.HAS_DISCARDED_REPORTS);
+    }
+
+    /** Applies a report that the order has ended. Unless its fills are then known, the order waits for {@link #endOrders}. */
+    void applyEnd(int row, InboundMessage message) {
+        long bookedQuantity = rows.get(row, FILLED_QUANTITY) + Math.max(0, rows.get(row, FILL_ADJUSTMENT));
+        boolean hasAllFills = message.cumulativeQuantity == InboundMessage.ABSENT
+                ? !mayLackFills(row)
+                : message.cumulativeQuantity <= bookedQuantity;
+        if (row != NO_ROW && hasAllFills) {
+            endOrder(row);
+        }
+    }
+
+    /** The venue must have no open order of the session. Returns whether the session has no row left. */
+    boolean endOrders(int sessionId, int maxRowCount) {
+        int[] endedRows = rows.streamSessionRows(sessionId).limit(maxRowCount).toArray();
+        for (int row : endedRows) {
+            if (mayLackFills(row)) {
+                keepExposure(row);
+            }
+            endOrder(row);
+        }
+        return endedRows.length < maxRowCount;
+    }
+
+    private void keepExposure(int row) {
+        long orderKey = rows.get(row, ORDER_KEY);
+        int sessionId = rows.getInt(row, SESSION_ID);
+        int position = state.positions.findRow(OrderKeys.getAccountId(orderKey), OrderKeys.getSymbolId(orderKey));
+        int carriedRow = state.carriedExposure.findRow(
+                sessionId, CarriedExposureTable.toKey(position, OrderKeys.getSide(orderKey)));
+        if (carriedRow != NO_ROW && !state.carriedExposure.isSet(carriedRow, CarriedExposureTable.HAS_UNKNOWN_FILLS)) {
+            state.carriedExposure.setFlag(carriedRow, CarriedExposureTable.HAS_UNKNOWN_FILLS, true);
+            services.alarms()
+                    .raiseReconciliationNeeded(
+                            sessionId,
+                            "the venue did not state the fills of order " + rows.get(row, CURRENT_ID) + " of strategy "
+                                    + rows.get(row, DetachedOutcomeTable.OWNER)
+                                    + ", so the exposure of its symbol and side stays reserved until 'clear-breaks'");
+        }
+    }
+
+    /** Client order IDs restart each day, so an earlier day's is negated, as in that day's executions. */
+    private void endOrder(int row) {
+        int strategyId = rows.getInt(row, DetachedOutcomeTable.OWNER);
+        if (rows.getOpenQuantity(row) > 0 && state.strategies.isConfigured(strategyId)) {
+            boolean isCurrentDay = rows.getInt(row, DetachedOutcomeTable.TRADING_DAY) == state.group.getTradingDay();
+            Reason currentDayReason = state.sessions.isSet(rows.getInt(row, SESSION_ID), SessionTable.HAS_BREAK)
+                    ? Reason.VENUE_BREAK
+                    : Reason.DAY_EXPIRED;
+            Event event = services.events()
+                    .prepareEvent(
+                            EventType.CANCELED,
+                            isCurrentDay ? rows.get(row, CURRENT_ID) : -rows.get(row, CURRENT_ID),
+                            isCurrentDay ? currentDayReason : Reason.PREVIOUS_DAY);
+            event.quantity = rows.getOpenQuantity(row);
+            services.events().publishEvent(strategyId, event);
+        }
+        rows.deleteRow(row);
+    }
+}

@@ -1,0 +1,204 @@
+package com.rakestone.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.rakestone.engine.api.Alarm;
+import com.rakestone.engine.api.Command;
+import com.rakestone.protocol.Event;
+import com.rakestone.protocol.Versions;
+import com.rakestone.protocol.sbe.EventType;
+import com.rakestone.protocol.sbe.InboundType;
+import com.rakestone.protocol.sbe.Reason;
+import com.rakestone.protocol.sbe.SequenceResetPolicy;
+import com.rakestone.protocol.sbe.SessionResetEntryEncoder;
+import com.rakestone.protocol.sbe.VenueOrderStatus;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Order 1 buys 10 at 20, at a FIX venue unless a test says otherwise. */
+class DetachedOutcomeTest {
+    private static final int NEXT_DAY = 20270111;
+
+    private ReportingVenue venue;
+    private EngineFixture fixture;
+    private SequencedLink link;
+
+    @BeforeEach
+    void openOrderInLatestVersion() {
+        openOrder(Versions.V4);
+    }
+
+    @Test
+    void resyncRequestsTheStatusAndBooksTheDiscardedFillsBeforeTheFinalEvent() {
+        assertThat(rejectCancelOfResync()).isEmpty();
+
+        assertThat(describeEvents(sendStatus(VenueOrderStatus.CANCELED, 4)))
+                .containsExactly("FILLED 1 4 NONE", "CANCELED 1 6 VENUE_BREAK");
+        link.fireTimer(200);
+
+        assertThat(fixture.getExposure().filledNotional()).isEqualTo(80);
+        assertThat(venue.getWorkingNotional()).isZero();
+        assertThat(fixture.getActiveAlarms()).containsExactly(Alarm.Kind.RECONCILIATION_NEEDED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"unknown order", "unsupported", "no answer"})
+    void unknownFillsStayReservedUntilClearBreaksWhileTheSessionTrades(String answer) {
+        rejectCancelOfResync();
+
+        if (answer.equals("unknown order")) {
+            sendStatus(VenueOrderStatus.REJECTED, 0);
+        } else if (answer.equals("unsupported")) {
+            link.receive(InboundType.MESSAGE_REJECT, link.queue.getNextSlot() - 2);
+        }
+        link.confirmSlots();
+        venue.passTimeouts(3);
+
+        assertThat(describeEvents(fixture.output.events)).containsOnlyOnce("CANCELED 1 10 VENUE_BREAK");
+        assertThat(fixture.getActiveAlarms()).containsExactly(Alarm.Kind.RECONCILIATION_NEEDED);
+        assertThat(venue.getWorkingNotional()).isEqualTo(200);
+        EventAssertions.assertAcked(fixture.submitOrder(TestOrder.buy(2, 1, 20)));
+        fixture.applyCommand(new Command.ClearBreaks());
+        assertThat(venue.getWorkingNotional()).isEqualTo(20);
+    }
+
+    @Test
+    void orderThatTheStatusShowsAsOpenIsCanceledAgain() {
+        rejectCancelOfResync();
+
+        sendStatus(VenueOrderStatus.WORKING, 0);
+        link.confirmSlots();
+
+        assertThat(venue.passTimeouts(3)).contains("CANCEL 0 of 1");
+        assertThat(venue.getWorkingNotional()).isEqualTo(200);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {Versions.V3, Versions.V4})
+    void simulatedVenuesOrderGetsItsFinalEventAtTheReset(int version) {
+        openOrder(version);
+        fixture.submitOrder(TestOrder.buy(2, 7, 20).withVenue(2));
+        fixture.applyCommand(new Command.CloseDay());
+        IntStream.rangeClosed(1, 4).forEach(venueId -> fixture.applyCommand(new Command.DetachSessions(venueId)));
+        fixture.applyCommand(new Command.OpenDay(NEXT_DAY));
+
+        List<Event> events = fixture.applyEntry(new SessionResetEntryEncoder()
+                .wrap(fixture.body, 0)
+                .sessionId(2)
+                .lastRequestNumber(0));
+
+        assertThat(describeEvents(events))
+                .isEqualTo(version == Versions.V3 ? List.of() : List.of("CANCELED -2 7 PREVIOUS_DAY"));
+    }
+
+    @Test
+    void filledOrderGetsNoCancel() {
+        detachAndOpenNextDay();
+
+        venue.sendFill(1, 71, 10, 10, 0);
+        link.fireTimer(200);
+
+        assertThat(describeEvents(fixture.output.events)).containsExactly("FILLED -1 10 PREVIOUS_DAY");
+    }
+
+    @Test
+    void statusReleasesAnEarlierDaysOrderWhoseCancelIsRefused() {
+        detachAndOpenNextDay();
+        link.fireTimer(200);
+        venue.rejectCancel(VenueOrderStatus.REJECTED, Reason.VENUE_REJECTED);
+        link.fireTimer(200);
+        assertThat(link.takeMessages()).anyMatch(message -> message.endsWith("STATUS_REQUEST 1"));
+
+        assertThat(describeEvents(sendStatus(VenueOrderStatus.EXPIRED, 0)))
+                .containsExactly("CANCELED -1 10 PREVIOUS_DAY");
+        venue.passTimeouts(1);
+
+        venue.assertNothingRemains();
+    }
+
+    @Test
+    void correctedQuantityIsNoDiscardedFillOnTheNextDay() {
+        venue.sendFill(1, 71, 3, 3, 7);
+        venue.sendReport(InboundType.CORRECTED, 1, VenueOrderStatus.WORKING, 4, 6, venue.setTerms(72, 71, 4));
+        detachAndOpenNextDay();
+        link.resetPolicy = SequenceResetPolicy.VENUE_SCHEDULE;
+        logOnWithNumberOne();
+        logOnWithNumberOne();
+        link.confirmSlots();
+        link.fireTimer(200);
+
+        List<Event> events = venue.sendReport(
+                InboundType.CANCELED, 1, VenueOrderStatus.CANCELED, 4, 0, report -> report.orderPrice = 20);
+
+        assertThat(events).extracting(event -> event.type).containsExactly(EventType.CANCELED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {Versions.V3, Versions.V4})
+    void dayOpensOnlyAfterTheLastStepOfADetach(int version) {
+        openOrder(version);
+        LongStream.rangeClosed(2, 10_000)
+                .forEach(id -> fixture.applyEntry(fixture.prepareOrder(TestOrder.buy(id, 10, 20))));
+        fixture.applyCommand(new Command.CloseDay());
+
+        fixture.applyCommand(new Command.DetachSessions(1));
+        link.fireTimer(200);
+        assertThat(fixture.sendCommand(new Command.OpenDay(NEXT_DAY)).detail().contains("still being detached"))
+                .isEqualTo(version == Versions.V4);
+        fixture.finishPendingWork();
+
+        assertThat(fixture.engine.getSummary().openOrderCount()).isZero();
+        assertThat(fixture.engine.getVenueQueue(1).getUnansweredCount()).isZero();
+        assertThat(venue.getWorkingNotional()).isGreaterThanOrEqualTo(8_000 * 200);
+    }
+
+    private static List<String> describeEvents(List<Event> events) {
+        return events.stream()
+                .filter(event -> event.type == EventType.FILLED || event.type == EventType.CANCELED)
+                .map(event -> event.type + " " + event.clientOrderId + " " + event.quantity + " " + event.reason)
+                .toList();
+    }
+
+    private void openOrder(int version) {
+        venue = new ReportingVenue(version);
+        fixture = venue.fixture;
+        link = venue.link;
+        venue.openOrder(1, 10);
+    }
+
+    private void detachAndOpenNextDay() {
+        fixture.applyCommand(new Command.CloseDay());
+        IntStream.rangeClosed(2, 4).forEach(venueId -> fixture.getVenue(venueId).confirmRequests());
+        fixture.applyCommand(new Command.DetachSessions(1));
+        fixture.applyCommand(new Command.OpenDay(NEXT_DAY));
+    }
+
+    /** The venue restarts its numbers, and then says that the order has ended. Returns the events of that reject. */
+    private List<Event> rejectCancelOfResync() {
+        logOnWithNumberOne();
+        fixture.applyCommand(new Command.ResyncSessions(1));
+        logOnWithNumberOne();
+        link.confirmSlots();
+        link.fireTimer(200);
+        List<Event> events = venue.rejectCancel(VenueOrderStatus.CANCELED, Reason.TOO_LATE);
+        link.fireTimer(200);
+        assertThat(link.takeMessages()).anyMatch(message -> message.endsWith("STATUS_REQUEST 1"));
+        return events;
+    }
+
+    private void logOnWithNumberOne() {
+        link.connect();
+        link.nextInboundNumber = 1;
+        link.receive(InboundType.LOGON, 0);
+    }
+
+    private List<Event> sendStatus(VenueOrderStatus status, long cumulativeQuantity) {
+        return venue.sendReport(
+                InboundType.STATUS, 1, status, cumulativeQuantity, status == VenueOrderStatus.WORKING ? 10 : 0);
+    }
+}
