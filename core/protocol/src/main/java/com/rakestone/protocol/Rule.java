@@ -198,6 +198,9 @@ public enum Rule {
     /** SESSION_DOWN and SESSION_UP alternate, also with a spare, and a day that opens during an outage has SESSION_DOWN. */
     PAIRED_SESSION_EVENTS(Versions.V4),
 
+    /** A rewind within 3 minutes of an unanswered ResetSeqNumFlag starts a resync, which leaves the break to the operator. */
+    RESYNC_AFTER_DELAYED_RESET(Versions.V4),
+
     /** A detached order gets a final event. If a FIX venue may have discarded its fills, only their quantity or 'clear-breaks' releases it. */
     DETACHED_ORDER_OUTCOMES(Versions.V4),
 

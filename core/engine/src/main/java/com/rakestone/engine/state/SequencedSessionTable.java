@@ -31,6 +31,12 @@ public final class SequencedSessionTable extends SmallTable {
     /** The two sides' numbers contradict each other, so no Logon is sent until a resync. */
     public static final Column HAS_NUMBERING_BREAK = LAYOUT.addFlag("has_numbering_break");
 
+    /** From version 4: until then, an earlier connection may still deliver a Logon with ResetSeqNumFlag. */
+    public static final Column DELAYED_RESET_DEADLINE_NS = LAYOUT.addLong("delayed_reset_deadline_ns");
+
+    /** No operator has requested the current resync, so it does not end the break. */
+    public static final Column IS_RESYNC_AUTOMATIC = LAYOUT.addFlag("is_resync_automatic");
+
     /** The journal generation whose restore has restarted NEXT_INBOUND_NUMBER. */
     public static final Column REPLAY_GENERATION = LAYOUT.addLong("replay_generation");
     /** In that replay, the backup has the reports below this number that are of REPLAY_DAY or earlier. */

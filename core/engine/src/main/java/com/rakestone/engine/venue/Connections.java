@@ -157,7 +157,29 @@ final class Connections {
         } else if (layers.isLoggedOn(sessionId) && group.isActive(Rule.NO_RESEND_OF_INTERRUPTED_SLOT)) {
             layers.set(sessionId, SequencedSessionTable.DISCONNECTION_EPOCH, context.epoch);
         }
+        abandonConnection(sessionId);
+    }
+
+    /** Ends a connection whose socket may still deliver what has been written to it. */
+    void abandonConnection(int sessionId) {
+        Phase phase = layers.getPhase(sessionId);
+        if ((phase == Phase.LOGON_SENT || phase == Phase.RESET_SENT)
+                && layers.isSet(sessionId, IS_RESET_PENDING)
+                && group.isActive(Rule.RESYNC_AFTER_DELAYED_RESET)) {
+            layers.set(
+                    sessionId,
+                    SequencedSessionTable.DELAYED_RESET_DEADLINE_NS,
+                    context.journalTimeNs + Slots.MAX_MESSAGE_AGE_NS);
+        }
         endConnection(sessionId);
+    }
+
+    /** Follows a rewind's break. If the gateway's own Logon explains it, the open orders and their fills need no operator. */
+    void recoverFromDelayedReset(int sessionId) {
+        if (context.journalTimeNs < layers.get(sessionId, SequencedSessionTable.DELAYED_RESET_DEADLINE_NS)) {
+            layers.set(sessionId, SequencedSessionTable.DELAYED_RESET_DEADLINE_NS, 0);
+            new SessionResets(services).startAutomaticResync(sessionId);
+        }
     }
 
     /** A proxy accepts connections while its venue restarts. After a takeover, the previous logon explains the delay. */

@@ -296,6 +296,7 @@ final class InboundSequence {
     private void applyRewind(int sessionId, long number, String problem) {
         if (!resets.tryApplyRewind(sessionId, number)) {
             connections.raiseNumberingBreak(sessionId, BreakCause.VENUE_STATE_LOST, message.sequenceNumber, problem);
+            connections.recoverFromDelayedReset(sessionId);
         }
     }
 

@@ -97,7 +97,7 @@ public final class SequencedSessions {
     public void applyEpochStart() {
         for (int sessionId = 1; sessionId < layers.getRowLimit(); sessionId++) {
             if (sessions.isSet(sessionId, SessionTable.IS_SEQUENCED)) {
-                connections.endConnection(sessionId);
+                connections.abandonConnection(sessionId);
                 spares.announceAvailability(sessionId);
             }
         }

@@ -62,7 +62,7 @@ final class SequencedTimers {
             slots.sendTestRequest(sessionId);
         } else if (layers.getPhase(sessionId) == Phase.RESET_SENT
                 && hasElapsed(sessionId, SequencedSessionTable.LAST_SLOT_TIME_NS, RESET_TIMEOUT_MS)) {
-            connections.endConnection(sessionId);
+            connections.abandonConnection(sessionId);
         }
         if (layers.isLoggedOn(sessionId)) {
             sendSessionMessages(sessionId);

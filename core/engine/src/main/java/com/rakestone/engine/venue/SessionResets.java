@@ -113,11 +113,24 @@ public final class SessionResets {
         }
     }
 
+    /** Cancels the session's orders and recovers their fills. The operator must still compare the positions. */
+    void startAutomaticResync(int sessionId) {
+        boolean isRequested = sessions.isSet(sessionId, IS_RESYNC_REQUESTED) && !isResyncAutomatic(sessionId);
+        requestSessionResync(sessionId);
+        state.sequencedSessions.setFlag(sessionId, SequencedSessionTable.IS_RESYNC_AUTOMATIC, !isRequested);
+    }
+
+    private boolean isResyncAutomatic(int sessionId) {
+        return sessions.isSequenced(sessionId)
+                && state.sequencedSessions.isSet(sessionId, SequencedSessionTable.IS_RESYNC_AUTOMATIC);
+    }
+
     /** Numbers that contradict each other restart, with the operator's consent: the venue's unread reports are lost. */
     private void requestSessionResync(int sessionId) {
         sessions.setFlag(sessionId, IS_RESYNC_REQUESTED, true);
         new DetachedOrders(services).deleteReportedOrders(sessionId);
         if (sessions.isSequenced(sessionId)) {
+            state.sequencedSessions.setFlag(sessionId, SequencedSessionTable.IS_RESYNC_AUTOMATIC, false);
             new GarbledMessages(services).applyResync(sessionId);
         }
         SequencedSessionTable layers = state.sequencedSessions;
@@ -155,7 +168,10 @@ public final class SessionResets {
         if (sessions.isSequenced(sessionId)) {
             state.sequencedSessions.setFlag(sessionId, SequencedSessionTable.HAS_DISCARDED_REPORTS, false);
         }
-        if (sessions.isSet(sessionId, IS_RESYNC_REQUESTED)) {
+        if (isResyncAutomatic(sessionId)) {
+            sessions.setFlag(sessionId, IS_RESYNC_REQUESTED, false);
+            state.sequencedSessions.setFlag(sessionId, SequencedSessionTable.IS_RESYNC_AUTOMATIC, false);
+        } else if (sessions.isSet(sessionId, IS_RESYNC_REQUESTED)) {
             sessions.setFlag(sessionId, IS_RESYNC_REQUESTED, false);
             services.alarms().endBreak(sessionId);
             notifier.notifyBreakEnd(sessionId);

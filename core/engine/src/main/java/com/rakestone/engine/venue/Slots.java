@@ -32,7 +32,7 @@ final class Slots {
     private static final int THROTTLED_WINDOWS_PER_SECOND = 4;
 
     /** QuickFIX engines reject a message whose SendingTime is over 2 minutes old. */
-    private static final long MAX_MESSAGE_AGE_NS = TimeUnit.MINUTES.toNanos(3);
+    static final long MAX_MESSAGE_AGE_NS = TimeUnit.MINUTES.toNanos(3);
 
     /** Only this many of the latest slots keep a session message, which bounds the rows while a venue confirms nothing. */
     private static final int SESSION_MESSAGE_WINDOW = 2 * MAX_UNCONFIRMED_COUNT;

@@ -119,9 +119,6 @@ class FixScenarioTest extends ClusterScenario {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a deposed primary's delayed reset discards unread reports",
-            withExceptions = AssertionError.class)
     void delayedResetLosesNoReport() {
         GatewayNode successor = overtakeReset(true);
         cluster.getLink(venue, successor).setBlocked(true);
