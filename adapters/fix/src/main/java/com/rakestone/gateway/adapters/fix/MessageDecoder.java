@@ -16,7 +16,7 @@ final class MessageDecoder {
     private static final Pattern EXPECTED_NUMBER =
             Pattern.compile("too low.*?expect\\D*(\\d{1,9})\\b", Pattern.CASE_INSENSITIVE);
 
-    /** These change orders or sequence numbers. Any other type only consumes its number, however long it is. */
+    /** These change orders or sequence numbers. Any other, except a TradeCaptureReport, only consumes its number. */
     private static final String DECODED_TYPES = "01234589Aj";
 
     private final SessionProfile profile;
@@ -109,6 +109,9 @@ final class MessageDecoder {
     }
 
     private boolean isIgnoredType() {
+        if (reportDecoder.mayChangeTrade()) {
+            return false;
+        }
         return fields.getText(FIX42Tags.MsgType).length() > 0
                 && DECODED_TYPES.indexOf(fields.getCode(FIX42Tags.MsgType)) < 0;
     }

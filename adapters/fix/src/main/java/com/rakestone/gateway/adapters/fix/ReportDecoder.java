@@ -137,6 +137,12 @@ final class ReportDecoder {
         return InboundType.IGNORED;
     }
 
+    /** Returns whether the readable fields are of a TradeCaptureReport, and do not show that it reports a new trade. */
+    boolean mayChangeTrade() {
+        return TRADE_CAPTURE_REPORT.contentEquals(fields.getText(FIX42Tags.MsgType))
+                && fields.getCode(FIX42Tags.ExecType) != TRADE;
+    }
+
     private static boolean hasOrderStateEntries(ReferenceSnapshot referenceData) {
         return referenceData.activeVersion() >= Rule.ORDER_STATE_ENTRIES.getVersion();
     }

@@ -45,6 +45,17 @@ class LongMessageDecodingTest {
     }
 
     @Test
+    void unreadableTradeCaptureReportIsIgnoredOnlyIfItShowsANewTrade() {
+        String stream = createInbound("AE", "150=H|" + LONG_GROUP)
+                + createInbound("AE", LONG_GROUP)
+                + createInbound("AE", "150=F|" + LONG_GROUP)
+                + createInbound("AE", "150=H|58=A|").replace("58=A", "58=B");
+
+        assertThat(decodeStream(stream, 4099))
+                .containsExactly("UNEXPECTED 5 0 0", "UNEXPECTED 5 0 0", "IGNORED 5 0 0", "GARBLED 5 0 0");
+    }
+
+    @Test
     void fillWithALongGroupOrRawDataIsDecoded() {
         String stream = createInbound("8", "448=PARTY|447=D|452=1|".repeat(200) + FILL)
                 + createInbound("8", "354=8|355=a|32=7|b|" + FILL);
