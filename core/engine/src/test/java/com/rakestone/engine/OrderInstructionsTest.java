@@ -4,6 +4,7 @@ import static com.rakestone.engine.TestOrder.buy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.engine.api.Capacities;
+import com.rakestone.engine.api.Command;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.InvalidOrders;
@@ -15,11 +16,13 @@ import com.rakestone.protocol.RequestRecord;
 import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.sbe.EventType;
+import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.NewOrderEntryEncoder;
 import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.protocol.sbe.Side;
 import com.rakestone.protocol.sbe.TimeInForce;
 import com.rakestone.protocol.sbe.VenueNewOrderDecoder;
+import com.rakestone.protocol.sbe.VenueOrderStatus;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.Arrays;
@@ -27,6 +30,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class OrderInstructionsTest {
     private static final int FLAG_OFFSET = Frame.HEADER_LENGTH + NewOrderEntryEncoder.timeInForceEncodingOffset();
@@ -56,6 +60,36 @@ class OrderInstructionsTest {
         RequestRecord.copyInstructions(replace.getWords(), replace.getOffset(), bytes, 0);
 
         assertThat(replace.getType()).isEqualTo(OutboundMessage.Type.REPLACE);
+        assertThat(OrderInstructions.copyOf(bytes, 0)).isEqualTo(TAGS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void cancelOfADeletedOrderHasItsInstructions(boolean isDetached) {
+        SequencedLink link = new SequencedLink(fixture);
+        link.logOn();
+        applyOrder(encodeOrder(1));
+        if (isDetached) {
+            fixture.applyCommand(new Command.CloseDay());
+            fixture.applyCommand(new Command.DetachSessions(1));
+        } else {
+            link.receiveExecution(InboundType.FILLED, 1, 71, 0, 10);
+            link.receive(InboundType.BUSTED, 1, bust -> {
+                bust.referencedExecutionId = 71;
+                bust.hasOrderState = true;
+                bust.orderStatus = VenueOrderStatus.WORKING;
+                bust.leavesQuantity = 10;
+            });
+        }
+        link.fireTimer(200);
+
+        OutboundMessage cancel = link.takeOutput().stream()
+                .filter(message -> message.getType() == OutboundMessage.Type.CANCEL)
+                .findFirst()
+                .orElseThrow();
+        byte[] bytes = new byte[OrderInstructions.LENGTH];
+        RequestRecord.copyInstructions(cancel.getWords(), cancel.getOffset(), bytes, 0);
+
         assertThat(OrderInstructions.copyOf(bytes, 0)).isEqualTo(TAGS);
     }
 

@@ -78,6 +78,10 @@ public final class OrderTerms {
         return attributes < 0;
     }
 
+    public static long addInstructionsFlag(long attributes) {
+        return attributes | Long.MIN_VALUE;
+    }
+
     public static long removeInstructionsFlag(long attributes) {
         return attributes & Long.MAX_VALUE;
     }

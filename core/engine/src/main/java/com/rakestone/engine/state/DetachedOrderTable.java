@@ -4,6 +4,7 @@ import com.rakestone.engine.table.Column;
 import com.rakestone.engine.table.Hashes;
 import com.rakestone.engine.table.KeyedTable;
 import com.rakestone.engine.table.RowLayout;
+import com.rakestone.protocol.OrderTerms;
 import com.rakestone.protocol.RequestRecord;
 import java.util.stream.IntStream;
 
@@ -47,6 +48,11 @@ public final class DetachedOrderTable extends KeyedTable {
     /** The venue has no open order with this ID, and only its filled quantity is unknown. */
     public static final Column HAS_END_PROOF = LAYOUT.addFlag("has_end_proof");
 
+    /** From version 4: {@link #instructions} has the order's, whose header tags a venue may need to find it. */
+    private static final Column HAS_INSTRUCTIONS = LAYOUT.addFlag("has_instructions");
+
+    final OrderInstructionTable instructions = new OrderInstructionTable(0);
+
     DetachedOrderTable() {
         super(LAYOUT, 0);
     }
@@ -67,6 +73,19 @@ public final class DetachedOrderTable extends KeyedTable {
         set(row, SESSION_ID, sessionId);
         set(row, TRADING_DAY, tradingDay);
         return row;
+    }
+
+    public void copyInstructions(int row, OrderTable orders, int order) {
+        if (OrderTerms.hasInstructions(orders.getAttributes(order))) {
+            setInstructions(row, orders.instructions, order);
+        }
+    }
+
+    /** {@code identityRow} may be {@code NO_ROW}. */
+    public void copyInstructions(int row, OrderIdentityTable identities, int identityRow) {
+        if (identities.isSet(identityRow, OrderIdentityTable.HAS_INSTRUCTIONS)) {
+            setInstructions(row, identities.instructions, identityRow);
+        }
     }
 
     public int findOrder(int strategyId, int tradingDay, long clientOrderId) {
@@ -90,8 +109,20 @@ public final class DetachedOrderTable extends KeyedTable {
         RequestRecord.putHeader(words, offset, 0, RequestRecord.CANCEL, getInt(row, OWNER), NO_ROW);
         RequestRecord.putIds(
                 words, offset, getClientOrderId(row), 0, getInt(row, ACCOUNT_ID), getInt(row, TRADING_DAY));
-        RequestRecord.putTerms(words, offset, get(row, QUANTITY), 0, get(row, ATTRIBUTES));
+        long attributes = isSet(row, HAS_INSTRUCTIONS)
+                ? get(row, ATTRIBUTES)
+                : OrderTerms.removeInstructionsFlag(get(row, ATTRIBUTES));
+        RequestRecord.putTerms(words, offset, get(row, QUANTITY), 0, attributes);
         RequestRecord.putSendDeadline(words, offset, 0);
+        if (isSet(row, HAS_INSTRUCTIONS)) {
+            instructions.copyInstructions(row, words, RequestRecord.getInstructionsOffset(words, offset));
+        }
+    }
+
+    private void setInstructions(int row, OrderInstructionTable source, int sourceRow) {
+        instructions.copyRowFrom(source, sourceRow, row);
+        setFlag(row, HAS_INSTRUCTIONS, true);
+        set(row, ATTRIBUTES, OrderTerms.addInstructionsFlag(get(row, ATTRIBUTES)));
     }
 
     private static long computeKey(int tradingDay, long clientOrderId) {

@@ -55,7 +55,9 @@ public final class HeapEstimate {
         }
         long slotCount = (long) sequencedSessionCount * OutboundSlotTable.MAX_UNCONFIRMED_COUNT;
         return RecentExecutionTable.MAX_ROW_COUNT * SAMPLE.recentExecutions.getBytesPerRow()
-                + OrderIdentityTable.MAX_ROW_COUNT * SAMPLE.orderIdentities.getBytesPerRow()
+                + OrderIdentityTable.MAX_ROW_COUNT
+                        * (SAMPLE.orderIdentities.getBytesPerRow()
+                                + SAMPLE.orderIdentities.instructions.getBytesPerRow())
                 + HeldExecutionTable.MAX_ROW_COUNT * SAMPLE.heldExecutions.getBytesPerRow()
                 + slotCount * SAMPLE.outboundSlots.getBytesPerRow()
                 + (slotCount + SentRequestTable.MAX_SIZE_FOR_ABSENT_ORDERS) * SAMPLE.sentRequests.getBytesPerRow();

@@ -7,6 +7,7 @@ import com.rakestone.engine.table.LookupBatch;
 import com.rakestone.engine.table.RowLayout;
 import com.rakestone.protocol.FixOrderId;
 import com.rakestone.protocol.OrderKeys;
+import com.rakestone.protocol.OrderTerms;
 import com.rakestone.protocol.Rule;
 
 /**
@@ -31,6 +32,11 @@ public final class OrderIdentityTable extends EvictingTable {
 
     /** The sum of the order's fills, which no bust lowers. */
     public static final Column FILLED_QUANTITY = LAYOUT.addLong("filled_quantity");
+
+    static final Column HAS_INSTRUCTIONS = LAYOUT.addFlag("has_instructions");
+
+    /** For the cancel of an order that works again after its end. */
+    final OrderInstructionTable instructions = new OrderInstructionTable(0);
 
     private final State state;
 
@@ -110,6 +116,10 @@ public final class OrderIdentityTable extends EvictingTable {
                 OrderKeys.packKey(
                         orders.getInt(order, OrderTable.ACCOUNT_ID), state.getSymbolId(order), orders.getSide(order)));
         set(row, FILLED_QUANTITY, orders.getFilledQuantity(order));
+        if (OrderTerms.hasInstructions(orders.getAttributes(order))) {
+            instructions.copyRowFrom(orders.instructions, order, row);
+            setFlag(row, HAS_INSTRUCTIONS, true);
+        }
     }
 
     /** Returns the row of a deleted order, whose {@link #ORDER_KEY} the caller sets. */

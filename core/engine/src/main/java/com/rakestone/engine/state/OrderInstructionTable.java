@@ -23,6 +23,13 @@ public final class OrderInstructionTable extends RowTable {
         }
     }
 
+    void copyRowFrom(OrderInstructionTable source, int sourceRow, int row) {
+        ensureRow(row);
+        for (int index = 0; index < OrderInstructions.WORD_COUNT; index++) {
+            setElement(row, INSTRUCTIONS, index, source.getElement(sourceRow, INSTRUCTIONS, index));
+        }
+    }
+
     public void copyInstructions(int order, byte[] target, int offset) {
         getBytes(order, INSTRUCTIONS, target, offset);
     }

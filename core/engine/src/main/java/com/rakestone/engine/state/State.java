@@ -152,6 +152,8 @@ public final class State {
                 .addTable("order_identities", orderIdentities)
                 .addTable("held_executions", heldExecutions)
                 .addTable("detached_orders", detachedOrders)
+                .addTable("detached_instructions", detachedOrders.instructions)
+                .addTable("identity_instructions", orderIdentities.instructions)
                 .addTable("detached_outcomes", detachedOutcomes)
                 .addTable("recent_executions", recentExecutions);
         shared.addTables(tables);

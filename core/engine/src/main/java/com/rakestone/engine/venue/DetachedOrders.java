@@ -78,6 +78,7 @@ final class DetachedOrders {
     void recordOrder(int order, boolean hasEnded) {
         IntConsumer marker = row -> {
             rows.set(row, DetachedOrderTable.OUTCOME_ID, state.orders.get(order, OrderTable.ORDER_ID));
+            rows.copyInstructions(row, state.orders, order);
             rows.setFlag(row, REQUESTS_STATUS, hasEnded);
             rows.setFlag(row, HAS_END_PROOF, hasEnded);
         };

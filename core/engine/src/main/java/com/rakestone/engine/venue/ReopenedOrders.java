@@ -66,11 +66,11 @@ final class ReopenedOrders {
         }
         booking.raiseBreak("order " + message.clientOrderId + " of strategy " + message.strategyId + " has LeavesQty "
                 + message.leavesQuantity + " at the venue, after its end");
-        reserveQuantity(addVersion(message.clientOrderId), message.leavesQuantity);
+        reserveQuantity(addVersion(message.clientOrderId, order), message.leavesQuantity);
         // A bust may name an earlier version, or one whose confirmation followed the order's end.
         if (message.type != InboundType.REPLACED
                 && rows.findOrder(message.strategyId, message.tradingDay, identity.currentId) == NO_ROW) {
-            addVersion(identity.currentId);
+            addVersion(identity.currentId, order);
         }
     }
 
@@ -98,7 +98,7 @@ final class ReopenedOrders {
         };
     }
 
-    private int addVersion(long clientOrderId) {
+    private int addVersion(long clientOrderId, int order) {
         int sessionId = booking.getSessionId();
         int accountId = OrderKeys.getAccountId(identity.orderKey);
         long attributes = OrderTerms.createAttributes(
@@ -111,6 +111,14 @@ final class ReopenedOrders {
         rows.set(row, DetachedOrderTable.QUANTITY, Math.max(message.orderQuantity, message.leavesQuantity));
         rows.set(row, DetachedOrderTable.ATTRIBUTES, attributes);
         rows.set(row, DetachedOrderTable.ORDER_ID, identity.orderId);
+        if (order == NO_ROW) {
+            rows.copyInstructions(
+                    row,
+                    state.orderIdentities,
+                    state.orderIdentities.findOrder(message.strategyId, message.tradingDay, identity.orderId));
+        } else {
+            rows.copyInstructions(row, orders, order);
+        }
         state.sequencedSessions.setFlag(sessionId, SequencedSessionTable.HAS_REOPENED_ORDERS, true);
         return row;
     }

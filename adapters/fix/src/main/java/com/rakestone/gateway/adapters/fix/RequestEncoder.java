@@ -51,11 +51,7 @@ final class RequestEncoder {
         int offset = message.getOffset();
         long attributes = RequestRecord.getAttributes(words, offset);
         boolean isCancel = message.getType() == OutboundMessage.Type.CANCEL;
-        // The cancel of a detached order has no request number, and its instructions are not kept.
-        if (RequestRecord.getNumber(words, offset) != 0
-                && RequestRecord.copyInstructions(words, offset, instructions, 0) > 0) {
-            addInstructions(fields, isCancel);
-        }
+        addInstructions(fields, words, offset, isCancel);
         addIds(fields, message);
         addOrderKey(fields, words, offset, referenceData);
         fields.addField(FIX42Tags.TransactTime).set(transactTime);
@@ -68,6 +64,7 @@ final class RequestEncoder {
     void addStatusFields(FIXMessage fields, OutboundMessage message, ReferenceSnapshot referenceData) {
         long[] words = message.getWords();
         int offset = message.getOffset();
+        addInstructions(fields, words, offset, true);
         FixOrderId.encode(
                 id,
                 0,
@@ -88,7 +85,10 @@ final class RequestEncoder {
         fields.addField(FIX42Tags.Side).setChar(encodeSide(OrderTerms.getSide(attributes)));
     }
 
-    private void addInstructions(FIXMessage fields, boolean isCancel) {
+    private void addInstructions(FIXMessage fields, long[] words, int offset, boolean isCancel) {
+        if (RequestRecord.copyInstructions(words, offset, instructions, 0) == 0) {
+            return;
+        }
         passThroughTags.addFields(fields, instructions, isCancel);
         if (!isCancel && OrderInstructions.Field.POST_ONLY.isSet(instructions)) {
             fields.addField(FIX42Tags.ExecInst).setChar(PARTICIPATE_DO_NOT_INITIATE);

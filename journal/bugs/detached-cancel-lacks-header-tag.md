@@ -1,0 +1,13 @@
+# The cancel of a detached or reopened order lacked its header tags
+
+**Found by:** independent testing of the FIX connector.
+
+**Symptom:** With `trader_tag = 50`, a venue that keys orders by SenderSubID called a detached order unknown. The gateway released its exposure, and 200 worked against a limit of 100.
+
+**Cause:** An order's instructions were deleted with its row.
+
+**Fix:** A detached order's row keeps them, and so does the identity of each of the last 131,072 deleted orders, for one that works again after its end. Cancels and status requests carry them.
+
+**Remaining:** An order that only a restore's replay or a search of the history has shown has no known tags.
+
+**Cost:** One row of instructions for each such order that has any. Needs version 4. **Test:** `OrderInstructionsTest.cancelOfADeletedOrderHasItsInstructions`.
