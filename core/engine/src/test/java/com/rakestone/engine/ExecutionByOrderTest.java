@@ -249,7 +249,7 @@ class ExecutionByOrderTest {
 
     @Test
     @ExpectedToFail(
-            value = "the event history has no day before the previous one",
+            value = "nothing but the event history records an order from before version 4",
             withExceptions = AssertionError.class)
     void fillWithoutAccountOfAnOrderThatTheHistoryLacksIsBooked() {
         finishOrderInVersion3();

@@ -198,6 +198,9 @@ public enum Rule {
     /** SESSION_DOWN and SESSION_UP alternate, also with a spare, and a day that opens during an outage has SESSION_DOWN. */
     PAIRED_SESSION_EVENTS(Versions.V4),
 
+    /** A late report of an ID that a since removed strategy has used on the current day is no break. */
+    USED_IDS_OF_REMOVED_STRATEGY(Versions.V4),
+
     /** A rewind within 3 minutes of an unanswered ResetSeqNumFlag starts a resync, which leaves the break to the operator. */
     RESYNC_AFTER_DELAYED_RESET(Versions.V4),
 

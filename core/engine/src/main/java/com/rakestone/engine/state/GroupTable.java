@@ -147,6 +147,8 @@ public final class GroupTable extends ScalarTable {
     /** A row of the {@link OrderIdentityTable}. */
     static final Column LAST_EVICTED_IDENTITY = LAYOUT.addRowNumber("last_evicted_identity");
 
+    static final Column LAST_EVICTED_SESSION_ACCOUNT = LAYOUT.addRowNumber("last_evicted_session_account");
+
     /** A row of the {@link LoadChangeTable}. */
     static final Column LAST_EVICTED_LOAD_CHANGE = LAYOUT.addRowNumber("last_evicted_load_change");
 

@@ -58,6 +58,7 @@ public final class HeapEstimate {
                 + OrderIdentityTable.MAX_ROW_COUNT
                         * (SAMPLE.orderIdentities.getBytesPerRow()
                                 + SAMPLE.orderIdentities.instructions.getBytesPerRow())
+                + SessionAccountTable.MAX_ROW_COUNT * SAMPLE.sessionAccounts.getBytesPerRow()
                 + HeldExecutionTable.MAX_ROW_COUNT * SAMPLE.heldExecutions.getBytesPerRow()
                 + slotCount * SAMPLE.outboundSlots.getBytesPerRow()
                 + (slotCount + SentRequestTable.MAX_SIZE_FOR_ABSENT_ORDERS) * SAMPLE.sentRequests.getBytesPerRow();

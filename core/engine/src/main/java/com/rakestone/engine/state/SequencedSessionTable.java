@@ -58,6 +58,9 @@ public final class SequencedSessionTable extends SmallTable {
     /** The latest trading day with a slot for a request, or with a report. */
     public static final Column LAST_REQUEST_DAY = LAYOUT.addBits("last_request_day", Integer.SIZE);
 
+    /** A day's first request has had its slot under version 4, so {@link SessionAccountTable} has every order since. */
+    public static final Column RECORDS_ACCOUNTS = LAYOUT.addFlag("records_accounts");
+
     /** The waiting requests up to this number have been considered for the spare session. */
     public static final Column LAST_MOVE_CHECK_NUMBER = LAYOUT.addLong("last_move_check_number");
     /** From version 4, in a spare session: the trading day on which it last got an execution. */

@@ -27,6 +27,7 @@ public final class State {
     public final RecentExecutionTable recentExecutions = new RecentExecutionTable(group);
     public final OrderIdentityTable orderIdentities = new OrderIdentityTable(this);
     public final HeldExecutionTable heldExecutions = new HeldExecutionTable(group);
+    public final SessionAccountTable sessionAccounts = new SessionAccountTable(group);
     public final DetachedOrderTable detachedOrders = new DetachedOrderTable();
     public final DetachedOutcomeTable detachedOutcomes = new DetachedOutcomeTable();
     public final CarriedExposureTable carriedExposure = new CarriedExposureTable();
@@ -151,6 +152,7 @@ public final class State {
                 .addTable("sent_requests", sentRequests)
                 .addTable("order_identities", orderIdentities)
                 .addTable("held_executions", heldExecutions)
+                .addTable("session_accounts", sessionAccounts)
                 .addTable("detached_orders", detachedOrders)
                 .addTable("detached_instructions", detachedOrders.instructions)
                 .addTable("identity_instructions", orderIdentities.instructions)

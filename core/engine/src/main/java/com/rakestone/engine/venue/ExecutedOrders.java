@@ -8,8 +8,10 @@ import com.rakestone.engine.state.DetachedOutcomeTable;
 import com.rakestone.engine.state.OrderIdentityTable;
 import com.rakestone.engine.state.OrderTable;
 import com.rakestone.engine.state.State;
+import com.rakestone.engine.state.StrategyTable;
 import com.rakestone.protocol.InboundMessage;
 import com.rakestone.protocol.OrderKeys;
+import com.rakestone.protocol.Rule;
 
 /** Identifies the order of an execution by any of its ClOrdIDs, also after its deletion. It holds the last one found. */
 final class ExecutedOrders {
@@ -33,6 +35,16 @@ final class ExecutedOrders {
     ExecutedOrders(State state) {
         this.state = state;
         identities = state.orderIdentities;
+    }
+
+    /** Returns whether the strategy may have used the ID on the current trading day. */
+    static boolean isUsedId(State state, int strategyId, long clientOrderId) {
+        StrategyTable strategies = state.strategies;
+        boolean hasRow = strategies.isConfigured(strategyId)
+                || (strategyId > 0
+                        && strategyId < strategies.getRowLimit()
+                        && state.group.isActive(Rule.USED_IDS_OF_REMOVED_STRATEGY));
+        return hasRow && clientOrderId <= strategies.get(strategyId, StrategyTable.HIGHEST_CLIENT_ORDER_ID);
     }
 
     /** Returns the row of the undeleted order that {@code message} names, or {@code NO_ROW}. */
@@ -92,6 +104,13 @@ final class ExecutedOrders {
             filledQuantity = outcomes.get(outcomeRow, DetachedOutcomeTable.FILLED_QUANTITY);
             price = outcomes.get(outcomeRow, DetachedOutcomeTable.PRICE);
         }
+    }
+
+    /** Takes an unknown order's identity from its execution, which was booked to {@code bookedKey}. */
+    void assumeOrder(InboundMessage message, long bookedKey) {
+        orderKey = bookedKey;
+        orderId = message.clientOrderId;
+        currentId = message.clientOrderId;
     }
 
     /** Returns whether the order is deleted, and awaits its final event. */

@@ -12,7 +12,6 @@ import com.rakestone.engine.state.OrderTable;
 import com.rakestone.engine.state.PositionTable;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
-import com.rakestone.engine.state.StrategyTable;
 import com.rakestone.engine.state.SymbolTable;
 import com.rakestone.engine.table.SlotTable;
 import com.rakestone.protocol.Event;
@@ -191,8 +190,7 @@ public final class ExecutionHandler {
     private boolean fillOrder(VenueReport report, int position) {
         int order = orders.findRow(report.strategyId, report.orderId);
         if (!orders.isSet(order, OrderTable.IS_OPEN)) {
-            return state.strategies.isConfigured(report.strategyId)
-                    && report.orderId <= state.strategies.get(report.strategyId, StrategyTable.HIGHEST_CLIENT_ORDER_ID);
+            return ExecutedOrders.isUsedId(state, report.strategyId, report.orderId);
         }
         if (orders.getInt(order, OrderTable.POSITION) != position
                 || orders.getSide(order) != report.getSide()

@@ -63,9 +63,7 @@ public final class HeldExecutions {
         }
         return message.strategyId == FixOrderId.GATEWAY_STRATEGY_ID
                 || message.tradingDay != state.group.getTradingDay()
-                || (state.strategies.isConfigured(message.strategyId)
-                        && message.clientOrderId
-                                <= state.strategies.get(message.strategyId, StrategyTable.HIGHEST_CLIENT_ORDER_ID));
+                || ExecutedOrders.isUsedId(state, message.strategyId, message.clientOrderId);
     }
 
     /** Returns whether the session's adapter must read no input, and open no connection, until searches have completed. */

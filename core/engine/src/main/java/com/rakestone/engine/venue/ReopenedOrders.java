@@ -4,6 +4,7 @@ import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
 import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.state.DetachedOrderTable;
+import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.OrderTable;
 import com.rakestone.engine.state.SequencedSessionTable;
 import com.rakestone.engine.state.SessionTable;
@@ -42,25 +43,33 @@ final class ReopenedOrders {
      *
      * @param order {@code NO_ROW} if it has been deleted
      * @param wasOpen whether the order was open before the report
+     * @param bookedKey the {@link OrderKeys} of the report's execution
      */
-    void checkReport(int order, boolean wasOpen) {
+    void checkReport(int order, boolean wasOpen, long bookedKey) {
         if (!message.hasWorkingQuantity()) {
             return;
         }
         int row = rows.findOrder(message.strategyId, message.tradingDay, message.clientOrderId);
         if (row == NO_ROW) {
-            checkEndedOrder(order, wasOpen);
+            checkEndedOrder(order, wasOpen, bookedKey);
         } else if (rows.getInt(row, DetachedOrderTable.SESSION_ID) == booking.getSessionId()) {
             followQuantity(row);
         }
     }
 
-    private void checkEndedOrder(int order, boolean wasOpen) {
+    private void checkEndedOrder(int order, boolean wasOpen, long bookedKey) {
         boolean isOpen = orders.isSet(order, OrderTable.IS_OPEN);
-        if (message.tradingDay != state.group.getTradingDay() || (isOpen && !supersedesCurrentVersion(order))) {
+        // A restore's replay has the later reports of such an order too.
+        boolean mayRestoreQuantity =
+                message.changesEarlierFill() && !state.group.isSet(GroupTable.IS_RESTORE_UNCONFIRMED);
+        if ((message.tradingDay != state.group.getTradingDay() && !mayRestoreQuantity)
+                || (isOpen && !supersedesCurrentVersion(order))) {
             return;
         }
         identity.identifyOrder(message, order);
+        if (!identity.isKnown() && mayRestoreQuantity) {
+            identity.assumeOrder(message, bookedKey);
+        }
         if (!identity.isKnown() || !contradictsEnd(wasOpen) || isOutdated()) {
             return;
         }
@@ -77,7 +86,9 @@ final class ReopenedOrders {
     private boolean isOutdated() {
         long adjustment = identity.getFillAdjustment(message);
         return message.precedesFills(identity.filledQuantity + Math.min(0, adjustment))
-                && !(message.changesEarlierFill() && state.sentRequests.mayLackAdjustments());
+                && !(message.changesEarlierFill()
+                        && (state.sentRequests.mayLackAdjustments()
+                                || message.tradingDay != state.group.getTradingDay()));
     }
 
     /** Returns whether the venue confirms a replace that has already been rejected as lost. */

@@ -4,6 +4,7 @@ import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
 import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.risk.Amounts;
+import com.rakestone.engine.state.DetachedOrderTable;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.OrderTable;
 import com.rakestone.engine.state.RecentExecutionTable;
@@ -66,6 +67,14 @@ final class SequencedExecutions {
         return bookMessage(false);
     }
 
+    /** Returns the account, symbol and side to which the last execution was booked, or {@link OrderKeys#NONE}. */
+    long getOrderKey() {
+        Side side = report.getSide();
+        return report.accountId < 0 || report.symbolId < 0 || side == Side.NULL_VAL || side == Side.SBE_UNKNOWN
+                ? OrderKeys.NONE
+                : OrderKeys.packKey(report.accountId, report.symbolId, side);
+    }
+
     /** Books the first held execution. A result for another one is ignored. */
     void applyLookup(ExecutionLookupEntryDecoder result) {
         int sessionId = heldExecutions.takeMessage(result, message);
@@ -95,7 +104,7 @@ final class SequencedExecutions {
         orderReport.message = message;
         ReportBooking booking = new ReportBooking(services, message, orderReport, reports, new Slots(services));
         int order = executedOrder.findLiveOrder(sessionId, message);
-        new ReopenedOrders(services, message, booking).checkReport(order, wasOpen);
+        new ReopenedOrders(services, message, booking).checkReport(order, wasOpen, getOrderKey());
         new OrderStateChecks(services, message, booking).checkOrder(order);
     }
 
@@ -397,6 +406,9 @@ final class SequencedExecutions {
                 message.symbolId,
                 state.symbols.size(),
                 hasOrder ? state.getSymbolId(order) : InboundMessage.UNKNOWN_ID);
+        if (report.accountId < 0 && state.group.isActive(Rule.EXECUTIONS_BY_ORDER)) {
+            report.accountId = findRecordedAccount();
+        }
         // A restore adds unknown names, and the adapter may have decoded this message before it learned their IDs.
         if (report.accountId < 0) {
             report.unknownAccount = message.unknownAccount.toString();
@@ -412,6 +424,15 @@ final class SequencedExecutions {
             report.unknownSymbol = message.unknownSymbol.toString();
             report.symbolId = state.symbols.findId(report.unknownSymbol);
         }
+    }
+
+    /** Returns the account of an order that neither the tables of orders nor the event history has, or {@code UNKNOWN_ID}. */
+    private int findRecordedAccount() {
+        int row = state.detachedOrders.findOrder(message.strategyId, message.tradingDay, message.clientOrderId);
+        // A restore's row can have a placeholder for its account.
+        return row != NO_ROW && !state.group.isSet(GroupTable.IS_RESTORE_UNCONFIRMED)
+                ? state.detachedOrders.getInt(row, DetachedOrderTable.ACCOUNT_ID)
+                : state.sessionAccounts.findAccount(report.sessionId, message.strategyId, message.tradingDay);
     }
 
     private static int selectId(int reportedId, int idCount, int orderValue) {

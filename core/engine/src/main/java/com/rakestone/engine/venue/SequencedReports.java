@@ -12,9 +12,9 @@ import com.rakestone.engine.state.SentRequestTable;
 import com.rakestone.engine.state.SequencedSessionTable;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
-import com.rakestone.engine.state.StrategyTable;
 import com.rakestone.protocol.FixOrderId;
 import com.rakestone.protocol.InboundMessage;
+import com.rakestone.protocol.OrderKeys;
 import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.VenueReport;
 import com.rakestone.protocol.sbe.EventType;
@@ -119,7 +119,8 @@ final class SequencedReports {
         if (hasStateChecks() && !isRepeated) {
             int bookedOrder = order == NO_ROW ? NO_ROW : orders.findRow(message.strategyId, orderId);
             detachedOrders.deleteEndedVersion(sessionId, message);
-            reopenedOrders.checkReport(bookedOrder, wasOpen);
+            reopenedOrders.checkReport(
+                    bookedOrder, wasOpen, message.isExecution() ? executions.getOrderKey() : OrderKeys.NONE);
             stateChecks.checkOrder(bookedOrder);
         }
     }
@@ -416,8 +417,6 @@ final class SequencedReports {
     }
 
     private boolean isUsedId() {
-        return state.strategies.isConfigured(message.strategyId)
-                && message.clientOrderId
-                        <= state.strategies.get(message.strategyId, StrategyTable.HIGHEST_CLIENT_ORDER_ID);
+        return ExecutedOrders.isUsedId(state, message.strategyId, message.clientOrderId);
     }
 }

@@ -12,6 +12,7 @@ import com.rakestone.engine.api.VenueQueue;
 import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.state.EntryContext;
 import com.rakestone.engine.state.GroupTable;
+import com.rakestone.engine.state.OrderTable;
 import com.rakestone.engine.state.OutboundSlotTable;
 import com.rakestone.engine.state.RequestTable;
 import com.rakestone.engine.state.SentRequestTable;
@@ -260,6 +261,9 @@ final class Slots {
             return;
         }
         int sentRequest = sentRequests.addRequest(sessionId, number);
+        if (kind == RequestTable.NEW) {
+            recordAccount(sessionId, sentRequests.getOrder(sentRequest));
+        }
         layers.set(sessionId, LAST_REQUEST_DAY, state.group.getTradingDay());
         sentRequests.set(sentRequest, SentRequestTable.FIRST_SLOT, layers.get(sessionId, NEXT_SLOT));
         sendRequest(
@@ -268,6 +272,19 @@ final class Slots {
                 kind == RequestTable.NEW
                         ? OutboundMessage.Type.NEW_ORDER
                         : kind == RequestTable.CANCEL ? OutboundMessage.Type.CANCEL : OutboundMessage.Type.REPLACE);
+    }
+
+    private void recordAccount(int sessionId, int order) {
+        if (layers.get(sessionId, LAST_REQUEST_DAY) != state.group.getTradingDay()
+                && state.group.isActive(Rule.EXECUTIONS_BY_ORDER)) {
+            layers.setFlag(sessionId, SequencedSessionTable.RECORDS_ACCOUNTS, true);
+        }
+        if (layers.isSet(sessionId, SequencedSessionTable.RECORDS_ACCOUNTS)) {
+            state.sessionAccounts.recordOrder(
+                    sessionId,
+                    state.orders.getInt(order, OrderTable.STRATEGY_ID),
+                    state.orders.getInt(order, OrderTable.ACCOUNT_ID));
+        }
     }
 
     private int sendRequest(int sessionId, int sentRequest, OutboundMessage.Type type) {

@@ -24,9 +24,6 @@ class OpenProcedureIssuesScenarioTest extends GroupChangeScenario {
     private static final int LATE_DAY = 20_300_601;
 
     @Test
-    @ExpectedToFail(
-            value = "a FIX order of an earlier date that works again is neither reserved nor canceled",
-            withExceptions = AssertionError.class)
     void earlierDatesOrderThatABustReopensIsCanceled() {
         options.builder.fixVenues("ALPHA"::equals, List.of("sequence_reset=never"));
         startUncheckedCluster();
