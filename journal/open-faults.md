@@ -18,15 +18,10 @@ and [missed targets](missed-targets.md) has the speed targets.
 
 | Fault | Test |
 |---|---|
-| A restore over a corrected date omits a fill from the day's events if it preceded that date's first acceptance. | `OpenProcedureIssuesScenarioTest.restorePublishesAFillThatPrecedesTheCorrectedDatesFirstAcceptance` |
-| A restore takes a lost `day open --correct-date` for a new day, which renews the filled notional. | `OpenProcedureIssuesScenarioTest.restoreKeepsTheFilledNotionalAcrossALostCorrectionToALaterDate` |
-| A restore of an account's former group, from before the move, loses the busts that it had yet to transfer. | `OpenProcedureIssuesScenarioTest.restoredFormerGroupTransfersABustThatFollowedTheMove` |
+| A restore of an account's former group, from before the move, does not transfer the busts that it recovers. `confirm-restore` waits for the operator's correction. | `OpenProcedureIssuesScenarioTest.restoredFormerGroupTransfersABustThatFollowedTheMove` |
 | A FIX restore recovers no fill from before the venue's last sequence reset. | `LostFixOrderTest.fillBeforeTheVenuesLastResetIsRecovered` |
-| A FIX restore books a lost order's fill under the venue's name if the venue rewrites Account. Without Account, it is not booked if its strategy has several accounts. | `LostFixOrderTest.fillWithRewrittenAccountIsBookedToItsOrdersAccount`, `LostFixOrderTest.fillWithoutAccountIsBookedIfItsStrategyHasSeveral` |
-| An account that moved into a group after that group's backup has lost its positions, limits and halts after the restore, until an operator sets them. | `AccountHolderScenarioTest.restoredNewGroupRegainsTheAccountsPosition` |
-| A restore of an account's new group loses a bust that was transferred to it after the backup. | `AccountMoveScenarioTest.restoredNewGroupRegainsATransferredBust` |
+| A FIX restore cannot book a lost order's fill if the venue does not echo Account and its strategy has several. `confirm-restore` waits for the operator's correction. | `LostFixOrderTest.fillWithoutAccountIsBookedIfItsStrategyHasSeveral` |
 | After a restore, an ID whose denial was lost can trade. | `LostHistoryTest.retryOfLostDenialIsNotAcked` |
-| If the lost history corrected a wrong date that had orders, a restore can open the wrong one. | `LostHistoryTest.correctDayOpensIfNoSessionHasOrdersOfBothDates` |
 
 ## Limits that can be exceeded
 
@@ -83,7 +78,6 @@ FIX:
 Limits and commands:
 
 - If `format` reaches no other group, a group under a removed ID starts with the file's routes, and can trade them until `config apply` refuses it.
-- With one group, `confirm-restore` passes while a recovered fill has an undefined symbol, which then keeps the multiplier 1.
 - In the second around a change of a strategy's rate shares, each group can apply its larger share.
 - The groups' shares of the firm's and of a strategy's limits are fixed. A group can deny orders while another has headroom, and the breaker halts a strategy only in one group.
 - With a limit on the open notional, a member group that has an unanswered overdraft and cannot reach the home group denies reducing orders too.

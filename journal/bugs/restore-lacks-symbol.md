@@ -6,7 +6,7 @@
 
 **Cause.** The comparison covered only the groups that have a symbol.
 
-**Fix.** `confirm-restore` refuses while the restored group lacks a symbol that another group has. A cluster with one group has nothing to compare
-with.
+**Fix.** `confirm-restore` refuses while the restored group lacks a symbol that another group has. From version 4 the state machine also refuses while a recovered
+fill of the current day has an undefined symbol, which covers a cluster with one group.
 
-**Test.** `AccountHolderScenarioTest.restoreIsNotConfirmedWithoutTheSymbolsOfTheOtherGroups`.
+**Test.** `AccountHolderScenarioTest.restoreIsNotConfirmedWithoutTheSymbolsOfTheOtherGroups` and `LostHistoryTest.fillOfAnUndefinedSymbolBlocksTheConfirmation`.

@@ -6,7 +6,7 @@
 
 **Fix** (`Rule.ONLY_ACCOUNT_OF_LOST_ORDER`). If the backup gives the order's strategy one account on that session, the fill is booked to it.
 
-**Not covered.** With several accounts, the fill stays unbooked, with an alarm. If the strategy gained a second account after the backup, its fills go to the first,
-which the comparison of the positions shows. An Account that the venue has rewritten cannot be told from an account that was added after the backup.
+**Not covered.** With several accounts, the fill [stays unbooked](restore-doubtful-positions.md). If the strategy gained a second account after the backup, its fills go to the first,
+which the comparison of the positions shows.
 
 **Test.** `LostFixOrderTest.fillWithoutAccountIsBookedToItsStrategysOnlyAccountFromVersion4`.

@@ -7,7 +7,6 @@
 **Cause.** An account without a holder counted as a new one, although its former group had exported it.
 
 **Fix.** `config apply` refuses it. The former group has erased its copy, so the operator either restores a later backup, or passes
-`--abandon-account` and sets the positions, halts and limits again. Keeping an archive of each exported account in the state machine would automate
-that; it was not built.
+`--abandon-account` and sets the positions, halts and limits again. From version 4, [a copy](restore-loses-moved-account.md) usually makes that unnecessary.
 
 **Test.** `AccountHolderScenarioTest.restoredNewGroupDoesNotStartTheAccountAnewUnasked`.

@@ -69,7 +69,10 @@
       <validValue name="UNREGISTER_GROUP">89</validValue>
       <validValue name="RESERVE_SESSION" description="From version 4. targetId is the session, minKeyGeneration its group">145</validValue>
       <validValue name="ADJUST_POSITION" description="From version 4. Its StagedPosition row has the change">146</validValue>
-      <validValue name="END_EXECUTION_TRANSFER" description="From version 4. targetName is the transfer ID in hexadecimal">147</validValue>
+      <validValue name="END_EXECUTION_TRANSFER" description="From version 4. targetName is the transfer ID in hexadecimal, targetId the holder">147</validValue>
+      <validValue name="REGAIN_ACCOUNT" description="From version 4. targetName is the account, whose StagedPosition rows are added">157</validValue>
+      <validValue name="QUERY_ACCOUNT_COPY" description="From version 4. targetName is the account">158</validValue>
+      <validValue name="QUERY_TRANSFERS" description="From version 4. targetId is the holder">159</validValue>
       <validValue name="IMPORT_FILLED_NOTIONAL" description="From version 4. targetId and minKeyGeneration are its high and low 32 bits">148</validValue>
       <validValue name="RESYNC_SESSIONS">70</validValue>
       <validValue name="DETACH_SESSIONS">71</validValue>

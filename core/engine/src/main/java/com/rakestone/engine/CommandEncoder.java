@@ -80,6 +80,9 @@ public final class CommandEncoder {
                 || command instanceof Command.ImportFilledNotional
                 || command instanceof Command.AdjustPosition
                 || command instanceof Command.EndExecutionTransfer
+                || command instanceof Command.RegainAccount
+                || command instanceof Command.QueryAccountCopy
+                || command instanceof Command.QueryTransfers
                 || command instanceof Command.DerivedLoad;
     }
 
@@ -250,7 +253,16 @@ public final class CommandEncoder {
         } else if (command instanceof Command.AdjustPosition adjust) {
             rows.stagePosition(adjust.change());
             return CommandType.ADJUST_POSITION;
+        } else if (command instanceof Command.RegainAccount regain) {
+            regain.positions().forEach(rows::stagePosition);
+            return encodeName(CommandType.REGAIN_ACCOUNT, regain.account());
+        } else if (command instanceof Command.QueryAccountCopy query) {
+            return encodeName(CommandType.QUERY_ACCOUNT_COPY, query.account());
+        } else if (command instanceof Command.QueryTransfers query) {
+            entry.targetId(query.holderId());
+            return CommandType.QUERY_TRANSFERS;
         } else if (command instanceof Command.EndExecutionTransfer end) {
+            entry.targetId(end.holderId());
             return encodeName(CommandType.END_EXECUTION_TRANSFER, HexFormat.of().toHexDigits(end.transferId()));
         } else if (command instanceof Command.ReserveSession reserve) {
             entry.minKeyGeneration(reserve.groupId());

@@ -77,20 +77,9 @@ class LostFixOrderTest {
 
         sendFill(venue, 2, "");
 
-        assertThat(venue.fixture.getExposure().filledNotional()).isZero();
-        assertThat(venue.fixture.getActiveAlarms()).contains(Alarm.Kind.MALFORMED_ENTRY);
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "a rewritten Account is taken for an account that the backup lacks",
-            withExceptions = AssertionError.class)
-    void fillWithRewrittenAccountIsBookedToItsOrdersAccount() {
-        ReportingVenue venue = startReplay(Versions.V4);
-
-        sendFill(venue, 1, "CLEARING7");
-
+        assertThat(venue.fixture.getExposure().positions()).isEmpty();
         assertThat(venue.fixture.getExposure().filledNotional()).isEqualTo(200);
+        assertThat(venue.fixture.getActiveAlarms()).contains(Alarm.Kind.MALFORMED_ENTRY);
     }
 
     @Test
@@ -100,7 +89,7 @@ class LostFixOrderTest {
 
         sendFill(venue, 2, "");
 
-        assertThat(venue.fixture.getExposure().filledNotional()).isEqualTo(200);
+        assertThat(venue.fixture.getExposure().positions()).anyMatch(row -> row.position() == 10);
     }
 
     @Test

@@ -21,6 +21,7 @@ import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.LogonEntryEncoder;
 import com.rakestone.protocol.sbe.LogoutReason;
 import com.rakestone.protocol.sbe.Reason;
+import com.rakestone.protocol.sbe.RestoreEntryEncoder;
 import com.rakestone.protocol.sbe.SequenceResetPolicy;
 import com.rakestone.protocol.sbe.VenueOrderStatus;
 import java.util.List;
@@ -102,15 +103,61 @@ class LostHistoryTest {
         assertRetryIsFenced(scenario, 220);
     }
 
-    @Test
-    @ExpectedToFail(value = "no report shows which date was opened last", withExceptions = AssertionError.class)
-    void correctDayOpensIfNoSessionHasOrdersOfBothDates() {
-        DayScenario scenario = restoreClosedDay(Versions.V4);
-
+    @ParameterizedTest
+    @CsvSource({"3, APPLIED", "4, REFUSED"})
+    void datesThatNoSessionOrdersNeedTheOperatorFromVersion4(int version, CommandResult.Status expected) {
+        DayScenario scenario = restoreClosedDay(version);
         scenario.reportTrade(buy(1, 1, 20).withVenue(2), MISTYPED_DAY);
         scenario.reportTrade(ORDER, CORRECT_DAY);
+        scenario.finishReplay();
+        scenario.fixture.applyCommand(new Command.OpenDay(MISTYPED_DAY));
 
-        assertThat(scenario.fixture.engine.getTradingDay()).isEqualTo(CORRECT_DAY);
+        assertThat(scenario.fixture.sendCommand(new Command.ConfirmRestore()).status())
+                .isEqualTo(expected);
+
+        scenario.fixture.applyCommand(new Command.OpenConfirmedDay(MISTYPED_DAY));
+        scenario.fixture.applyCommand(new Command.ConfirmRestore());
+    }
+
+    @Test
+    void fillOfAnUndefinedSymbolBlocksTheConfirmation() {
+        DayScenario scenario = restoreClosedDay(Versions.V4);
+        scenario.reportTrade(ORDER.withNames("MAIN", "FUTURE"), CORRECT_DAY);
+        scenario.finishReplay();
+
+        assertThat(scenario.fixture.sendCommand(new Command.ConfirmRestore()).detail())
+                .contains("undefined symbol 'FUTURE'");
+
+        applyMultiplier(scenario, 50);
+        scenario.fixture.applyCommand(new Command.ConfirmRestore());
+    }
+
+    @Test
+    void confirmationBeforeTheKeysAreJournaledIsRepeated() {
+        DayScenario scenario = new DayScenario(Versions.V4);
+        scenario.fixture.startEpoch();
+        scenario.fixture.applyEntry(new RestoreEntryEncoder().wrap(scenario.fixture.body, 0));
+        scenario.finishReplay();
+
+        assertThat(scenario.fixture.sendCommand(new Command.ConfirmRestore()).status())
+                .isEqualTo(CommandResult.Status.INCOMPLETE);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 200", "4, 260"})
+    void repeatedCorrectionContinuesTheFilledNotionalOnceFromVersion4(int version, long expectedNotional) {
+        DayScenario scenario = new DayScenario(version);
+        scenario.rollDay(CORRECT_DAY - 1);
+        scenario.fixture.getVenue(1).fillOrder(scenario.fixture.openOrder(buy(1, 1, 20)), 1, 20);
+        scenario.startRestore();
+        scenario.reportTrade(buy(2, 2, 20), CORRECT_DAY - 1);
+        scenario.reportTrade(ORDER, CORRECT_DAY);
+        scenario.finishReplay();
+
+        scenario.fixture.sendCommand(new Command.CorrectDay(CORRECT_DAY, true));
+        scenario.fixture.sendCommand(new Command.CorrectDay(CORRECT_DAY, true));
+
+        assertThat(scenario.getFilledNotional()).isEqualTo(expectedNotional);
     }
 
     @Test

@@ -168,7 +168,7 @@ class Version4CommandRulesTest {
         for (ResultData.MovedExecution execution : getGroupState().movedExecutions()) {
             fixture.sendCommand(execution.transferId(), new Command.AdjustPosition(execution.change()));
             fixture.sendCommand(execution.transferId(), new Command.AdjustPosition(execution.change()));
-            fixture.applyCommand(new Command.EndExecutionTransfer(execution.transferId()));
+            fixture.applyCommand(new Command.EndExecutionTransfer(execution.transferId(), 2));
         }
         assertThat(fixture.getExposure().positions().get(0).position()).isEqualTo(6);
         assertThat(fixture.getActiveAlarms()).doesNotContain(Alarm.Kind.MOVED_ACCOUNT_EXECUTION);
@@ -199,7 +199,7 @@ class Version4CommandRulesTest {
                     venue.prepareFill(order, 10, 20).type(EventType.BUSTED).executionId(1));
             for (ResultData.MovedExecution execution : getGroupState().movedExecutions()) {
                 transferIds.add(execution.transferId());
-                fixture.applyCommand(new Command.EndExecutionTransfer(execution.transferId()));
+                fixture.applyCommand(new Command.EndExecutionTransfer(execution.transferId(), 2));
             }
         }
 

@@ -292,6 +292,12 @@ public enum Rule {
     EXCUSED_SESSION_REMOVAL(Versions.V4),
     /** A restore books an execution without an account or an order to its strategy's only account on that session. */
     ONLY_ACCOUNT_OF_LOST_ORDER(Versions.V4),
+    /** A restore is not confirmed while its date, a fill's symbol or an account's position is in doubt. */
+    RESTORE_DOUBTS_BLOCK_CONFIRMATION(Versions.V4),
+    /** Until a restore is confirmed, the correction of the open date continues the filled notional of the date before. */
+    REPEATED_DATE_CORRECTION(Versions.V4),
+    /** A group keeps a copy of each account that it releases, from which the account's restored holder regains it. */
+    RELEASED_ACCOUNT_COPIES(Versions.V4),
 
     // Version 4: storage, memory and keys.
     /** The positions of accounts that span groups have a lower capacity, because each can need rows for every group. */

@@ -30,6 +30,8 @@ public sealed interface AdminRequest {
                 Command.QuerySymbols.class,
                 Command.QueryGroupState.class,
                 Command.QueryBookedPositions.class,
+                Command.QueryAccountCopy.class,
+                Command.QueryTransfers.class,
                 Command.QueryTopology.class);
         private static final Set<Class<?>> RISK_COMMANDS = Set.of(
                 Command.Halt.class,

@@ -5,10 +5,12 @@ import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.state.AccountTable;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.State;
+import com.rakestone.engine.venue.RecoveredFills;
 import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.sbe.CommandEntryDecoder;
 import java.util.BitSet;
 import java.util.HexFormat;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -90,15 +92,42 @@ final class AccountMoveCommands {
         if (state.routes.findRoutedAccountIds().get(accountId)) {
             throw new CommandRefusal("account '" + account + "' still has a route in this group");
         }
+        new ReleasedAccounts(state).countExport(accountId);
         setExported(accounts, accountId, true);
         return 1;
     }
 
-    long endExecutionTransfer(String transferId) {
+    /** Makes a restored group the account's holder, in the step in which {@code positionImport} adds its positions. */
+    long regainAccount(String account, LongSupplier positionImport) {
+        Validation.requireActive(state.group, Rule.RELEASED_ACCOUNT_COPIES);
+        int accountId = Validation.requireKnownName("account", accounts, account);
+        if (!state.group.isSet(GroupTable.IS_RESTORE_UNCONFIRMED)
+                || state.hasRoute(accountId)
+                || accounts.hasLeftGroup(accountId)) {
+            throw new CommandRefusal("account '" + account + "' is not being imported into an unconfirmed restore");
+        }
+        long rowCount = positionImport.getAsLong();
+        accounts.setFlag(accountId, AccountTable.IS_RELEASED, true);
+        return rowCount;
+    }
+
+    /** Precedes {@link #updateAccountFlags}. */
+    static void recordReleases(EngineServices services, BitSet oldRoutedAccountIds) {
+        BitSet releasedIds = (BitSet) oldRoutedAccountIds.clone();
+        releasedIds.andNot(services.state().routes.findRoutedAccountIds());
+        new ReleasedAccounts(services.state()).copyAccounts(releasedIds);
+        new RecoveredFills(services).reportLateExecutions(releasedIds);
+    }
+
+    long endExecutionTransfer(String transferId, int holderId) {
+        Validation.requireRange("holderId", holderId, 0, Validation.MAX_ID);
         if (!transferId.matches("\\p{XDigit}{16}")) {
             throw new CommandRefusal("transferId '" + transferId + "' must have 16 hexadecimal digits");
         }
-        return state.movedExecutions.removeExecution(HexFormat.fromHexDigitsToLong(transferId)) ? 1 : 0;
+        return state.movedExecutions.endTransfer(
+                        HexFormat.fromHexDigitsToLong(transferId), holderId, state.transferredExecutions)
+                ? 1
+                : 0;
     }
 
     long reserveSession(int sessionId, int groupId) {

@@ -34,6 +34,7 @@ public final class CommandHandler {
             CommandType.LOAD_POSITIONS,
             CommandType.LOAD_CLOSING_POSITIONS,
             CommandType.ADJUST_POSITION,
+            CommandType.REGAIN_ACCOUNT,
             CommandType.CORRECT_DAY,
             CommandType.CORRECT_CONFIRMED_DAY,
             CommandType.OPEN_DAY,
@@ -243,7 +244,12 @@ public final class CommandHandler {
             case ADJUST_POSITION ->
                 CommandEffect.ofCount(
                         staging.requirePreparedRows(commandId, positions).adjustPosition());
-            case END_EXECUTION_TRANSFER -> CommandEffect.ofCount(moves.endExecutionTransfer(entry.targetName()));
+            case END_EXECUTION_TRANSFER ->
+                CommandEffect.ofCount(moves.endExecutionTransfer(entry.targetName(), entry.targetId()));
+            case REGAIN_ACCOUNT ->
+                CommandEffect.ofCount(moves.regainAccount(
+                        entry.targetName(),
+                        () -> staging.requirePreparedRows(commandId, positions).addPositions()));
             case RESERVE_SESSION ->
                 CommandEffect.ofCount(moves.reserveSession(entry.targetId(), entry.minKeyGeneration()));
             case REGISTER_GROUP -> CommandEffect.ofCount(moves.registerGroup(entry.targetId()));

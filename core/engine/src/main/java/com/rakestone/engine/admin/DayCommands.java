@@ -14,6 +14,7 @@ import com.rakestone.engine.state.SymbolTable;
 import com.rakestone.engine.strategy.LogonHandler;
 import com.rakestone.engine.table.SlotTable;
 import com.rakestone.engine.venue.ColdStartCheck;
+import com.rakestone.engine.venue.LostDays;
 import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.sbe.LogoutReason;
 import java.util.stream.IntStream;
@@ -62,6 +63,9 @@ final class DayCommands {
 
     /** As {@link #openDay(int, boolean)}. In general, only the operator can tell a correction from the next day. */
     long correctDay(int tradingDay, boolean isConfirmed) {
+        if (new LostDays(services).tryRepeatCorrection(tradingDay)) {
+            return 1;
+        }
         if (state.group.isSet(GroupTable.HAS_MOVE_SINCE_CLOSE) && state.counters.hasRequestOrExecution()) {
             throw new CommandRefusal("'config apply' has ended trading day " + state.group.getTradingDay()
                     + ", so its filled notional cannot continue; open the next day");
@@ -75,6 +79,9 @@ final class DayCommands {
 
     private long openDay(int tradingDay, boolean isConfirmed, boolean isCorrection) {
         if (state.group.isSet(GroupTable.IS_DAY_OPEN) && tradingDay == state.group.getTradingDay()) {
+            if (isConfirmed) {
+                state.replayedDays.endEveryDay();
+            }
             return 0;
         }
         dates.validateDate(tradingDay, isConfirmed);
@@ -97,6 +104,8 @@ final class DayCommands {
         if (!isFirstDay && state.group.isActive(Rule.CORRECTION_OF_PAST_DATE)) {
             state.group.set(GroupTable.LATE_OPENING_DATE, dates.findTodayIfAfter(tradingDay));
         }
+        state.replayedDays.endEveryDay();
+        state.formerNotionals.deleteAllRows();
         state.group.setFlag(GroupTable.IS_HISTORY_LOST, false);
         return 1;
     }

@@ -91,6 +91,17 @@ final class PositionCommands implements RowHandler {
         return 1;
     }
 
+    /** Adds the quantity of each row to its position. */
+    long addPositions() {
+        for (int row = 1; row <= staging.size(); row++) {
+            int position = staging.getInt(row, StagingTable.TARGET);
+            changePosition(position, staging.get(row, STAGED_QUANTITY));
+            state.scheduleReview(
+                    state.positions.getInt(position, PositionTable.ACCOUNT_ID), AccountTable.HAS_NEW_POSITIONS);
+        }
+        return staging.size();
+    }
+
     /** Such an execution precedes the account's move, and so every load of its position in this group. */
     void bookMovedExecution(int position, long change) {
         int accountId = state.positions.getInt(position, PositionTable.ACCOUNT_ID);

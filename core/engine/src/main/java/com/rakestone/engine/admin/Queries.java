@@ -124,7 +124,8 @@ public final class Queries {
                         .mapToObj(accountId -> new ResultData.UnroutedAccount(
                                 accounts.getName(accountId),
                                 accounts.isSet(accountId, AccountTable.IS_RELEASED),
-                                accounts.isSet(accountId, AccountTable.IS_EXPORTED)))
+                                accounts.isSet(accountId, AccountTable.IS_EXPORTED),
+                                state.releasedAccounts.hasUsableCopy(accountId)))
                         .toList(),
                 state.registeredGroups.listIds(),
                 state.usedDays.listIds().stream()
@@ -148,12 +149,20 @@ public final class Queries {
                 state.movedExecutions
                         .streamRows()
                         .limit(ResultData.MovedExecution.MAX_LISTED_COUNT)
-                        .mapToObj(this::describeMovedExecution)
+                        .mapToObj(row -> describeMovedExecution(state.movedExecutions, row))
                         .toList());
     }
 
-    private ResultData.MovedExecution describeMovedExecution(int row) {
-        MovedExecutionTable executions = state.movedExecutions;
+    ResultData.Transfers getTransfers(int holderId) {
+        MovedExecutionTable executions = state.transferredExecutions;
+        return new ResultData.Transfers(executions
+                .streamRows()
+                .filter(row -> executions.getInt(row, MovedExecutionTable.HOLDER_ID) == holderId)
+                .mapToObj(row -> describeMovedExecution(executions, row))
+                .toList());
+    }
+
+    private ResultData.MovedExecution describeMovedExecution(MovedExecutionTable executions, int row) {
         return new ResultData.MovedExecution(
                 executions.get(row, MovedExecutionTable.TRANSFER_ID),
                 new OpeningPosition(

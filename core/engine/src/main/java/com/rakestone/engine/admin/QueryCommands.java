@@ -34,6 +34,8 @@ final class QueryCommands {
                         .listOrders(entry.scope(), halts.resolveTargetId(entry), entry.minKeyGeneration());
             case QUERY_SYMBOLS -> new ListQueries(state).listSymbols(entry.targetName(), entry.targetId());
             case QUERY_TOPOLOGY -> new ResultData.CurrentTopology(queries.getTopology());
+            case QUERY_ACCOUNT_COPY -> new ReleasedAccounts(state).describeCopy(entry.targetName());
+            case QUERY_TRANSFERS -> queries.getTransfers(entry.targetId());
             case QUERY_GROUP_STATE -> queries.getGroupState();
             case QUERY_BOOKED_POSITIONS -> answerPage(entry, true, queries::getBookedPositions);
             default -> null;

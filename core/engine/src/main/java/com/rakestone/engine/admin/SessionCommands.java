@@ -7,6 +7,7 @@ import com.rakestone.engine.state.RestoreStatus;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.venue.ColdStartCheck;
 import com.rakestone.engine.venue.SessionResets;
+import com.rakestone.protocol.Rule;
 
 /** Resynchronizes or detaches the sessions of one venue, and ends the waits after a cold start or a restore. */
 final class SessionCommands {
@@ -46,8 +47,14 @@ final class SessionCommands {
             return 0;
         }
         RestoreStatus.findObstacle(state).ifPresent(obstacle -> {
-            throw new CommandRefusal("the restore " + obstacle);
+            // The primary journals the keys of its file by itself.
+            throw obstacle.equals(RestoreStatus.STALE_KEYS)
+                            && state.group.isActive(Rule.RESTORE_DOUBTS_BLOCK_CONFIRMATION)
+                    ? CommandRefusal.ofTemporary("the restore " + obstacle)
+                    : new CommandRefusal("the restore " + obstacle);
         });
+        state.replayedDays.deleteAllRows();
+        state.formerNotionals.deleteAllRows();
         state.group.setFlag(GroupTable.IS_RESTORE_UNCONFIRMED, false);
         allocations.reviewAllLimits();
         return 1;

@@ -34,6 +34,7 @@ import java.util.stream.IntStream;
 /** Changes who may trade where: sessions, routes, permissions and capacities. */
 final class TopologyCommands {
 
+    private final EngineServices services;
     private final State state;
     private final EngineOutput output;
     private final LogonHandler logons;
@@ -42,6 +43,7 @@ final class TopologyCommands {
     private final SessionRetirement retirement;
 
     TopologyCommands(EngineServices services, LogonHandler logons, Queries queries) {
+        this.services = services;
         this.logons = logons;
         this.queries = queries;
         state = services.state();
@@ -81,6 +83,7 @@ final class TopologyCommands {
         if (!state.group.isActive(Rule.ACCOUNT_MOVE_TRACKING)) {
             return;
         }
+        AccountMoveCommands.recordReleases(services, oldRoutedAccountIds);
         AccountMoveCommands.updateAccountFlags(state, oldRoutedAccountIds);
         List<Integer> oldStrategyIds = oldTopology.strategies().stream()
                 .map(Topology.Strategy::strategyId)

@@ -20,7 +20,8 @@ final class TransferHandler {
     /** Returns whether a position has changed. */
     boolean applyEntry(MovedExecutionEntryDecoder entry, long journalIndex) {
         if (entry.isBooked() != 0) {
-            state.movedExecutions.removeExecution(entry.transferId());
+            state.movedExecutions.endTransfer(
+                    entry.transferId(), entry.groupId() & Validation.MAX_ID, state.transferredExecutions);
             return false;
         }
         if (!view.canBookExecution(entry) || view.isTransferBooked(entry.transferId())) {

@@ -132,8 +132,17 @@ public sealed interface Command {
     /** Adds the quantity of {@code change} to this group's opening and net position. */
     record AdjustPosition(OpeningPosition change) implements Command {}
 
-    /** Deletes a {@link ResultData.MovedExecution} that the account's holder has booked. */
-    record EndExecutionTransfer(long transferId) implements Command {}
+    /** Records that the group {@code holderId} has booked a {@link ResultData.MovedExecution}. */
+    record EndExecutionTransfer(long transferId, int holderId) implements Command {}
+
+    /** Adds an account's positions from before its move to the fills that a restore has recovered, at most once. */
+    record RegainAccount(String account, List<OpeningPosition> positions) implements Command {}
+
+    /** Returns the {@link ResultData.AccountCopy} of an account that has left the group. */
+    record QueryAccountCopy(String account) implements Command {}
+
+    /** Returns the {@link ResultData.Transfers} that the group {@code holderId} has booked. */
+    record QueryTransfers(int holderId) implements Command {}
 
     /** Records that a session ID belongs to another group. A {@code groupId} of 0 stands for a removed group. */
     record ReserveSession(int sessionId, int groupId) implements Command {}

@@ -132,8 +132,15 @@ public sealed interface ResultData {
      *
      * @param isReleased the group was the last to route the account, and still holds its state
      * @param isExported another group has taken the account over
+     * @param hasCopy the group answers {@link Command.QueryAccountCopy}
      */
-    record UnroutedAccount(String account, boolean isReleased, boolean isExported) {}
+    record UnroutedAccount(String account, boolean isReleased, boolean isExported, boolean hasCopy) {}
+
+    /** The state with which an account left a group. */
+    record AccountCopy(List<OpeningPosition> positions, List<LimitValues> limits, boolean isHalted)
+            implements ResultData {}
+
+    record Transfers(List<MovedExecution> executions) implements ResultData {}
 
     /** Omits the positions whose two quantities are 0. */
     record BookedPositions(List<BookedPosition> rows) implements ResultData {}

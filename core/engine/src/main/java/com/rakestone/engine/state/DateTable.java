@@ -43,7 +43,10 @@ public final class DateTable extends KeyedTable {
 
     /** Precedes the opening of {@code correctedDay}, which continues the current day. */
     public void recordCorrection(int correctedDay) {
-        int mistypedDay = group.getTradingDay();
+        recordCorrection(group.getTradingDay(), correctedDay);
+    }
+
+    public void recordCorrection(int mistypedDay, int correctedDay) {
         streamRows()
                 .filter(row -> getInt(row, CORRECTED_DAY) == mistypedDay)
                 .forEach(row -> set(row, CORRECTED_DAY, correctedDay));

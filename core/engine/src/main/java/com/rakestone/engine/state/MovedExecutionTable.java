@@ -5,6 +5,7 @@ import com.rakestone.engine.table.Hashes;
 import com.rakestone.engine.table.KeyedTable;
 import com.rakestone.engine.table.RowLayout;
 import com.rakestone.protocol.VenueReport;
+import java.util.List;
 import java.util.stream.LongStream;
 
 /**
@@ -23,6 +24,9 @@ public final class MovedExecutionTable extends KeyedTable {
     public static final Column ACCOUNT_ID = LAYOUT.addRowNumber("account_id");
     public static final Column SYMBOL_ID = LAYOUT.addRowNumber("symbol_id");
     public static final Column POSITION_CHANGE = LAYOUT.addLong("position_change");
+
+    /** Of a transferred execution: the group that has booked it. */
+    public static final Column HOLDER_ID = LAYOUT.addBits("holder_id", Short.SIZE);
 
     MovedExecutionTable() {
         super(LAYOUT, 0);
@@ -54,12 +58,19 @@ public final class MovedExecutionTable extends KeyedTable {
         return true;
     }
 
-    /** Returns false if there was no such row. */
-    public boolean removeExecution(long transferId) {
+    /** Moves a row to {@code transferred}, unless that is full. Returns false if there was no such row. */
+    public boolean endTransfer(long transferId, int holderId, MovedExecutionTable transferred) {
         int row = findRow(0, transferId);
-        if (row != NO_ROW) {
-            deleteRow(row);
+        if (row == NO_ROW) {
+            return false;
         }
-        return row != NO_ROW;
+        if (transferred.size() < MAX_ROW_COUNT) {
+            int copy = transferred.findOrInsertRow(0, transferId);
+            List.of(ACCOUNT_ID, SYMBOL_ID, POSITION_CHANGE)
+                    .forEach(column -> transferred.set(copy, column, get(row, column)));
+            transferred.set(copy, HOLDER_ID, holderId);
+        }
+        deleteRow(row);
+        return true;
     }
 }

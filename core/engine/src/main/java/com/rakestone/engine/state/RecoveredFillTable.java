@@ -14,6 +14,9 @@ public final class RecoveredFillTable extends KeyedTable {
     /** The row's part of its account's filled notional. */
     public static final Column BOOKED_NOTIONAL = LAYOUT.addLong("booked_notional");
 
+    /** The position's change by busts, which may have followed a lost move of the account. */
+    public static final Column BUST_CHANGE = LAYOUT.addLong("bust_change");
+
     RecoveredFillTable() {
         super(LAYOUT, 0);
     }

@@ -45,6 +45,12 @@ public final class State {
     public final DateTable dates = new DateTable(group);
     public final LostIdTable lostIds = new LostIdTable();
     public final RecoveredFillTable recoveredFills = new RecoveredFillTable();
+    public final ReplayedDayTable replayedDays = new ReplayedDayTable();
+    public final FormerNotionalTable formerNotionals = new FormerNotionalTable();
+    public final ReleasedAccountTable releasedAccounts = new ReleasedAccountTable();
+
+    /** The moved executions that their holders have booked, and need again after a restore. */
+    public final MovedExecutionTable transferredExecutions = new MovedExecutionTable();
     /** The groups of the cluster that may hold accounts. */
     public final IdSetTable registeredGroups = new IdSetTable();
 
@@ -115,6 +121,10 @@ public final class State {
                 .addTable("dates", dates)
                 .addTable("lost_ids", lostIds)
                 .addTable("recovered_fills", recoveredFills)
+                .addTable("replayed_days", replayedDays)
+                .addTable("former_notionals", formerNotionals)
+                .addTable("released_accounts", releasedAccounts)
+                .addTable("transferred_executions", transferredExecutions)
                 .addTable("non_trading_days", nonTradingDays)
                 .addTable("registered_groups", registeredGroups)
                 .addTable("reserved_sessions", reservedSessions)

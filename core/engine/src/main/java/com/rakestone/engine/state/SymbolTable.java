@@ -59,6 +59,11 @@ public final class SymbolTable extends NamedTable {
         return symbolId;
     }
 
+    /** A defined symbol's band has a positive top. */
+    boolean isPlaceholder(int symbolId) {
+        return !isSet(symbolId, MAX_PRICE);
+    }
+
     /** Returns the value of one unit at {@code price}, in the currency of the limits. */
     public long convertPrice(int symbolId, Column factorColumn, long price) {
         long storedFactor = factorColumn.get(getWords(), getOffset(symbolId));

@@ -181,6 +181,7 @@ public final class ExecutionHandler {
         }
         services.alarms().raiseUnbookedExecution(execution.replaceAll("\\P{Print}", "?"));
         if (hasValidFields(report)) {
+            recoveredFills.reserveUnbookedFill(report);
             publishExecution(
                     report, report.tradingDay == state.group.getTradingDay() ? Reason.NONE : Reason.PREVIOUS_DAY);
         }

@@ -45,6 +45,7 @@ public final class JournalRestore {
     private final ColdStartCheck coldStartCheck;
     private final SessionOrders sessionOrders;
     private final RecoveredFills recoveredFills;
+    private final LostDays lostDays;
 
     public JournalRestore(EngineServices services, LogonHandler logons, IntConsumer dayStarter) {
         this.services = services;
@@ -57,6 +58,7 @@ public final class JournalRestore {
         coldStartCheck = new ColdStartCheck(group, sessions, state.shared, services.context(), services.alarms());
         sessionOrders = new SessionOrders(services);
         recoveredFills = new RecoveredFills(services);
+        lostDays = new LostDays(services);
     }
 
     public void applyColdStart() {
@@ -151,6 +153,9 @@ public final class JournalRestore {
         if (report.tradingDay == group.getTradingDay() && ordersDaysByReports()) {
             sessions.set(report.sessionId, SessionTable.REPLAYED_DAY, report.tradingDay);
         }
+        if (ordersDaysByReports() && state.dates.isLostDay(report.tradingDay) && isFirstAnswerToOrder(report)) {
+            state.replayedDays.recordOrder(report.sessionId, report.tradingDay);
+        }
         if (report.getType() == EventType.DAY_CLOSED
                 && report.tradingDay == group.getTradingDay()
                 && group.isSet(GroupTable.IS_DAY_OPEN)) {
@@ -193,7 +198,11 @@ public final class JournalRestore {
     private boolean isFirstAnswerToOrder(VenueReport report) {
         InboundMessage message = report.message;
         if (message == null) {
-            return (report.getType() == EventType.ACCEPTED || report.getType() == EventType.REJECTED)
+            // Such a venue replays every report, so a day's first one is no late fill.
+            boolean isFirstFill = report.getType() == EventType.FILLED
+                    && group.isSet(IS_RESTORE_UNCONFIRMED)
+                    && !state.replayedDays.containsDay(report.sessionId, report.tradingDay);
+            return (report.getType() == EventType.ACCEPTED || report.getType() == EventType.REJECTED || isFirstFill)
                     && report.sequence > sessions.get(report.sessionId, SessionTable.LAST_REPORT_SEQUENCE);
         }
         return !report.isExecution
@@ -214,6 +223,7 @@ public final class JournalRestore {
     private void startGeneration(long minGeneration) {
         group.set(JOURNAL_GENERATION, Math.max(minGeneration, group.get(JOURNAL_GENERATION) + 1));
         group.set(GroupTable.GENERATION_START_INDEX, services.context().index);
+        state.replayedDays.deleteAllRows();
         group.setFlag(IS_RESTORING, true);
         group.setFlag(IS_RESTORE_UNCONFIRMED, true);
         group.setFlag(GroupTable.HAS_STALE_KEYS, true);
@@ -250,6 +260,7 @@ public final class JournalRestore {
                     order -> services.lifecycle().endOrder(order, EventType.CANCELED, Reason.DAY_EXPIRED));
             sessions.setFlag(sessionId, SessionTable.IS_CLOSING, false);
         });
+        lostDays.recordFormerDay(tradingDay);
         dayStarter.accept(tradingDay);
         group.raiseLastRestoredDay(tradingDay);
         recoveredFills.revalueFills();

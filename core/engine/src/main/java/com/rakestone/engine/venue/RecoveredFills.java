@@ -3,6 +3,7 @@ package com.rakestone.engine.venue;
 import static com.rakestone.engine.state.RecoveredFillTable.AMOUNT;
 import static com.rakestone.engine.state.RecoveredFillTable.BOOKED_NOTIONAL;
 
+import com.rakestone.engine.api.Alarm;
 import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.risk.Amounts;
 import com.rakestone.engine.state.GroupTable;
@@ -12,17 +13,20 @@ import com.rakestone.engine.state.SymbolTable;
 import com.rakestone.engine.table.Column;
 import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.VenueReport;
+import com.rakestone.protocol.sbe.EventType;
+import com.rakestone.protocol.sbe.Side;
+import java.util.BitSet;
 
 /**
  * Keeps the filled notional of a restore's fills right. They are booked before the operator repeats the lost multipliers
  * and exchange rates, and possibly before their trading day is known to be the current one.
  */
-final class RecoveredFills {
+public final class RecoveredFills {
     private final EngineServices services;
     private final State state;
     private final RecoveredFillTable fills;
 
-    RecoveredFills(EngineServices services) {
+    public RecoveredFills(EngineServices services) {
         this.services = services;
         state = services.state();
         fills = state.recoveredFills;
@@ -35,7 +39,48 @@ final class RecoveredFills {
             int row = fills.findOrAddRow(report.tradingDay, report.accountId, report.symbolId);
             addAmount(row, AMOUNT, sign * Amounts.multiplySaturated(report.quantity, report.price));
             addAmount(row, BOOKED_NOTIONAL, sign * bookedNotional);
+            if (sign < 0) {
+                fills.add(
+                        row,
+                        RecoveredFillTable.BUST_CHANGE,
+                        report.getSide() == Side.BUY ? -report.quantity : report.quantity);
+            }
         }
+    }
+
+    /** Counts a fill without an account in the filled notional of each account that its order may have had. */
+    void reserveUnbookedFill(VenueReport report) {
+        if (!state.group.isSet(GroupTable.IS_RESTORE_UNCONFIRMED)
+                || !state.group.isActive(Rule.RESTORE_DOUBTS_BLOCK_CONFIRMATION)
+                || report.getType() != EventType.FILLED
+                || report.accountId >= 0
+                || report.symbolId < 0
+                || report.symbolId >= state.symbols.size()) {
+            return;
+        }
+        RestoredOrders.streamPossibleAccounts(state, report.sessionId, report.strategyId)
+                .forEach(accountId -> {
+                    int row = fills.findOrAddRow(report.tradingDay, accountId, report.symbolId);
+                    addAmount(row, AMOUNT, Amounts.multiplySaturated(report.quantity, report.price));
+                    if (state.dates.isPartOfCurrentDay(report.tradingDay)) {
+                        raiseNotional(row);
+                    }
+                });
+    }
+
+    /** Precedes the erasure of outdated accounts. No journal shows whether their new holders have the recovered busts. */
+    public void reportLateExecutions(BitSet accountIds) {
+        fills.streamRows()
+                .filter(row ->
+                        accountIds.get(fills.getAccountId(row)) && fills.isSet(row, RecoveredFillTable.BUST_CHANGE))
+                .forEach(row -> services.alarms()
+                        .raiseAlarm(
+                                Alarm.Kind.MOVED_ACCOUNT_EXECUTION,
+                                "account " + state.accounts.getName(fills.getAccountId(row))
+                                        + " has left this group, and its position in "
+                                        + state.symbols.getName(fills.getSymbolId(row)) + " may lack busts of "
+                                        + fills.get(row, RecoveredFillTable.BUST_CHANGE)
+                                        + "; compare it with the venue"));
     }
 
     /** The time of a lost rate is unknown, so a fill keeps the highest value that it has had. */

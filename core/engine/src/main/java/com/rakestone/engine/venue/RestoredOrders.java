@@ -18,6 +18,7 @@ import com.rakestone.protocol.VenueReport;
 import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.Side;
 import com.rakestone.protocol.sbe.TimeInForce;
+import java.util.stream.IntStream;
 
 /**
  * Follows the orders that a backup lacks through a sequenced session's replay. Those that still work at its end are
@@ -37,14 +38,17 @@ final class RestoredOrders {
 
     /** Returns the only account that the strategy may trade on the session, or {@link InboundMessage#UNKNOWN_ID}. */
     static int findOnlyAccount(State state, int sessionId, int strategyId) {
+        int[] accountIds =
+                streamPossibleAccounts(state, sessionId, strategyId).limit(2).toArray();
+        return accountIds.length == 1 ? accountIds[0] : InboundMessage.UNKNOWN_ID;
+    }
+
+    static IntStream streamPossibleAccounts(State state, int sessionId, int strategyId) {
         int routedId = state.sessions.getRoutedSessionId(sessionId);
         int venueId = state.sessions.getInt(sessionId, SessionTable.VENUE_ID);
-        int[] accountIds = state.routes.findRoutedAccountIds().stream()
+        return state.routes.findRoutedAccountIds().stream()
                 .filter(accountId -> state.routes.findSessionId(accountId, venueId) == routedId
-                        && state.permissions.isPermitted(strategyId, accountId))
-                .limit(2)
-                .toArray();
-        return accountIds.length == 1 ? accountIds[0] : InboundMessage.UNKNOWN_ID;
+                        && state.permissions.isPermitted(strategyId, accountId));
     }
 
     /** The ID of {@code message} must name no order of the session. */

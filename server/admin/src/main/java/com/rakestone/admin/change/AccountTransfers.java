@@ -30,7 +30,13 @@ final class AccountTransfers {
     /** The target must not route {@code accounts} yet, and a holder that loses one must have stopped routing it. */
     void importAccounts(int targetId, List<String> accounts) {
         Map<Integer, Set<String>> accountsByHolderId = new TreeMap<>();
+        LostAccounts lostAccounts = new LostAccounts(states, plannedRoutes);
         for (String account : accounts) {
+            if (holders.findHolderId(account).isEmpty()) {
+                lostAccounts
+                        .findSourceId(account)
+                        .ifPresent(sourceId -> lostAccounts.regainAccount(requests, account, sourceId, targetId));
+            }
             holders.findHolderId(account)
                     .filter(holderId -> holderId != targetId)
                     .ifPresent(holderId -> {

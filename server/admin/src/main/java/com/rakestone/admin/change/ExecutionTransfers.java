@@ -3,10 +3,12 @@ package com.rakestone.admin.change;
 import com.rakestone.admin.CommandOrigin;
 import com.rakestone.admin.GroupRequests;
 import com.rakestone.engine.api.Command;
+import com.rakestone.engine.api.ResultData;
 import com.rakestone.engine.api.ResultData.GroupState;
 import com.rakestone.engine.api.ResultData.MovedExecution;
 import com.rakestone.protocol.Rule;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /** Books, in each account's holder, the busts and late fills that have reached its former groups. */
@@ -15,6 +17,7 @@ final class ExecutionTransfers {
 
     /** Leaves an execution whose holder is ambiguous, may be a group that has not answered, or lacks version 4. */
     static void transferExecutions(GroupRequests requests, GroupStates states) {
+        repeatLostTransfers(requests, states);
         AccountHolders holders = new AccountHolders(states);
         states.statesByGroupId().forEach((sourceId, initialState) -> {
             List<MovedExecution> executions = initialState.movedExecutions();
@@ -24,6 +27,43 @@ final class ExecutionTransfers {
                         .movedExecutions();
             }
         });
+    }
+
+    /** Offers each restored holder what it has booked before. It recognizes the executions that its backup has. */
+    static void repeatLostTransfers(GroupRequests requests, GroupStates states) {
+        AccountHolders holders = new AccountHolders(states);
+        Set<String> duplicateAccounts = Set.copyOf(holders.listDuplicateAccounts());
+        List<Integer> groupIds = states.getGroupIds().stream()
+                .filter(groupId -> states.getState(groupId).isActive(Rule.MOVED_EXECUTION_TRANSFER))
+                .toList();
+        for (int holderId : groupIds) {
+            if (!states.getState(holderId).isRestoreUnconfirmed()) {
+                continue;
+            }
+            for (int sourceId : groupIds) {
+                requests
+                        .executeStep(sourceId, new Command.QueryTransfers(holderId))
+                        .getData(ResultData.Transfers.class)
+                        .executions()
+                        .stream()
+                        .filter(execution -> !duplicateAccounts.contains(
+                                        execution.change().account())
+                                && holders.findHolderId(execution.change().account())
+                                        .equals(Optional.of(holderId)))
+                        .forEach(execution -> bookExecution(requests, sourceId, holderId, execution));
+            }
+        }
+    }
+
+    /** After an interruption, the holder recognizes the command ID. */
+    private static void bookExecution(GroupRequests requests, int sourceId, int holderId, MovedExecution execution) {
+        requests.executeStep(
+                holderId,
+                new Command.AdjustPosition(execution.change()),
+                new CommandOrigin(
+                        execution.transferId(),
+                        requests.originFactory().get().author(),
+                        "execution reported to group " + sourceId));
     }
 
     /** Returns whether the source may have further executions that can be transferred. */
@@ -41,14 +81,8 @@ final class ExecutionTransfers {
             if (!duplicateAccounts.contains(account)
                     && (holders.isRouted(account) || states.failures().isEmpty())
                     && states.getState(holderId).isActive(Rule.MOVED_EXECUTION_TRANSFER)) {
-                // After an interruption between the two steps, the holder recognizes the command ID.
-                CommandOrigin origin = requests.originFactory().get();
-                requests.executeStep(
-                        holderId,
-                        new Command.AdjustPosition(execution.change()),
-                        new CommandOrigin(
-                                execution.transferId(), origin.author(), "execution reported to group " + sourceId));
-                requests.executeStep(sourceId, new Command.EndExecutionTransfer(execution.transferId()));
+                bookExecution(requests, sourceId, holderId, execution);
+                requests.executeStep(sourceId, new Command.EndExecutionTransfer(execution.transferId(), holderId));
                 hasProgress = true;
             }
         }

@@ -70,6 +70,11 @@ public final class GroupComparison {
                 });
     }
 
+    /** Books, in each restored group, the moved executions that were transferred to it after its backup. */
+    public void repeatLostTransfers() {
+        ExecutionTransfers.repeatLostTransfers(requests, states);
+    }
+
     /** Each group that routes an account must itself know that the others do. */
     private List<String> compareHolders() {
         return states.streamStates()

@@ -65,7 +65,9 @@ record HolderChecks(GroupStates states, AccountHolders holders, Routes plannedRo
     }
 
     private Optional<String> findLostState(String account) {
-        if (holders.findHolderId(account).isPresent() || abandonedAccounts.contains(account)) {
+        if (holders.findHolderId(account).isPresent()
+                || abandonedAccounts.contains(account)
+                || new LostAccounts(states, plannedRoutes).findSourceId(account).isPresent()) {
             return Optional.empty();
         }
         return states.getGroupIds().stream()

@@ -3,6 +3,7 @@ package com.rakestone.cli.replica;
 import com.rakestone.admin.AdminException;
 import com.rakestone.admin.CommandOrigin;
 import com.rakestone.admin.Outcome;
+import com.rakestone.admin.change.GroupComparison;
 import com.rakestone.admin.status.GroupStatus;
 import com.rakestone.cli.GroupOption;
 import com.rakestone.cli.Report;
@@ -38,7 +39,9 @@ public final class ConfirmRestoreCommand extends ChangeCommand {
         if (commands.isEmpty()) {
             throw new AdminException(Outcome.REFUSED, "every group is running, and none has an unconfirmed restore");
         }
-        session.compareGroups().requireConfirmableRestore();
+        GroupComparison groups = session.compareGroups();
+        groups.requireConfirmableRestore();
+        groups.repeatLostTransfers();
         CommandOrigin origin = createOrigin(report);
         return new GroupResults(session.createRequests(origin).executeCommands(commands, origin))
                 .reportOutcomes(report);

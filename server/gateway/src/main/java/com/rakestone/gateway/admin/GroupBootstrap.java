@@ -165,6 +165,9 @@ final class GroupBootstrap {
     }
 
     private void onReply(AdminReply reply) {
+        if (reply.outcome() == Outcome.UNKNOWN) {
+            keysGeneration = 0;
+        }
         if (reply.outcome() != Outcome.DONE) {
             remainingCommands.clear();
         }

@@ -10,9 +10,11 @@ import com.rakestone.config.SymbolsFile;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.engine.api.ResultData;
+import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.reference.AccountLimits;
 import com.rakestone.protocol.reference.LimitTable;
 import com.rakestone.protocol.reference.SymbolLimits;
+import com.rakestone.protocol.sbe.RestoreEntryEncoder;
 import com.rakestone.protocol.sbe.Role;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -20,6 +22,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -95,6 +98,22 @@ class GroupBootstrapTest {
 
         assertThat(getAlarms(fixture)).singleElement().asString().contains("UNLISTED");
         assertThat(fixture.gateway.engine.getTradingDay()).isZero();
+    }
+
+    @Test
+    void keysAfterARestoreAreSubmittedAgainIfTheSameReplicaIsReelected() {
+        AdminFixture fixture = new AdminFixture(directory);
+        fixture.becomePrimary(3);
+        byte[] frame = new byte[Frame.HEADER_LENGTH + RestoreEntryEncoder.BLOCK_LENGTH];
+        Frame.putHeader(new UnsafeBuffer(frame), 0, RestoreEntryEncoder.TEMPLATE_ID, RestoreEntryEncoder.BLOCK_LENGTH);
+        fixture.gateway.offerEntry(3, frame);
+        fixture.gateway.applyNextEntry();
+        long restoreIndex = fixture.gateway.engine.getAppliedIndex();
+        fixture.runUntil(() -> fixture.gateway.engine.getAppliedIndex() > restoreIndex);
+
+        fixture.gateway.changeEpoch(6);
+
+        fixture.runUntil(() -> !fixture.gateway.getReferenceData().hasStaleKeys());
     }
 
     private static List<String> getAlarms(AdminFixture fixture) {

@@ -104,13 +104,20 @@ public final class Operator {
                 Backup.findSnapshot(replica.getDisk().getFiles(), index).orElseThrow());
     }
 
-    /** Repeats the command while the restore still waits for a venue, a group or its keys. */
+    /** Repeats the command while the restore still waits for a venue, a group or its keys. It accepts the open date and the positions. */
     public void confirmRestore(int groupId) {
         cluster.runUntil(() -> {
             cluster.runFor(CUT_POLL_INTERVAL);
-            return client.execute(groupId, new Command.ConfirmRestore(), COMMAND_TIMEOUT)
-                            .outcome()
-                    == Outcome.DONE;
+            GroupResult result = client.execute(groupId, new Command.ConfirmRestore(), COMMAND_TIMEOUT);
+            if (result.message().contains("--confirm-date")) {
+                int tradingDay = executeCommand(groupId, new Command.QueryGroupState())
+                        .getData(ResultData.GroupState.class)
+                        .tradingDay();
+                client.execute(groupId, new Command.OpenConfirmedDay(tradingDay), COMMAND_TIMEOUT);
+            } else if (result.message().contains("'clear-breaks'")) {
+                client.execute(groupId, new Command.ClearBreaks(), COMMAND_TIMEOUT);
+            }
+            return result.outcome() == Outcome.DONE;
         });
     }
 

@@ -29,7 +29,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restore, a removed group or an edited file would leave ACCOUNT1 with two holders, with none, or with a wrong valuation. */
 class AccountHolderScenarioTest extends GroupChangeScenario {
@@ -95,6 +94,7 @@ class AccountHolderScenarioTest extends GroupChangeScenario {
 
     @Test
     void restoredNewGroupDoesNotStartTheAccountAnewUnasked() {
+        options.versions = new VersionRange(Versions.MIN_ACTIVE, Versions.V3);
         GroupRequests requests = restoreFromBeforeMove(2);
 
         assertThatThrownBy(() -> moveAccount(2)).hasMessageContaining("no group holds account 'ACCOUNT1'");
@@ -105,15 +105,28 @@ class AccountHolderScenarioTest extends GroupChangeScenario {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "an account that moved into a restored group after its backup loses its state",
-            withExceptions = AssertionError.class)
     void restoredNewGroupRegainsTheAccountsPosition() {
         GroupRequests requests = restoreFromBeforeMove(2);
 
         new ConfigurationChange(requests, Set.of(), Set.of("ACCOUNT1")).applyChange(createOrigin());
 
         assertThat(queryPosition(2)).as("the position").isEqualTo(QUANTITY);
+    }
+
+    @Test
+    void restoredNewGroupRegainsTheAccountOnceWithItsLimitsAndHalted() {
+        restoreFromBeforeMove(2);
+
+        moveAccount(2);
+        moveAccount(2);
+
+        assertThat(queryPosition(2)).isEqualTo(QUANTITY);
+        assertThat(queryGroup(2, new Command.QueryLimits("ACCOUNT1"), ResultData.LimitRows.class)
+                        .rows())
+                .isNotEmpty()
+                .isEqualTo(queryGroup(1, new Command.QueryAccountCopy("ACCOUNT1"), ResultData.AccountCopy.class)
+                        .limits());
+        assertThat(queryState(2).halts()).anyMatch(halt -> halt.target().name().equals("ACCOUNT1"));
     }
 
     /** A group under the ID of a removed initial group starts with the file's routes. */

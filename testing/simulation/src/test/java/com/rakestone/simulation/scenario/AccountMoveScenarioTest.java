@@ -37,7 +37,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** ACCOUNT1 and its strategy move between groups 1 and 2. Group 1 also routes a spare account. */
 class AccountMoveScenarioTest extends GroupChangeScenario {
@@ -295,9 +294,6 @@ class AccountMoveScenarioTest extends GroupChangeScenario {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a restore of the new group loses a bust that was transferred after its backup",
-            withExceptions = AssertionError.class)
     void restoredNewGroupRegainsATransferredBust() {
         startUncheckedCluster("bust_probability=1");
         otherStrategy.kill();
@@ -315,5 +311,7 @@ class AccountMoveScenarioTest extends GroupChangeScenario {
         moveAccount(2);
 
         assertThat(queryPosition(2)).as("the restored position").isZero();
+        moveAccount(2);
+        assertThat(queryPosition(2)).as("the position after a repetition").isZero();
     }
 }

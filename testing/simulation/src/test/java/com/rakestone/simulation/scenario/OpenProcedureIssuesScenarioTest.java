@@ -1,6 +1,7 @@
 package com.rakestone.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.rakestone.config.Layout;
 import com.rakestone.engine.api.Command;
@@ -37,9 +38,6 @@ class OpenProcedureIssuesScenarioTest extends GroupChangeScenario {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a restore takes a lost correction to a later date for a new day",
-            withExceptions = AssertionError.class)
     void restoreKeepsTheFilledNotionalAcrossALostCorrectionToALaterDate() {
         startUncheckedCluster();
         Backup backup = cluster.getOperator().takeBackup(primary);
@@ -59,9 +57,6 @@ class OpenProcedureIssuesScenarioTest extends GroupChangeScenario {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a restore publishes a corrected date's first fill on the wrong date",
-            withExceptions = AssertionError.class)
     void restorePublishesAFillThatPrecedesTheCorrectedDatesFirstAcceptance() {
         startUncheckedCluster("fill_before_accept_probability=1");
         Backup backup = cluster.getOperator().takeBackup(primary);
@@ -84,6 +79,20 @@ class OpenProcedureIssuesScenarioTest extends GroupChangeScenario {
             value = "a restore of the former group loses a bust that it has not transferred",
             withExceptions = AssertionError.class)
     void restoredFormerGroupTransfersABustThatFollowedTheMove() {
+        restoreAfterMoveAndBust();
+
+        assertThat(queryPosition(2)).isZero();
+    }
+
+    @Test
+    void restoredFormerGroupIsNotConfirmedAfterErasingABust() {
+        restoreAfterMoveAndBust();
+
+        assertThatThrownBy(() -> executeCommand(new Command.ConfirmRestore()))
+                .hasMessageContaining("MOVED_ACCOUNT_EXECUTION");
+    }
+
+    private void restoreAfterMoveAndBust() {
         options.builder.layout(Layout.PER_ACCOUNT);
         startUncheckedCluster();
         fillOrder(venue);
@@ -94,8 +103,6 @@ class OpenProcedureIssuesScenarioTest extends GroupChangeScenario {
 
         restoreFirstGroup(backup);
         moveAccount(2);
-
-        assertThat(queryPosition(2)).isZero();
     }
 
     private LedgerRow getFirstFill() {

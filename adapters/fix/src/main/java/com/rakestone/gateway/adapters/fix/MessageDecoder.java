@@ -32,7 +32,7 @@ final class MessageDecoder {
         this.profile = profile;
         this.testRequestIds = testRequestIds;
         framing = new Framing(profile.venue().getBeginString());
-        reportDecoder = new ReportDecoder(fields, message, profile.venue());
+        reportDecoder = new ReportDecoder(fields, message, profile);
     }
 
     /**

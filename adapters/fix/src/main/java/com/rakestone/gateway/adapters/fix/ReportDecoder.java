@@ -14,6 +14,7 @@ import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.protocol.sbe.Side;
 import com.rakestone.protocol.sbe.VenueOrderStatus;
+import java.util.Set;
 
 /** Decodes the messages that name an order, in the codes of both FIX 4.2 and 4.4. Each method returns the type. */
 final class ReportDecoder {
@@ -56,11 +57,14 @@ final class ReportDecoder {
     private final InboundMessage message;
     private final VenueNames names;
     private final boolean hasConstantAccount;
+    private final Set<String> configuredAccounts;
     private final FixOrderId id = new FixOrderId();
     private final TimestampParser timestampParser = new TimestampParser();
     private final StringBuilder roundingNote = new StringBuilder();
 
-    ReportDecoder(ReceivedFields fields, InboundMessage message, FixVenueSettings settings) {
+    ReportDecoder(ReceivedFields fields, InboundMessage message, SessionProfile profile) {
+        FixVenueSettings settings = profile.venue();
+        configuredAccounts = profile.accounts();
         this.fields = fields;
         this.message = message;
         names = new VenueNames(settings.getVenueSymbols());
@@ -283,7 +287,9 @@ final class ReportDecoder {
         // A constant Account is the same on every order, even if a gateway account has that name.
         if (!hasConstantAccount) {
             message.accountId = names.findAccountId(referenceData, fields.findValue(FIX42Tags.Account));
-            if (message.accountId == InboundMessage.UNKNOWN_ID && Names.isValid(fields.getText(FIX42Tags.Account))) {
+            if (message.accountId == InboundMessage.UNKNOWN_ID
+                    && Names.isValid(fields.getText(FIX42Tags.Account))
+                    && !isRewrittenAccount(referenceData)) {
                 message.unknownAccount = fields.getText(FIX42Tags.Account);
             }
         }
@@ -292,6 +298,14 @@ final class ReportDecoder {
             CharSequence symbol = names.translateSymbol(fields.findValue(FIX42Tags.Symbol));
             message.unknownSymbol = Names.isValid(symbol) ? symbol : "";
         }
+    }
+
+    /** A restore adds an account that its backup lacks. The file has every such account, but no name of the venue's own. */
+    private boolean isRewrittenAccount(ReferenceSnapshot referenceData) {
+        return referenceData.journalGeneration() != 0
+                && referenceData.activeVersion() >= Rule.ONLY_ACCOUNT_OF_LOST_ORDER.getVersion()
+                && !configuredAccounts.contains(
+                        fields.getText(FIX42Tags.Account).toString());
     }
 
     /** A fill at a finer price than 0.0001, such as a midpoint, must still change the position. */

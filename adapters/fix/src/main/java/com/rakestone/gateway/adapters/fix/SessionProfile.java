@@ -13,13 +13,20 @@ import com.rakestone.transport.tls.TlsClient;
 import com.rakestone.transport.tls.TrustedAuthorities;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The local configuration of one FIX session, with the contents of its files. */
+/** The local configuration of one FIX session, with the contents of its files. {@code accounts} are all of the cluster. */
 record SessionProfile(
-        FixVenueSettings venue, String senderCompId, List<FixField> credentials, TlsClient tls, int mainSessionId) {
+        FixVenueSettings venue,
+        String senderCompId,
+        List<FixField> credentials,
+        TlsClient tls,
+        int mainSessionId,
+        Set<String> accounts) {
     private static final Logger LOG = LoggerFactory.getLogger(SessionProfile.class);
 
     static SessionProfile load(ClusterConfiguration configuration, SessionConfiguration session) {
@@ -29,7 +36,10 @@ record SessionProfile(
                 session.getFix().senderCompId(),
                 session.getFix().loadCredentials(),
                 loadTls(venue, configuration.getTlsFiles().getCaFile()),
-                session.getMainSessionId().orElse(0));
+                session.getMainSessionId().orElse(0),
+                configuration.strategies().stream()
+                        .flatMap(strategy -> strategy.accounts().stream())
+                        .collect(Collectors.toUnmodifiableSet()));
     }
 
     SequencedSessionSettings toSessionSettings() {

@@ -12,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -41,7 +42,8 @@ public final class CodecFixture {
                 "FIRM",
                 List.of(FixField.parse("554=secret")),
                 TlsClient.PLAINTEXT,
-                0);
+                0,
+                Set.of("ADDED"));
     }
 
     /** Replaces each {@code #N} by the ClOrdID of client order ID N. */

@@ -6,7 +6,9 @@ import static com.rakestone.gateway.adapters.fix.CodecFixture.frameBody;
 import static com.rakestone.gateway.adapters.fix.CodecFixture.toBuffer;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.rakestone.engine.api.ReferenceSnapshot;
 import com.rakestone.protocol.InboundMessage;
+import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.protocol.sbe.Side;
@@ -174,6 +176,29 @@ class MessageDecoderTest {
             assertThat(message.type).as(text).isEqualTo(InboundType.GARBLED);
             assertThat(message.text.toString()).contains(problem);
         });
+    }
+
+    /** The state machine books a lost order's fill without an account to its strategy's only account. */
+    @ParameterizedTest
+    @CsvSource({"ADDED, ADDED", "CLEARING7, ''"})
+    void restoredGroupTakesOnlyAnAccountOfTheFileForAnAddedOne(String account, String expectedAccount) {
+        ReferenceSnapshot restored = new ReferenceSnapshot(
+                REFERENCE_DATA.tradingDay(),
+                REFERENCE_DATA.accounts(),
+                REFERENCE_DATA.symbols(),
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of(),
+                1,
+                false,
+                Versions.V4);
+        String fill = createInbound("8", FILL.replace("ACCOUNT1", account));
+
+        InboundMessage message = new MessageDecoder(CodecFixture.createProfile(), testRequestIds)
+                .decodeMessage(toBuffer(fill), restored);
+
+        assertThat(message.unknownAccount).hasToString(expectedAccount);
     }
 
     @Test
