@@ -54,8 +54,8 @@ Only the last of these was observed.
 ## A venue that starts late
 
 The Python failover tests required their first event to have sequence 1, but logged on without a resume point. In a fresh cluster, the venue listens about 0.9 s after the first
-primary, and above 1 s the strategies rightly get `SESSION_DOWN` and `SESSION_UP`. Three tests failed in one run, each starting at sequence 3. They now replay from the start of the day,
-and their assertions are unchanged.
+primary, and above 1 s the strategies rightly get `SESSION_DOWN` and `SESSION_UP`. Three tests failed in one run, each starting at sequence 3. A replay from the start of the day
+fixed that, but left no failover of a client that had started from a state image. They now start from the image, and an observer supplies the earlier events, which may only be those two.
 
 ## Digests at different indexes
 

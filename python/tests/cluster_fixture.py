@@ -5,7 +5,7 @@ import signal
 import unittest
 
 from local_cluster import LocalCluster, start_cluster
-from rakestone import ClientOptions, Event, EventType, GatewayClient, ResumePoint
+from rakestone import ClientOptions, Event, EventType, GatewayClient
 from support import TIMEOUT_S, poll_until, submit_buy
 
 
@@ -24,8 +24,8 @@ class ClusterTestCase(unittest.TestCase):
 
     def verify_failover(self, strategy_id: int, primary_pid: int, fault_signal: signal.Signals) -> None:
         """Signal the primary with orders in flight, then compare the client's events with the venue's ledger."""
-        # A venue that starts over a second after the gateways causes SESSION_DOWN and SESSION_UP before this logon.
-        client = self.connect_client(strategy_id, ClientOptions(resume_points={1: ResumePoint()}))
+        client = self.connect_client(strategy_id)
+        image_sequence = client.resume_points[1].sequence
         order_ids: list[int] = []
         events: list[Event] = []
         for index in range(2000):
@@ -38,6 +38,11 @@ class ClusterTestCase(unittest.TestCase):
         while sum(event.type in final_types for event in events) < len(order_ids):
             events += poll_until(client, len)
 
+        # A venue that starts over a second after the gateways causes SESSION_DOWN and SESSION_UP before the image.
+        observer = self.connect_client(strategy_id, ClientOptions(resume_points={}, is_observer=True))
+        earlier_events = poll_until(observer, lambda replayed: len(replayed) >= image_sequence)[:image_sequence]
+        self.assertLessEqual({event.type for event in earlier_events}, {EventType.SESSION_DOWN, EventType.SESSION_UP})
+        events = earlier_events + events
         self.assertEqual([event.sequence for event in events], list(range(1, len(events) + 1)))
         self.assertEqual(
             [(event.type, event.client_order_id) for event in events if event.is_answer],

@@ -358,14 +358,15 @@ class SequencedSessionTest {
         startDailyReset();
         TestOrder simulatedOrder = fixture.openOrder(buy(1, 10, 20).withVenue(2));
         link.tradingDay = EngineFixture.FIRST_DAY;
+        int earlierEventCount = fixture.output.events.size();
         // A fill with quantity 0 publishes no FILLED event.
         link.receiveExecution(InboundType.FILLED, 1, 75, 0, 0);
         assertThat(link.queue.getPhase()).isEqualTo(Phase.RESET_SENT);
 
         fixture.getVenue(2).fillOrder(simulatedOrder, 1, 20);
 
-        assertThat(fixture.output.events)
-                .filteredOn(event -> event.type == EventType.FILLED && event.quantity == 1)
+        assertThat(fixture.output.events.stream().skip(earlierEventCount))
+                .filteredOn(event -> event.type == EventType.FILLED)
                 .hasSize(1)
                 .allMatch(event -> event.venueDetails == null);
     }
