@@ -46,6 +46,10 @@ public final class GatewayClient implements AutoCloseable {
     private final boolean isObserver;
     private boolean ownsPoller;
     private boolean isClosed;
+
+    /** The listener has thrown, and the strategy has neither polled nor queued an order since. */
+    private boolean hasListenerFailed;
+
     private long highestClientOrderId;
     private long highestSubmittedId;
     private boolean hasIdGap;
@@ -95,6 +99,7 @@ public final class GatewayClient implements AutoCloseable {
      *     the future
      */
     public SendResult submitOrder(NewOrder order) {
+        hasListenerFailed = false;
         order.requireEncodable();
         VenueRoute route = getRoute(order.getVenue());
         long creationTimeNs = resolveCreationTime(order.getCreationTimeNs());
@@ -139,6 +144,7 @@ public final class GatewayClient implements AutoCloseable {
     /** Queues a replace with a creation time, which has the meaning of {@link NewOrder#setCreationTimeNs}. */
     public SendResult replaceOrder(
             String venue, long clientOrderId, long origClientOrderId, long quantity, long price, long creationTimeNs) {
+        hasListenerFailed = false;
         long resolvedTimeNs = resolveCreationTime(creationTimeNs);
         GroupSession session = getRoute(venue).session();
         long targetId = session.getPendingRequests().resolveTarget(origClientOrderId);
@@ -236,13 +242,19 @@ public final class GatewayClient implements AutoCloseable {
         if (isClosed) {
             return 0;
         }
+        hasListenerFailed = false;
         // Requests leave before events are delivered. Those that the listener queues leave afterwards.
         int workCount = hasSendableRequest() ? flushPaced(nowNs) : 0;
         if (updatesReadiness) {
             context.poller().poll();
         }
         for (GroupSession session : sessions) {
-            workCount += session.receiveFrames(nowNs);
+            try {
+                workCount += session.receiveFrames(nowNs);
+            } catch (RuntimeException | Error failure) {
+                hasListenerFailed = true;
+                throw failure;
+            }
             ClientTerminatedException termination = session.getTermination();
             if (termination != null
                     && !isClosed
@@ -322,10 +334,16 @@ public final class GatewayClient implements AutoCloseable {
 
     /**
      * As {@link #close(Duration)} with a timeout of 5 s, and logs a warning if a request stays unanswered. A client on the
-     * caller's context does not wait, because that would stall the other clients of the thread.
+     * caller's context does not wait, because that would stall the other clients of the thread. If the listener's
+     * exception has ended the last poll, and no order was queued since, it first calls {@link #discardUnsentOrders}.
      */
     @Override
     public void close() {
+        List<Long> discardedIds = hasListenerFailed && !isClosed ? discardUnsentOrders() : List.of();
+        if (!discardedIds.isEmpty()) {
+            logWarning(discardedIds.size() + " unsent orders were discarded after the listener's exception; the first is "
+                    + discardedIds.get(0));
+        }
         if (!ownsPoller) {
             close(Duration.ZERO);
         } else if (!isClosed && !close(CLOSE_TIMEOUT)) {

@@ -1,5 +1,8 @@
 package com.rakestone.client;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.protocol.sbe.EventType;
@@ -75,6 +78,26 @@ class CloseTest {
         assertThat(fixture.client.getUndeliveredDenials())
                 .extracting(event -> event.clientOrderId)
                 .containsExactly(7L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 0", "true, 2"})
+    void closeDiscardsTheOrderOfAFailedListenerUnlessTheStrategyHasContinued(boolean continues, int expectedCount) {
+        fixture.listener = (groupId, event) -> {
+            fixture.client.submitOrder(ClientFixture.createOrder().setClientOrderId(7));
+            throw new IllegalStateException("strategy failure");
+        };
+        FakeReplica primary = startPrimary();
+        primary.sendEvent(1, EventType.FILLED, 3);
+        assertThatThrownBy(fixture::exchangeFrames).hasMessage("strategy failure");
+        if (continues) {
+            fixture.client.submitOrder(ClientFixture.createOrder().setClientOrderId(8));
+        }
+
+        fixture.client.close();
+        primary.poll();
+
+        assertThat(primary.takeRequests()).hasSize(expectedCount);
     }
 
     private FakeReplica startPrimary() {
