@@ -33,13 +33,13 @@ class LocalCluster:
     def find_primary_pid(self) -> int:
         return int((self.directory / f"run/gateway-1-{self.find_primary_id()}.pid").read_text())
 
-    def read_ledger(self, strategy_id: int, row_type: str) -> list[dict[str, str]]:
+    def read_ledger(self, strategy_id: int, *row_types: str) -> list[dict[str, str]]:
         with tempfile.TemporaryDirectory() as directory:
             path = Path(directory) / "venue.csv"
             run_command("export-ledger", "--config", self.configuration_path, "--output", directory)
             with path.open(newline="") as file:
                 rows = csv.DictReader(file)
-                return [row for row in rows if row["strategy"] == str(strategy_id) and row["type"] == row_type]
+                return [row for row in rows if row["strategy"] == str(strategy_id) and row["type"] in row_types]
 
     def stop_nodes(self) -> None:
         run_command("cluster", "stop", "--dir", self.directory)
