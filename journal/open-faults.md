@@ -54,7 +54,6 @@ and [missed targets](missed-targets.md) has the speed targets.
 | With one host down, a reboot of a second stops the group until the first returns or an operator runs `force-join`. | `RebootOutageScenarioTest.twoReplicasTradeAfterOneRebootsWhileTheThirdIsDown` |
 | After two or three hosts reboot, one unreachable venue blocks all trading until `accept-journal`. | `RebootOutageScenarioTest.reachableVenueTradesAfterAllHostsRebootWhileAnotherIsUnreachable` |
 | Until version 4 is active, a limit cut over about 900,000 shared positions exhausts the home group's default heap, also at every restart. | `SharedMemoryBoundsTest.version3RefusesSharedPositionsBeyondTheHeapEstimate` |
-| A cancel-all, and the requests behind it, wait without a limit for a slow ID lookup. | `RetryFilterTest.cancelAllWaitsUnderOneSecondForTheLookupOfARetry` |
 | `session detach` with about 640,000 orders can cause a takeover. | `DetachKnownIssueTest.detachTakesBoundedSteps` |
 | `config apply` with about 240,000 permissions can cause a takeover. | `LargeTopologyTest.lastEntryOfATopologyVisitsFewPermissions` |
 
@@ -87,7 +86,6 @@ Limits and commands:
 
 Clients:
 
-- While the lookup of a replace's ID waits for the disk, so do the strategy's replaces of older orders, without a limit.
 - Before version 4, twelve drop copies that search a strategy at once can get its own observer refused.
 - A shed ID has no fingerprint. An order that reuses it with other fields gets the denial, not `ID_CONFLICT`.
 - For a request without a creation time, the time in the kernel's receive buffer does not count as age. Both clients always send one.

@@ -110,7 +110,7 @@ passing the role around.
 **Wrong guess: a cancel may overtake after 100 ms if its target is then denied.** Only that logon knew of the denial, and a slow lookup causes a handover.
 The next primary would admit the resent order after its cancel had been denied. A cancel that passed a replace named an unknown ID, so its order survived
 without any failover. Both were found by reading. Now a request that names a deferred one, or replaces the same target, is deferred behind it, and a
-cancel-all waits for all of them, with the requests behind it. The cost, not measured: those requests wait for the disk without a limit.
+cancel-all waits for all of them, with the requests behind it. From version 4, [a journal entry ends that wait](bugs/cancel-all-waits-for-lookup.md).
 
 **Wrong guess: a replace with another target may keep the timeout.** Two IDs can name one order. The overtaken replace was journaled as expired, but was
 still applied if it only lowered the quantity, or if a new logon resent it. The timeout is gone, and a replace is deferred behind every deferred replace.

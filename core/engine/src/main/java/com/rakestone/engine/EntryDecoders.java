@@ -1,5 +1,6 @@
 package com.rakestone.engine;
 
+import com.rakestone.protocol.sbe.OvertakenRequestEntryDecoder;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import com.rakestone.engine.state.StagedLimitsLayout;
@@ -86,6 +87,7 @@ final class EntryDecoders {
     final LogonEntryDecoder logon = registerDecoder(new LogonEntryDecoder());
     final DisconnectEntryDecoder disconnect = registerDecoder(new DisconnectEntryDecoder());
     final RetryCountsEntryDecoder retryCounts = registerDecoder(new RetryCountsEntryDecoder());
+    final OvertakenRequestEntryDecoder overtakenRequest = registerDecoder(new OvertakenRequestEntryDecoder());
     final ExecutionReportEntryDecoder execution = registerDecoder(new ExecutionReportEntryDecoder());
     final SessionReconciledEntryDecoder reconciled = registerDecoder(new SessionReconciledEntryDecoder());
     final SessionDownEntryDecoder sessionDown = registerDecoder(new SessionDownEntryDecoder());

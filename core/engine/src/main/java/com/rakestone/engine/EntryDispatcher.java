@@ -1,5 +1,6 @@
 package com.rakestone.engine;
 
+import com.rakestone.protocol.sbe.OvertakenRequestEntryDecoder;
 import com.rakestone.engine.admin.CommandHandler;
 import com.rakestone.engine.admin.Staging;
 import com.rakestone.engine.admin.VersionActivation;
@@ -288,6 +289,7 @@ final class EntryDispatcher implements RequestProcessor {
                                         UnknownNameOrderEntryDecoder.BLOCK_LENGTH),
                         false);
             case RetryCountsEntryDecoder.TEMPLATE_ID -> requests.applyRetryCounts(decoders.retryCounts);
+            case OvertakenRequestEntryDecoder.TEMPLATE_ID -> requests.applyOvertakenRequest(decoders.overtakenRequest);
             case SessionReconciledEntryDecoder.TEMPLATE_ID -> {
                 restore.checkSession(decoders.reconciled.sessionId(), decoders.reconciled.lastRequestNumber());
                 sessions.applyReconciled(decoders.reconciled);

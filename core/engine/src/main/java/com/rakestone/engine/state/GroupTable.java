@@ -141,6 +141,9 @@ public final class GroupTable extends ScalarTable {
     /** The words in the {@link RateWindowTable} that are marks of a strategy. */
     static final Column MARK_COUNT = LAYOUT.addLong("mark_count");
 
+    /** A row of the {@link OvertakenRequestTable}. */
+    static final Column LAST_EVICTED_OVERTAKEN_REQUEST = LAYOUT.addRowNumber("last_evicted_overtaken_request");
+
     /** A row of the {@link RecentExecutionTable}. */
     static final Column LAST_EVICTED_EXECUTION = LAYOUT.addRowNumber("last_evicted_execution");
 

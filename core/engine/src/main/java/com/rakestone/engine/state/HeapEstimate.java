@@ -93,6 +93,7 @@ public final class HeapEstimate {
             capacities.maxOpenOrders()
                     * (SAMPLE.ownBooks.heaps.getBytesPerRow() + SAMPLE.ownBooks.roots.getBytesPerRow()),
             countAliasRows(capacities) * SAMPLE.replaceChains.getBytesPerRow(),
+            OvertakenRequestTable.MAX_ROW_COUNT * SAMPLE.overtakenRequests.getBytesPerRow(),
             ReservedSessionTable.MAX_ROW_COUNT * SAMPLE.reservedSessions.getBytesPerRow(),
             2 * MovedExecutionTable.MAX_ROW_COUNT * SAMPLE.movedExecutions.getBytesPerRow(),
             ReleasedAccountTable.MAX_ROW_COUNT * SAMPLE.releasedAccounts.getBytesPerRow(),

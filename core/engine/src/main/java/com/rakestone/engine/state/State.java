@@ -79,6 +79,7 @@ public final class State {
     public final SentRequestTable sentRequests;
     public final HeldRequestTable heldRequests;
     public final ShedRangeTable shedRanges;
+    public final OvertakenRequestTable overtakenRequests = new OvertakenRequestTable(group);
     public final RateWindowTable rateWindow;
     public final Limits limits;
     public final OwnBooks ownBooks;
@@ -156,6 +157,7 @@ public final class State {
                 .addTable("request_pages", requests.pages)
                 .addTable("held_requests", heldRequests)
                 .addTable("shed_ranges", shedRanges)
+                .addTable("overtaken_requests", overtakenRequests)
                 .addTable("rate_window", rateWindow)
                 .addTable("sequenced_sessions", sequencedSessions)
                 .addTable("outbound_slots", outboundSlots)

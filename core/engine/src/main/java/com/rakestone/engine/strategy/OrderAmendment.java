@@ -67,7 +67,7 @@ final class OrderAmendment {
 
     long resolveOrderId(int strategyId, long targetId) {
         int order = findOrder(strategyId, targetId);
-        return order == NO_ROW ? targetId : orders.get(order, OrderTable.ORDER_ID);
+        return order == NO_ROW ? state.overtakenRequests.resolveTarget(strategyId, targetId) : orders.get(order, OrderTable.ORDER_ID);
     }
 
     private boolean checkOpen(RequestEntry entry, int order) {
@@ -113,7 +113,15 @@ final class OrderAmendment {
                 Reason.REPLACE_CAPACITY, capacity, state.replaceChains.size(), orders.get(order, OrderTable.ORDER_ID));
     }
 
+    /** The ID of an overtaken replace stays a valid target, like that of any denied one. */
     private int findOrder(int strategyId, long targetId) {
+        int order = findOrderInChains(strategyId, targetId);
+        return order == NO_ROW && state.overtakenRequests.containsId(strategyId, targetId)
+                ? findOrderInChains(strategyId, state.overtakenRequests.resolveTarget(strategyId, targetId))
+                : order;
+    }
+
+    private int findOrderInChains(int strategyId, long targetId) {
         int order = orders.findRow(strategyId, targetId);
         if (order == NO_ROW) {
             order = state.replaceChainIndex.resolveAlias(strategyId, targetId);

@@ -1,5 +1,6 @@
 package com.rakestone.engine.strategy;
 
+import com.rakestone.protocol.sbe.OvertakenRequestEntryDecoder;
 import static com.rakestone.engine.state.StrategyTable.HIGHEST_CLIENT_ORDER_ID;
 import static com.rakestone.engine.state.Strides.STRATEGIES;
 import static com.rakestone.engine.table.SlotTable.NO_ROW;
@@ -59,7 +60,11 @@ public final class RequestHandler {
         if (entry.accountId >= state.accounts.size() || symbolId >= state.symbols.size()) {
             alarms.raiseMalformedEntry("accountId " + entry.accountId + " or symbolId " + symbolId + " is unassigned");
         } else if (beginRequest(entry, hashNewOrder(entry), isIdKnownUnused) && !answerShedOrder(entry)) {
-            admission.admitNewOrder(entry);
+            if (isOvertaken(entry)) {
+                outcome.deny(Reason.ORDER_TOO_OLD);
+            } else {
+                admission.admitNewOrder(entry);
+            }
             publishOutcome(entry, true);
         }
     }
@@ -75,14 +80,22 @@ public final class RequestHandler {
     public void applyReplace(RequestEntry entry, boolean isIdKnownUnused) {
         long hash = Fingerprints.hashReplace(entry.origClientOrderId, entry.quantity, entry.price);
         if (beginRequest(entry, hash, isIdKnownUnused) && !answerShedAmendment(entry)) {
-            amendment.replaceOrder(entry);
+            if (isOvertaken(entry)) {
+                outcome.deny(Reason.ORDER_TOO_OLD);
+            } else {
+                amendment.replaceOrder(entry);
+            }
             publishOutcome(entry);
         }
     }
 
     public void applyCancelAll(RequestEntry entry) {
         if (beginRequest(entry, Fingerprints.CANCEL_ALL, false) && !refuseShedId(entry)) {
-            bulkCancels.startCancel(entry.strategyId, Reason.CANCEL_ALL);
+            if (isOvertaken(entry)) {
+                outcome.deny(Reason.ORDER_TOO_OLD);
+            } else {
+                bulkCancels.startCancel(entry.strategyId, Reason.CANCEL_ALL);
+            }
             publishOutcome(entry);
         }
     }
@@ -96,6 +109,13 @@ public final class RequestHandler {
                     entry.clientOrderId);
             outcome.deny(endsWithOrder ? Reason.ORDER_TOO_OLD : Reason.UNKNOWN_ORDER);
             publishOutcome(entry);
+        }
+    }
+
+    public void applyOvertakenRequest(OvertakenRequestEntryDecoder entry) {
+        if (state.group.isActive(Rule.OVERTAKEN_REQUEST_DENIAL)
+                && strategies.isCurrentLogon(entry.strategyId(), entry.logonNumber())) {
+            state.overtakenRequests.addRequest(entry.strategyId(), entry.clientOrderId(), entry.origClientOrderId());
         }
     }
 
@@ -177,6 +197,10 @@ public final class RequestHandler {
             publishConflict(entry.strategyId, entry.clientOrderId);
         }
         return isShedId;
+    }
+
+    private boolean isOvertaken(RequestEntry entry) {
+        return isBelowHighestId && state.overtakenRequests.containsId(entry.strategyId, entry.clientOrderId);
     }
 
     private boolean isInShedRange(RequestEntry entry) {

@@ -9,8 +9,8 @@ import org.agrona.collections.LongHashSet;
 
 /**
  * The requests of one logon whose lookup is slow, and which later requests therefore overtake. Nearly all are retries.
- * Because one may be new, a request that may act on it is deferred behind it, without a timeout: if it overtook, the next
- * logon would not know that, and an order would survive its cancel. See journal/retries.md.
+ * Because one may be new, a request that may act on it is deferred behind it until the journal records the
+ * overtaking: otherwise the next logon would not know of it, and an order would survive its cancel. See journal/retries.md.
  */
 final class DeferredRequests {
     /** Requests keep their order behind a lookup for this long. */
@@ -23,6 +23,9 @@ final class DeferredRequests {
     private final LongHashSet deferredIds = new LongHashSet();
     private int replaceCount;
 
+    /** The requests that may act on an earlier one. */
+    private int dependentCount;
+
     /**
      * Every ID of some orders that no deferred replace names: the orders that overtook, and their replaces. Of any other
      * two IDs, only the state machine knows whether they name one order.
@@ -33,13 +36,19 @@ final class DeferredRequests {
         return requests.isEmpty();
     }
 
+    boolean hasDependentRequest() {
+        return dependentCount > 0;
+    }
+
     /** Returns false if {@code request} keeps its position. A late cancel-all would cancel the orders that overtook it. */
     boolean tryDeferRequest(QueuedRequest request, long nowNs) {
         boolean isDeferred = request.isLookupPending()
                 ? !isBarrier(request) && nowNs - request.enqueueTimeNs >= DEFERRAL_DELAY_NS
                 : !request.isIdUsed() && mayActOnDeferredRequest(request);
         if (isDeferred) {
+            request.isDependent = mayActOnDeferredRequest(request);
             requests.addLast(request);
+            dependentCount += request.isDependent ? 1 : 0;
             deferredIds.add(request.getClientOrderId());
             if (isReplace(request)) {
                 replaceCount++;
@@ -76,6 +85,7 @@ final class DeferredRequests {
     void removeOldest() {
         QueuedRequest oldest = requests.removeFirst();
         deferredIds.remove(oldest.getClientOrderId());
+        dependentCount -= oldest.isDependent ? 1 : 0;
         replaceCount -= isReplace(oldest) ? 1 : 0;
         if (requests.isEmpty()) {
             clearIndependentIds();
@@ -99,7 +109,7 @@ final class DeferredRequests {
     }
 
     /** Either may act on any earlier request. */
-    private static boolean isBarrier(Request request) {
+    static boolean isBarrier(Request request) {
         return request.type == CancelAllDecoder.TEMPLATE_ID || request.isShedRun();
     }
 

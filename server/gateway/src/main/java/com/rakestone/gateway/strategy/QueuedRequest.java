@@ -13,6 +13,9 @@ final class QueuedRequest extends Request {
 
     long enqueueTimeNs;
 
+    /** Whether it may have acted on a deferred request when it was deferred itself. */
+    boolean isDependent;
+
     /** The next request with the same ID, while this one waits for the answer to an earlier one. */
     @Nullable
     QueuedRequest nextDuplicate;

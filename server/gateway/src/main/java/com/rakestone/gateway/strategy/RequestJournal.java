@@ -1,5 +1,6 @@
 package com.rakestone.gateway.strategy;
 
+import com.rakestone.protocol.sbe.OvertakenRequestEntryEncoder;
 import static com.rakestone.protocol.LittleEndian.getInt;
 import static com.rakestone.protocol.LittleEndian.putInt;
 import static com.rakestone.protocol.LittleEndian.putLong;
@@ -85,6 +86,14 @@ final class RequestJournal {
                 .connectionToken(token);
         entries.getBuffer().putBytes(logonEntry.offset(), logon.buffer(), logon.offset(), LogonDecoder.BLOCK_LENGTH);
         logonEntry.flags().sameGeneration(isSameGeneration);
+    }
+
+    void appendOvertakenRequest(LogonScope scope, Request request) {
+        entries.claimMessage(new OvertakenRequestEntryEncoder())
+                .clientOrderId(request.getClientOrderId())
+                .strategyId(scope.strategyId())
+                .logonNumber(scope.logonNumber())
+                .origClientOrderId(request.hasTarget() ? request.getTargetId() : 0);
     }
 
     void appendDisconnect(LogonScope scope) {

@@ -1,5 +1,6 @@
 package com.rakestone.gateway.strategy;
 
+import java.util.concurrent.TimeUnit;
 import com.rakestone.eventstore.OutcomeLookup;
 import com.rakestone.gateway.lookup.MemoryLookups;
 import java.util.ArrayDeque;
@@ -19,6 +20,9 @@ import java.util.Queue;
 final class RetryFilter {
     /** A busy logon's queue grows beyond this while its stage has spare capacity. */
     static final int RESERVED_QUEUE_CAPACITY = 512;
+
+    /** A slow lookup delays other requests for this long. A handover to a faster disk takes less. */
+    private static final long MAX_BLOCKING_TIME_NS = TimeUnit.MILLISECONDS.toNanos(600);
 
     /** Receives the requests whose ID is unused. */
     interface Journal {
@@ -42,6 +46,10 @@ final class RetryFilter {
     private final Queue<QueuedRequest> unansweredRetries = new ArrayDeque<>();
 
     private final DeferredRequests deferredRequests = new DeferredRequests();
+
+    /** Requests that delay no other, because the journal has recorded that they are denied if they are new. */
+    private final Queue<QueuedRequest> overtakenRequests = new ArrayDeque<>();
+
     private final Deque<QueuedRequest> freeRequests = new ArrayDeque<>();
     private int queuedCount;
     private int queueCapacity = RESERVED_QUEUE_CAPACITY;
@@ -62,12 +70,13 @@ final class RetryFilter {
 
     /** Returns whether a request that may be new is not journaled yet. */
     boolean hasUnjournaledRequest() {
-        return !orderedRequests.isEmpty() || !deferredRequests.isEmpty();
+        return !orderedRequests.isEmpty() || !deferredRequests.isEmpty() || !overtakenRequests.isEmpty();
     }
 
     /** Returns for how long the oldest request that is not journaled or answered has waited for its lookup. */
     long getLookupWaitNs() {
         QueuedRequest oldest = deferredRequests.isEmpty() ? orderedRequests.peek() : deferredRequests.getOldest();
+        oldest = overtakenRequests.isEmpty() ? oldest : overtakenRequests.peek();
         return oldest != null && oldest.isLookupPending() ? stage.cycleTimeNs - oldest.enqueueTimeNs : 0;
     }
 
@@ -113,10 +122,19 @@ final class RetryFilter {
 
     private int pollQueues() {
         int initialCount = queuedCount;
-        while (!deferredRequests.isEmpty() && isDispatchable(deferredRequests.getOldest())) {
+        while (!overtakenRequests.isEmpty() && isDispatchable(overtakenRequests.element())) {
+            dispatchRequest(overtakenRequests.remove());
+        }
+        while (!deferredRequests.isEmpty()) {
             QueuedRequest request = deferredRequests.getOldest();
-            deferredRequests.removeOldest();
-            dispatchRequest(request);
+            if (isDispatchable(request)) {
+                deferredRequests.removeOldest();
+                dispatchRequest(request);
+            } else if (isBlockedByDeferredRequests() && tryMarkOvertaken(request)) {
+                deferredRequests.removeOldest();
+            } else {
+                break;
+            }
         }
         while (!orderedRequests.isEmpty() && tryDispatchOrDefer(orderedRequests.element())) {
             orderedRequests.remove();
@@ -139,6 +157,7 @@ final class RetryFilter {
     void close() {
         stage.spareQueueCapacity += queueCapacity - RESERVED_QUEUE_CAPACITY;
         orderedRequests.forEach(request -> request.lookup.cancel());
+        overtakenRequests.forEach(request -> request.lookup.cancel());
         deferredRequests.cancelLookups();
     }
 
@@ -150,10 +169,33 @@ final class RetryFilter {
         if (deferredRequests.tryDeferRequest(request, stage.cycleTimeNs)) {
             return true;
         }
+        if (request.isLookupPending() && orderedRequests.size() > 1 && tryMarkOvertaken(request)) {
+            return true;
+        }
         if (!isDispatchable(request) || (!request.isIdUsed() && !deferredRequests.tryOvertake(request))) {
             return false;
         }
         dispatchRequest(request);
+        return true;
+    }
+
+    private boolean isBlockedByDeferredRequests() {
+        return deferredRequests.hasDependentRequest()
+                || (!orderedRequests.isEmpty() && DeferredRequests.isBarrier(orderedRequests.element()));
+    }
+
+    /** A shed run must still deny its IDs, so it is never overtaken. A cancel is harmless at any later time. */
+    private boolean tryMarkOvertaken(QueuedRequest request) {
+        if (!request.isLookupPending()
+                || stage.cycleTimeNs - request.enqueueTimeNs < MAX_BLOCKING_TIME_NS
+                || request.isShedRun()
+                || !stage.supportsOvertakenRequests()) {
+            return false;
+        }
+        if (!request.isCancel()) {
+            stage.journal.appendOvertakenRequest(scope, request);
+        }
+        overtakenRequests.add(request);
         return true;
     }
 

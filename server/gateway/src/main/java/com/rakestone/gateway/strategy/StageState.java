@@ -1,5 +1,6 @@
 package com.rakestone.gateway.strategy;
 
+import com.rakestone.protocol.Rule;
 import com.rakestone.gateway.pipeline.Notification;
 import com.rakestone.gateway.pipeline.RoleChange;
 import com.rakestone.gateway.pipeline.StrategyChannel;
@@ -66,6 +67,10 @@ final class StageState {
 
     boolean isEpochYoungerThanMaxOrderAge() {
         return cycleTimeNs - roleChangeTimeNs < maxOrderAgeNs;
+    }
+
+    boolean supportsOvertakenRequests() {
+        return context.referenceData().get().activeVersion() >= Rule.OVERTAKEN_REQUEST_DENIAL.getVersion();
     }
 
     boolean supportsShedRuns() {

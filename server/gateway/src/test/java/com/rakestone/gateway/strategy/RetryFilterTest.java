@@ -1,5 +1,6 @@
 package com.rakestone.gateway.strategy;
 
+import com.rakestone.protocol.sbe.OvertakenRequestEntryDecoder;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.engine.strategy.Fingerprints;
@@ -17,7 +18,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An earlier logon has used the IDs 1 to 3,000 for cancel-alls. The first outcomes are on the disk only. */
 class RetryFilterTest {
@@ -139,9 +139,6 @@ class RetryFilterTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A cancel-all waits without a limit for a slow ID lookup",
-            withExceptions = AssertionError.class)
     void cancelAllWaitsUnderOneSecondForTheLookupOfARetry() {
         fixture.areDiskLookupsStalled = true;
         fixture.sendOrder(1);
@@ -149,6 +146,33 @@ class RetryFilterTest {
         fixture.runCycles(1_000);
 
         assertThat(fixture.listJournaledIds()).contains(8_000L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"ORDER, CANCEL, 3500", "REPLACE, CANCEL, 3500", "REPLACE, REPLACE, 4001"})
+    void dependentRequestFollowsTheRecordThatItOvertakesASlowOne(String slowAction, String action, long targetId) {
+        stallLookupsOfUnusedIds();
+        sendRequest(slowAction, 3_500, 4_000);
+        sendRequest(action, 8_000, targetId);
+
+        completeLookupsAfter(700);
+
+        assertThat(fixture.listJournaledIds()).containsExactly(7_000L, 8_000L, 3_500L);
+        assertThat(fixture.entries)
+                .map(entry -> entry.type() == OvertakenRequestEntryDecoder.TEMPLATE_ID)
+                .endsWith(true, false, false);
+    }
+
+    @Test
+    void orderWaitsUnderOneSecondForTheLookupOfACancelAll() {
+        fixture.areDiskLookupsStalled = true;
+        fixture.sendCancelAlls(1);
+        fixture.sendOrder(8_000);
+        fixture.runCycles(700);
+        assertThat(fixture.listJournaledIds()).containsExactly(8_000L);
+
+        completeLookupsAfter(0);
+        assertThat(listAnswers()).containsExactly("ACKED 1 #0");
     }
 
     /** The two targets may be IDs of one order. */

@@ -1,0 +1,56 @@
+package com.rakestone.engine;
+
+import static com.rakestone.engine.TestOrder.buy;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.rakestone.engine.api.Capacities;
+import com.rakestone.protocol.sbe.EventType;
+import com.rakestone.protocol.sbe.OvertakenRequestEntryEncoder;
+import com.rakestone.protocol.sbe.Reason;
+import org.agrona.ExpandableArrayBuffer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class OvertakenRequestTest {
+    private EngineFixture fixture = new EngineFixture();
+
+    @ParameterizedTest
+    @CsvSource({"3, NONE", "4, ORDER_TOO_OLD"})
+    void orderThatACancelAllHasOvertakenIsDeniedUnderTheNextLogon(int version, Reason expectedReason) {
+        fixture = new EngineFixture(EngineFixture.createTopology(Capacities.DEFAULTS), version);
+        recordOvertaking(5, 0);
+        fixture.cancelAll(1, 11);
+        fixture.applyEntry(fixture.prepareLogon(1).instanceId(9));
+
+        assertThat(fixture.submitOrder(buy(5, 10, 20)).reason).isEqualTo(expectedReason);
+    }
+
+    @Test
+    void overtakenReplacesAreDeniedAtAnyQuantityAndStayValidTargets() {
+        fixture.openOrder(buy(10, 10, 20));
+        recordOvertaking(5, 10);
+        recordOvertaking(6, 5);
+
+        assertThat(fixture.replaceOrder(buy(5, 9, 20), 10).reason).isEqualTo(Reason.ORDER_TOO_OLD);
+        assertThat(fixture.cancelOrder(11, 6).type).isEqualTo(EventType.ACKED);
+    }
+
+    @Test
+    void overtakenCancelAllCancelsNoLaterOrder() {
+        recordOvertaking(5, 0);
+        fixture.openOrder(buy(10, 10, 20));
+
+        assertThat(fixture.cancelAll(1, 5).reason).isEqualTo(Reason.ORDER_TOO_OLD);
+        assertThat(fixture.cancelOrder(11, 10).type).isEqualTo(EventType.ACKED);
+    }
+
+    private void recordOvertaking(long clientOrderId, long targetId) {
+        fixture.applyEntry(new OvertakenRequestEntryEncoder()
+                .wrap(new ExpandableArrayBuffer(), 0)
+                .clientOrderId(clientOrderId)
+                .strategyId(1)
+                .logonNumber(fixture.getLogonNumber(1))
+                .origClientOrderId(targetId));
+    }
+}

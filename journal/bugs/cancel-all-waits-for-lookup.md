@@ -1,0 +1,16 @@
+# A cancel-all waited without a limit for a slow ID lookup
+
+**Found** by an independent review of the journal. While the lookup of an old retry waited for the disk, so did a later cancel-all, every request behind it, and the replaces of older orders.
+A handover usually ends the wait, but not if the other disks are slow too.
+
+**Cause.** The slow request may be new. If a cancel-all had passed it, the next logon would not know that, and would admit the resent order.
+
+**Fix.** After 600 ms, a slow request that delays another is recorded in an `OvertakenRequestEntry`, and then delays nothing. A retry never reaches the state machine, and gets its
+original outcome when the lookup ends. A new request is denied with `ORDER_TOO_OLD` under any logon of the day (`Rule.OVERTAKEN_REQUEST_DENIAL`). An overtaken replace's ID stays a valid target.
+
+Passing a request once it exceeds the maximum age needs no entry, and was rejected: a new instance's retry has a new age, a reducing replace has none, and the age can be disabled.
+
+**Cost.** A new entry type, and a table of the latest 65,536 such requests. A reducing replace or a cancel-all whose own lookup takes over 600 ms can now be denied. Not measured.
+The slow request itself, and those that a full queue of lookups leaves in the socket, still wait for the disk or the handover. So do the requests behind a slow `ShedRun`.
+
+**Test.** `RetryFilterTest` and `OvertakenRequestTest`.
