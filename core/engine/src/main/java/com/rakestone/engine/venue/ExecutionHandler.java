@@ -1,5 +1,6 @@
 package com.rakestone.engine.venue;
 
+import com.rakestone.engine.order.FormerAccounts;
 import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
 import com.rakestone.engine.api.Alarm;
@@ -224,6 +225,9 @@ public final class ExecutionHandler {
             event.quantity = report.quantity;
             event.price = report.price;
             services.events().publishEvent(report.strategyId, event);
+            if (isNegated) {
+                FormerAccounts.recordExecution(services, report.strategyId, report.accountId);
+            }
         }
     }
 }

@@ -1,5 +1,6 @@
 package com.rakestone.cli.strategy;
 
+import com.rakestone.engine.api.ReferenceSnapshot.Permission;
 import com.rakestone.admin.AdminException;
 import com.rakestone.admin.Outcome;
 import com.rakestone.cli.strategy.DayFollower.Position;
@@ -82,9 +83,9 @@ final class DropCopy implements AutoCloseable {
         if (hasSourceChange) {
             hasSourceChange = false;
             Stream<Source> searches = sources.values().stream()
-                    .filter(source -> !source.isRequired && !source.isSearched)
+                    .filter(source -> !source.isFollowed() && !source.isSearched)
                     .limit(MAX_CONCURRENT_SEARCHES);
-            activeSources = Stream.concat(sources.values().stream().filter(source -> source.isRequired), searches)
+            activeSources = Stream.concat(sources.values().stream().filter(Source::isFollowed), searches)
                     .toList();
         }
         return activeSources.stream().mapToInt(Source::poll).sum();
@@ -136,6 +137,10 @@ final class DropCopy implements AutoCloseable {
         boolean isRequired;
         boolean isSearched;
         boolean mustExist;
+
+        /** It has lost an account, so its search lasts for the day: a bust can come at any time. */
+        boolean hasLostAccount;
+
 
         @Nullable
         Position start;
@@ -191,8 +196,12 @@ final class DropCopy implements AutoCloseable {
             return follower == null ? Position.CURRENT_DAY : follower.getPosition();
         }
 
+        boolean isFollowed() {
+            return isRequired || hasLostAccount;
+        }
+
         boolean isReady() {
-            return isRequired ? follower != null && follower.isReady() : isSearched;
+            return isFollowed() ? follower != null && follower.isReady() : isSearched;
         }
 
         String describeStatus() {
@@ -231,7 +240,9 @@ final class DropCopy implements AutoCloseable {
             if (!account.isEmpty() && permittedId == strategyId) {
                 announcedAccounts.add(account);
             }
-            if (account.isEmpty() || accounts.contains(account)) {
+            if (account.equals(Permission.LOST_ACCOUNT)) {
+                addSource(permittedId, route, false, getPosition()).hasLostAccount = true;
+            } else if (account.isEmpty() || accounts.contains(account)) {
                 addSource(permittedId, route, !account.isEmpty(), getPosition());
             }
         }
@@ -239,6 +250,8 @@ final class DropCopy implements AutoCloseable {
         @Override
         public void onDayStart() {
             announcedAccounts.clear();
+            isSearched &= !hasLostAccount;
+            hasLostAccount = false;
         }
 
         @Override
@@ -257,7 +270,7 @@ final class DropCopy implements AutoCloseable {
                         .filter(key -> key.groupId() == route.groupId())
                         .forEach(key -> addSource(key.strategyId(), route, false, getPosition()));
             }
-            if (!isRequired) {
+            if (!isFollowed()) {
                 endSearch();
             }
         }
@@ -281,6 +294,7 @@ final class DropCopy implements AutoCloseable {
         private void endSearch() {
             closeFollower();
             isSearched = true;
+            hasLostAccount = false;
             hasSourceChange = true;
         }
     }

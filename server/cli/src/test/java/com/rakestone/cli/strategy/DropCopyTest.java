@@ -1,5 +1,10 @@
 package com.rakestone.cli.strategy;
 
+import com.rakestone.config.StrategyConfiguration;
+import com.rakestone.venue.ledger.LedgerRowType;
+import com.rakestone.venue.ledger.LedgerRow;
+import com.rakestone.simulation.cluster.VenueNode;
+import org.junit.jupiter.params.provider.CsvSource;
 import static com.rakestone.cli.strategy.DropCopyFixture.ACCOUNT;
 import static com.rakestone.cli.strategy.DropCopyFixture.CROSSING_PRICE;
 import static com.rakestone.cli.strategy.DropCopyFixture.RESTING_PRICE;
@@ -220,6 +225,37 @@ class DropCopyTest {
         fixture.startDropCopy();
 
         assertThat(fixture.listLines()).map(line -> line.get("type").asString()).doesNotContain("DENIED");
+    }
+
+    /** The first bust is of another account, so it ends no search. */
+    @ParameterizedTest
+    @CsvSource({"3, false", "4, false", "4, true"})
+    void bustOfAnAccountThatItsStrategyLostOvernightIsPrinted(int version, boolean startsBeforeBusts) {
+        options.versions = new VersionRange(Versions.V1, version);
+        options.builder.strategies(DropCopyFixture.createStrategies(List.of("ACCOUNT2", ACCOUNT)));
+        DropCopyFixture fixture = new DropCopyFixture(1, options);
+        fixture.submitOrder(2, "ACCOUNT2", 9, CROSSING_PRICE);
+        fixture.submitOrder(2, ACCOUNT, 7, CROSSING_PRICE);
+        VenueNode venue = fixture.cluster.getVenues().get(0);
+        List<LedgerRow> fills = venue.listRows(LedgerRowType.FILLED);
+        fixture.closeDay();
+        fixture.applyConfiguration(
+                List.of(new StrategyConfiguration(1, List.of(ACCOUNT, "ACCOUNT2")), new StrategyConfiguration(2, List.of("ACCOUNT3"))),
+                fixture.cluster.getConfiguration().sessions());
+        fixture.openDay(fixture.tradingDay + 1);
+        if (startsBeforeBusts) {
+            fixture.startDropCopy();
+        }
+
+        for (LedgerRow fill : fills) {
+            venue.bustFill(fill);
+            fixture.cluster.runFor(Duration.ofSeconds(1));
+        }
+        if (!startsBeforeBusts) {
+            fixture.startDropCopy();
+        }
+
+        assertThat(fixture.listOrderEvents()).containsExactly("BUSTED 7");
     }
 
     @Test

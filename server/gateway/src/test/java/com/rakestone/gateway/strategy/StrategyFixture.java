@@ -87,7 +87,7 @@ final class StrategyFixture {
     /** A frozen client neither reads nor writes. */
     boolean isClientFrozen;
 
-    private final List<Message> entries = new ArrayList<>();
+    final List<Message> entries = new ArrayList<>();
     private final EventCodec codec = new EventCodec();
     private final EventStore eventStore;
     private final HistoryAgent history;

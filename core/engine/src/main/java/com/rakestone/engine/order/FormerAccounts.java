@@ -1,0 +1,22 @@
+package com.rakestone.engine.order;
+
+import com.rakestone.engine.state.State;
+import com.rakestone.engine.state.StrategyTable;
+import com.rakestone.protocol.Rule;
+
+/** A drop copy reads only the strategies that have its account, or that have lost one in the trading day. */
+public final class FormerAccounts {
+    private FormerAccounts() {}
+
+    /** Must follow the event of an earlier day's execution, whose strategy may have lost the account before today. */
+    public static void recordExecution(EngineServices services, int strategyId, int accountId) {
+        State state = services.state();
+        if (state.group.isActive(Rule.FORMER_ACCOUNT_EXECUTIONS)
+                && !state.permissions.isPermitted(strategyId, accountId)
+                && !state.strategies.isSet(strategyId, StrategyTable.HAS_LOST_ACCOUNT)) {
+            state.strategies.setFlag(strategyId, StrategyTable.HAS_KEPT_ACCOUNTS, false);
+            state.strategies.setFlag(strategyId, StrategyTable.HAS_LOST_ACCOUNT, true);
+            services.output().onReferenceDataChanged(state.copyReferenceData());
+        }
+    }
+}
