@@ -15,7 +15,7 @@ also among the README's known issues. Not every limit is inherent: a row says so
 | In the second around a change of a strategy's rate shares, each group can apply its larger share | Lowering shares a second before raising others is possible, and is not built. No test shows it. | None of the five; a strategy's own rate limit |
 | An acked order ends unsent at a halt | A halt must stop it. The strategy gets a final event. | No |
 | An acked order ends unsent after 3 s of outage | A choice of default: sending it later would trade a stale order. The strategy gets a final event, and `send_deadline_ms = 0` turns the deadline off. | Exactly once. Promise 2, at most once, holds |
-| An ID's scope is one group and one day | Groups share no journal, so a check across them would put a round trip on each order. The day is a choice that lets strategies restart their IDs: the previous day's events are stored, and a check against them is not built. | 2 and 5, if a strategy reuses an ID in another group, or a new instance retries after the roll |
+| An ID's scope is one group and one day | Groups share no journal, so a check across them would put a round trip on each order. The day is a choice that lets strategies restart their IDs: [no check can tell](bugs/retry-after-day-roll.md) a retry from the same order on the next day. | 2 and 5, if a strategy reuses an ID in another group, or a new instance without a resume point retries after the roll |
 | A retry whose symbol or account collides with the original's gets the original outcome instead of `ID_CONFLICT` | Only for an outcome that version 1 stored on the same day, whose fingerprint has 31 bits of each name's hash. Nothing is sent twice. | None of the five; the documented conflict check |
 | A `per-venue` order that fits is denied with `ALLOCATION_UNAVAILABLE` | Promise 5 allows a refusal only during a failover, for one second. This one also follows a slow transfer with every group reachable, and lasts throughout a partition. In a partition, promise 3 forces it. Otherwise it is the cost of [the 200 ms wait limit](allocations.md#the-wait-limit). | 5, outside a failover |
 | A divergent primary acks for up to 250 ms, plus a standby's lag | Detecting it before each ack is possible if a standby applies the entry first, at a cost in latency, and is not built. The cause is a memory fault or a nondeterministic bug, neither of which is in the fault model. | No |
@@ -26,6 +26,8 @@ also among the README's known issues. Not every limit is inherent: a row says so
 | After two or three reboots, an unreachable venue blocks logons until `accept-journal` | A choice: only the venues can show that the disks are old, and trading on old disks could send an ID twice. So reboots, which the fault model covers, stop trading to detect a rollback, which it excludes. A restored `per-venue` group has no override. | 5, until the venue returns or an operator acts |
 | Two replicas with damage, or different digests, stop the group | More than one lost disk is outside the fault model, and two digests have no majority. Repairing damaged entries from a complete third replica is possible, and is [not built](recovery.md). | No |
 | Clients of 0.1.0 and 0.2.0 misjudge an order's age after a suspension, and 0.1.0 replays only one group's previous day | Their frames lack the age, and the replay ends in the client. Upgrading the client removes both. | The maximum order age, and 4 for the replay; only with those clients |
+| Until a day has opened under version 4, twelve drop copies that search one strategy at once get a further observer of it refused | A search is an observer, and the limit of 12 is documented. Earlier versions do not record which strategies have lost an account, so a complete copy must read them all. The refusal names its cause, a drop copy retries it, and trading logons have their own connections. A separate limit for searches is possible, and is not built. | No |
+| A request without a creation time does not age while it waits unseen in the kernel's buffer: under TLS, or while the gateway is paused | The gateway can prove only when it first saw the bytes. Counting from its last read instead would deny fresh orders, and a denial is final. The protocol offers the creation time for this, and every client since 0.2.0 sends it. | The maximum order age, as documented for such clients |
 | The HTTP port shows roles, rates and halt scopes without a key, and an observer key reads all of its strategy's accounts | Both are documented scopes of access, and neither permits a change. Narrower ones are possible, and are not built. | No |
 | A FIX venue keeps a frozen host's logon | See [the frozen primary](bugs/fix-frozen-primary.md). | 5 |
 | A FIX venue's reset discards a bust | See [discarded reports](bugs/fix-reset-discards-reports.md). | 1, and 3 through the wrong position |

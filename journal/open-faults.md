@@ -39,7 +39,7 @@ and [missed targets](missed-targets.md) has the speed targets.
 | With 2,000,000 replace IDs of open orders, a cancel that names an evicted one is denied, with `TARGET_ID_EVICTED`. | `OpenCommandIssuesTest.cancelFindsItsOrderByAnEvictedId` |
 | By default, an acked order that cannot be sent within 3 s is canceled, and never reaches its venue. | `OpenAdmissionIssuesTest.ackedOrderIsSentAfterAnOutageOfFourSeconds` |
 | The Java client's `close` sends queued orders after an exception outside the listener, unless `discardUnsentOrders` was called. | `DiscardTest.closeAfterAnExceptionSendsNoQueuedOrder` |
-| Most denials of shed orders are in no replay. After 1,024 shed ranges in a day, unused IDs between them are denied. | `ShedDenialEventsTest.everyShedOrderHasASequencedDenial`, `ShedRunTest.unusedIdBetweenMergedRangesIsAcked` |
+| Most denials of shed orders are in no replay, and another order under a shed ID gets that denial instead of `ID_CONFLICT`. | `ShedDenialEventsTest.everyShedOrderHasASequencedDenial`, `ShedRunTest.otherOrderUnderAShedIdIsAConflict` |
 | In `per-venue`, a slow transfer denies an order that fits, and the breaker can halt a strategy whose identical orders alternate between venues. | `OpenAdmissionIssuesTest.orderWithinTheSharedLimitIsAckedAfterASlowTransfer`, `OpenCommandIssuesTest.ordersThatAlternateBetweenGroupsAreNotIdentical` |
 | Sells are valued too high after a band rise that is not retried, or after a rate has fallen and risen. | `OpenCommandIssuesTest.abandonedBandRiseChangesNoValuation`, `OpenCommandIssuesTest.sellCountsAtItsOwnHighestBandTop` |
 | After all three replicas were down, earlier orders count against the rate limit for up to a second. | `CommitTest.rateWindowOfOneSecondEndsDuringAnOutage` |
@@ -83,13 +83,6 @@ Limits and commands:
 - In `per-venue`, unused position allocations count as open notional, and can deny an order that fits the firm's limit.
 - `exposure` and `limits show` above 1,024 rows are not from one journal index. A lost file command leaves names that use capacity.
 - Enabling self-trade prevention paused the engine for 239 ms with a million orders of one account.
-
-Clients:
-
-- Before version 4, twelve drop copies that search a strategy at once can get its own observer refused.
-- A shed ID has no fingerprint. An order that reuses it with other fields gets the denial, not `ID_CONFLICT`.
-- For a request without a creation time, the time in the kernel's receive buffer does not count as age. Both clients always send one.
-- Clients of 0.1.0 and 0.2.0 have [limits of their own](../docs/upgrading.md#limits-of-older-clients).
 
 Storage and certificates:
 

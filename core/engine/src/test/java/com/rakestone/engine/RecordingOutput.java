@@ -1,5 +1,6 @@
 package com.rakestone.engine;
 
+import com.rakestone.protocol.Frame;
 import com.rakestone.engine.api.AcceptedLogon;
 import com.rakestone.engine.api.Alarm;
 import com.rakestone.engine.api.CommandResult;
@@ -20,6 +21,7 @@ class RecordingOutput implements DecodedOutput {
     final List<AcceptedLogon> logons = new ArrayList<>();
     final List<Logout> logouts = new ArrayList<>();
     final List<UnsafeBuffer> imageFrames = new ArrayList<>();
+    final List<Integer> noticeTypes = new ArrayList<>();
     final List<Long> reconciledLogonNumbers = new ArrayList<>();
     final List<Alarm> alarms = new ArrayList<>();
     ReferenceSnapshot referenceData = ReferenceSnapshot.EMPTY;
@@ -34,6 +36,11 @@ class RecordingOutput implements DecodedOutput {
     @Override
     public void onLogonAccepted(AcceptedLogon logon) {
         logons.add(logon);
+    }
+
+    @Override
+    public void onRiskNotice(long connectionToken, DirectBuffer buffer, int frameLength) {
+        noticeTypes.add(Frame.getType(buffer, 0));
     }
 
     @Override

@@ -1,5 +1,6 @@
 package com.rakestone.engine;
 
+import com.rakestone.protocol.sbe.SendWindowDecoder;
 import static com.rakestone.engine.EventAssertions.assertAcked;
 import static com.rakestone.engine.EventAssertions.assertDenied;
 import static com.rakestone.engine.TestOrder.buy;
@@ -74,15 +75,26 @@ class ShedRunTest {
 
     @Test
     @ExpectedToFail(
-            value = "merged shed ranges deny the unused IDs between them",
+            value = "a shed ID has no fingerprint",
             withExceptions = AssertionError.class)
-    void unusedIdBetweenMergedRangesIsAcked() {
-        long lastFirstId = 10L * ShedRangeTable.MAX_RANGES_PER_STRATEGY;
-        LongStream.rangeClosed(1, lastFirstId / 10).forEach(index -> shedRun(10 * index, 10 * index + 1));
+    void otherOrderUnderAShedIdIsAConflict() {
+        fixture.submitOrder(buy(2, 10, 20));
 
-        assertThat(fixture.submitOrder(buy(lastFirstId - 5, 10, 20)).reason)
-                .as("the order's reason")
-                .isEqualTo(Reason.NONE);
+        assertThat(fixture.submitOrder(buy(2, 11, 20)).type).isEqualTo(EventType.ID_CONFLICT);
+    }
+
+    @Test
+    void logonAfterTheLastRangeMayNotShed() {
+        long lastFirstId = 10L * ShedRangeTable.MAX_RANGES_PER_STRATEGY;
+        LongStream.range(1, lastFirstId / 10 - 1).forEach(index -> shedRun(10 * index, 10 * index + 1));
+        fixture.applyEntry(fixture.prepareLogon(1));
+        assertThat(fixture.output.noticeTypes).doesNotContain(SendWindowDecoder.TEMPLATE_ID);
+
+        shedRun(lastFirstId, lastFirstId + 1);
+        fixture.applyEntry(fixture.prepareLogon(1));
+
+        assertThat(fixture.output.noticeTypes).contains(SendWindowDecoder.TEMPLATE_ID);
+        assertAcked(fixture.submitOrder(buy(lastFirstId - 5, 10, 20)));
     }
 
     private void shedRun(long firstId, long lastId) {

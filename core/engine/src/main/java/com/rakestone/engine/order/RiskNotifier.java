@@ -1,5 +1,6 @@
 package com.rakestone.engine.order;
 
+import com.rakestone.protocol.sbe.SendWindowEncoder;
 import static com.rakestone.protocol.Frame.HEADER_LENGTH;
 
 import com.rakestone.engine.api.EngineOutput;
@@ -68,6 +69,11 @@ public final class RiskNotifier {
                         offsets.get(row, WallClockOffsetTable.JOURNAL_TIME_NS),
                         offsets.get(row, WallClockOffsetTable.OFFSET_NS)));
         sendOffset(connectionToken, context.journalTimeNs, context.wallClockNs - context.journalTimeNs);
+    }
+
+    /** The strategy stage then gives the logon no send window. */
+    public void forbidShedding(long connectionToken) {
+        sendFrame(connectionToken, new SendWindowEncoder().wrap(frame, HEADER_LENGTH).requestCount(0));
     }
 
     public void sendRemovedGroupNotice(long connectionToken) {

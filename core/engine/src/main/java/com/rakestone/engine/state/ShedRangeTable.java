@@ -9,7 +9,7 @@ import com.rakestone.engine.table.RowLayout;
  * that the client has shed. All runs of one client instance have the same first ID, so an instance has one range.
  */
 public final class ShedRangeTable extends KeyedTable {
-    /** Bounds a search. A further range is merged with the newest one, which denies the unused IDs between the two. */
+    /** Bounds a search. Later logons get no send window, and the range of a client that sheds without one is merged. */
     public static final int MAX_RANGES_PER_STRATEGY = 1024;
 
     private static final RowLayout LAYOUT = createKeyedLayout();
@@ -39,6 +39,10 @@ public final class ShedRangeTable extends KeyedTable {
                 strategyId,
                 StrategyTable.LAST_SHED_ID,
                 Math.max(lastId, strategies.get(strategyId, StrategyTable.LAST_SHED_ID)));
+    }
+
+    public boolean isFull(int strategyId) {
+        return strategies.get(strategyId, StrategyTable.SHED_RANGE_COUNT) == MAX_RANGES_PER_STRATEGY;
     }
 
     public boolean containsId(int strategyId, long clientOrderId) {

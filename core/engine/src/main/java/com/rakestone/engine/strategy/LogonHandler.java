@@ -343,6 +343,9 @@ public final class LogonHandler {
                 strategies.get(strategyId, LAST_SEQUENCE),
                 strategies.get(strategyId, StrategyTable.HIGHEST_CLIENT_ORDER_ID),
                 state.group.getTradingDay()));
+        if (state.shedRanges.isFull(strategyId) && !entry.flags().observer()) {
+            notifier.forbidShedding(entry.connectionToken());
+        }
         if (entry.flags().cache() && !entry.flags().observer()) {
             notifier.sendStatus(strategyId);
         }

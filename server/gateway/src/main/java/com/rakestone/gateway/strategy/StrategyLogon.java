@@ -29,6 +29,7 @@ final class StrategyLogon implements RetryFilter.Journal {
     private final Predicate<Request> cancelConsumer;
     private long tickCount;
     private int sendWindow;
+    private boolean mayShed = true;
 
     /** A local high-water mark. Reading the event store's own would take its cache line from the event stage. */
     private long highestId;
@@ -141,9 +142,14 @@ final class StrategyLogon implements RetryFilter.Journal {
         writePacer.onRequests(1);
     }
 
+    /** The strategy has no room for another range of shed IDs. It must precede the first send window. */
+    void forbidShedding() {
+        mayShed = false;
+    }
+
     void onTick(boolean isSocketDrained) {
         int newSendWindow = window.updateOverload(!backlog.isEmpty(), isSocketDrained);
-        if (newSendWindow != sendWindow && outbox.offerSendWindow(newSendWindow)) {
+        if (mayShed && newSendWindow != sendWindow && outbox.offerSendWindow(newSendWindow)) {
             sendWindow = newSendWindow;
         }
         if (++tickCount % TICKS_PER_RETRY_COUNTS_ENTRY == 0) {

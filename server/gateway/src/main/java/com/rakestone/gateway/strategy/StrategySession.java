@@ -1,5 +1,6 @@
 package com.rakestone.gateway.strategy;
 
+import com.rakestone.protocol.sbe.SendWindowDecoder;
 import com.rakestone.engine.api.ReferenceSnapshot;
 import com.rakestone.gateway.pipeline.LogoutFrames;
 import com.rakestone.gateway.pipeline.Notification;
@@ -379,6 +380,12 @@ final class StrategySession implements FrameHandler, AutoCloseable {
         int type = Frame.getType(buffer, frameOffset);
         if (type == Notification.IMAGE_PART_END) {
             image.onPartAvailable();
+            return;
+        }
+        if (type == SendWindowDecoder.TEMPLATE_ID) {
+            if (logon != null) {
+                logon.forbidShedding();
+            }
             return;
         }
         if (type == ImageOrderDecoder.TEMPLATE_ID) {

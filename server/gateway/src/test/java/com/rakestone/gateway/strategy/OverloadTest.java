@@ -1,5 +1,6 @@
 package com.rakestone.gateway.strategy;
 
+import com.rakestone.protocol.sbe.SendWindowDecoder;
 import static com.rakestone.gateway.strategy.StrategyFixture.MAX_IN_FLIGHT_REQUESTS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -135,6 +136,16 @@ class OverloadTest {
 
         assertThat(fixture.listExpiredIds()).hasSizeGreaterThan(100);
         assertThat(fixture.sendWindow).isBetween(64, 200);
+    }
+
+    @Test
+    void logonThatMayNotShedGetsNoWindow() {
+        fixture.publishFrame(fixture.logonToken, SendWindowDecoder.TEMPLATE_ID, SendWindowDecoder.BLOCK_LENGTH);
+
+        runLoad(1_000, 0);
+        runLoad(200, 2);
+
+        assertThat(fixture.sendWindow).isZero();
     }
 
     @Test

@@ -88,6 +88,7 @@ final class StrategyFixture {
     boolean isClientFrozen;
 
     final List<Message> entries = new ArrayList<>();
+    long logonToken;
     private final EventCodec codec = new EventCodec();
     private final EventStore eventStore;
     private final HistoryAgent history;
@@ -176,6 +177,7 @@ final class StrategyFixture {
 
     long acceptLogon() {
         long token = entries.remove(0).decodeWith(new LogonEntryDecoder()).connectionToken();
+        logonToken = token;
         MutableDirectBuffer buffer = channel.notifications.getBuffer();
         int frameOffset = claimNotification(token, Frame.HEADER_LENGTH + LogonAcceptedEncoder.BLOCK_LENGTH);
         int bodyOffset = Frame.putHeader(
