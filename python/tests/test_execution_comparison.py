@@ -7,12 +7,13 @@ import pickle
 import random
 import signal
 import unittest
+import warnings
 from collections.abc import Callable
 from datetime import UTC, datetime, timedelta
 from decimal import Decimal
 
 from local_cluster import run_command, start_cluster
-from rakestone import AsyncGatewayClient, ClientOptions, GatewayClient, OrderCache, Side
+from rakestone import AsyncGatewayClient, ClientOptions, DeniedRequestsWarning, GatewayClient, OrderCache, Side
 from support import TIMEOUT_S
 
 SEED = 34
@@ -28,6 +29,8 @@ class ExecutionComparisonTest(unittest.IsolatedAsyncioTestCase):
         self.cluster = self.enterContext(
             start_cluster("--set-venue=partial_fill_probability=0.5", "--set-venue=bust_probability=0.2")
         )
+        # On a busy host, an order can be denied as too old.
+        self.enterContext(warnings.catch_warnings(action="ignore", category=DeniedRequestsWarning))
         self.random = random.Random(SEED)
         self.caches = {1: OrderCache(), 2: OrderCache()}
         self.clients: dict[int, Client] = {}
@@ -36,6 +39,7 @@ class ExecutionComparisonTest(unittest.IsolatedAsyncioTestCase):
         self.ledger_rows: dict[int, dict[tuple[str, str], dict[str, str]]] = {1: {}, 2: {}}
 
     async def test_caches_and_events_have_the_executions_of_the_ledger(self) -> None:
+        asyncio.get_running_loop().slow_callback_duration = TIMEOUT_S
         disruptions = [self.roll_day, self.restart_strategies, self.kill_primary]
         self.random.shuffle(disruptions)
         await self.connect_clients()
@@ -114,7 +118,7 @@ class ExecutionComparisonTest(unittest.IsolatedAsyncioTestCase):
                 for event in map(json.loads, lines)
                 if event["type"] in ("FILLED", "BUSTED")
             ]
-            # The venue deletes the ledgers of older days.
+            # An export has only the latest day with rows.
             for row in self.cluster.read_ledger(strategy_id, "FILLED", "BUSTED"):
                 self.ledger_rows[strategy_id][row["type"], row["execution_id"]] = row
         await self.connect_clients()

@@ -341,8 +341,9 @@ public final class GatewayClient implements AutoCloseable {
     public void close() {
         List<Long> discardedIds = hasListenerFailed && !isClosed ? discardUnsentOrders() : List.of();
         if (!discardedIds.isEmpty()) {
-            logWarning(discardedIds.size() + " unsent orders were discarded after the listener's exception; the first is "
-                    + discardedIds.get(0));
+            logWarning(
+                    discardedIds.size() + " unsent orders were discarded after the listener's exception; the first is "
+                            + discardedIds.get(0));
         }
         if (!ownsPoller) {
             close(Duration.ZERO);

@@ -1,6 +1,5 @@
 package com.rakestone.engine;
 
-import com.rakestone.protocol.sbe.OvertakenRequestEntryDecoder;
 import com.rakestone.engine.admin.CommandHandler;
 import com.rakestone.engine.admin.Staging;
 import com.rakestone.engine.admin.VersionActivation;
@@ -48,6 +47,7 @@ import com.rakestone.protocol.sbe.MovedExecutionEntryDecoder;
 import com.rakestone.protocol.sbe.NewOrderEntryDecoder;
 import com.rakestone.protocol.sbe.OrderReportEntryDecoder;
 import com.rakestone.protocol.sbe.OrderWithheldEntryDecoder;
+import com.rakestone.protocol.sbe.OvertakenRequestEntryDecoder;
 import com.rakestone.protocol.sbe.PeerGenerationEntryDecoder;
 import com.rakestone.protocol.sbe.ReplaceEntryDecoder;
 import com.rakestone.protocol.sbe.ReportRunEntryDecoder;

@@ -1,12 +1,12 @@
 package com.rakestone.engine;
 
-import com.rakestone.protocol.Frame;
 import com.rakestone.engine.api.AcceptedLogon;
 import com.rakestone.engine.api.Alarm;
 import com.rakestone.engine.api.CommandResult;
 import com.rakestone.engine.api.DecodedOutput;
 import com.rakestone.engine.api.ReferenceSnapshot;
 import com.rakestone.protocol.Event;
+import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.sbe.LogoutReason;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,6 +1,5 @@
 package com.rakestone.engine;
 
-import com.rakestone.protocol.sbe.SendWindowDecoder;
 import static com.rakestone.engine.EventAssertions.assertAcked;
 import static com.rakestone.engine.EventAssertions.assertDenied;
 import static com.rakestone.engine.TestOrder.buy;
@@ -9,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.rakestone.engine.state.ShedRangeTable;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Reason;
+import com.rakestone.protocol.sbe.SendWindowDecoder;
 import com.rakestone.protocol.sbe.ShedRunEntryEncoder;
 import java.util.stream.LongStream;
 import org.agrona.ExpandableArrayBuffer;
@@ -74,9 +74,7 @@ class ShedRunTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a shed ID has no fingerprint",
-            withExceptions = AssertionError.class)
+    @ExpectedToFail(value = "a shed ID has no fingerprint", withExceptions = AssertionError.class)
     void otherOrderUnderAShedIdIsAConflict() {
         fixture.submitOrder(buy(2, 10, 20));
 

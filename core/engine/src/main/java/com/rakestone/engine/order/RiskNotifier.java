@@ -1,6 +1,5 @@
 package com.rakestone.engine.order;
 
-import com.rakestone.protocol.sbe.SendWindowEncoder;
 import static com.rakestone.protocol.Frame.HEADER_LENGTH;
 
 import com.rakestone.engine.api.EngineOutput;
@@ -21,6 +20,7 @@ import com.rakestone.protocol.sbe.LimitsNoticeEncoder;
 import com.rakestone.protocol.sbe.RemovedGroupNoticeEncoder;
 import com.rakestone.protocol.sbe.RiskStatusEndEncoder;
 import com.rakestone.protocol.sbe.ScopeLimitNoticeEncoder;
+import com.rakestone.protocol.sbe.SendWindowEncoder;
 import com.rakestone.protocol.sbe.WallClockOffsetEncoder;
 import java.util.BitSet;
 import java.util.List;
@@ -73,7 +73,9 @@ public final class RiskNotifier {
 
     /** The strategy stage then gives the logon no send window. */
     public void forbidShedding(long connectionToken) {
-        sendFrame(connectionToken, new SendWindowEncoder().wrap(frame, HEADER_LENGTH).requestCount(0));
+        sendFrame(
+                connectionToken,
+                new SendWindowEncoder().wrap(frame, HEADER_LENGTH).requestCount(0));
     }
 
     public void sendRemovedGroupNotice(long connectionToken) {

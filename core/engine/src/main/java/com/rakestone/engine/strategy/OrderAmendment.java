@@ -67,7 +67,9 @@ final class OrderAmendment {
 
     long resolveOrderId(int strategyId, long targetId) {
         int order = findOrder(strategyId, targetId);
-        return order == NO_ROW ? state.overtakenRequests.resolveTarget(strategyId, targetId) : orders.get(order, OrderTable.ORDER_ID);
+        return order == NO_ROW
+                ? state.overtakenRequests.resolveTarget(strategyId, targetId)
+                : orders.get(order, OrderTable.ORDER_ID);
     }
 
     private boolean checkOpen(RequestEntry entry, int order) {

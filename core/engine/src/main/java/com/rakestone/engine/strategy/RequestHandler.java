@@ -1,6 +1,5 @@
 package com.rakestone.engine.strategy;
 
-import com.rakestone.protocol.sbe.OvertakenRequestEntryDecoder;
 import static com.rakestone.engine.state.StrategyTable.HIGHEST_CLIENT_ORDER_ID;
 import static com.rakestone.engine.state.Strides.STRATEGIES;
 import static com.rakestone.engine.table.SlotTable.NO_ROW;
@@ -20,6 +19,7 @@ import com.rakestone.protocol.OrderKeys;
 import com.rakestone.protocol.OrderTerms;
 import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.sbe.EventType;
+import com.rakestone.protocol.sbe.OvertakenRequestEntryDecoder;
 import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.protocol.sbe.RetryCountsEntryDecoder;
 

@@ -1,11 +1,11 @@
 package com.rakestone.engine.venue;
 
-import com.rakestone.engine.order.FormerAccounts;
 import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
 import com.rakestone.engine.api.Alarm;
 import com.rakestone.engine.api.EngineSummary;
 import com.rakestone.engine.order.EngineServices;
+import com.rakestone.engine.order.FormerAccounts;
 import com.rakestone.engine.risk.Amounts;
 import com.rakestone.engine.state.CounterTable;
 import com.rakestone.engine.state.GroupTable;

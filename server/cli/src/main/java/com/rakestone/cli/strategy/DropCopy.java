@@ -1,6 +1,5 @@
 package com.rakestone.cli.strategy;
 
-import com.rakestone.engine.api.ReferenceSnapshot.Permission;
 import com.rakestone.admin.AdminException;
 import com.rakestone.admin.Outcome;
 import com.rakestone.cli.strategy.DayFollower.Position;
@@ -12,6 +11,7 @@ import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.config.InvalidInputException;
 import com.rakestone.config.StrategyClients;
 import com.rakestone.config.StrategyConfiguration;
+import com.rakestone.engine.api.ReferenceSnapshot.Permission;
 import com.rakestone.protocol.Event;
 import com.rakestone.transport.TransportContext;
 import java.util.Collections;
@@ -140,7 +140,6 @@ final class DropCopy implements AutoCloseable {
 
         /** It has lost an account, so its search lasts for the day: a bust can come at any time. */
         boolean hasLostAccount;
-
 
         @Nullable
         Position start;

@@ -1,10 +1,5 @@
 package com.rakestone.cli.strategy;
 
-import com.rakestone.config.StrategyConfiguration;
-import com.rakestone.venue.ledger.LedgerRowType;
-import com.rakestone.venue.ledger.LedgerRow;
-import com.rakestone.simulation.cluster.VenueNode;
-import org.junit.jupiter.params.provider.CsvSource;
 import static com.rakestone.cli.strategy.DropCopyFixture.ACCOUNT;
 import static com.rakestone.cli.strategy.DropCopyFixture.CROSSING_PRICE;
 import static com.rakestone.cli.strategy.DropCopyFixture.RESTING_PRICE;
@@ -14,6 +9,7 @@ import com.rakestone.client.GatewayClient;
 import com.rakestone.client.OrderCache;
 import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.config.Layout;
+import com.rakestone.config.StrategyConfiguration;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.protocol.VersionRange;
@@ -21,12 +17,16 @@ import com.rakestone.protocol.Versions;
 import com.rakestone.simulation.cluster.ClusterListener;
 import com.rakestone.simulation.cluster.ClusterOptions;
 import com.rakestone.simulation.cluster.GatewayNode;
+import com.rakestone.simulation.cluster.VenueNode;
+import com.rakestone.venue.ledger.LedgerRow;
+import com.rakestone.venue.ledger.LedgerRowType;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class DropCopyTest {
@@ -240,7 +240,9 @@ class DropCopyTest {
         List<LedgerRow> fills = venue.listRows(LedgerRowType.FILLED);
         fixture.closeDay();
         fixture.applyConfiguration(
-                List.of(new StrategyConfiguration(1, List.of(ACCOUNT, "ACCOUNT2")), new StrategyConfiguration(2, List.of("ACCOUNT3"))),
+                List.of(
+                        new StrategyConfiguration(1, List.of(ACCOUNT, "ACCOUNT2")),
+                        new StrategyConfiguration(2, List.of("ACCOUNT3"))),
                 fixture.cluster.getConfiguration().sessions());
         fixture.openDay(fixture.tradingDay + 1);
         if (startsBeforeBusts) {

@@ -1,12 +1,12 @@
 package com.rakestone.gateway.strategy;
 
-import java.util.concurrent.TimeUnit;
 import com.rakestone.eventstore.OutcomeLookup;
 import com.rakestone.gateway.lookup.MemoryLookups;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Separates one logon's new requests, which it journals, from those with a used ID, which it answers. The state machine

@@ -1,9 +1,9 @@
 package com.rakestone.gateway.strategy;
 
-import com.rakestone.protocol.Rule;
 import com.rakestone.gateway.pipeline.Notification;
 import com.rakestone.gateway.pipeline.RoleChange;
 import com.rakestone.gateway.pipeline.StrategyChannel;
+import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.RoleAnnouncementEncoder;
 import org.agrona.concurrent.NanoClock;

@@ -1,6 +1,5 @@
 package com.rakestone.gateway.strategy;
 
-import com.rakestone.protocol.sbe.SendWindowDecoder;
 import com.rakestone.engine.api.ReferenceSnapshot;
 import com.rakestone.gateway.pipeline.LogoutFrames;
 import com.rakestone.gateway.pipeline.Notification;
@@ -25,6 +24,7 @@ import com.rakestone.protocol.sbe.RiskStatusEndDecoder;
 import com.rakestone.protocol.sbe.Role;
 import com.rakestone.protocol.sbe.RoleAnnouncementEncoder;
 import com.rakestone.protocol.sbe.ScopeLimitNoticeDecoder;
+import com.rakestone.protocol.sbe.SendWindowDecoder;
 import com.rakestone.protocol.sbe.ShedRunDecoder;
 import com.rakestone.protocol.sbe.WallClockOffsetDecoder;
 import com.rakestone.transport.Connection;

@@ -1,10 +1,10 @@
 package com.rakestone.gateway.strategy;
 
-import com.rakestone.protocol.sbe.SendWindowDecoder;
 import static com.rakestone.gateway.strategy.StrategyFixture.MAX_IN_FLIGHT_REQUESTS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.gateway.pipeline.PipelineFixture;
+import com.rakestone.protocol.sbe.SendWindowDecoder;
 import com.rakestone.protocol.sbe.ShedRunEncoder;
 import java.util.List;
 import java.util.stream.LongStream;

@@ -1,6 +1,5 @@
 package com.rakestone.gateway.strategy;
 
-import com.rakestone.protocol.sbe.OvertakenRequestEntryDecoder;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.engine.strategy.Fingerprints;
@@ -8,6 +7,7 @@ import com.rakestone.protocol.NameTable;
 import com.rakestone.protocol.Names;
 import com.rakestone.protocol.sbe.DisconnectEntryDecoder;
 import com.rakestone.protocol.sbe.NewOrderEncoder;
+import com.rakestone.protocol.sbe.OvertakenRequestEntryDecoder;
 import com.rakestone.protocol.sbe.Side;
 import com.rakestone.protocol.sbe.TimeInForce;
 import java.util.List;
