@@ -42,6 +42,7 @@ and [missed targets](missed-targets.md) has the speed targets.
 | Most denials of shed orders are in no replay, and another order under a shed ID gets that denial instead of `ID_CONFLICT`. | `ShedDenialEventsTest.everyShedOrderHasASequencedDenial`, `ShedRunTest.otherOrderUnderAShedIdIsAConflict` |
 | In `per-venue`, a slow transfer denies an order that fits, and the breaker can halt a strategy whose identical orders alternate between venues. | `OpenAdmissionIssuesTest.orderWithinTheSharedLimitIsAckedAfterASlowTransfer`, `OpenCommandIssuesTest.ordersThatAlternateBetweenGroupsAreNotIdentical` |
 | Sells are valued too high after a band rise that is not retried, or after a rate has fallen and risen. | `OpenCommandIssuesTest.abandonedBandRiseChangesNoValuation`, `OpenCommandIssuesTest.sellCountsAtItsOwnHighestBandTop` |
+| In `per-venue`, a demand recalls only about 8,192 unused allocations of other accounts. The rest count as open notional, and can deny an order that fits the firm's limit. | `UnusedAllocationTest.orderThatFitsRecallsEveryUnusedAllocation` |
 | After all three replicas were down, earlier orders count against the rate limit for up to a second. | `CommitTest.rateWindowOfOneSecondEndsDuringAnOutage` |
 | At a FIX venue, a crossing post-only order gets `VENUE_REJECTED` instead of `VENUE_POST_ONLY`. | `OrderStateDecodingTest.rejectOfAPostOnlyOrderHasItsOwnReason` |
 | During an upgrade from 0.2.0, a retry of a denied short sale can get `ID_CONFLICT`. On the day of one from 0.1.0, a conflict can pass for a retry. | `OpenCommandIssuesTest.deniedShortSaleHasTheFingerprintThatRelease2Expects`, `Version1FingerprintTest.symbolWithTheSameShortHashIsAConflict` |
@@ -76,13 +77,6 @@ FIX:
 
 Limits and commands:
 
-- If `format` reaches no other group, a group under a removed ID starts with the file's routes, and can trade them until `config apply` refuses it.
-- In the second around a change of a strategy's rate shares, each group can apply its larger share.
-- The groups' shares of the firm's and of a strategy's limits are fixed. A group can deny orders while another has headroom, and the breaker halts a strategy only in one group.
-- With a limit on the open notional, a member group that has an unanswered overdraft and cannot reach the home group denies reducing orders too.
-- In `per-venue`, unused position allocations count as open notional, and can deny an order that fits the firm's limit.
-- `exposure` and `limits show` above 1,024 rows are not from one journal index. A lost file command leaves names that use capacity.
-- Enabling self-trade prevention paused the engine for 239 ms with a million orders of one account.
 
 Storage and certificates:
 

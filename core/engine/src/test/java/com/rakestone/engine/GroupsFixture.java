@@ -56,7 +56,7 @@ final class GroupsFixture {
         return createTopology(groupId, groupIds, groupIds.isEmpty() ? List.of() : List.of("MAIN"));
     }
 
-    private static Topology createTopology(int groupId, List<Integer> groupIds, List<String> sharedAccounts) {
+    static Topology createTopology(int groupId, List<Integer> groupIds, List<String> sharedAccounts) {
         Topology base = EngineFixture.createTopology(Capacities.DEFAULTS);
         return new Topology(
                 base.rulesVersion(),

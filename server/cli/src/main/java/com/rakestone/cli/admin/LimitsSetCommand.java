@@ -11,6 +11,8 @@ import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.engine.api.LimitValues;
 import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.reference.ScopeLimitType;
+import com.rakestone.supervisor.Polling;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -119,6 +121,11 @@ final class LimitsSetCommand extends ChangeCommand {
                 LimitShares.createCommand(session.configuration(), target, limits, weightsByGroupId);
         if (weightsByGroupId.isEmpty()) {
             command.shares().forEach(this::requirePositiveShares);
+        }
+        // A retry may follow a later change, whose shares it must not lower.
+        if (commandId == null
+                && LimitShares.lowerFallingRateShares(session.createRequests(generateOrigin()), command)) {
+            Polling.pollUntil(() -> false, Duration.ofSeconds(1));
         }
         GroupResults results = session.execute(target, createOrigin(report), command);
         LimitTables.addScopeLimits(results, report);

@@ -140,4 +140,28 @@ class PartialCommandScenarioTest extends GroupChangeScenario {
         return new Command.SetLimits(
                 LimitValues.of("ACCOUNT1", LimitValues.ALL_SYMBOLS, other -> other == type ? 1 : LimitValues.UNSET));
     }
+
+    @Test
+    void fallingRateShareIsAppliedBeforeARisingOne() {
+        options.builder.layout(Layout.PER_VENUE);
+        startUncheckedCluster();
+        cluster.getOperator().executeInEveryGroup(createRateShares(Map.of(1, 3L)));
+
+        assertThat(LimitShares.lowerFallingRateShares(createRequests(), createRateShares(Map.of(1, 3L))))
+                .isFalse();
+        assertThat(LimitShares.lowerFallingRateShares(createRequests(), createRateShares(Map.of(2, 3L))))
+                .isTrue();
+
+        assertThat(List.of(queryState(1), queryState(2)))
+                .extracting(state -> state.scopeLimits().get(0).shares().get(ScopeLimitType.MAX_ORDERS_PER_SECOND))
+                .containsExactly(25L, 25L);
+    }
+
+    private Command.SetScopeLimits createRateShares(Map<Integer, Long> weightsByGroupId) {
+        return LimitShares.createCommand(
+                cluster.getConfiguration(),
+                HaltTarget.ofStrategy(1),
+                Map.of(ScopeLimitType.MAX_ORDERS_PER_SECOND, 100L),
+                weightsByGroupId);
+    }
 }
