@@ -54,7 +54,7 @@ and [missed targets](missed-targets.md) has the speed targets.
 | A frozen or lost host stops its FIX sessions for 3 to 5 s, cancels and kills included. | `FixScenarioTest.sessionResumesWithinOneSecondOfAHostsFreeze` |
 | With one host down, a reboot of a second stops the group until the first returns or an operator runs `force-join`. | `RebootOutageScenarioTest.twoReplicasTradeAfterOneRebootsWhileTheThirdIsDown` |
 | After two or three hosts reboot, one unreachable venue blocks all trading until `accept-journal`. | `RebootOutageScenarioTest.reachableVenueTradesAfterAllHostsRebootWhileAnotherIsUnreachable` |
-| Until version 4 is active, a limit cut over about 900,000 shared positions exhausts the home group's default heap, also at every restart. | `SharedMemoryBoundsTest.version3RefusesSharedPositionsBeyondTheHeapEstimate` |
+| Until version 4 is active, shared positions are not bounded by the heap. A limit cut over about 900,000 of them causes repeated takeovers, and can exhaust the default heap if a member group is down or many orders are open. | `SharedMemoryBoundsTest.version3RefusesSharedPositionsBeyondTheHeapEstimate` |
 | `session detach` with about 640,000 orders can cause a takeover. | `DetachKnownIssueTest.detachTakesBoundedSteps` |
 | `config apply` with about 240,000 permissions can cause a takeover. | `LargeTopologyTest.lastEntryOfATopologyVisitsFewPermissions` |
 

@@ -577,8 +577,13 @@
         <field name="positionChange" id="2" type="int64"/>
         <field name="account" id="3" type="Name"/>
         <field name="symbol" id="4" type="Name"/>
+        <field name="clientOrderId" id="7" type="int64"/>
+        <field name="executionId" id="8" type="int64"/>
+        <field name="price" id="9" type="int64"/>
+        <field name="strategyId" id="10" type="uint16" description="0 if the strategy has got the event in the former group"/>
         <field name="groupId" id="5" type="uint16" description="The sender"/>
         <field name="isBooked" id="6" type="uint8"/>
+        <field name="side" id="11" type="Side"/>
     </sbe:message>
 
     <!-- A ColdStartEntry whose journal continues a backup. It activates version 3, and starts a journal generation. -->

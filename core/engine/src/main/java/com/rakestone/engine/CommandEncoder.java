@@ -2,11 +2,13 @@ package com.rakestone.engine;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.rakestone.engine.admin.TransferView;
 import com.rakestone.engine.api.Attribution;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.engine.api.KeyIdentity;
 import com.rakestone.engine.api.LimitValues;
+import com.rakestone.engine.api.ResultData;
 import com.rakestone.protocol.Names;
 import com.rakestone.protocol.reference.LimitTable;
 import com.rakestone.protocol.reference.OpeningPosition;
@@ -14,6 +16,7 @@ import com.rakestone.protocol.reference.SymbolDefinition;
 import com.rakestone.protocol.sbe.CommandEntryEncoder;
 import com.rakestone.protocol.sbe.CommandType;
 import com.rakestone.protocol.sbe.HaltScope;
+import com.rakestone.protocol.sbe.MovedExecutionEntryEncoder;
 import com.rakestone.protocol.sbe.Role;
 import com.rakestone.protocol.sbe.StageBeginEntryEncoder;
 import java.util.EnumSet;
@@ -140,7 +143,19 @@ public final class CommandEncoder {
         byte[] beginFrame = StagedRows.toFrame(new StageBeginEntryEncoder()
                 .wrap(new UnsafeBuffer(new byte[StageBeginEntryEncoder.BLOCK_LENGTH]), 0)
                 .commandId(commandId));
-        return Stream.concat(Stream.of(beginFrame), Stream.concat(rowFrames, Stream.of(commandFrame)));
+        Stream<byte[]> firstFrames = command instanceof Command.AdjustPosition adjust
+                        && adjust.event().strategyId() != 0
+                ? Stream.of(encodeOffer(commandId, adjust), beginFrame)
+                : Stream.of(beginFrame);
+        return Stream.concat(firstFrames, Stream.concat(rowFrames, Stream.of(commandFrame)));
+    }
+
+    /** A group that routes the account books this entry with its event, and then answers the command as a retry. */
+    private static byte[] encodeOffer(long transferId, Command.AdjustPosition adjust) {
+        MovedExecutionEntryEncoder offer = new MovedExecutionEntryEncoder()
+                .wrap(new UnsafeBuffer(new byte[MovedExecutionEntryEncoder.BLOCK_LENGTH]), 0);
+        TransferView.encodeExecution(new ResultData.MovedExecution(transferId, adjust.change(), adjust.event()), offer);
+        return StagedRows.toFrame(offer);
     }
 
     /** Sets the fields of the command's own entry, and returns the frames of its rows. */

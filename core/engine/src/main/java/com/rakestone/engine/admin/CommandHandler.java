@@ -76,7 +76,7 @@ public final class CommandHandler {
         limits = new LimitCommands(
                 services.state(), notifier, services.exposure().getOpenNotionals());
         positions = new PositionCommands(services.state(), services.exposure().getOpenNotionals(), services.alarms());
-        transfers = new TransferHandler(services.state(), positions, appliedCommands);
+        transfers = new TransferHandler(services, positions, appliedCommands);
         staging = new Staging(
                 services,
                 Map.of(

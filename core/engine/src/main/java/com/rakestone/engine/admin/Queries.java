@@ -21,7 +21,6 @@ import com.rakestone.engine.state.State;
 import com.rakestone.engine.state.StrategyTable;
 import com.rakestone.engine.table.SlotTable;
 import com.rakestone.protocol.reference.LimitType;
-import com.rakestone.protocol.reference.OpeningPosition;
 import com.rakestone.protocol.sbe.HaltScope;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -149,7 +148,7 @@ public final class Queries {
                 state.movedExecutions
                         .streamRows()
                         .limit(ResultData.MovedExecution.MAX_LISTED_COUNT)
-                        .mapToObj(row -> describeMovedExecution(state.movedExecutions, row))
+                        .mapToObj(row -> state.movedExecutions.describeExecution(row, state.accounts, state.symbols))
                         .toList());
     }
 
@@ -158,17 +157,8 @@ public final class Queries {
         return new ResultData.Transfers(executions
                 .streamRows()
                 .filter(row -> executions.getInt(row, MovedExecutionTable.HOLDER_ID) == holderId)
-                .mapToObj(row -> describeMovedExecution(executions, row))
+                .mapToObj(row -> executions.describeExecution(row, state.accounts, state.symbols))
                 .toList());
-    }
-
-    private ResultData.MovedExecution describeMovedExecution(MovedExecutionTable executions, int row) {
-        return new ResultData.MovedExecution(
-                executions.get(row, MovedExecutionTable.TRANSFER_ID),
-                new OpeningPosition(
-                        state.accounts.getName(executions.getInt(row, MovedExecutionTable.ACCOUNT_ID)),
-                        state.symbols.getName(executions.getInt(row, MovedExecutionTable.SYMBOL_ID)),
-                        executions.get(row, MovedExecutionTable.POSITION_CHANGE)));
     }
 
     public List<ResultData.ScopeLimits> listScopeLimits() {

@@ -2,9 +2,9 @@ package com.rakestone.engine.admin;
 
 import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
+import com.rakestone.engine.api.ResultData;
 import com.rakestone.engine.state.AccountTable;
 import com.rakestone.engine.state.GroupTable;
-import com.rakestone.engine.state.MovedExecutionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.sbe.MovedExecutionEntryDecoder;
@@ -38,11 +38,20 @@ public final class TransferView {
     }
 
     public void encodeOffer(int row, MovedExecutionEntryEncoder entry) {
-        MovedExecutionTable moved = state.movedExecutions;
-        entry.transferId(moved.get(row, MovedExecutionTable.TRANSFER_ID))
-                .positionChange(moved.get(row, MovedExecutionTable.POSITION_CHANGE))
-                .account(state.accounts.getName(moved.getInt(row, MovedExecutionTable.ACCOUNT_ID)))
-                .symbol(state.symbols.getName(moved.getInt(row, MovedExecutionTable.SYMBOL_ID)));
+        encodeExecution(state.movedExecutions.describeExecution(row, state.accounts, state.symbols), entry);
+    }
+
+    public static void encodeExecution(ResultData.MovedExecution execution, MovedExecutionEntryEncoder entry) {
+        ResultData.MovedEvent event = execution.event();
+        entry.transferId(execution.transferId())
+                .positionChange(execution.change().position())
+                .account(execution.change().account())
+                .symbol(execution.change().symbol())
+                .strategyId(event.strategyId())
+                .clientOrderId(event.clientOrderId())
+                .executionId(event.executionId())
+                .price(event.price())
+                .side(event.side());
     }
 
     /** Only the group that routes the account books it, or its home group. A restored group's routes may be outdated. */

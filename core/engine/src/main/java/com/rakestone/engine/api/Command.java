@@ -130,7 +130,11 @@ public sealed interface Command {
     record EndAccountExport(String account) implements Command {}
 
     /** Adds the quantity of {@code change} to this group's opening and net position. */
-    record AdjustPosition(OpeningPosition change) implements Command {}
+    record AdjustPosition(OpeningPosition change, ResultData.MovedEvent event) implements Command {
+        public AdjustPosition(OpeningPosition change) {
+            this(change, ResultData.MovedEvent.NONE);
+        }
+    }
 
     /** Records that the group {@code holderId} has booked a {@link ResultData.MovedExecution}. */
     record EndExecutionTransfer(long transferId, int holderId) implements Command {}

@@ -123,7 +123,7 @@ public sealed interface ResultData {
      *
      * @param transferId the command ID of its {@link Command.AdjustPosition}
      */
-    record MovedExecution(long transferId, OpeningPosition change) {
+    record MovedExecution(long transferId, OpeningPosition change, MovedEvent event) {
         public static final int MAX_LISTED_COUNT = 1024;
     }
 
@@ -139,6 +139,11 @@ public sealed interface ResultData {
     /** The state with which an account left a group. */
     record AccountCopy(List<OpeningPosition> positions, List<LimitValues> limits, boolean isHalted)
             implements ResultData {}
+
+    /** The event of a moved execution whose strategy has left the group too. A {@code strategyId} of 0 stands for none. */
+    record MovedEvent(int strategyId, long clientOrderId, long executionId, long price, Side side) {
+        public static final MovedEvent NONE = new MovedEvent(0, 0, 0, 0, Side.BUY);
+    }
 
     record Transfers(List<MovedExecution> executions) implements ResultData {}
 

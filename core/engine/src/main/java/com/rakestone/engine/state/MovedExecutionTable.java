@@ -1,10 +1,13 @@
 package com.rakestone.engine.state;
 
+import com.rakestone.engine.api.ResultData;
 import com.rakestone.engine.table.Column;
 import com.rakestone.engine.table.Hashes;
 import com.rakestone.engine.table.KeyedTable;
 import com.rakestone.engine.table.RowLayout;
 import com.rakestone.protocol.VenueReport;
+import com.rakestone.protocol.reference.OpeningPosition;
+import com.rakestone.protocol.sbe.Side;
 import java.util.List;
 import java.util.stream.LongStream;
 
@@ -25,6 +28,12 @@ public final class MovedExecutionTable extends KeyedTable {
     public static final Column SYMBOL_ID = LAYOUT.addRowNumber("symbol_id");
     public static final Column POSITION_CHANGE = LAYOUT.addLong("position_change");
 
+    private static final Column STRATEGY_ID = LAYOUT.addBits("strategy_id", Short.SIZE);
+    private static final Column SIDE = LAYOUT.addBits("side", Byte.SIZE);
+    private static final Column CLIENT_ORDER_ID = LAYOUT.addLong("client_order_id");
+    private static final Column EXECUTION_ID = LAYOUT.addLong("execution_id");
+    private static final Column PRICE = LAYOUT.addLong("price");
+
     /** Of a transferred execution: the group that has booked it. */
     public static final Column HOLDER_ID = LAYOUT.addBits("holder_id", Short.SIZE);
 
@@ -33,7 +42,7 @@ public final class MovedExecutionTable extends KeyedTable {
     }
 
     /** Returns false if the table is full. The transfer ID depends on the report, so a restore derives the same one. */
-    public boolean tryAddExecution(VenueReport report, long positionChange) {
+    public boolean tryAddExecution(VenueReport report, long positionChange, boolean isPublished) {
         if (size() == MAX_ROW_COUNT) {
             return false;
         }
@@ -55,7 +64,31 @@ public final class MovedExecutionTable extends KeyedTable {
         set(row, ACCOUNT_ID, report.accountId);
         set(row, SYMBOL_ID, report.symbolId);
         set(row, POSITION_CHANGE, positionChange);
+        if (!isPublished) {
+            set(row, STRATEGY_ID, report.strategyId);
+            set(row, SIDE, report.sideCode);
+            set(row, CLIENT_ORDER_ID, report.clientOrderId);
+            set(row, EXECUTION_ID, report.executionId);
+            set(row, PRICE, report.price);
+        }
         return true;
+    }
+
+    public ResultData.MovedExecution describeExecution(int row, AccountTable accounts, SymbolTable symbols) {
+        return new ResultData.MovedExecution(
+                get(row, TRANSFER_ID),
+                new OpeningPosition(
+                        accounts.getName(getInt(row, ACCOUNT_ID)),
+                        symbols.getName(getInt(row, SYMBOL_ID)),
+                        get(row, POSITION_CHANGE)),
+                isSet(row, STRATEGY_ID)
+                        ? new ResultData.MovedEvent(
+                                getInt(row, STRATEGY_ID),
+                                get(row, CLIENT_ORDER_ID),
+                                get(row, EXECUTION_ID),
+                                get(row, PRICE),
+                                Side.get((short) get(row, SIDE)))
+                        : ResultData.MovedEvent.NONE);
     }
 
     /** Moves a row to {@code transferred}, unless that is full. Returns false if there was no such row. */

@@ -123,7 +123,8 @@ public final class ExecutionHandler {
     private boolean tryKeepForTransfer(VenueReport report, long positionChange) {
         return state.accounts.hasLeftGroup(report.accountId)
                 && state.group.isActive(Rule.MOVED_EXECUTION_TRANSFER)
-                && state.movedExecutions.tryAddExecution(report, positionChange);
+                && state.movedExecutions.tryAddExecution(
+                        report, positionChange, state.strategies.isConfigured(report.strategyId));
     }
 
     /** Reverts the change of a position load that already includes the late executions. */

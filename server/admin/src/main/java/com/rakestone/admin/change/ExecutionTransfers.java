@@ -59,7 +59,7 @@ final class ExecutionTransfers {
     private static void bookExecution(GroupRequests requests, int sourceId, int holderId, MovedExecution execution) {
         requests.executeStep(
                 holderId,
-                new Command.AdjustPosition(execution.change()),
+                new Command.AdjustPosition(execution.change(), execution.event()),
                 new CommandOrigin(
                         execution.transferId(),
                         requests.originFactory().get().author(),

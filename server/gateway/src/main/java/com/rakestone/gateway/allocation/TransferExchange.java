@@ -76,14 +76,9 @@ final class TransferExchange {
 
     private void returnOffer(Connection connection) {
         if (connection.getSendSpace() >= FRAME_LENGTH) {
-            connection
-                    .claimMessage(encoder)
-                    .transferId(decoder.transferId())
-                    .positionChange(decoder.positionChange())
-                    .account(decoder.account())
-                    .symbol(decoder.symbol())
-                    .groupId(ownGroupId)
-                    .isBooked((short) 1);
+            connection.claimMessage(encoder);
+            encoder.buffer().putBytes(encoder.offset(), decoder.buffer(), decoder.offset(), decoder.sbeBlockLength());
+            encoder.groupId(ownGroupId).isBooked((short) 1);
         }
     }
 }
