@@ -78,10 +78,6 @@ FIX:
 Limits and commands:
 
 
-Storage and certificates:
-
-- The heap estimate omits detached orders, carried exposure, held requests and shed ranges.
-
 ## Waits over one second that are not reproduced
 
 All are from builds up to 0.3.0, at up to 200,000 requests/s. None lost or repeated an order.

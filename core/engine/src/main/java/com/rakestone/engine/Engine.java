@@ -1,5 +1,6 @@
 package com.rakestone.engine;
 
+import com.rakestone.engine.state.DetachedHeapEstimate;
 import com.rakestone.engine.admin.AccountPage;
 import com.rakestone.engine.admin.ExposureScan;
 import com.rakestone.engine.admin.ListQueries;
@@ -257,6 +258,15 @@ public final class Engine {
                 : entryCount * ReportRunWriter.MAX_REPORT_COUNT
                         + 2 * deferredCount
                         + state.group.get(GroupTable.OPEN_ORDER_COUNT);
+    }
+
+    public static long estimateShedRangeBytes(int strategyCount) {
+        return HeapEstimate.computeShedRangeBytes(strategyCount);
+    }
+
+    /** Returns the most heap of the shed ranges and the detached orders, with one more detach if {@code includesOpenOrders}. */
+    public long estimateExtraBytes(boolean includesOpenOrders) {
+        return estimateShedRangeBytes((int) state.strategies.streamIds().count()) + DetachedHeapEstimate.computeBytes(state, includesOpenOrders ? state.group.get(GroupTable.OPEN_ORDER_COUNT) : 0);
     }
 
     public ReferenceSnapshot copyReferenceData() {

@@ -1,5 +1,6 @@
 package com.rakestone.gateway;
 
+import java.util.Optional;
 import com.rakestone.admin.status.ReplicaStatus;
 import com.rakestone.config.Address;
 import com.rakestone.engine.api.CommandResult;
@@ -49,6 +50,11 @@ final class PipelineControl implements GatewayControl {
     @Override
     public long getMinPeerHeapBytes() {
         return replica.getMinPeerHeapBytes();
+    }
+
+    @Override
+    public CompletableFuture<Optional<String>> findDetachShortage() {
+        return statusCollector.findDetachShortage();
     }
 
     @Override

@@ -43,7 +43,7 @@ record StatusCollector(
         int sharingGroupCount,
         Supplier<List<String>> hostAlarms) {
 
-    private record EngineStatus(EngineSummary summary, int activeVersion, Capacities capacities) {}
+    private record EngineStatus(EngineSummary summary, int activeVersion, Capacities capacities, long extraBytes) {}
 
     private record VenueStatus(List<SessionStatus> sessions, List<TakeoverReport> takeovers) {}
 
@@ -88,8 +88,13 @@ record StatusCollector(
         }
     }
 
+    CompletableFuture<Optional<String>> findDetachShortage() {
+        HeapBudget smallestHeap = heap.limitHeap(replica.getMinPeerHeapBytes());
+        return channels.engine().tasks.submitCall(() -> smallestHeap.findDetachShortage(engine, fixSessionIds.size(), sharingGroupCount));
+    }
+
     private EngineStatus readEngineStatus() {
-        return new EngineStatus(engine.getSummary(), engine.getActiveVersion(), engine.getCapacities());
+        return new EngineStatus(engine.getSummary(), engine.getActiveVersion(), engine.getCapacities(), engine.estimateExtraBytes(false));
     }
 
     private VenueStatus readVenueStatus() {
@@ -133,7 +138,7 @@ record StatusCollector(
                         engineStatus.capacities(),
                         engineStatus.summary().sessions().size(),
                         fixSessionIds.size(),
-                        sharingGroupCount)
+                        sharingGroupCount, engineStatus.extraBytes())
                 .ifPresent(alarms::add);
         if (storage.isDiskSpaceLow()) {
             alarms.add("disk space is low: " + storage.getFreeDiskBytes() + " bytes are free");

@@ -39,6 +39,11 @@ public final class HeapEstimate {
                 + computeSessionLayerSize(sequencedSessionCount) * 3 / 2;
     }
 
+    /** Counts the configured strategies instead of the capacity, because each can add its ranges in a day. */
+    public static long computeShedRangeBytes(int strategyCount) {
+        return (long) strategyCount * ShedRangeTable.MAX_RANGES_PER_STRATEGY * SAMPLE.shedRanges.getBytesPerRow() * 3 / 2;
+    }
+
     /** Each position counts with a deficit: a holder, and an unconfirmed freeze and recall, for each group. */
     private static long addAllocations(long secondCopySize, Capacities capacities, int groupCount) {
         long holderCount = groupCount > 1 ? PositionCapacity.countHolders(capacities.maxPositions(), groupCount) : 0;
@@ -106,6 +111,7 @@ public final class HeapEstimate {
                     * (SAMPLE.strategies.getBytesPerRow()
                             + CancelableOrderIndex.getBytesPerStrategy(capacities.maxOpenOrders())),
             capacities.maxPositions() * SAMPLE.positions.getBytesPerRow(),
+            HeldRequestTable.MAX_ROW_COUNT * SAMPLE.heldRequests.getBytesPerRow(),
             countFileRows(capacities)
                     * (SAMPLE.staging.getBytesPerRow() + 2 * SAMPLE.limits.firstOverrides.getBytesPerRow()),
             RateWindowTable.countRows(capacities.maxOrdersPerSecond()) * SAMPLE.rateWindow.getBytesPerRow(),

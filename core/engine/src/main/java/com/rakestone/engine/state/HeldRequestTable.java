@@ -13,6 +13,9 @@ import org.agrona.DirectBuffer;
 public final class HeldRequestTable extends SlotTable {
     public static final int FRAME_LENGTH = WaitingRequestTable.FRAME.getLength();
 
+    /** Each arrival beyond this takes a step, which bounds the table. A logon has far fewer requests in flight. */
+    public static final int MAX_ROW_COUNT = 65_536;
+
     private static final RowLayout LAYOUT = createSlotLayout();
     private static final Column NEXT = LAYOUT.addRowNumber("next");
     private static final BytesColumn FRAME = LAYOUT.addBytes("frame", FRAME_LENGTH);

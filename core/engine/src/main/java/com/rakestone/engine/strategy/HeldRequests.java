@@ -27,9 +27,6 @@ public final class HeldRequests {
     /** More than one, so that a queue empties at any request rate. */
     private static final int RELEASES_PER_ARRIVAL = 2;
 
-    /** Each arrival beyond this takes a step, which bounds the table. A logon has far fewer requests in flight. */
-    private static final int MAX_HELD_COUNT = 65_536;
-
     private final GroupTable group;
     private final StrategyTable strategies;
     private final PositionTable positions;
@@ -84,7 +81,7 @@ public final class HeldRequests {
         }
         queues.appendRequest(strategyId, frame);
         releaseRequests(strategyId, RELEASES_PER_ARRIVAL);
-        if (queues.size() > MAX_HELD_COUNT) {
+        if (queues.size() > HeldRequestTable.MAX_ROW_COUNT) {
             takeStep();
         }
         return true;

@@ -1,5 +1,6 @@
 package com.rakestone.gateway.admin;
 
+import com.rakestone.engine.Engine;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.rakestone.admin.AdminReply;
@@ -56,6 +57,14 @@ final class AdminRequestHandler {
         if (request instanceof AdminRequest.Execute execute) {
             if (execute.command() instanceof Command.ActivateVersion activate) {
                 return activateVersion(activate.version(), () -> executeCommand(execute, key));
+            }
+            if (execute.command() instanceof Command.DetachSessions) {
+                return control.findDetachShortage()
+                        .thenComposeAsync(
+                                shortage -> shortage.filter(unused -> submitter.isPrimary())
+                                        .map(refusal -> completedFuture(AdminReply.ofRefusal(refusal)))
+                                        .orElseGet(() -> executeCommand(execute, key)),
+                                continuations);
             }
             return executeCommand(execute, key);
         } else if (request instanceof AdminRequest.TransferPrimary transfer) {
@@ -184,7 +193,8 @@ final class AdminRequestHandler {
                 topology.capacities(),
                 topology.sessions().size(),
                 countFixSessions(topology),
-                HeapBudget.countSharingGroups(topology));
+                HeapBudget.countSharingGroups(topology),
+ Engine.estimateShedRangeBytes(topology.strategies().size()));
     }
 
     private static int countFixSessions(Topology topology) {

@@ -1,5 +1,6 @@
 package com.rakestone.gateway.admin;
 
+import java.util.Optional;
 import com.rakestone.admin.status.ReplicaStatus;
 import com.rakestone.config.Address;
 import com.rakestone.engine.api.CommandResult;
@@ -26,6 +27,9 @@ public interface GatewayControl {
 
     /** Returns the smallest heap that a peer last reported, or {@link Long#MAX_VALUE}. */
     long getMinPeerHeapBytes();
+
+    /** Returns why a replica's heap cannot hold the open orders as detached ones. */
+    CompletableFuture<Optional<String>> findDetachShortage();
 
     /** Returns the engine's reference data, at least as recent as the last returned epoch and command result. */
     ReferenceSnapshot getReferenceData();

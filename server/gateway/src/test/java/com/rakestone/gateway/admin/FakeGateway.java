@@ -38,6 +38,7 @@ final class FakeGateway implements GatewayControl, DecodedOutput {
     final Engine engine;
     final List<String> replicaCalls = new ArrayList<>();
     String lastEntry = "";
+    Optional<String> detachShortage = Optional.empty();
     long minPeerHeapBytes = Long.MAX_VALUE;
     CommandReply replicaReply = new CommandReply(true, "accepted");
     private final Queue<byte[]> entries = new ArrayDeque<>();
@@ -92,6 +93,11 @@ final class FakeGateway implements GatewayControl, DecodedOutput {
     @Override
     public long getMinPeerHeapBytes() {
         return minPeerHeapBytes;
+    }
+
+    @Override
+    public CompletableFuture<Optional<String>> findDetachShortage() {
+        return CompletableFuture.completedFuture(detachShortage);
     }
 
     @Override

@@ -1,0 +1,19 @@
+package com.rakestone.engine.state;
+
+/** Computes the heap of the tables that only {@code session detach} fills. No capacity bounds them. */
+public final class DetachedHeapEstimate {
+    private DetachedHeapEstimate() {}
+
+    /** Includes {@code addedOrderCount} further orders, and the growth of each table by half. */
+    public static long computeBytes(State state, long addedOrderCount) {
+        boolean hasSequencedSession = state.sessions.streamIds().anyMatch(state.sessions::isSequenced);
+        // An order has a row for each of its unanswered replaces too.
+        long addedVersionCount = hasSequencedSession && addedOrderCount > 0 ? addedOrderCount + state.sentRequests.size() : 0;
+        long addedExposureCount = Math.min(addedOrderCount, 2L * state.positions.size() * state.sessions.streamIds().count());
+        long bytes = (state.detachedOutcomes.size() + addedOrderCount) * state.detachedOutcomes.getBytesPerRow()
+                + (state.carriedExposure.size() + addedExposureCount) * state.carriedExposure.getBytesPerRow()
+                + (state.detachedOrders.size() + addedVersionCount)
+                        * (state.detachedOrders.getBytesPerRow() + state.detachedOrders.instructions.getBytesPerRow());
+        return bytes * 3 / 2;
+    }
+}
