@@ -1,6 +1,5 @@
 package com.rakestone.engine;
 
-import com.rakestone.engine.state.DetachedHeapEstimate;
 import com.rakestone.engine.admin.AccountPage;
 import com.rakestone.engine.admin.ExposureScan;
 import com.rakestone.engine.admin.ListQueries;
@@ -22,6 +21,7 @@ import com.rakestone.engine.api.ResultData;
 import com.rakestone.engine.api.VenueQueue;
 import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.order.StateImages;
+import com.rakestone.engine.state.DetachedHeapEstimate;
 import com.rakestone.engine.state.EntryContext;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.HeapEstimate;
@@ -266,7 +266,9 @@ public final class Engine {
 
     /** Returns the most heap of the shed ranges and the detached orders, with one more detach if {@code includesOpenOrders}. */
     public long estimateExtraBytes(boolean includesOpenOrders) {
-        return estimateShedRangeBytes((int) state.strategies.streamIds().count()) + DetachedHeapEstimate.computeBytes(state, includesOpenOrders ? state.group.get(GroupTable.OPEN_ORDER_COUNT) : 0);
+        return estimateShedRangeBytes((int) state.strategies.streamIds().count())
+                + DetachedHeapEstimate.computeBytes(
+                        state, includesOpenOrders ? state.group.get(GroupTable.OPEN_ORDER_COUNT) : 0);
     }
 
     public ReferenceSnapshot copyReferenceData() {

@@ -44,6 +44,36 @@ class ArchiveSelectionTest {
     }
 
     @Test
+    void archivesAloneEndWithTheCurrentHistory() {
+        JournalScript lost = new JournalScript();
+        LongStream.range(0, 200).forEach(index -> lost.addCancel(7000 + index, 1));
+        archiveRange(lost, 1, 120);
+        archiveRange(lost, 121, lost.getLastIndex());
+        journal.wallClockNs += TimeUnit.MINUTES.toNanos(1);
+        LongStream.range(0, 20).forEach(index -> journal.addCancel(1000 + index, 1));
+        archiveRange(journal, 1, journal.getLastIndex());
+
+        assertThat(exportReplica(new ReplicaJournal(archives, archives)))
+                .isEqualTo(exportReplica(journal.writeReplica(1)));
+    }
+
+    @Test
+    void restoreOfANewerBackupDiscardsTheColdStartsHistory() {
+        JournalScript coldStart = new JournalScript();
+        coldStart.wallClockNs += TimeUnit.MINUTES.toNanos(1);
+        LongStream.range(0, 20).forEach(index -> coldStart.addCancel(7000 + index, 1));
+        archiveRange(coldStart, 1, coldStart.getLastIndex());
+        LongStream.range(0, 100).forEach(index -> journal.addCancel(1000 + index, 1));
+        long backupIndex = journal.getLastIndex();
+        archiveRange(journal, 1, backupIndex);
+        journal.startGeneration(1);
+        archiveRange(journal, backupIndex + 1, journal.getLastIndex());
+
+        assertThat(exportReplica(new ReplicaJournal(archives, archives)))
+                .isEqualTo(exportReplica(journal.writeReplica(1)));
+    }
+
+    @Test
     void currentArchivesReplaceLostOnesAfterTheSegmentsArePruned() {
         JournalScript lost = new JournalScript();
         LongStream.range(0, 50).forEach(index -> lost.addCancel(7000 + index, 1));

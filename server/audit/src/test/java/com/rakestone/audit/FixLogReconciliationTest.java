@@ -197,6 +197,23 @@ class FixLogReconciliationTest {
                 .containsExactly(Kind.REQUEST_REPEATED);
     }
 
+    @Test
+    void correctionDoesNotRedirectTheBustOfAnotherOrdersEqualExecutionId() {
+        venue.submitAcceptedOrder(4, 4);
+        venue.addExecution(LedgerRowType.FILLED, 2, 4, 4, FIRST_DAY);
+        venue.addExecution(LedgerRowType.BUSTED, 2, 1, 4, FIRST_DAY);
+        venue.addExecution(LedgerRowType.FILLED, 50, 1, 3, FIRST_DAY);
+        venue.addExecution(LedgerRowType.BUSTED, 2, 4, 4, FIRST_DAY);
+        String otherId = FixOrderId.format(FIRST_DAY, 1, 4);
+
+        assertThat(reconcileLog(
+                        FILL,
+                        formatReport(otherId, FILL_FIELDS),
+                        formatReport(ORDER_ID, "17=50|19=2|150=G|32=3|31=20"),
+                        formatReport(otherId, "17=B1|19=2|150=H")))
+                .isEmpty();
+    }
+
     private static String formatReport(String clOrdId, String fields) {
         return "8=FIX.4.4|9=0|35=8|56=FIRM|11=" + clOrdId + "|55=XYZ|54=1|" + fields + "|10=000|";
     }

@@ -1,6 +1,5 @@
 package com.rakestone.gateway;
 
-import java.util.Optional;
 import com.rakestone.admin.status.ReplicaStatus;
 import com.rakestone.config.Address;
 import com.rakestone.engine.api.CommandResult;
@@ -14,6 +13,7 @@ import com.rakestone.replication.CommandReply;
 import com.rakestone.replication.Replica;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;

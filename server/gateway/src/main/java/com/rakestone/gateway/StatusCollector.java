@@ -90,11 +90,17 @@ record StatusCollector(
 
     CompletableFuture<Optional<String>> findDetachShortage() {
         HeapBudget smallestHeap = heap.limitHeap(replica.getMinPeerHeapBytes());
-        return channels.engine().tasks.submitCall(() -> smallestHeap.findDetachShortage(engine, fixSessionIds.size(), sharingGroupCount));
+        return channels.engine()
+                .tasks
+                .submitCall(() -> smallestHeap.findDetachShortage(engine, fixSessionIds.size(), sharingGroupCount));
     }
 
     private EngineStatus readEngineStatus() {
-        return new EngineStatus(engine.getSummary(), engine.getActiveVersion(), engine.getCapacities(), engine.estimateExtraBytes(false));
+        return new EngineStatus(
+                engine.getSummary(),
+                engine.getActiveVersion(),
+                engine.getCapacities(),
+                engine.estimateExtraBytes(false));
     }
 
     private VenueStatus readVenueStatus() {
@@ -138,7 +144,8 @@ record StatusCollector(
                         engineStatus.capacities(),
                         engineStatus.summary().sessions().size(),
                         fixSessionIds.size(),
-                        sharingGroupCount, engineStatus.extraBytes())
+                        sharingGroupCount,
+                        engineStatus.extraBytes())
                 .ifPresent(alarms::add);
         if (storage.isDiskSpaceLow()) {
             alarms.add("disk space is low: " + storage.getFreeDiskBytes() + " bytes are free");

@@ -8,8 +8,11 @@ public final class DetachedHeapEstimate {
     public static long computeBytes(State state, long addedOrderCount) {
         boolean hasSequencedSession = state.sessions.streamIds().anyMatch(state.sessions::isSequenced);
         // An order has a row for each of its unanswered replaces too.
-        long addedVersionCount = hasSequencedSession && addedOrderCount > 0 ? addedOrderCount + state.sentRequests.size() : 0;
-        long addedExposureCount = Math.min(addedOrderCount, 2L * state.positions.size() * state.sessions.streamIds().count());
+        long addedVersionCount =
+                hasSequencedSession && addedOrderCount > 0 ? addedOrderCount + state.sentRequests.size() : 0;
+        long addedExposureCount = Math.min(
+                addedOrderCount,
+                2L * state.positions.size() * state.sessions.streamIds().count());
         long bytes = (state.detachedOutcomes.size() + addedOrderCount) * state.detachedOutcomes.getBytesPerRow()
                 + (state.carriedExposure.size() + addedExposureCount) * state.carriedExposure.getBytesPerRow()
                 + (state.detachedOrders.size() + addedVersionCount)

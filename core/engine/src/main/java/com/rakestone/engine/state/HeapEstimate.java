@@ -41,7 +41,11 @@ public final class HeapEstimate {
 
     /** Counts the configured strategies instead of the capacity, because each can add its ranges in a day. */
     public static long computeShedRangeBytes(int strategyCount) {
-        return (long) strategyCount * ShedRangeTable.MAX_RANGES_PER_STRATEGY * SAMPLE.shedRanges.getBytesPerRow() * 3 / 2;
+        return (long) strategyCount
+                * ShedRangeTable.MAX_RANGES_PER_STRATEGY
+                * SAMPLE.shedRanges.getBytesPerRow()
+                * 3
+                / 2;
     }
 
     /** Each position counts with a deficit: a holder, and an unconfirmed freeze and recall, for each group. */

@@ -1,8 +1,8 @@
 package com.rakestone.replication.election;
 
-import java.util.function.LongSupplier;
 import com.rakestone.replication.log.JournalEditor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.agrona.concurrent.EpochNanoClock;
 
 /**
@@ -68,7 +68,9 @@ final class ClockOffsetMeter {
     long getOffsetNs() {
         long offsetNs = Math.min(minimumNs, previousMinimumNs);
         boolean isKnown = sampledEpoch == appendedEpoch.getAsLong() && previousMinimumNs != Long.MAX_VALUE;
-        if (!isKnown && localBaseNs != UNKNOWN && Math.abs(wallClock.nanoTime() - localBaseTimeNs) <= MAX_CARRIED_AGE_NS) {
+        if (!isKnown
+                && localBaseNs != UNKNOWN
+                && Math.abs(wallClock.nanoTime() - localBaseTimeNs) <= MAX_CARRIED_AGE_NS) {
             offsetNs = localBaseNs - wallClockBaseNs.getAsLong();
             isKnown = true;
         }

@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Recognizes the archives of a history that was lost when a group started on old copies of its disks. Unlike a restore,
- * that changes neither epochs nor names. So of two files that disagree on an index, the one written first is lost.
+ * that changes neither epochs nor names. So of two files that disagree on an index, the one written first is lost,
+ * unless a restore has since returned to it.
  */
 final class DivergentArchives {
     /** Above the clock offset between two primaries, and below the duration of a cold start. */
@@ -24,12 +25,20 @@ final class DivergentArchives {
         if (!(unwrapSource(source) instanceof ArchiveSource archive)) {
             return false;
         }
+        boolean hasLaterGeneration = sources.get(sources.size() - 1).readGeneration() > archive.generation();
         for (BatchSource other : sources) {
             boolean isOfSameReplica = !(unwrapSource(other) instanceof ArchiveSource otherArchive)
                     || otherArchive.disk().equals(archive.disk());
-            BatchStamp currentStamp = isOfSameReplica && !other.equals(source) ? findNewerBatch(source, other) : null;
-            if (currentStamp != null) {
+            if (!isOfSameReplica || other.equals(source)) {
+                continue;
+            }
+            BatchStamp currentStamp = findNewerBatch(source, other);
+            if (currentStamp != null && !postdatesBackup(other, currentStamp, sources)) {
                 currentStamps.add(currentStamp);
+                return true;
+            }
+            BatchStamp ownStamp = hasLaterGeneration ? findNewerBatch(other, source) : null;
+            if (ownStamp != null && postdatesBackup(source, ownStamp, sources)) {
                 return true;
             }
         }
@@ -38,6 +47,19 @@ final class DivergentArchives {
                 && currentStamps.stream()
                         .anyMatch(current -> first.firstIndex() > current.firstIndex()
                                 && first.wallClockNs() < current.wallClockNs() - CLOCK_TOLERANCE_NS);
+    }
+
+    /** A restore continues its backup's last batch, so an earlier index with a later time is of another history. */
+    private static boolean postdatesBackup(BatchSource source, BatchStamp stamp, List<BatchSource> sources) {
+        long backupIndex = sources.stream()
+                .filter(other -> other.readGeneration() > source.readGeneration())
+                .mapToLong(other -> other.getFirstIndex() - 1)
+                .min()
+                .orElse(0);
+        return sources.stream()
+                .filter(other -> other instanceof ArchiveSource && other.getLastIndex() == backupIndex)
+                .map(backup -> readStamp(backup, backupIndex))
+                .anyMatch(last -> last != null && stamp.wallClockNs() > last.wallClockNs() + CLOCK_TOLERANCE_NS);
     }
 
     static BatchSource unwrapSource(BatchSource source) {

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +56,13 @@ public final class OfflineJournalReader {
     public static JournalSummary readLastFile(Disk disk, List<Disk> archiveDisks) {
         OfflineJournalReader reader = new OfflineJournalReader(disk, archiveDisks, 1, batch -> true);
         List<BatchSource> sources = reader.listSources();
+        if (sources.stream().noneMatch(source -> source instanceof SegmentSource)) {
+            // Only earlier archives show that the last ones are of a lost history.
+            List<BatchSource> allSources = List.copyOf(sources);
+            sources.removeAll(allSources.stream()
+                    .filter(source -> reader.divergentArchives.isLost(source, allSources))
+                    .toList());
+        }
         int startIndex = IntStream.range(0, sources.size())
                 .filter(index -> sources.get(index) instanceof SegmentSource)
                 .max()
@@ -64,6 +72,24 @@ public final class OfflineJournalReader {
             reader.readJournal(sources);
         }
         return reader.getSummary();
+    }
+
+    /** Throws {@link StorageException} if the directory's segments, or else its archives, name another group. */
+    public static void requireGroup(Disk disk, OptionalLong clusterId, int groupId) {
+        ArchiveOwner owner = ArchiveOwner.findInSegments(SegmentListing.read(disk));
+        List<ArchiveSource> archives = owner == null ? ArchiveSource.listArchives(disk) : List.of();
+        if (!archives.isEmpty()) {
+            owner = ArchiveOwner.findInArchive(
+                    disk, archives.get(archives.size() - 1).name());
+        }
+        if (owner != null) {
+            ArchiveOwner expected = new ArchiveOwner(clusterId.orElse(owner.clusterId()), groupId);
+            if (!owner.equals(expected)) {
+                throw new StorageException(
+                        "%s belongs to %s; expected %s. Use a host of that group, or select this one with --group"
+                                .formatted(disk, owner, expected));
+            }
+        }
     }
 
     private void readJournal(List<BatchSource> sources) {

@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -50,7 +51,9 @@ final class FixLogReader {
 
     private final Set<Identity> seenFills = new HashSet<>();
     private final Set<Identity> seenBusts = new HashSet<>();
-    private final Map<Key, Key> corrections = new HashMap<>();
+
+    /** The next version of each execution, by its order's first ClOrdID, which is empty if the correction named none. */
+    private final Map<Key, Map<String, Key>> corrections = new HashMap<>();
 
     /** By the ClOrdID of each cancel and replace. */
     private final Map<String, String> firstClOrdIds = new HashMap<>();
@@ -131,8 +134,10 @@ final class FixLogReader {
         } else if (recordFill(message)) {
             Key key = readKey(message, EXEC_ID);
             Key reference = findLatestVersion(message);
-            if (!key.equals(reference) && !corrections.containsKey(key)) {
-                corrections.put(reference, key);
+            if (!key.equals(reference) && findNextVersion(key, message) == null) {
+                corrections
+                        .computeIfAbsent(reference, unused -> new LinkedHashMap<>())
+                        .put(getOrderName(message), key);
             }
             statement.addExecution(createExecution(message, true, reference, 0, 0));
             addFill(message);
@@ -151,10 +156,24 @@ final class FixLogReader {
         boolean hasOwnId = message.getText(MSG_TYPE).equals("AE")
                 && message.getText(EXEC_REF_ID).isEmpty();
         Key reference = readKey(message, hasOwnId ? EXEC_ID : EXEC_REF_ID);
-        while (corrections.containsKey(reference)) {
-            reference = corrections.get(reference);
+        Set<Key> versions = new HashSet<>();
+        for (Key next = reference; next != null && versions.add(next); next = findNextVersion(next, message)) {
+            reference = next;
         }
         return reference;
+    }
+
+    private @Nullable Key findNextVersion(Key key, FixLogMessage message) {
+        Map<String, Key> versionsByOrder = corrections.getOrDefault(key, Map.of());
+        String order = getOrderName(message);
+        return order.isEmpty()
+                ? versionsByOrder.values().stream().findFirst().orElse(null)
+                : versionsByOrder.getOrDefault(order, versionsByOrder.get(""));
+    }
+
+    private String getOrderName(FixLogMessage message) {
+        OrderKey order = findOrder(message);
+        return order == null || order.isGatewayCancel() ? "" : getFirstClOrdId(message);
     }
 
     private boolean recordFill(FixLogMessage message) {

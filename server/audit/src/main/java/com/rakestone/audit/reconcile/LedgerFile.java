@@ -26,4 +26,14 @@ public record LedgerFile(String venue, Path path, long length, boolean isFix) {
             throw new UncheckedIOException("cannot read " + path, cause);
         }
     }
+
+    public boolean hasOrderOfDay(int tradingDay) {
+        try (LedgerReader reader = LedgerReader.open(path)) {
+            LedgerRow row = reader.readRow();
+            while (row != null && (row.getTradingDay() != tradingDay || row.getOrderId() == 0)) {
+                row = reader.readRow();
+            }
+            return row != null;
+        }
+    }
 }

@@ -27,6 +27,7 @@ final class StatementReconciler {
     private final ExecutionStatement statement;
     private final Reconciliation result;
     private final Map<Long, List<Integer>> indexesByExecutionId = new HashMap<>();
+    private final Map<OrderKey, List<Integer>> indexesByOrder = new HashMap<>();
     private final BitSet matchedIndexes = new BitSet();
     private final int selectedDay;
     private final OrderReconciler orders;
@@ -47,6 +48,10 @@ final class StatementReconciler {
             indexesByExecutionId
                     .computeIfAbsent(statement.executions.get(index).executionId(), id -> new ArrayList<>(1))
                     .add(index);
+            OrderKey order = statement.executions.get(index).order();
+            if (order != null) {
+                indexesByOrder.computeIfAbsent(order, key -> new ArrayList<>(1)).add(index);
+            }
         }
     }
 
@@ -93,7 +98,7 @@ final class StatementReconciler {
         String symbol = report.getSymbol(replay.getReferenceData().symbols());
         String venueSymbol = statement.venueSymbols.getOrDefault(symbol, symbol);
         // An ID can recur on another day, in another session and on the other side of the trade.
-        int index = indexesByExecutionId.getOrDefault(report.executionId, List.of()).stream()
+        int index = listCandidates(report, isSelected).stream()
                 .filter(candidate ->
                         !matchedIndexes.get(candidate) && isCandidate(getExecution(candidate), report, isSelected))
                 .min(Comparator.comparingInt(
@@ -120,6 +125,25 @@ final class StatementReconciler {
                     replay,
                     getExecution(index).location() + ": " + differences.takeDescription());
         }
+    }
+
+    /** Prefers the rows of the report's order, because every order can have the same execution IDs. */
+    private List<Integer> listCandidates(VenueReport report, boolean isSelected) {
+        List<Integer> indexes = indexesByExecutionId.getOrDefault(report.executionId, List.of());
+        if (indexes.size() <= 2) {
+            return indexes;
+        }
+        List<Integer> ownIndexes = Stream.of(report.orderId, report.clientOrderId)
+                .distinct()
+                .flatMap(id ->
+                        indexesByOrder
+                                .getOrDefault(new OrderKey(report.tradingDay, report.strategyId, id), List.of())
+                                .stream())
+                .filter(index -> getExecution(index).executionId() == report.executionId
+                        && !matchedIndexes.get(index)
+                        && isCandidate(getExecution(index), report, isSelected))
+                .toList();
+        return ownIndexes.isEmpty() ? indexes : ownIndexes;
     }
 
     private void reportUnmatchedExecution(VenueExecution execution) {

@@ -1,5 +1,6 @@
 package com.rakestone.audit.replay;
 
+import com.rakestone.config.InvalidInputException;
 import com.rakestone.engine.Engine;
 import com.rakestone.engine.table.SnapshotCursor;
 import com.rakestone.storage.disk.Disk;
@@ -12,6 +13,8 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -54,19 +57,34 @@ record Checkpoints(Disk disk, GroupJournal journal, Supplier<Engine> idleEngines
 
     /** Loads the latest checkpoint that is not after {@code tradingDay}, if there is one. */
     void loadLatest(Engine engine, int tradingDay) {
-        disk.list(getPrefix()).stream()
+        List<String> names = disk.list(getPrefix()).stream()
                 .filter(name -> name.endsWith(".bin") && name.compareTo(getFileName(tradingDay, 0)) <= 0)
                 .sorted(Comparator.reverseOrder())
-                .filter(name -> journal.getGeneration() == 0 || !isOfLostHistory(name))
-                .findFirst()
-                .ifPresent(name -> {
-                    if (!loadFile(engine, name)) {
-                        throw createLoadError(
-                                name,
-                                new IOException("it does not match index " + engine.getAppliedIndex() + " of "
-                                        + journal.describeJournal()));
-                    }
-                });
+                .toList();
+        InvalidInputException firstGap = null;
+        for (String name : names) {
+            try {
+                if (journal.getGeneration() == 0 || !isOfLostHistory(name)) {
+                    loadMatchingFile(engine, name);
+                    return;
+                }
+            } catch (InvalidInputException gap) {
+                // A mistyped date's checkpoint is older than those of earlier dates, whose archives may remain.
+                firstGap = Objects.requireNonNullElse(firstGap, gap);
+            }
+        }
+        if (firstGap != null) {
+            throw firstGap;
+        }
+    }
+
+    private void loadMatchingFile(Engine engine, String name) {
+        if (!loadFile(engine, name)) {
+            throw createLoadError(
+                    name,
+                    new IOException("it does not match index " + engine.getAppliedIndex() + " of "
+                            + journal.describeJournal()));
+        }
     }
 
     private boolean isOfLostHistory(String name) {

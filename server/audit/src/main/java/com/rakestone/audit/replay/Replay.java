@@ -40,6 +40,7 @@ public final class Replay implements AutoCloseable {
     private int tradingDay;
     private @Nullable ReplayListener runListener;
     private boolean hasSelectedDay;
+    private boolean hasEarlierDay;
     private boolean isPastSelectedDay;
     private boolean isStopped;
 
@@ -91,7 +92,7 @@ public final class Replay implements AutoCloseable {
         });
         beginDay(listener);
         journal.readBatches(index + 1, batch -> applyBatch(batch, listener));
-        if (!hasSelectedDay) {
+        if (!hasSelectedDay && (hasEarlierDay || !options.progress().acceptLaterJournal(journal))) {
             throw new InvalidInputException(journal.describeJournal() + " has no trading day " + options.tradingDay()
                     + "; it reached trading day " + tradingDay);
         }
@@ -202,5 +203,6 @@ public final class Replay implements AutoCloseable {
         output.hasOutcome = false;
         output.listener = isCurrentDaySelected() || (listener.receivesOtherDays() && !isStopped) ? listener : null;
         hasSelectedDay |= isCurrentDaySelected();
+        hasEarlierDay |= tradingDay != 0 && tradingDay < options.tradingDay();
     }
 }

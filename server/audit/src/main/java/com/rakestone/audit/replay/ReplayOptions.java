@@ -24,5 +24,10 @@ public record ReplayOptions(
 
         /** {@code isDayComplete} is false if the journal ends before the close of the selected or last trading day. */
         default void onEnd(GroupJournal journal, boolean isDayComplete) {}
+
+        /** Returns whether the selected day may precede every day of {@code journal}, as in a group that was added later. */
+        default boolean acceptLaterJournal(GroupJournal journal) {
+            return false;
+        }
     }
 }

@@ -8,6 +8,7 @@ import com.rakestone.config.GroupConfiguration;
 import com.rakestone.config.InvalidInputException;
 import com.rakestone.storage.disk.Disk;
 import com.rakestone.storage.disk.FileSystemDisk;
+import com.rakestone.storage.journal.OfflineJournalReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -49,8 +51,30 @@ public final class DataOptions {
 
     public Disk openDataDisk() {
         rejectIgnoredOptions();
-        return new FileSystemDisk(
-                dataDirectory == null ? getGroup().getReplica(getReplicaId()).dataDirectory() : dataDirectory);
+        if (dataDirectory == null) {
+            return openReplicaDirectory(
+                    getGroup(), getGroup().getReplica(getReplicaId()).dataDirectory());
+        }
+        Disk disk = new FileSystemDisk(dataDirectory);
+        groupOption
+                .findGroupId()
+                .ifPresent(groupId -> OfflineJournalReader.requireGroup(disk, OptionalLong.empty(), groupId));
+        return disk;
+    }
+
+    /** Replicas of different groups can have the same path on their hosts. */
+    private Disk openReplicaDirectory(GroupConfiguration group, Path directory) {
+        Disk disk = new FileSystemDisk(directory);
+        OfflineJournalReader.requireGroup(
+                disk, OptionalLong.of(configuration.get().clusterId()), group.id());
+        return disk;
+    }
+
+    /** Returns how many journals {@link #openJournals} returns. */
+    int countJournals() {
+        return dataDirectory != null
+                ? 1
+                : groupOption.selectGroups(configuration.get()).size();
     }
 
     public Disk openArchiveDisk() {
@@ -91,7 +115,7 @@ public final class DataOptions {
         });
         List<ReplicaJournal> replicas = new ArrayList<>();
         archivesByDirectory.forEach((directory, archives) -> {
-            Disk disk = new FileSystemDisk(directory);
+            Disk disk = openReplicaDirectory(group, directory);
             replicas.add(new ReplicaJournal(disk, archives.isEmpty() ? List.of(disk) : archives));
         });
         return new GroupJournal(group.id(), replicas);

@@ -13,6 +13,7 @@ import com.rakestone.cli.Table;
 import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.config.InvalidInputException;
 import com.rakestone.config.SessionConfiguration;
+import com.rakestone.protocol.TradingDays;
 import com.rakestone.venue.ledger.LedgerReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -90,7 +91,11 @@ public final class ReconcileCommand extends ReplayCommand {
         Reconciliation result =
                 Reconciliation.run(journals, ledgers, allStatements, options, this::isVenueSelected, hasAllGroups);
         for (LedgerFile ledger : ledgers) {
-            if (requiredPaths.contains(ledger.path())) {
+            boolean isRequested = tradingDay == TradingDays.ALL || !ledgerPaths.isEmpty() || !venueNames.isEmpty();
+            // A venue that was added later has neither a session nor a row on the selected day.
+            if (requiredPaths.contains(ledger.path())
+                    && !hasSession(result, ledger.venue())
+                    && (isRequested || ledger.hasOrderOfDay(tradingDay))) {
                 requireSession(result, ledger.venue(), ledger.path().toString());
             }
         }
@@ -107,8 +112,12 @@ public final class ReconcileCommand extends ReplayCommand {
         return venueNames.isEmpty() || venueNames.contains(venue);
     }
 
+    private static boolean hasSession(Reconciliation result, String venue) {
+        return result.getSessions().stream().anyMatch(session -> session.venue().equals(venue));
+    }
+
     private static void requireSession(Reconciliation result, String venue, String source) {
-        if (result.getSessions().stream().noneMatch(session -> session.venue().equals(venue))) {
+        if (!hasSession(result, venue)) {
             throw new InvalidInputException(source + ": the journal has no session at venue " + venue);
         }
     }

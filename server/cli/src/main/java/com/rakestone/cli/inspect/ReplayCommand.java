@@ -16,9 +16,11 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -52,6 +54,7 @@ abstract class ReplayCommand extends ReportingCommand implements ReplayOptions.P
     Path temporaryDirectory = Path.of(System.getProperty("java.io.tmpdir"));
 
     private final Map<GroupJournal, Boolean> dayCompletions = new HashMap<>();
+    private final Set<GroupJournal> laterJournals = new HashSet<>();
     private long lastProgressNs = System.nanoTime();
 
     /** Adds the results to {@code report} and returns the exit code. */
@@ -100,6 +103,12 @@ abstract class ReplayCommand extends ReportingCommand implements ReplayOptions.P
         } catch (IOException cause) {
             throw new UncheckedIOException("cannot create a directory in --temp-dir " + temporaryDirectory, cause);
         }
+    }
+
+    @Override
+    public final boolean acceptLaterJournal(GroupJournal journal) {
+        laterJournals.add(journal);
+        return laterJournals.size() < data.countJournals();
     }
 
     @Override

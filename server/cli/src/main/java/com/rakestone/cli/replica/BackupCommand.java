@@ -17,11 +17,13 @@ import com.rakestone.eventstore.EventStoreOptions;
 import com.rakestone.gateway.Backup;
 import com.rakestone.storage.disk.Disk;
 import com.rakestone.storage.disk.FileSystemDisk;
+import com.rakestone.storage.journal.OfflineJournalReader;
 import com.rakestone.storage.snapshot.Snapshot;
 import com.rakestone.supervisor.Polling;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import picocli.CommandLine;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -49,6 +51,8 @@ public final class BackupCommand extends ChangeCommand {
         Path dataDirectory =
                 group.getReplica(GroupConfiguration.checkReplicaId(replicaId)).dataDirectory();
         Disk dataDisk = new FileSystemDisk(dataDirectory);
+        OfflineJournalReader.requireGroup(
+                dataDisk, OptionalLong.of(configuration.get().clusterId()), group.id());
         OutputFiles.requireEmptyDirectory(outputDirectory);
         AdminRequest request = new AdminRequest.Execute(createOrigin(report), new Command.TakeSnapshot());
         GroupResult result = session.client()

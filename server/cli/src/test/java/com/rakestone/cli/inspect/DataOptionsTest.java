@@ -1,6 +1,7 @@
 package com.rakestone.cli.inspect;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.rakestone.audit.replay.GroupJournal;
 import com.rakestone.storage.ReplicaIdentity;
@@ -18,6 +19,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.agrona.concurrent.CachedNanoClock;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -85,6 +87,18 @@ class DataOptionsTest {
 
         assertThat(journal.getLastIndex()).isEqualTo(1);
         assertThat(journal.isCommitted()).isFalse();
+    }
+
+    @Test
+    void directoryOfAnotherGroupIsRefused() throws Exception {
+        Storage.format(
+                FileSystemDisk.create(directory.resolve("data")), new ReplicaIdentity(1, 2, 0), StorageOptions.small());
+        Path file = Files.writeString(directory.resolve("cluster.toml"), CONFIGURATION);
+        DataOptions options =
+                CommandLine.populateCommand(new DataOptions(), "--config", file.toString(), "--replica=0");
+
+        assertThatThrownBy(options::openJournals).hasMessageContaining("group 2; expected");
+        assertThatThrownBy(options::openDataDisk).hasMessageContaining("group 2; expected");
     }
 
     private static void archiveOneEntry(Disk archives) throws Exception {

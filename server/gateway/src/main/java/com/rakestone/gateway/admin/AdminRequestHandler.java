@@ -1,6 +1,5 @@
 package com.rakestone.gateway.admin;
 
-import com.rakestone.engine.Engine;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.rakestone.admin.AdminReply;
@@ -11,6 +10,7 @@ import com.rakestone.admin.Outcome;
 import com.rakestone.admin.status.ReplicaStatus;
 import com.rakestone.config.VenueProtocolName;
 import com.rakestone.engine.CommandEncoder;
+import com.rakestone.engine.Engine;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.KeyIdentity;
 import com.rakestone.engine.api.Topology;
@@ -194,7 +194,7 @@ final class AdminRequestHandler {
                 topology.sessions().size(),
                 countFixSessions(topology),
                 HeapBudget.countSharingGroups(topology),
- Engine.estimateShedRangeBytes(topology.strategies().size()));
+                Engine.estimateShedRangeBytes(topology.strategies().size()));
     }
 
     private static int countFixSessions(Topology topology) {

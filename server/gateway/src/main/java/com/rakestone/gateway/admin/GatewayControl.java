@@ -1,6 +1,5 @@
 package com.rakestone.gateway.admin;
 
-import java.util.Optional;
 import com.rakestone.admin.status.ReplicaStatus;
 import com.rakestone.config.Address;
 import com.rakestone.engine.api.CommandResult;
@@ -8,6 +7,7 @@ import com.rakestone.engine.api.ReferenceSnapshot;
 import com.rakestone.gateway.recovery.Finding;
 import com.rakestone.replication.CommandReply;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 

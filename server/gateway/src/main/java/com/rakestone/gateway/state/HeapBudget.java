@@ -44,16 +44,23 @@ public record HeapBudget(Capacities preallocation, long maxHeapBytes) {
         int sessionCount = engine.getSummary().sessions().size();
         Capacities capacities = engine.getCapacities();
         // A heap that is too small already has an alarm, and must not also block the day's end.
-        return findShortage(capacities, sessionCount, fixSessionCount, sharingGroupCount).isPresent()
+        return findShortage(capacities, sessionCount, fixSessionCount, sharingGroupCount)
+                        .isPresent()
                 ? Optional.empty()
-                : findShortage(capacities, sessionCount, fixSessionCount, sharingGroupCount, engine.estimateExtraBytes(true))
-.map(shortage -> "with the open orders detached, " + shortage);
+                : findShortage(
+                                capacities,
+                                sessionCount,
+                                fixSessionCount,
+                                sharingGroupCount,
+                                engine.estimateExtraBytes(true))
+                        .map(shortage -> "with the open orders detached, " + shortage);
     }
 
     /** As above, beside {@code extraBytes} for detached orders or shed ranges, which no capacity bounds. */
     public Optional<String> findShortage(
             Capacities capacities, int sessionCount, int fixSessionCount, int sharingGroupCount, long extraBytes) {
-        long requiredBytes = RESERVED_BYTES + extraBytes
+        long requiredBytes = RESERVED_BYTES
+                + extraBytes
                 + Engine.estimatePeakHeapBytes(
                         preallocation, capacities, sessionCount, fixSessionCount, sharingGroupCount);
         if (requiredBytes <= maxHeapBytes) {

@@ -1,11 +1,11 @@
 package com.rakestone.gateway.admin;
 
-import com.rakestone.engine.state.HeapEstimate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.engine.api.Capacities;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.state.DetachedHeapEstimate;
+import com.rakestone.engine.state.HeapEstimate;
 import com.rakestone.engine.state.State;
 import com.rakestone.gateway.state.HeapBudget;
 import com.rakestone.protocol.sbe.Role;
@@ -19,9 +19,12 @@ class DetachHeapTest {
     void shedRangesOfEveryStrategyCount() {
         HeapBudget budget = new HeapBudget(Capacities.DEFAULTS, 1664L << 20);
 
-        assertThat(budget.findShortage(Capacities.DEFAULTS, 40, 40, 0, HeapEstimate.computeShedRangeBytes(60))).isEmpty();
-        assertThat(budget.findShortage(Capacities.DEFAULTS, 4, 0, 0, HeapEstimate.computeShedRangeBytes(2000))).isEmpty();
-        assertThat(budget.findShortage(Capacities.DEFAULTS, 4, 0, 0, HeapEstimate.computeShedRangeBytes(4096))).isPresent();
+        assertThat(budget.findShortage(Capacities.DEFAULTS, 40, 40, 0, HeapEstimate.computeShedRangeBytes(60)))
+                .isEmpty();
+        assertThat(budget.findShortage(Capacities.DEFAULTS, 4, 0, 0, HeapEstimate.computeShedRangeBytes(2000)))
+                .isEmpty();
+        assertThat(budget.findShortage(Capacities.DEFAULTS, 4, 0, 0, HeapEstimate.computeShedRangeBytes(4096)))
+                .isPresent();
     }
 
     @Test
@@ -34,7 +37,9 @@ class DetachHeapTest {
         fixture.becomePrimary(3);
         fixture.gateway.detachShortage = shortage;
 
-        assertThat(fixture.connect(Role.ADMIN_OPERATE).executeCommand(new Command.DetachSessions(1)).message())
+        assertThat(fixture.connect(Role.ADMIN_OPERATE)
+                        .executeCommand(new Command.DetachSessions(1))
+                        .message())
                 .contains("the capacities need");
         assertThat(budget.findShortage(Capacities.DEFAULTS, 4, 0, 0, DetachedHeapEstimate.computeBytes(state, 500_000)))
                 .isEmpty();
