@@ -30,9 +30,9 @@ public record EventStoreOptions(
         requireAtLeast("memtableSlotCount", memtableSlotCount, 4);
     }
 
-    /** Returns the production sizes, which take 189 MiB of heap. */
+    /** Returns the production sizes, which take 177 MiB of heap. */
     public static EventStoreOptions defaults() {
-        return new EventStoreOptions(4096, 65_536, 64, 8192, 4096, 1 << 21);
+        return new EventStoreOptions(4096, 65_536, 64, 8192, 1024, 1 << 21);
     }
 
     /** Returns sizes at which a few hundred events reach every code path. They need sectors of at most 256 bytes. */

@@ -36,7 +36,7 @@ public final class HeapEstimate {
         }
         return totalSize
                 + addAllocations(largestSize, capacities, sharingGroupCount)
-                + computeSessionLayerSize(sequencedSessionCount) * 3 / 2;
+                + computeSessionLayerSize(sequencedSessionCount);
     }
 
     /** Counts the configured strategies instead of the capacity, because each can add its ranges in a day. */
@@ -63,14 +63,15 @@ public final class HeapEstimate {
             return 0;
         }
         long slotCount = (long) sequencedSessionCount * OutboundSlotTable.MAX_UNCONFIRMED_COUNT;
-        return RecentExecutionTable.MAX_ROW_COUNT * SAMPLE.recentExecutions.getBytesPerRow()
+        long evictingSize = RecentExecutionTable.MAX_ROW_COUNT * SAMPLE.recentExecutions.getBytesPerRow()
                 + OrderIdentityTable.MAX_ROW_COUNT
                         * (SAMPLE.orderIdentities.getBytesPerRow()
                                 + SAMPLE.orderIdentities.instructions.getBytesPerRow())
-                + SessionAccountTable.MAX_ROW_COUNT * SAMPLE.sessionAccounts.getBytesPerRow()
-                + HeldExecutionTable.MAX_ROW_COUNT * SAMPLE.heldExecutions.getBytesPerRow()
+                + SessionAccountTable.MAX_ROW_COUNT * SAMPLE.sessionAccounts.getBytesPerRow();
+        long growingSize = HeldExecutionTable.MAX_ROW_COUNT * SAMPLE.heldExecutions.getBytesPerRow()
                 + slotCount * SAMPLE.outboundSlots.getBytesPerRow()
                 + (slotCount + SentRequestTable.MAX_SIZE_FOR_ABSENT_ORDERS) * SAMPLE.sentRequests.getBytesPerRow();
+        return evictingSize + growingSize * 3 / 2;
     }
 
     /** Cancels are accepted beyond the session's limit. An order has at most one, its NEW request and its replaces. */

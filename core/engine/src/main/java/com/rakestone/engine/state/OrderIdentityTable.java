@@ -43,6 +43,7 @@ public final class OrderIdentityTable extends EvictingTable {
     OrderIdentityTable(State state) {
         super(LAYOUT, MAX_ROW_COUNT, state.group, GroupTable.LAST_EVICTED_IDENTITY);
         this.state = state;
+        instructions.limitGrowth(MAX_ROW_COUNT);
     }
 
     public int findId(int strategyId, int tradingDay, long clientOrderId) {

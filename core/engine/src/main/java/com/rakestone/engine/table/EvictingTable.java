@@ -12,6 +12,7 @@ public class EvictingTable extends KeyedTable {
         this.maxRowCount = maxRowCount;
         this.cursorTable = cursorTable;
         this.lastEvictedRow = lastEvictedRow;
+        limitGrowth(maxRowCount);
     }
 
     public final boolean hasEvictedRows() {

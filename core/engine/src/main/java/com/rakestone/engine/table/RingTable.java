@@ -15,6 +15,7 @@ public class RingTable extends RowTable {
     public RingTable(RowLayout layout, int capacity) {
         super(new TableLayout(layout, HEADER), 1);
         this.capacity = capacity;
+        limitGrowth(capacity);
         ensureRow(HEADER_ROW);
     }
 

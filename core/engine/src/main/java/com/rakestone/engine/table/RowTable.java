@@ -44,6 +44,7 @@ public class RowTable {
     private long digest;
     private int capacity;
     private int rowLimit;
+    private int maxRow;
 
     /** The rows that the snapshot in progress has already written. */
     private long[] preservedRowBits;
@@ -176,6 +177,11 @@ public class RowTable {
         return (long) stride * Long.BYTES;
     }
 
+    /** Makes the table allocate no row above {@code maxRow}, unless such a row is used. */
+    public final void limitGrowth(int maxRow) {
+        this.maxRow = maxRow;
+    }
+
     /** Makes {@code row} addressable. */
     public final void ensureRow(int row) {
         if (row >= rowLimit) {
@@ -294,7 +300,7 @@ public class RowTable {
 
     private void raiseRowLimit(int row) {
         if (row >= getCapacity()) {
-            capacity = row + row / 2 + 1;
+            capacity = Math.min(row + row / 2, row <= maxRow ? maxRow : Integer.MAX_VALUE) + 1;
             words = Arrays.copyOf(words, computeArrayLength());
             rebuildIndexes();
         }

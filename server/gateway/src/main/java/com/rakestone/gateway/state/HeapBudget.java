@@ -13,8 +13,8 @@ import java.util.Optional;
 public record HeapBudget(Capacities preallocation, long maxHeapBytes) {
     private static final long MIB = 1 << 20;
 
-    /** Everything but the engine: the event store's 189 MiB, queues, and free space for the collector. */
-    private static final long RESERVED_BYTES = 320 * MIB;
+    /** Everything but the engine: the event store's 177 MiB, queues, and free space for the collector. */
+    private static final long RESERVED_BYTES = 308 * MIB;
 
     /** For gateways that share a JVM and stay far below their capacities, such as simulated ones. */
     public static final HeapBudget UNCHECKED = new HeapBudget(Capacities.MINIMAL, Long.MAX_VALUE);

@@ -30,6 +30,16 @@ class HeapBudgetTest {
         assertThat(budget.findShortage(Capacities.DEFAULTS, 100, 100, 0)).isPresent();
     }
 
+    /** Release 0.3.0 needs 400 MiB, and the upgrade checklist adds 20. */
+    @Test
+    void smallFixGroupFitsTheHeapOfTheUpgradeChecklist() {
+        Capacities capacities = new Capacities(
+                100_000, 100_000, 64, 1024, 64, 10_000, 200_000, Capacities.DEFAULTS.maxUnansweredRequests(), 500);
+
+        assertThat(new HeapBudget(capacities, 420L << 20).findShortage(capacities, 3, 3, 0))
+                .isEmpty();
+    }
+
     @Test
     void sharedAccountsFitTheDefaultHeapOnlyWithTheDefaultPositions() {
         Capacities manyPositions = new Capacities(64, 64, 4, 4, 4, 4_000_000, 64, 16, 500);
