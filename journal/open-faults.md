@@ -95,6 +95,9 @@ All are from builds up to 0.3.0, at up to 200,000 requests/s. None lost or repea
 
 - Random FIX seeds have no lost ledger. The simulator runs without TLS.
 - The [procedure runs](../testing/simulation/README.md#procedure-runs) avoid the known issues, have only crashes and connection resets as faults, and do not use the history checker.
-- The checker keeps the lower band and rate, and omits a detached venue's orders.
-- The checkers exempt FIX sessions for 6 s after a broken path or a power loss, and the simulator exempts its random fault phase from the one-second limit.
+- The history checker keeps the lower band and rate, omits a detached venue's orders until the next day, and skips the open notional after a position load.
+  The comparison with the venues' books covers quantities and filled notional there, but no limit. It skips the filled notional after a lost ledger.
+- The checkers exempt FIX arrivals for 6 s after a broken path, a power loss or a stall without the watchdog. `tools/quickfix-check` checks no wait.
+- The simulator applies the one-second limit to the faults of one replica, but not to a link delay, to slow disks on a whole group, or to its random fault phase.
+- No random run has a `force-join`, an upgrade, a diverged replica or an exhausted capacity.
 - `FixAdapterTest` has no TLS case. `tools/multi-host-namespaces --promise-check` needs `--load-hosts 192.0.2.5`.

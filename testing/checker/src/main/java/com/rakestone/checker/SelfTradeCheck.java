@@ -1,5 +1,7 @@
 package com.rakestone.checker;
 
+import java.util.stream.IntStream;
+
 import com.rakestone.checker.result.Check;
 import com.rakestone.protocol.Prices;
 import com.rakestone.protocol.reference.LimitType;
@@ -16,7 +18,9 @@ import java.util.TreeMap;
 final class SelfTradeCheck {
     private record BookSide(int venueId, int symbolId, boolean isBuy) {}
 
-    private record Ack(int strategyId, Admission admission, BookSide otherSide, long price, boolean canRest) {}
+    private record Ack(int strategyId, Admission admission, BookSide otherSide, long price, boolean canRest, int earlierAdditionCount) {}
+
+    private record Addition(int strategyId, BookSide side, long price) {}
 
     private final RunContext run;
     private final String account;
@@ -27,8 +31,8 @@ final class SelfTradeCheck {
     /** Changes at one journal index have no known order, so its acks are checked after the last of them. */
     private final List<Ack> uncheckedAcks = new ArrayList<>();
 
-    /** The prices that acks at the current index have added. Each may have followed an order that cannot rest. */
-    private final Set<Map.Entry<BookSide, Long>> addedPrices = new HashSet<>();
+    /** The orders that acks at the current index have added. Only those of one strategy are in a known order. */
+    private final List<Addition> additions = new ArrayList<>();
 
     private long currentIndex;
 
@@ -48,7 +52,7 @@ final class SelfTradeCheck {
             currentIndex = change.orderingKey;
         }
         if (change.isAdmission() && change.newRestingPrice != change.oldRestingPrice) {
-            addedPrices.add(Map.entry(
+            additions.add(new Addition(strategyId,
                     new BookSide(change.venueId, change.symbolId, change.newRestingPrice > 0), change.newRestingPrice));
         }
         countOrder(change, change.oldRestingPrice, -1);
@@ -57,7 +61,7 @@ final class SelfTradeCheck {
                 && run.getLimits(account).isCertainlyEnabled(change.admission, LimitType.PREVENT_SELF_TRADES)) {
             BookSide otherSide = new BookSide(change.venueId, change.symbolId, change.requestedPrice < 0);
             uncheckedAcks.add(new Ack(
-                    strategyId, change.admission, otherSide, change.requestedPrice, change.newRestingPrice != 0));
+                    strategyId, change.admission, otherSide, change.requestedPrice, change.newRestingPrice != 0, additions.size()));
         }
     }
 
@@ -74,7 +78,7 @@ final class SelfTradeCheck {
             Long crossedPrice = getBook(ack.otherSide).ceilingKey(-ack.price);
             while (crossedPrice != null
                     && !ack.canRest
-                    && addedPrices.contains(Map.entry(ack.otherSide, crossedPrice))) {
+                    && countPossiblyLaterOrders(ack, crossedPrice) >= getBook(ack.otherSide).getOrDefault(crossedPrice, 0)) {
                 crossedPrice = getBook(ack.otherSide).higherKey(crossedPrice);
             }
             if (crossedPrice != null) {
@@ -87,7 +91,15 @@ final class SelfTradeCheck {
             }
         }
         uncheckedAcks.clear();
-        addedPrices.clear();
+        additions.clear();
+    }
+
+    private long countPossiblyLaterOrders(Ack ack, long price) {
+        return IntStream.range(0, additions.size())
+                .filter(index -> index >= ack.earlierAdditionCount || additions.get(index).strategyId != ack.strategyId)
+                .mapToObj(additions::get)
+                .filter(addition -> addition.side.equals(ack.otherSide) && addition.price == price)
+                .count();
     }
 
     private NavigableMap<Long, Integer> getBook(BookSide side) {

@@ -1,5 +1,8 @@
 package com.rakestone.checker;
 
+import com.rakestone.protocol.sbe.EventType;
+import com.rakestone.protocol.sbe.TimeInForce;
+
 import static com.rakestone.checker.HistoryRecorder.ACCOUNT;
 import static com.rakestone.checker.HistoryRecorder.START_TIME_NS;
 import static com.rakestone.checker.HistoryRecorder.SYMBOL;
@@ -101,6 +104,22 @@ class ExposureTest {
 
         history.completeRequest(history.sendNew(4, "ALPHA", Side.SELL, 100));
         assertThat(history.getFailedChecks()).containsExactly(Check.SELF_TRADE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void iocOrderAtTheIndexOfAnOwnDayOrderCrossesItOnlyIfItFollows(boolean isIocFirst) {
+        history.limits = new LimitTable(
+                List.of(history.limits.accounts().get(0).withLimit(LimitType.PREVENT_SELF_TRADES, 1)), List.of());
+        TraceRow first = history.sendNew(1, "ALPHA", Side.BUY, 100);
+        TraceRow second = history.sendNew(2, "ALPHA", Side.SELL, 100);
+        (isIocFirst ? first : second).timeInForce = TimeInForce.IOC;
+        long journalIndex = history.receiveEvent(first, EventType.ACKED).event.journalIndex;
+        history.receiveEvent(second, EventType.ACKED).event.journalIndex = journalIndex;
+        history.recordArrival(first);
+        history.recordArrival(second);
+
+        assertThat(history.getFailedChecks().contains(Check.SELF_TRADE)).isEqualTo(!isIocFirst);
     }
 
     @Test

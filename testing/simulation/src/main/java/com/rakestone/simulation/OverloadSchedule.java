@@ -15,7 +15,7 @@ import java.util.stream.Stream;
 
 /** One strategy sends more than its share. Until faults start, that may delay neither its cancels nor other strategies. */
 final class OverloadSchedule implements ClusterListener {
-    /** The client's window and the gateway's backlog both hold this many, so no cancel waits in a socket. */
+    /** The client's window and the gateway's backlog both hold this many plain orders, so no cancel waits in a socket. */
     private static final int MAX_UNANSWERED_REQUESTS = 800;
 
     private static final int REQUESTS_PER_STEP = 2;
@@ -44,10 +44,15 @@ final class OverloadSchedule implements ClusterListener {
         cluster.runUntil(strategy::isIdle);
         setReplicationDelay(REPLICATION_ROUND_TRIP.dividedBy(2));
         cluster.addListener(this);
+        // An order with instructions takes a whole block of 256 bytes, and each of two stages has only 512 blocks.
+        boolean hasAmpleBacklog = !trader.hasInstructions() || cluster.getOptions().strategyStageCount == 1;
         for (TraceRow order : restingOrders) {
             long cancelId = trader.sendCancel(order).clientOrderId;
+            boolean followsRetry = hasUnansweredRetry(order);
             cluster.runFor(CANCEL_INTERVAL);
-            if (strategy.getLog().getEvents().stream().noneMatch(row -> row.event.clientOrderId == cancelId)) {
+            // A cancel keeps its position in the backlog if it names a waiting request.
+            boolean mustOvertake = hasAmpleBacklog && !followsRetry && !hasUnansweredRetry(order);
+            if (mustOvertake && strategy.getLog().getEvents().stream().noneMatch(row -> row.event.clientOrderId == cancelId)) {
                 throw new AssertionError("SLOW_CANCEL: cancel " + cancelId + " of " + strategy + " has no answer after "
                         + CANCEL_INTERVAL.toMillis() + " ms; "
                         + strategy.getLog().getUnansweredRequests().size() + " of "
@@ -77,6 +82,11 @@ final class OverloadSchedule implements ClusterListener {
             throw new AssertionError(
                     "STARVED_STRATEGY: during the flood of " + strategy + ", " + recipient + " received " + event);
         }
+    }
+
+    private boolean hasUnansweredRetry(TraceRow order) {
+        return strategy.getLog().getUnansweredRequests().stream()
+                .anyMatch(request -> request.clientOrderId == order.clientOrderId);
     }
 
     private void setReplicationDelay(Duration delay) {

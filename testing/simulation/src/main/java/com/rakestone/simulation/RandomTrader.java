@@ -34,7 +34,6 @@ final class RandomTrader implements ClusterListener {
     /** More than the state machine cancels in one step. */
     private static final int BULK_ORDER_COUNT = 6000;
 
-    /** An order at this price is not retried, because its cancel would wait for the retry. */
     private static final long RESTING_PRICE = ClusterOptions.REFERENCE_PRICE - 50 * ClusterOptions.TICK_SIZE;
 
     private static final int MAX_QUANTITY = 100;
@@ -110,10 +109,13 @@ final class RandomTrader implements ClusterListener {
     /** Must precede the first request. A client sheds orders only if its IDs are consecutive. */
     void prepareFlood() {
         hasConsecutiveIds = random.nextInt(3) != 0;
-        // The gateway's backlog is sized for a flood of orders without instructions.
-        hasInstructions = false;
+        hasInstructions = random.nextBoolean();
         strategy.setClientSettings(builder -> builder.maxPendingRequests(4096));
         strategy.restart();
+    }
+
+    boolean hasInstructions() {
+        return hasInstructions;
     }
 
     /** The requests after the first cancel-all arrive while its cancels are being queued. */
@@ -251,8 +253,7 @@ final class RandomTrader implements ClusterListener {
     }
 
     private TraceRow drawRetry(TraceRow original) {
-        if (original.price == RESTING_PRICE
-                || strategy.getLog().isDuplicated(original.clientOrderId)
+        if (strategy.getLog().isDuplicated(original.clientOrderId)
                 || strategy.getLog().getUnansweredRequests().stream()
                         .anyMatch(request -> request.clientOrderId == original.clientOrderId)) {
             return drawOrder();

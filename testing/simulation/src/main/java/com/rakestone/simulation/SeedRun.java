@@ -1,5 +1,7 @@
 package com.rakestone.simulation;
 
+import com.rakestone.simulation.invariant.BookCheck;
+
 import com.rakestone.config.Layout;
 import com.rakestone.config.VenueProtocolName;
 import com.rakestone.simulation.cluster.ClusterListener;
@@ -40,6 +42,7 @@ public final class SeedRun implements ClusterListener {
     private final PathCounter paths = new PathCounter();
     private final RunHash hash;
     private final Invariants invariants;
+    private final BookCheck books;
     private final FaultInjector faults;
     private final RandomOperator operator;
     private final List<RandomTrader> traders = new ArrayList<>();
@@ -75,6 +78,7 @@ public final class SeedRun implements ClusterListener {
         random = cluster.getRandom();
         hash = new RunHash(cluster);
         invariants = new Invariants(cluster);
+        books = new BookCheck(cluster, invariants.getHistory());
         faults = new FaultInjector(cluster, name -> paths.countPath("fault", name));
         operator = new RandomOperator(
                 cluster,
@@ -82,7 +86,7 @@ public final class SeedRun implements ClusterListener {
                 faults,
                 account -> RandomOptions.drawLimitChange(random, account),
                 name -> paths.countPath("admin", name));
-        Stream.of(paths, hash, faults, this).forEach(cluster::addListener);
+        Stream.of(paths, hash, books, faults, this).forEach(cluster::addListener);
         cluster.getStrategies().forEach(this::onStrategyAdded);
         if (random.nextBoolean()) {
             RandomOptions.drawLatencies(cluster);
@@ -136,7 +140,7 @@ public final class SeedRun implements ClusterListener {
     private void runPhases() {
         if (hasRelaySchedule) {
             runRelaySchedule();
-        } else if (phaseCount == 1 && !hasBulkCancel && !hasOverload && random.nextInt(8) == 0) {
+        } else if (phaseCount == 1 && !hasBulkCancel && !hasOverload && random.nextInt(5) == 0) {
             runSingleFault();
         } else {
             for (int phaseIndex = 0; phaseIndex < phaseCount; phaseIndex++) {
@@ -149,21 +153,24 @@ public final class SeedRun implements ClusterListener {
         }
         requireProgress();
         operator.closeLastDay();
-        invariants.settleAndCheck();
+        settleAndCheck();
     }
 
-    /** The fault may delay or refuse orders for at most one second. */
+    /** One to three faults of one replica may delay or refuse orders for at most one second. */
     private void runSingleFault() {
-        paths.countPath("schedule", "SINGLE_FAULT");
+        int faultCount = random.nextBoolean() ? 1 : random.nextInt(2, 4);
+        paths.countPath("schedule", faultCount == 1 ? "SINGLE_FAULT" : "FAULTS_OF_ONE_REPLICA");
         cluster.runUntilSettled();
         Duration delay = Duration.ofMillis(random.nextInt(800));
         trafficEndTimeNs = cluster.getTimeNs()
                 + delay.plus(SINGLE_FAULT_DURATION).plusMillis(200).toNanos();
         cluster.runFor(delay);
-        faults.injectSingleFault(SINGLE_FAULT_DURATION);
-        invariants.getHistory().exemptFromWaitLimit(cluster.getTimeNs(), "the start of the fault");
+        if (faults.injectReplicaFaults(faultCount, SINGLE_FAULT_DURATION)) {
+            invariants.getHistory().exemptFixVenues(cluster.getTimeNs());
+        }
         cluster.runFor(SINGLE_FAULT_DURATION.plusMillis(200));
-        invariants.settleAndCheck();
+        settleAndCheck();
+        invariants.getHistory().checkOutcomeDelays();
     }
 
     private void runRelaySchedule() {
@@ -178,7 +185,7 @@ public final class SeedRun implements ClusterListener {
             schedules.stallPrimary();
         }
         cluster.runUntil(() -> cluster.getTimeNs() >= trafficEndTimeNs);
-        invariants.settleAndCheck();
+        settleAndCheck();
     }
 
     /** The bootstrap can be inside the faults. */
@@ -216,7 +223,7 @@ public final class SeedRun implements ClusterListener {
         if (phaseIndex == 0 && hasOverload) {
             drainEventBacklog(cluster.getStrategies().get(0), startTimeNs);
         }
-        invariants.settleAndCheck();
+        settleAndCheck();
     }
 
     /**
@@ -232,6 +239,11 @@ public final class SeedRun implements ClusterListener {
             cluster.runUntilSettled();
         } while (strategy.getLog().getEvents().size() - eventCount >= MIN_DRAINED_EVENT_COUNT);
         invariants.getHistory().exemptFromWaitLimit(strategy, phaseStartTimeNs, "the backlog of its flood");
+    }
+
+    private void settleAndCheck() {
+        invariants.settleAndCheck();
+        books.checkSettledState();
     }
 
     /** With ample limits and no halt, every strategy's next order to every venue must be acked. */

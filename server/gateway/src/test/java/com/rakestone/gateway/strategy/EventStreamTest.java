@@ -61,7 +61,8 @@ class EventStreamTest {
         fixture.requestsExecutionHistory = true;
         fixture.logOn(0);
         fixture.publishOutcomes(2);
-        fixture.runCycles(2_000);
+        // A read takes eight of the omitted events, and two cycles on the disk.
+        fixture.runCycles(5_000 / 8 * 2 + 100);
 
         assertReceivedRange(5_000, 5_002);
     }

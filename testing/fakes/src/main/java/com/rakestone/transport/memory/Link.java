@@ -17,6 +17,10 @@ public final class Link {
         this.isBlocked = isBlocked;
     }
 
+    public boolean isBlocked() {
+        return isBlocked;
+    }
+
     /** Sets the delay of bytes written from now on. */
     public void setDelayNs(long delayNs) {
         this.delayNs = delayNs;

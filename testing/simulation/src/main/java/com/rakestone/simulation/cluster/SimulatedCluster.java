@@ -278,7 +278,7 @@ public final class SimulatedCluster {
         return secret;
     }
 
-    int getTradingDay() {
+    public int getTradingDay() {
         return configurationsByDay.lastKey();
     }
 

@@ -60,7 +60,7 @@ enum DiskFault implements Fault {
 
     @Override
     public boolean isServicePromised() {
-        return this != SLOW_DISK && this != SLOW_DISKS_IN_GROUP;
+        return this != SLOW_DISKS_IN_GROUP;
     }
 
     private static @Nullable Runnable injectWriteFault(FaultTarget target, Runnable injection) {

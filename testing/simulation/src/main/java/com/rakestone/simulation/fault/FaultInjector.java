@@ -1,5 +1,7 @@
 package com.rakestone.simulation.fault;
 
+import java.util.Collections;
+
 import com.rakestone.config.Layout;
 import com.rakestone.protocol.sbe.VenueLogonAcceptedDecoder;
 import com.rakestone.protocol.sbe.VenueNewOrderDecoder;
@@ -36,9 +38,15 @@ public final class FaultInjector implements ClusterListener {
             .flatMap(Stream::of)
             .toList();
 
-    /** After any other fault, a FIX venue may keep the old connection's logon until its heartbeat timeout. */
-    private static final Set<Fault> FIX_SERVICE_FAULTS =
-            Set.of(ProcessFault.KILL, ProcessFault.CLEAN_STOP, ProcessFault.CLOCK_JUMP, NetworkFault.CONNECTION_RESET);
+    /** These can stop a primary without closing its connections. */
+    private static final Set<Fault> SILENT_FAULTS = Set.of(
+            ProcessFault.POWER_LOSS,
+            ProcessFault.PAUSE,
+            ProcessFault.THREAD_STALL,
+            DiskFault.TORN_WRITE,
+            DiskFault.BIT_FLIP,
+            DiskFault.WIPE,
+            DiskFault.ROLLBACK);
 
     private static final Logger LOG = LoggerFactory.getLogger(FaultInjector.class);
     private static final long MILLISECOND_NS = TimeUnit.MILLISECONDS.toNanos(1);
@@ -111,16 +119,31 @@ public final class FaultInjector implements ClusterListener {
         fencingTimeNs = random.nextBoolean() ? cluster.getTimeNs() + random.nextLong(duration.toNanos() / 2) : NEVER;
     }
 
-    /** Injects one fault during which service is promised, and repairs it after {@code duration}. */
-    public void injectSingleFault(Duration duration) {
-        Fault fault = Choices.pickElement(
-                random,
-                FAULTS.stream()
-                        .filter(candidate -> cluster.hasFixVenue()
-                                ? FIX_SERVICE_FAULTS.contains(candidate)
-                                : candidate.isServicePromised())
-                        .toList());
-        injectFault(fault, pickTarget(), cluster.getTimeNs() + duration.toNanos());
+    /**
+     * Injects {@code faultCount} faults of one replica, during which service is promised, and repairs them after
+     * {@code duration}. Returns whether a FIX venue may keep the primary's logon until its heartbeat timeout.
+     */
+    public boolean injectReplicaFaults(int faultCount, Duration duration) {
+        FaultTarget target = pickTarget();
+        List<Fault> candidates = new ArrayList<>(FAULTS.stream().filter(Fault::isServicePromised).toList());
+        if (faultCount > 1) {
+            candidates.remove(NetworkFault.VENUE_PARTITION_OF_EACH_REPLICA);
+        }
+        if (cluster.hasFixVenue() && model.allowsOverlappingCrashes()) {
+            candidates.addAll(Collections.nCopies(3, FixFault.FROZEN_PROCESS));
+        }
+        GatewayNode primary = target.getGroup().findPrimary().orElseThrow();
+        boolean isPrimarySilent = false;
+        for (int count = 0; count < faultCount; count++) {
+            Fault fault = Choices.pickElement(random, candidates);
+            injectFault(fault, target, cluster.getTimeNs() + duration.toNanos());
+            isPrimarySilent |= SILENT_FAULTS.contains(fault) && target.gateway().equals(primary);
+        }
+        return isPrimarySilent
+                || cluster.getVenues().stream()
+                        .filter(VenueNode::isFix)
+                        .anyMatch(venue -> cluster.getLink(primary, venue).isBlocked()
+                                || cluster.getLink(venue, primary).isBlocked());
     }
 
     /** Runs {@code action} after a random duration, and at the latest when the faults stop. */

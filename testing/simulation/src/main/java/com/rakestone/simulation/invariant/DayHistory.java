@@ -66,7 +66,7 @@ record DayHistory(
                 logs.stream().map(this::selectRequests).toList(),
                 logs.stream().map(this::selectEvents).toList(),
                 cluster.getVenues().stream()
-                        .map(venue -> resets.containsVenue(venue.getName())
+                        .map(venue -> resets.containsVenue(venue.getName(), tradingDay)
                                 ? RowSource.of(List.<VenueRow>of())
                                 : selectLedger(venue))
                         .toList(),
@@ -105,7 +105,7 @@ record DayHistory(
 
     private boolean isUntimed(Executions.Execution execution) {
         return (isLate(execution) && execution.tradingDay() <= tradingDay)
-                || (execution.tradingDay() == tradingDay && resets.containsVenue(execution.venue()));
+                || (execution.tradingDay() == tradingDay && resets.containsVenue(execution.venue(), tradingDay));
     }
 
     private List<OpeningPosition> listOpeningPositions() {
@@ -142,7 +142,7 @@ record DayHistory(
     private boolean isSelected(StrategyLog log, TraceRow request) {
         return request.action == Action.CANCEL_ALL
                 ? !log.isDiscarded(request.clientOrderId)
-                : !resets.containsVenue(request.venue);
+                : !resets.containsVenue(request.venue, tradingDay);
     }
 
     /** Each sequence falls by the number of omitted events before it, so a gap remains a gap. */

@@ -162,7 +162,7 @@ public final class HaltCheck implements Invariant {
                         "UNREQUESTED_CANCEL: an earlier cancel-all ended order " + order.request.clientOrderId);
             }
             if (order.isOpen()
-                    && !resets.containsVenue(order.request.venue)
+                    && !resets.containsVenue(order.request.venue, log.getTradingDay())
                     && (model.isFollowedByCancelAll(order) || isKilled(order, groupId))) {
                 throw new AssertionError("UNCANCELED_ORDER: order " + order.request.clientOrderId
                         + " is open after a kill or cancel-all, with the reports " + order.reports);

@@ -1,5 +1,8 @@
 package com.rakestone.simulation.invariant;
 
+import com.rakestone.protocol.reference.SymbolDefinition;
+import java.util.concurrent.TimeUnit;
+
 import com.rakestone.admin.GroupResult;
 import com.rakestone.checker.HistoryChecker;
 import com.rakestone.checker.history.EventRow;
@@ -35,11 +38,14 @@ import org.agrona.collections.Long2LongHashMap;
 
 /** Passes what the strategies and venues recorded in each trading day to the independent history checker. */
 public final class HistoryCheck implements Invariant {
+    private static final long FIX_LOGON_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
+
     private record Logon(Node strategy, int groupId, long epoch) {}
 
     private final SimulatedCluster cluster;
     private final Set<Logon> acceptedLogons = new HashSet<>();
     private final List<Exemption> exemptions = new ArrayList<>();
+    private final List<SymbolDefinition> raisedSymbols = new ArrayList<>();
     private final VenueResets resets;
     private final Executions executions;
     private final RiskChanges changes = new RiskChanges();
@@ -48,7 +54,6 @@ public final class HistoryCheck implements Invariant {
     private final Long2LongHashMap expectedIndexesByGroupId = new Long2LongHashMap(-1);
     private long expectationTimeNs;
     private List<ExposureAmounts> exposures = List.of();
-    private boolean hasRaisedValuation;
     private int lastCheckedDay;
     private long rowCount;
 
@@ -67,6 +72,29 @@ public final class HistoryCheck implements Invariant {
     /** As {@link #exemptFromWaitLimit(long, String)}, for one strategy. */
     public void exemptFromWaitLimit(StrategyNode strategy, long startTimeNs, String cause) {
         exemptions.add(new Exemption(startTimeNs, cluster.getTimeNs(), "", strategy.getStrategyId(), cause));
+    }
+
+    /** Exempts the requests for FIX venues until their heartbeat timeout. Their acks and denials must still be timely. */
+    public void exemptFixVenues(long startTimeNs) {
+        cluster.getVenues().stream()
+                .filter(VenueNode::isFix)
+                .forEach(venue -> exemptions.add(new Exemption(
+                        startTimeNs, startTimeNs + FIX_LOGON_TIMEOUT_NS, venue.getName(), "the venue's heartbeat timeout")));
+    }
+
+    /** Applies the wait limit to the ack or denial of every request so far, whatever is exempt. */
+    public void checkOutcomeDelays() {
+        for (StrategyNode strategy : cluster.getStrategies()) {
+            for (EventRow row : strategy.getLog().getEvents()) {
+                long sendTimeNs = strategy.getLog()
+                        .findRequest(row.event.clientOrderId)
+                        .map(request -> TimeUnit.MICROSECONDS.toNanos(request.timeUs))
+                        .orElse(row.receiveTimeNs);
+                if (row.event.isOutcome() && row.event.sequence != 0 && row.receiveTimeNs - sendTimeNs > Exemption.MAX_WAIT_NS) {
+                    throw new AssertionError("WAIT: " + strategy + " received " + row.event + " after " + (row.receiveTimeNs - sendTimeNs) / 1e6 + " ms");
+                }
+            }
+        }
     }
 
     /**
@@ -117,8 +145,12 @@ public final class HistoryCheck implements Invariant {
     }
 
     /** The gateways' notional amounts can then exceed those that the checker computes from the ledgers. */
-    public void recordRaisedValuation() {
-        hasRaisedValuation = true;
+    public void recordRaisedValuation(SymbolDefinition raisedSymbol) {
+        raisedSymbols.add(raisedSymbol);
+    }
+
+    List<SymbolDefinition> listRaisedSymbols() {
+        return raisedSymbols;
     }
 
     public ScopeLimitChanges getScopeLimits() {
@@ -194,10 +226,10 @@ public final class HistoryCheck implements Invariant {
         // An order that the history omits could have interrupted a run of identical ones.
         metadata.scopeLimitChanges(scopeLimits.listChanges(type -> switch (type) {
             case MAX_OPEN_NOTIONAL -> day.hasExactPositions();
-            case MAX_IDENTICAL_ORDERS -> resets.isEmpty();
+            case MAX_IDENTICAL_ORDERS -> resets.isEmpty(tradingDay);
             case MAX_ORDERS_PER_SECOND, MAX_DENIALS_PER_SECOND -> true;
         }));
-        if (tradingDay == lastCheckedDay && resets.isEmpty() && !hasRaisedValuation) {
+        if (tradingDay == lastCheckedDay && resets.isEmpty(tradingDay) && raisedSymbols.isEmpty()) {
             metadata.gatewayExposure(day.subtractLoads(exposures));
         }
         CheckResult result =

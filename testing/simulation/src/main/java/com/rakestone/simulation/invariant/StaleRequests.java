@@ -75,6 +75,7 @@ final class StaleRequests implements Invariant {
     private final Map<EpochId, Long> journaledOffsetsByEpoch = new HashMap<>();
     private final Map<String, Long> orderIdsByFixReplace = new HashMap<>();
     private final Batch sentBatch = new Batch();
+    private boolean hasClockOffset;
 
     StaleRequests(SimulatedCluster cluster, HaltCheck halts) {
         this.cluster = cluster;
@@ -123,10 +124,6 @@ final class StaleRequests implements Invariant {
             long targetId = frame.getFixOrderId(OrigClOrdID.FIELD).getClientOrderId();
             orderId = orderIdsByFixReplace.getOrDefault(frame.getFixField(OrigClOrdID.FIELD), targetId);
             orderIdsByFixReplace.put(frame.getFixField(ClOrdID.FIELD), orderId);
-            if (!sentVersionsByOrderId.containsKey(new RequestId(gateway.getGroupId(), id.getStrategyId(), orderId))) {
-                // No gateway has written the order, so the venue can only reject its replace.
-                return;
-            }
         }
         long sendingTimeNs = MILLISECONDS.toNanos(LocalDateTime.parse(frame.getFixField(SendingTime.FIELD), FIX_TIME)
                 .toInstant(ZoneOffset.UTC)
@@ -147,6 +144,7 @@ final class StaleRequests implements Invariant {
         Set<Version> sentVersions = sentVersionsByOrderId.computeIfAbsent(
                 new RequestId(id.groupId(), id.strategyId(), orderId), key -> new HashSet<>());
         sentVersions.add(version);
+        hasClockOffset |= gateway.getWallClockTimeNs() != cluster.getWallClockTimeNs();
         if (gateway.getPrimaryEpoch() == 0
                 || gateway.getEngine().getActiveVersion() < Versions.V3
                 || sentVersions.stream().anyMatch(earlier -> earlier.isReducedBy(version))) {
@@ -158,7 +156,9 @@ final class StaleRequests implements Invariant {
                         .mapToLong(LongSupplier::getAsLong)
                         .max()
                         .orElse(Long.MAX_VALUE);
-        if (delayNs > 0 && startTimeNs > elapsedTimeDeadlinesById.getOrDefault(id, Long.MIN_VALUE)) {
+        // A clock that has jumped ahead shows a timely request as late.
+        boolean isTimely = hasClockOffset && startTimeNs <= elapsedTimeDeadlinesById.getOrDefault(id, Long.MIN_VALUE);
+        if (delayNs > 0 && !isTimely) {
             throw new AssertionError(
                     "STALE_REQUEST: " + gateway + " sent " + id + " " + delayNs / 1e6 + " ms after its deadline");
         }
@@ -167,6 +167,7 @@ final class StaleRequests implements Invariant {
 
     /** A resent request is journaled again if its first entry is lost, so its latest deadline counts. */
     private void recordDeadlines(GatewayNode gateway, Batch batch) {
+        hasClockOffset |= gateway.getWallClockTimeNs() != cluster.getWallClockTimeNs();
         EpochId epoch = new EpochId(gateway.getGroupId(), batch.getEpoch());
         long journalTimeNs = batch.getJournalTimeNs();
         NavigableMap<Long, Long> clockOffsets = clockOffsetsByEpoch.computeIfAbsent(epoch, key -> new TreeMap<>());

@@ -1,5 +1,8 @@
 package com.rakestone.simulation.invariant;
 
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+
 import com.rakestone.engine.api.ResultData;
 import com.rakestone.protocol.sbe.Side;
 import com.rakestone.simulation.cluster.ClusterListener;
@@ -100,7 +103,7 @@ public final class VenueBooks implements ClusterListener {
     }
 
     /** Returns the totals of every group's primary. Each group must have one. */
-    public Map<PositionKey, Quantities> sumGatewayQuantities() {
+    Map<PositionKey, Quantities> sumGatewayQuantities() {
         Map<PositionKey, Quantities> totals = new LinkedHashMap<>();
         for (ResultData.AccountExposure exposure : listGatewayExposures()) {
             exposure.positions()
@@ -112,7 +115,18 @@ public final class VenueBooks implements ClusterListener {
         return totals;
     }
 
-    public List<ResultData.AccountExposure> listGatewayExposures() {
+    /** Compares the parts of the gateways' and the venues' totals that {@code selector} keeps. */
+    public Optional<String> findMismatch(UnaryOperator<Quantities> selector) {
+        Map<PositionKey, Quantities> expected = sumQuantities(order -> true);
+        Map<PositionKey, Quantities> actual = sumGatewayQuantities();
+        return listKeys().stream()
+                .filter(key -> !selector.apply(actual.getOrDefault(key, Quantities.ZERO))
+                        .equals(selector.apply(expected.getOrDefault(key, Quantities.ZERO))))
+                .map(key -> "EXPOSURE_MISMATCH: " + key + " has " + actual.get(key) + "; expected " + expected.get(key))
+                .findFirst();
+    }
+
+    List<ResultData.AccountExposure> listGatewayExposures() {
         return cluster.getGroups().stream()
                 .map(group -> group.findPrimary().orElseThrow().getEngine())
                 .flatMap(engine -> engine.getExposures().stream().map(summary -> engine.getExposure(summary.account())))

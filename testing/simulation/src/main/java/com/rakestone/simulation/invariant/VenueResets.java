@@ -1,5 +1,8 @@
 package com.rakestone.simulation.invariant;
 
+import com.rakestone.simulation.cluster.GatewayNode;
+import java.util.HashMap;
+
 import com.rakestone.config.SessionConfiguration;
 import com.rakestone.simulation.cluster.SimulatedCluster;
 import com.rakestone.simulation.cluster.VenueNode;
@@ -15,7 +18,10 @@ import java.util.stream.Stream;
 /** Knows the venues whose orders may end without a report, because they lost ledger rows or were detached. */
 public final class VenueResets implements Invariant {
     private final SimulatedCluster cluster;
-    private final Set<String> venueNames = new HashSet<>();
+
+    /** The last trading day whose orders each venue may have ended without a report. */
+    private final Map<String, Integer> lastDaysByVenue = new HashMap<>();
+
     private final Set<Integer> sessionIdsWithoutLogon = new HashSet<>();
 
     private final Map<Integer, String> venuesBySessionId = new TreeMap<>();
@@ -25,7 +31,12 @@ public final class VenueResets implements Invariant {
     }
 
     public void recordDetach(VenueNode venue) {
-        venueNames.add(venue.getName());
+        lastDaysByVenue.merge(venue.getName(), findLatestDay(), Math::max);
+    }
+
+    /** Call this once every venue that has lost rows is resynchronized. */
+    public void recordResync() {
+        lastDaysByVenue.replaceAll((venueName, day) -> Math.min(day, findLatestDay()));
     }
 
     /** Returns whether every session has logged on since its venue last lost rows. */
@@ -47,16 +58,29 @@ public final class VenueResets implements Invariant {
     }
 
     boolean containsVenue(String venueName) {
-        return venueNames.contains(venueName);
+        return lastDaysByVenue.containsKey(venueName);
     }
 
-    boolean isEmpty() {
-        return venueNames.isEmpty();
+    boolean containsVenue(String venueName, int tradingDay) {
+        return tradingDay <= lastDaysByVenue.getOrDefault(venueName, 0);
+    }
+
+    boolean isEmpty(int tradingDay) {
+        return lastDaysByVenue.values().stream().allMatch(lastDay -> lastDay < tradingDay);
+    }
+
+    /** Some groups may have opened a day that the strategies do not know yet. */
+    private int findLatestDay() {
+        return cluster.getGroups().stream()
+                .flatMap(group -> group.replicas().stream())
+                .filter(GatewayNode::isRunning)
+                .mapToInt(replica -> replica.getEngine().getTradingDay())
+                .reduce(cluster.getTradingDay(), Math::max);
     }
 
     @Override
     public void onLedgerRestored(VenueNode venue) {
-        venueNames.add(venue.getName());
+        lastDaysByVenue.put(venue.getName(), Integer.MAX_VALUE);
         sessionIdsWithoutLogon.addAll(listSessionIds(venue));
     }
 

@@ -59,7 +59,7 @@ final class ConfigurationOperations {
         random = cluster.getRandom();
     }
 
-    /** {@code permitsRemoval} is false while a removed session or account could still get an execution. */
+    /** {@code permitsRemoval} is false while a venue's lost rows are undetected. */
     void applyRandomEdit(boolean permitsRemoval) {
         ConfigurationEdit edit = cluster.getConfiguration().deriveLayout() == Layout.PER_ACCOUNT && random.nextBoolean()
                 ? ConfigurationEdit.MOVE_ACCOUNTS

@@ -142,7 +142,7 @@ public final class RandomOperator {
             case STATE_IMAGE -> keys.startObserver();
             case DIRECT_CANCEL -> risk.cancelDirectly(venue);
             case POSITION_LOAD -> risk.loadPositions();
-            case CONFIGURATION_CHANGE -> configuration.applyRandomEdit(!venues.mayExecuteEndedOrders());
+            case CONFIGURATION_CHANGE -> configuration.applyRandomEdit(!venues.hasUndetectedLoss());
             case REPLICA_MOVE -> configuration.moveReplica(Choices.pickElement(random, group.replicas()));
             case STRATEGY_KEY_REVOCATION -> keys.revokeStrategyKey();
             case ADMIN_KEY_REVOCATION -> keys.revokeAdminKey();

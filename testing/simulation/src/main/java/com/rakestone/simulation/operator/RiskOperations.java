@@ -1,5 +1,8 @@
 package com.rakestone.simulation.operator;
 
+import java.util.Optional;
+import com.rakestone.protocol.reference.Valuation;
+
 import com.rakestone.admin.GroupResult;
 import com.rakestone.admin.Outcome;
 import com.rakestone.admin.change.PositionLoad;
@@ -123,14 +126,15 @@ final class RiskOperations {
     void updateSymbols(int groupId) {
         if (random.nextInt(8) == 0) {
             SymbolDefinition symbol = Choices.pickElement(random, cluster.getSymbols());
-            Command command = symbol.valuation()
+            Optional<Valuation> raised = symbol.valuation()
                     .filter(valuation -> random.nextBoolean())
-                    .<Command>map(valuation ->
-                            new Command.SetExchangeRate(valuation.currency(), valuation.exchangeRate() * 3 / 2))
+                    .map(valuation -> valuation.withExchangeRate(valuation.exchangeRate() * 3 / 2));
+            Command command = raised.<Command>map(
+                            valuation -> new Command.SetExchangeRate(valuation.currency(), valuation.exchangeRate()))
                     .orElseGet(() ->
                             new Command.SetReferencePrices(Map.of(symbol.symbol(), symbol.referencePrice() * 51 / 50)));
             LOG.info("Raising a valuation: {}", command);
-            invariants.getHistory().recordRaisedValuation();
+            invariants.getHistory().recordRaisedValuation(raised.map(symbol::withValuation).orElse(symbol));
             operator.executeCommand(groupId, command);
             cluster.runFor(Duration.ofMillis(random.nextInt(200)));
         }

@@ -96,6 +96,7 @@ final class VenueOperations {
                 return areSessionsLoggedOn(
                         session -> !session.hasBreak() && !session.isDown() && session.unansweredCount() == 0);
             });
+            invariants.getResets().recordResync();
         }
     }
 
@@ -118,12 +119,9 @@ final class VenueOperations {
                 }));
     }
 
-    /** Returns whether a venue can still execute an order that its gateway has ended, without a break to show that. */
-    boolean mayExecuteEndedOrders() {
-        return cluster.getConfiguration().venues().stream()
-                        .anyMatch(venue -> venue.simulator().bustProbability() > 0)
-                || (cluster.getVenues().stream().anyMatch(VenueNode::isRestored)
-                        && !areSessionsLoggedOn(session -> true));
+    /** Returns whether a venue has lost rows, without a break to show that yet. */
+    boolean hasUndetectedLoss() {
+        return cluster.getVenues().stream().anyMatch(VenueNode::isRestored) && !areSessionsLoggedOn(session -> true);
     }
 
     private boolean areSessionsLoggedOn(Predicate<EngineSummary.Session> condition) {

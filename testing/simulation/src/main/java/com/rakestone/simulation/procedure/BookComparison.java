@@ -1,5 +1,7 @@
 package com.rakestone.simulation.procedure;
 
+import com.rakestone.simulation.invariant.FilledNotionals;
+
 import com.rakestone.engine.api.ResultData;
 import com.rakestone.protocol.reference.OpeningPosition;
 import com.rakestone.protocol.sbe.Reason;
@@ -27,39 +29,10 @@ record BookComparison(
                 .toList();
     }
 
-    Optional<String> findQuantityMismatch() {
-        Map<PositionKey, Quantities> expected = books.sumQuantities(order -> true);
-        Map<PositionKey, Quantities> actual = books.sumGatewayQuantities();
-        return books.listKeys().stream()
-                .filter(key ->
-                        !actual.getOrDefault(key, Quantities.ZERO).equals(expected.getOrDefault(key, Quantities.ZERO)))
-                .map(key -> "EXPOSURE_MISMATCH: " + key + " has " + actual.get(key) + "; expected " + expected.get(key))
-                .findFirst();
-    }
-
-    /** {@code dates} are the current one, and then the wrong ones that it has corrected. */
-    Optional<String> findNotionalMismatch(List<Integer> dates) {
-        return cluster.listAccounts().stream()
-                .flatMap(account -> findNotionalMismatch(account, dates).stream())
-                .findFirst();
-    }
-
     Optional<String> findEventMismatch(int date) {
         return traders.stream()
                 .flatMap(trader -> findEventMismatch(trader, date).stream())
                 .findFirst();
-    }
-
-    private Optional<String> findNotionalMismatch(String account, List<Integer> dates) {
-        FilledNotionals.Range expected = notionals.computeNotional(account, dates);
-        long actual = books.listGatewayExposures().stream()
-                .filter(exposure -> exposure.account().equals(account))
-                .mapToLong(ResultData.AccountExposure::filledNotional)
-                .sum();
-        return actual >= expected.min() && actual <= expected.max()
-                ? Optional.empty()
-                : Optional.of("NOTIONAL_MISMATCH: " + account + " has filled " + actual + " on " + dates + "; expected "
-                        + expected);
     }
 
     /** A correction is delivered as a bust and a fill, so only the net quantities are comparable. */

@@ -1,5 +1,7 @@
 package com.rakestone.simulation.procedure;
 
+import java.util.HashSet;
+
 import com.rakestone.admin.GroupCommands;
 import com.rakestone.admin.GroupResult;
 import com.rakestone.admin.change.ConfigurationChange;
@@ -38,6 +40,7 @@ final class GroupChanges {
     private final RandomGenerator random;
     private final Consumer<String> counter;
     private final Map<Integer, Integer> groupIdsBySessionId = new TreeMap<>();
+    private final Set<Integer> removedGroupIds = new HashSet<>();
     private final int initialSessionCount;
     private int lastGroupId;
 
@@ -114,6 +117,7 @@ final class GroupChanges {
         editor.groups.removeIf(candidate -> candidate.id() == group.id());
         cluster.setConfiguration(editor.buildConfiguration());
         cluster.removeGroup(group);
+        removedGroupIds.add(group.id());
         applyConfiguration();
     }
 
@@ -136,8 +140,17 @@ final class GroupChanges {
 
     /** Does what {@code config apply} does. */
     void applyConfiguration() {
+        applyConfiguration(Set.of());
+    }
+
+    /** A restored group may still list the groups that were removed after its backup. */
+    void repeatConfiguration() {
+        applyConfiguration(removedGroupIds);
+    }
+
+    private void applyConfiguration(Set<Integer> abandonedGroupIds) {
         Operator operator = cluster.getOperator();
-        new ConfigurationChange(operator.createRequests(cluster.getConfiguration()), Set.of())
+        new ConfigurationChange(operator.createRequests(cluster.getConfiguration()), abandonedGroupIds)
                 .applyChange(operator.createOrigin())
                 .forEach(GroupResult::requireDone);
         operator.executeInEveryGroup(new Command.ApplyKeys(GroupCommands.listKeys(cluster.getConfiguration())));

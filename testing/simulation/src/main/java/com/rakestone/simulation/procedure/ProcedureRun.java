@@ -24,6 +24,7 @@ import com.rakestone.simulation.cluster.WireFrame;
 import com.rakestone.simulation.fault.Choices;
 import com.rakestone.simulation.invariant.VenueArrivals;
 import com.rakestone.simulation.invariant.VenueBooks;
+import com.rakestone.simulation.invariant.FilledNotionals;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -330,11 +331,11 @@ public final class ProcedureRun implements ClusterListener {
     /** A session can be removed only on a closed day. */
     private void repeatConfigurationChange() {
         try {
-            groups.applyConfiguration();
+            groups.repeatConfiguration();
         } catch (AdminException refusal) {
             LOG.info("Closing the day after a refusal: {}", refusal.getMessage());
             changeDay(() -> {
-                groups.applyConfiguration();
+                groups.repeatConfiguration();
                 days.openNextDay();
             });
         }

@@ -1,5 +1,7 @@
 package com.rakestone.simulation.procedure;
 
+import java.util.function.UnaryOperator;
+
 import com.rakestone.admin.GroupResult;
 import com.rakestone.admin.change.PositionLoad;
 import com.rakestone.config.FixVenueSettings;
@@ -106,12 +108,11 @@ final class Reconciler {
 
     private Optional<String> findMismatch() {
         List<Integer> dates = days.listCurrentDates();
-        Optional<String> mismatch = comparison.findQuantityMismatch();
+        Optional<String> mismatch = comparison.books().findMismatch(UnaryOperator.identity());
         if (mismatch.isPresent() || !Collections.disjoint(dates, incompleteDates)) {
             return mismatch;
         }
-        return comparison
-                .findNotionalMismatch(dates)
+        return comparison.notionals().findMismatch(dates)
                 .or(() -> dates.get(0) == dateWithoutEvents
                         ? Optional.empty()
                         : comparison.findEventMismatch(dates.get(0)));

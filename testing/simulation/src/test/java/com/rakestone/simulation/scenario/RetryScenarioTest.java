@@ -85,7 +85,7 @@ class RetryScenarioTest extends ClusterScenario {
         invariants.settleAndCheck();
     }
 
-    /** The wait is sampled every 25 ms, so at most one sample exceeds the timeout of 100 ms. */
+    /** The wait is sampled every 25 ms, and one sample above the timeout of 100 ms causes no handover. */
     @Test
     void lookupsThatRecoverWithinTheImpairmentDelayCauseNoHandover() {
         startCluster();
@@ -94,7 +94,7 @@ class RetryScenarioTest extends ClusterScenario {
 
         primary.setStageStalled(Stage.DISK_LOOKUP, true);
         strategy.sendRequest(orders.get(0));
-        cluster.runFor(Duration.ofMillis(120));
+        cluster.runFor(Duration.ofMillis(126));
         assertThat(strategy.isIdle()).isFalse();
         primary.setStageStalled(Stage.DISK_LOOKUP, false);
         cluster.runFor(Duration.ofSeconds(1));

@@ -1,8 +1,10 @@
-package com.rakestone.simulation.procedure;
+package com.rakestone.simulation.invariant;
+
+import java.util.Optional;
+import com.rakestone.engine.api.ResultData;
 
 import com.rakestone.protocol.reference.SymbolDefinition;
 import com.rakestone.protocol.reference.Valuation;
-import com.rakestone.simulation.invariant.VenueBooks;
 import com.rakestone.simulation.invariant.VenueBooks.Execution;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -11,9 +13,9 @@ import java.util.Map;
 import java.util.Objects;
 
 /** Bounds each account's filled notional. An execution counts at a rate that its symbol had before it was booked. */
-final class FilledNotionals {
+public final class FilledNotionals {
     /** The lowest and highest of some factors or amounts. */
-    record Range(long min, long max) {
+    private record Range(long min, long max) {
         Range includeRange(Range other) {
             return new Range(Math.min(min, other.min), Math.max(max, other.max));
         }
@@ -27,13 +29,13 @@ final class FilledNotionals {
     /** The factors of the first executions of the books, which the gateways have booked. */
     private final List<Range> bookedFactors = new ArrayList<>();
 
-    FilledNotionals(VenueBooks books, List<SymbolDefinition> symbols) {
+    public FilledNotionals(VenueBooks books, List<SymbolDefinition> symbols) {
         this.books = books;
         symbols.forEach(this::recordValuation);
     }
 
     /** Call this before the command. */
-    void recordValuation(SymbolDefinition symbol) {
+    public void recordValuation(SymbolDefinition symbol) {
         long factor = symbol.valuation().orElse(Valuation.IDENTITY).computeFactor();
         Range range = new Range(factor, factor);
         currentFactors.put(symbol.symbol(), range);
@@ -42,21 +44,41 @@ final class FilledNotionals {
     }
 
     /** A restored group books executions again, at the rates of its backup or at later ones. */
-    void recordRestore() {
+    public void recordRestore() {
         bookedFactors.clear();
         recentFactors.putAll(allFactors);
     }
 
     /** Call this when the gateways have booked every execution. */
-    void recordBooking() {
+    public void recordBooking() {
         while (bookedFactors.size() < books.getExecutions().size()) {
             bookedFactors.add(getFactors(bookedFactors.size()));
         }
         recentFactors.putAll(currentFactors);
     }
 
+    /** {@code dates} are the current one, and any wrong ones that it has corrected. Every group must have a primary. */
+    public Optional<String> findMismatch(List<Integer> dates) {
+        return books.listKeys().stream()
+                .map(VenueBooks.PositionKey::account)
+                .distinct()
+                .flatMap(account -> findMismatch(account, dates).stream())
+                .findFirst();
+    }
+
+    private Optional<String> findMismatch(String account, List<Integer> dates) {
+        Range expected = computeNotional(account, dates);
+        long actual = books.listGatewayExposures().stream()
+                .filter(exposure -> exposure.account().equals(account))
+                .mapToLong(ResultData.AccountExposure::filledNotional)
+                .sum();
+        return actual >= expected.min() && actual <= expected.max()
+                ? Optional.empty()
+                : Optional.of("NOTIONAL_MISMATCH: " + account + " has filled " + actual + " on " + dates + "; expected " + expected);
+    }
+
     /** Returns the bounds of the executions of {@code account} on {@code tradingDays}. */
-    Range computeNotional(String account, List<Integer> tradingDays) {
+    private Range computeNotional(String account, List<Integer> tradingDays) {
         long min = 0;
         long max = 0;
         for (int index = 0; index < books.getExecutions().size(); index++) {
