@@ -72,6 +72,20 @@ class LostFixOrderTest {
     }
 
     @Test
+    void flaggedRepetitionUnderALostCancelsIdIsBookedOnce() {
+        ReportingVenue venue = startReplay(Versions.V4);
+        venue.sendFill(1, 71, 4, 4, 6);
+
+        venue.sendReport(
+                InboundType.FILLED, 2, WORKING, 4, 6, venue.setTerms(71, 0, 4).andThen(message -> {
+                    message.isPossibleResend = true;
+                    message.originalId.setId(venue.link.tradingDay, 1, 1);
+                }));
+
+        assertThat(venue.fixture.getExposure().positions().get(0).position()).isEqualTo(4);
+    }
+
+    @Test
     void fillWithoutAccountRaisesAlarmIfItsStrategyHasSeveral() {
         ReportingVenue venue = startReplay(Versions.V4);
 

@@ -1,24 +1,27 @@
 package com.rakestone.checker;
 
-import java.util.stream.IntStream;
-
 import com.rakestone.checker.result.Check;
 import com.rakestone.protocol.Prices;
 import com.rakestone.protocol.reference.LimitType;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /** Replays one account's journal in one group, and checks that no ack crosses one of its working orders at the same venue. */
 final class SelfTradeCheck {
     private record BookSide(int venueId, int symbolId, boolean isBuy) {}
 
-    private record Ack(int strategyId, Admission admission, BookSide otherSide, long price, boolean canRest, int earlierAdditionCount) {}
+    private record Ack(
+            int strategyId,
+            Admission admission,
+            BookSide otherSide,
+            long price,
+            boolean canRest,
+            int earlierAdditionCount) {}
 
     private record Addition(int strategyId, BookSide side, long price) {}
 
@@ -52,8 +55,10 @@ final class SelfTradeCheck {
             currentIndex = change.orderingKey;
         }
         if (change.isAdmission() && change.newRestingPrice != change.oldRestingPrice) {
-            additions.add(new Addition(strategyId,
-                    new BookSide(change.venueId, change.symbolId, change.newRestingPrice > 0), change.newRestingPrice));
+            additions.add(new Addition(
+                    strategyId,
+                    new BookSide(change.venueId, change.symbolId, change.newRestingPrice > 0),
+                    change.newRestingPrice));
         }
         countOrder(change, change.oldRestingPrice, -1);
         countOrder(change, change.newRestingPrice, 1);
@@ -61,7 +66,12 @@ final class SelfTradeCheck {
                 && run.getLimits(account).isCertainlyEnabled(change.admission, LimitType.PREVENT_SELF_TRADES)) {
             BookSide otherSide = new BookSide(change.venueId, change.symbolId, change.requestedPrice < 0);
             uncheckedAcks.add(new Ack(
-                    strategyId, change.admission, otherSide, change.requestedPrice, change.newRestingPrice != 0, additions.size()));
+                    strategyId,
+                    change.admission,
+                    otherSide,
+                    change.requestedPrice,
+                    change.newRestingPrice != 0,
+                    additions.size()));
         }
     }
 
@@ -78,7 +88,8 @@ final class SelfTradeCheck {
             Long crossedPrice = getBook(ack.otherSide).ceilingKey(-ack.price);
             while (crossedPrice != null
                     && !ack.canRest
-                    && countPossiblyLaterOrders(ack, crossedPrice) >= getBook(ack.otherSide).getOrDefault(crossedPrice, 0)) {
+                    && countPossiblyLaterOrders(ack, crossedPrice)
+                            >= getBook(ack.otherSide).getOrDefault(crossedPrice, 0)) {
                 crossedPrice = getBook(ack.otherSide).higherKey(crossedPrice);
             }
             if (crossedPrice != null) {

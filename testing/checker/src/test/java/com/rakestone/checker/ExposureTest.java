@@ -1,8 +1,5 @@
 package com.rakestone.checker;
 
-import com.rakestone.protocol.sbe.EventType;
-import com.rakestone.protocol.sbe.TimeInForce;
-
 import static com.rakestone.checker.HistoryRecorder.ACCOUNT;
 import static com.rakestone.checker.HistoryRecorder.START_TIME_NS;
 import static com.rakestone.checker.HistoryRecorder.SYMBOL;
@@ -26,7 +23,9 @@ import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.reference.OpeningPosition;
 import com.rakestone.protocol.reference.SymbolLimits;
 import com.rakestone.protocol.reference.Valuation;
+import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Side;
+import com.rakestone.protocol.sbe.TimeInForce;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;

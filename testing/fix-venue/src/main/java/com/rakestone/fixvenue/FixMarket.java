@@ -101,9 +101,9 @@ public final class FixMarket extends ApplicationAdapter {
         market.setSymbols(symbols);
     }
 
-    /** Adds pending states, flagged repetitions and other venues' dialects to the reports. */
-    public void enableReportVariations(RandomGenerator random) {
-        senders.values().forEach(sender -> sender.enableVariations(random));
+    /** Adds pending states, flagged repetitions and other venues' dialects to the reports. With {@code delaysFills}, a fill can follow its order's cancel. */
+    public void enableReportVariations(RandomGenerator random, boolean delaysFills) {
+        senders.values().forEach(sender -> sender.enableVariations(random, delaysFills));
     }
 
     /** While {@code probe} is true for a session, its requests form a batch. {@link #advanceTime} processes what remains. */

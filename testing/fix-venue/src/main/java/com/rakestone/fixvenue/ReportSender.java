@@ -21,8 +21,8 @@ final class ReportSender {
         this.encoder = encoder;
     }
 
-    synchronized void enableVariations(RandomGenerator random) {
-        variations = new ReportVariations(random);
+    synchronized void enableVariations(RandomGenerator random, boolean delaysFills) {
+        variations = new ReportVariations(random, delaysFills);
     }
 
     void addReport(FixReport report) {
@@ -34,7 +34,7 @@ final class ReportSender {
         while (!reports.isEmpty() && reports.element().row().getTimeNs() <= maxTimeNs) {
             FixReport report = reports.remove();
             Message message = encoder.encodeReport(report);
-            (variations == null ? List.of(message) : variations.varyReport(report, message))
+            (variations == null ? List.of(message) : variations.varyReport(report, message, reports))
                     .forEach(sessionLookup.get()::send);
         }
     }

@@ -52,7 +52,8 @@ final class OverloadSchedule implements ClusterListener {
             cluster.runFor(CANCEL_INTERVAL);
             // A cancel keeps its position in the backlog if it names a waiting request.
             boolean mustOvertake = hasAmpleBacklog && !followsRetry && !hasUnansweredRetry(order);
-            if (mustOvertake && strategy.getLog().getEvents().stream().noneMatch(row -> row.event.clientOrderId == cancelId)) {
+            if (mustOvertake
+                    && strategy.getLog().getEvents().stream().noneMatch(row -> row.event.clientOrderId == cancelId)) {
                 throw new AssertionError("SLOW_CANCEL: cancel " + cancelId + " of " + strategy + " has no answer after "
                         + CANCEL_INTERVAL.toMillis() + " ms; "
                         + strategy.getLog().getUnansweredRequests().size() + " of "

@@ -1,7 +1,5 @@
 package com.rakestone.simulation;
 
-import com.rakestone.simulation.invariant.BookCheck;
-
 import com.rakestone.config.Layout;
 import com.rakestone.config.VenueProtocolName;
 import com.rakestone.simulation.cluster.ClusterListener;
@@ -11,6 +9,7 @@ import com.rakestone.simulation.cluster.SimulatedCluster;
 import com.rakestone.simulation.cluster.StrategyNode;
 import com.rakestone.simulation.fault.Choices;
 import com.rakestone.simulation.fault.FaultInjector;
+import com.rakestone.simulation.invariant.BookCheck;
 import com.rakestone.simulation.invariant.Invariants;
 import com.rakestone.simulation.operator.RandomOperator;
 import com.rakestone.simulation.procedure.ProcedureRun;
@@ -242,6 +241,8 @@ public final class SeedRun implements ClusterListener {
     }
 
     private void settleAndCheck() {
+        cluster.runUntilSettled();
+        operator.releaseUnreconciledExposure();
         invariants.settleAndCheck();
         books.checkSettledState();
     }

@@ -121,10 +121,17 @@ public final class ExecutionHandler {
     }
 
     private boolean tryKeepForTransfer(VenueReport report, long positionChange) {
-        return state.accounts.hasLeftGroup(report.accountId)
+        return (state.accounts.hasLeftGroup(report.accountId) || isBeingImported(report.accountId))
                 && state.group.isActive(Rule.MOVED_EXECUTION_TRANSFER)
                 && state.movedExecutions.tryAddExecution(
                         report, positionChange, state.strategies.isConfigured(report.strategyId));
+    }
+
+    /** The import's position load would replace the execution. A restore books those of accounts that it lacks. */
+    private boolean isBeingImported(int accountId) {
+        return state.group.isSet(GroupTable.HAS_IMPORTED_ACCOUNT)
+                && !state.group.isSet(GroupTable.IS_RESTORE_UNCONFIRMED)
+                && !state.hasRoute(accountId);
     }
 
     /** Reverts the change of a position load that already includes the late executions. */

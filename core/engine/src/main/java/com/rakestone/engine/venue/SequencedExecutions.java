@@ -223,7 +223,10 @@ final class SequencedExecutions {
     private boolean isRepetition(int row, boolean isInHistory) {
         boolean hasTerms = row != NO_ROW && executions.hasTerms(row, report);
         if (!executedOrder.isKnown()) {
-            return hasTerms && executions.get(row, RecentExecutionTable.CLIENT_ORDER_ID) == message.clientOrderId;
+            // A restore has lost the order's IDs, and a flagged repetition may have a later one.
+            return hasTerms
+                    && (executions.get(row, RecentExecutionTable.CLIENT_ORDER_ID) == message.clientOrderId
+                            || (message.isPossibleResend && state.group.isActive(Rule.EXECUTIONS_BY_ORDER)));
         }
         return (hasTerms || isInHistory)
                 && (message.isPossibleResend

@@ -63,6 +63,9 @@ public final class ClusterOptions {
     /** Whether a FIX venue varies its reports as other venues do. */
     public boolean variesFixReports;
 
+    /** Whether such a venue also reports some fills after their order's cancel. */
+    public boolean delaysFixFills;
+
     /** Whether a FIX venue now refuses some of the gateway's own cancels, once for each order. That delays their end by seconds. */
     public boolean refusesFixCancels;
 

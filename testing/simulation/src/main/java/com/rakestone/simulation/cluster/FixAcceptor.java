@@ -89,7 +89,7 @@ final class FixAcceptor {
         market = new FixMarket(options, ledger, sizes, transport.clock(), cluster.getRandom(), this::getSession);
         market.setSymbols(ClusterOptions.SYMBOLS);
         if (cluster.getOptions().variesFixReports) {
-            market.enableReportVariations(cluster.getRandom());
+            market.enableReportVariations(cluster.getRandom(), cluster.getOptions().delaysFixFills);
         }
         listener = transport.network().listen(venue.address().toSocketAddress(), transport.poller());
         timer = new IntervalTimer(TIMER_INTERVAL_NS, cluster.getTimeNs());

@@ -1,7 +1,5 @@
 package com.rakestone.simulation.fault;
 
-import java.util.Collections;
-
 import com.rakestone.config.Layout;
 import com.rakestone.protocol.sbe.VenueLogonAcceptedDecoder;
 import com.rakestone.protocol.sbe.VenueNewOrderDecoder;
@@ -14,6 +12,7 @@ import com.rakestone.simulation.cluster.VenueNode;
 import com.rakestone.simulation.cluster.WireFrame;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
@@ -125,7 +124,8 @@ public final class FaultInjector implements ClusterListener {
      */
     public boolean injectReplicaFaults(int faultCount, Duration duration) {
         FaultTarget target = pickTarget();
-        List<Fault> candidates = new ArrayList<>(FAULTS.stream().filter(Fault::isServicePromised).toList());
+        List<Fault> candidates =
+                new ArrayList<>(FAULTS.stream().filter(Fault::isServicePromised).toList());
         if (faultCount > 1) {
             candidates.remove(NetworkFault.VENUE_PARTITION_OF_EACH_REPLICA);
         }

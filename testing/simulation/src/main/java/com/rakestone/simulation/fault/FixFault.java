@@ -3,9 +3,8 @@ package com.rakestone.simulation.fault;
 import com.rakestone.simulation.cluster.ClusterListener;
 import com.rakestone.simulation.cluster.GatewayNode;
 import com.rakestone.simulation.cluster.SimulatedCluster;
-import java.util.concurrent.TimeUnit;
-
 import com.rakestone.simulation.cluster.VenueNode;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Faults that only a cluster with a FIX venue has. */
@@ -19,7 +18,9 @@ enum FixFault implements Fault {
 
     @Override
     public @Nullable Runnable injectInto(FaultTarget target) {
-        return this == FROZEN_PROCESS ? freezeProcess(target.cluster(), target.gateway()) : ignoreNextOrder(target.pickVenue());
+        return this == FROZEN_PROCESS
+                ? freezeProcess(target.cluster(), target.gateway())
+                : ignoreNextOrder(target.pickVenue());
     }
 
     private static Runnable freezeProcess(SimulatedCluster cluster, GatewayNode gateway) {

@@ -1,16 +1,15 @@
 package com.rakestone.simulation.invariant;
 
+import com.rakestone.simulation.cluster.ReplicaGroup;
+import com.rakestone.simulation.cluster.SimulatedCluster;
+import com.rakestone.simulation.cluster.VenueNode;
+import com.rakestone.simulation.invariant.VenueBooks.PositionKey;
+import com.rakestone.simulation.invariant.VenueBooks.Quantities;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import com.rakestone.simulation.cluster.ReplicaGroup;
-import com.rakestone.simulation.cluster.SimulatedCluster;
 import java.util.concurrent.TimeUnit;
-import com.rakestone.simulation.cluster.VenueNode;
-
-import com.rakestone.simulation.invariant.VenueBooks.PositionKey;
-import com.rakestone.simulation.invariant.VenueBooks.Quantities;
 
 /**
  * Compares the gateways with the venues' own books. Unlike the history checks, it includes the orders of a detached
@@ -38,7 +37,8 @@ public final class BookCheck implements Invariant {
             group.allGateways()
                     .forEach(gateway -> highestEpochsByGroupId.merge(group.id(), gateway.getPrimaryEpoch(), Math::max));
         }
-        if (cluster.getTimeNs() >= nextCheckTimeNs && cluster.getGroups().stream().allMatch(this::hasCurrentPrimary)) {
+        if (cluster.getTimeNs() >= nextCheckTimeNs
+                && cluster.getGroups().stream().allMatch(this::hasCurrentPrimary)) {
             nextCheckTimeNs = cluster.getTimeNs() + CHECK_INTERVAL_NS;
             checkReservations();
         }
@@ -50,14 +50,17 @@ public final class BookCheck implements Invariant {
         try {
             cluster.runUntil(() -> findMismatch().isEmpty());
         } catch (AssertionError failure) {
-            throw findMismatch().map(mismatch -> new AssertionError(mismatch, failure)).orElse(failure);
+            throw findMismatch()
+                    .map(mismatch -> new AssertionError(mismatch, failure))
+                    .orElse(failure);
         }
     }
 
     private boolean hasCurrentPrimary(ReplicaGroup group) {
         return group.findPrimary()
                 .filter(primary -> primary.getPrimaryEpoch() == highestEpochsByGroupId.getOrDefault(group.id(), 0L))
-                .filter(primary -> primary.getEngine().getAppliedIndex() == primary.getReplica().getLastIndex())
+                .filter(primary -> primary.getEngine().getAppliedIndex()
+                        == primary.getReplica().getLastIndex())
                 .isPresent();
     }
 

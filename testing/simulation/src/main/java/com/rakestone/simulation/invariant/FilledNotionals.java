@@ -1,8 +1,6 @@
 package com.rakestone.simulation.invariant;
 
-import java.util.Optional;
 import com.rakestone.engine.api.ResultData;
-
 import com.rakestone.protocol.reference.SymbolDefinition;
 import com.rakestone.protocol.reference.Valuation;
 import com.rakestone.simulation.invariant.VenueBooks.Execution;
@@ -11,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 
 /** Bounds each account's filled notional. An execution counts at a rate that its symbol had before it was booked. */
 public final class FilledNotionals {
@@ -74,7 +73,8 @@ public final class FilledNotionals {
                 .sum();
         return actual >= expected.min() && actual <= expected.max()
                 ? Optional.empty()
-                : Optional.of("NOTIONAL_MISMATCH: " + account + " has filled " + actual + " on " + dates + "; expected " + expected);
+                : Optional.of("NOTIONAL_MISMATCH: " + account + " has filled " + actual + " on " + dates + "; expected "
+                        + expected);
     }
 
     /** Returns the bounds of the executions of {@code account} on {@code tradingDays}. */

@@ -1,8 +1,5 @@
 package com.rakestone.simulation.invariant;
 
-import com.rakestone.protocol.reference.SymbolDefinition;
-import java.util.concurrent.TimeUnit;
-
 import com.rakestone.admin.GroupResult;
 import com.rakestone.checker.HistoryChecker;
 import com.rakestone.checker.history.EventRow;
@@ -17,6 +14,7 @@ import com.rakestone.engine.api.ResultData;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.reference.AccountLimits;
 import com.rakestone.protocol.reference.ExposureAmounts;
+import com.rakestone.protocol.reference.SymbolDefinition;
 import com.rakestone.protocol.sbe.LogonAcceptedDecoder;
 import com.rakestone.simulation.cluster.ClusterOptions;
 import com.rakestone.simulation.cluster.GatewayNode;
@@ -33,6 +31,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.agrona.collections.Long2LongHashMap;
 
@@ -79,7 +78,10 @@ public final class HistoryCheck implements Invariant {
         cluster.getVenues().stream()
                 .filter(VenueNode::isFix)
                 .forEach(venue -> exemptions.add(new Exemption(
-                        startTimeNs, startTimeNs + FIX_LOGON_TIMEOUT_NS, venue.getName(), "the venue's heartbeat timeout")));
+                        startTimeNs,
+                        startTimeNs + FIX_LOGON_TIMEOUT_NS,
+                        venue.getName(),
+                        "the venue's heartbeat timeout")));
     }
 
     /** Applies the wait limit to the ack or denial of every request so far, whatever is exempt. */
@@ -90,8 +92,11 @@ public final class HistoryCheck implements Invariant {
                         .findRequest(row.event.clientOrderId)
                         .map(request -> TimeUnit.MICROSECONDS.toNanos(request.timeUs))
                         .orElse(row.receiveTimeNs);
-                if (row.event.isOutcome() && row.event.sequence != 0 && row.receiveTimeNs - sendTimeNs > Exemption.MAX_WAIT_NS) {
-                    throw new AssertionError("WAIT: " + strategy + " received " + row.event + " after " + (row.receiveTimeNs - sendTimeNs) / 1e6 + " ms");
+                if (row.event.isOutcome()
+                        && row.event.sequence != 0
+                        && row.receiveTimeNs - sendTimeNs > Exemption.MAX_WAIT_NS) {
+                    throw new AssertionError("WAIT: " + strategy + " received " + row.event + " after "
+                            + (row.receiveTimeNs - sendTimeNs) / 1e6 + " ms");
                 }
             }
         }

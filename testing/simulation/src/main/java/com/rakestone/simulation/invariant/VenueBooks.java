@@ -1,8 +1,5 @@
 package com.rakestone.simulation.invariant;
 
-import java.util.Optional;
-import java.util.function.UnaryOperator;
-
 import com.rakestone.engine.api.ResultData;
 import com.rakestone.protocol.sbe.Side;
 import com.rakestone.simulation.cluster.ClusterListener;
@@ -16,7 +13,9 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -1,13 +1,12 @@
 package com.rakestone.simulation.invariant;
 
-import com.rakestone.simulation.cluster.GatewayNode;
-import java.util.HashMap;
-
 import com.rakestone.config.SessionConfiguration;
+import com.rakestone.simulation.cluster.GatewayNode;
 import com.rakestone.simulation.cluster.SimulatedCluster;
 import com.rakestone.simulation.cluster.VenueNode;
 import com.rakestone.venue.ledger.LedgerRow;
 import com.rakestone.venue.ledger.LedgerRowType;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;

@@ -101,6 +101,11 @@ public final class RandomOperator {
         days.finishRoll();
     }
 
+    /** Clears the alarm that keeps exposure reserved after a reset. The cluster must be settled. */
+    public void releaseUnreconciledExposure() {
+        venues.releaseUnreconciledExposure();
+    }
+
     /** Ends every halt, and makes every limit ample. The cluster must be settled. */
     public void removeRestrictions() {
         risk.removeRestrictions();

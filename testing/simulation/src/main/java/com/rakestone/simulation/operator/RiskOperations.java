@@ -1,8 +1,5 @@
 package com.rakestone.simulation.operator;
 
-import java.util.Optional;
-import com.rakestone.protocol.reference.Valuation;
-
 import com.rakestone.admin.GroupResult;
 import com.rakestone.admin.Outcome;
 import com.rakestone.admin.change.PositionLoad;
@@ -16,6 +13,7 @@ import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.reference.OpeningPosition;
 import com.rakestone.protocol.reference.ScopeLimitType;
 import com.rakestone.protocol.reference.SymbolDefinition;
+import com.rakestone.protocol.reference.Valuation;
 import com.rakestone.protocol.sbe.HaltScope;
 import com.rakestone.simulation.cluster.ClusterOptions;
 import com.rakestone.simulation.cluster.Operator;
@@ -32,6 +30,7 @@ import java.util.EnumMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
@@ -134,7 +133,9 @@ final class RiskOperations {
                     .orElseGet(() ->
                             new Command.SetReferencePrices(Map.of(symbol.symbol(), symbol.referencePrice() * 51 / 50)));
             LOG.info("Raising a valuation: {}", command);
-            invariants.getHistory().recordRaisedValuation(raised.map(symbol::withValuation).orElse(symbol));
+            invariants
+                    .getHistory()
+                    .recordRaisedValuation(raised.map(symbol::withValuation).orElse(symbol));
             operator.executeCommand(groupId, command);
             cluster.runFor(Duration.ofMillis(random.nextInt(200)));
         }

@@ -1,12 +1,10 @@
 package com.rakestone.simulation.procedure;
 
-import com.rakestone.simulation.invariant.FilledNotionals;
-
-import com.rakestone.engine.api.ResultData;
 import com.rakestone.protocol.reference.OpeningPosition;
 import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.simulation.cluster.ResumingTrader;
 import com.rakestone.simulation.cluster.SimulatedCluster;
+import com.rakestone.simulation.invariant.FilledNotionals;
 import com.rakestone.simulation.invariant.VenueBooks;
 import com.rakestone.simulation.invariant.VenueBooks.PositionKey;
 import com.rakestone.simulation.invariant.VenueBooks.Quantities;

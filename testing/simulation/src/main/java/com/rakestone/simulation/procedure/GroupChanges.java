@@ -1,7 +1,5 @@
 package com.rakestone.simulation.procedure;
 
-import java.util.HashSet;
-
 import com.rakestone.admin.GroupCommands;
 import com.rakestone.admin.GroupResult;
 import com.rakestone.admin.change.ConfigurationChange;
@@ -21,6 +19,7 @@ import com.rakestone.simulation.invariant.VenueBooks;
 import com.rakestone.simulation.operator.ConfigurationEditor;
 import java.nio.file.Path;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

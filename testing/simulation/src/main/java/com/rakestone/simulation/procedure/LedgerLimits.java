@@ -44,7 +44,8 @@ final class LedgerLimits implements ClusterListener {
     public void onLedgerRow(VenueNode venue, LedgerRow row) {
         if (row.getType() == LedgerRowType.BUSTED) {
             recordRaise(books.createKey(venue, row), row.getQuantity());
-        } else if (row.getType() == LedgerRowType.NEW) {
+        } else if (row.getType() == LedgerRowType.NEW && !cluster.getOptions().delaysFixFills) {
+            // A cancel that omits a fill releases its quantity until that fill follows.
             checkArrival(books.createKey(venue, row), row);
         }
     }

@@ -22,9 +22,9 @@ import com.rakestone.simulation.cluster.SimulatedCluster;
 import com.rakestone.simulation.cluster.VenueNode;
 import com.rakestone.simulation.cluster.WireFrame;
 import com.rakestone.simulation.fault.Choices;
+import com.rakestone.simulation.invariant.FilledNotionals;
 import com.rakestone.simulation.invariant.VenueArrivals;
 import com.rakestone.simulation.invariant.VenueBooks;
-import com.rakestone.simulation.invariant.FilledNotionals;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -74,7 +74,6 @@ public final class ProcedureRun implements ClusterListener {
     private final boolean hasResets;
     private final boolean hasContradictions;
     private final long maxFaultIntervalNs;
-    private int inspectedExecutionCount;
     private long nextFaultTimeNs = Long.MAX_VALUE;
 
     /** {@code counter} gets the name of each procedure and of each change that a venue makes. */
@@ -104,7 +103,7 @@ public final class ProcedureRun implements ClusterListener {
         notionals = new FilledNotionals(books, cluster.getSymbols());
         days = new DayProcedures(cluster);
         groups = new GroupChanges(cluster, this.counter);
-        venueChanges = new VenueChanges(cluster, books, limits, days, this.counter);
+        venueChanges = new VenueChanges(cluster, books, limits, this.counter);
         reconciler = new Reconciler(
                 new BookComparison(cluster, books, notionals, traders), days, groups, venueChanges, this.counter);
         maxFaultIntervalNs = TimeUnit.MILLISECONDS.toNanos(Choices.drawLogUniform(random, 600, 6000));
@@ -164,6 +163,7 @@ public final class ProcedureRun implements ClusterListener {
             options.builder.fixSessionCount(1).fixSpares(hasSpares);
             options.refusesDelayedResets = false;
             options.variesFixReports = optionsRandom.nextBoolean();
+            options.delaysFixFills = options.variesFixReports && optionsRandom.nextBoolean();
         }
         return options;
     }
@@ -230,10 +230,6 @@ public final class ProcedureRun implements ClusterListener {
             runTraffic();
         }
         changeDay(days::correctDate);
-        if (isTooEarly) {
-            // A restore takes the later date for a new day, which is a known issue.
-            backupsByGroupId.clear();
-        }
         groupIdsWithLostCorrection.addAll(backupsByGroupId.keySet());
     }
 
@@ -252,10 +248,8 @@ public final class ProcedureRun implements ClusterListener {
                 days.openNextDay();
             });
         } else {
-            // A repeated report for a strategy that has left is a false break, which is a known issue.
-            venueChanges.setEnabled(!cluster.getOptions().variesFixReports);
             changeDay(() -> {
-                // An account that moves into a group after its backup is lost with that group.
+                // After a restore, the operator would have to repeat the moved account's halts and limits.
                 backupsByGroupId.remove(groups.moveAccount().id());
                 days.openNextDay();
             });
@@ -290,14 +284,12 @@ public final class ProcedureRun implements ClusterListener {
 
     private void takeBackup(ReplicaGroup group) {
         compareWithVenues();
-        discardBackupsBeforeTransfers();
         groupIdsWithLostCorrection.remove(group.id());
         backupsByGroupId.put(group.id(), operator.takeBackup(Choices.pickElement(random, group.replicas())));
     }
 
     /** Follows the manual: the operator repeats the lost commands, and then confirms. */
     private void restoreGroup(ReplicaGroup group) {
-        discardBackupsBeforeTransfers();
         if (!backupsByGroupId.containsKey(group.id())) {
             takeBackup(group);
             runTraffic();
@@ -306,26 +298,30 @@ public final class ProcedureRun implements ClusterListener {
             // A restore of the former group loses the busts that it has yet to transfer, which is a known issue.
             compareWithVenues();
         }
-        discardBackupsBeforeTransfers();
         Backup backup = backupsByGroupId.get(group.id());
         if (backup == null) {
             return;
         }
         LOG.info("Restoring group {}", group.id());
-        if (groupIdsWithLostCorrection.contains(group.id())) {
-            reconciler.recordRestoreOfLostCorrection();
-        }
         group.replicas().forEach(GatewayNode::losePower);
         notionals.recordRestore();
         GroupRestores.restoreGroups(cluster, List.of(group), Map.of(group.id(), backup));
         operator.executeCommand(group.id(), new Command.ApplySymbols(cluster.getSymbols()));
-        days.repeatLostDays(group);
+        days.repeatLostDays(group, groupIdsWithLostCorrection.contains(group.id()) && hasOrderOfWrongDate(group));
         repeatConfigurationChange();
         new GroupComparison(operator.createRequests(cluster.getConfiguration())).requireConfirmableRestore();
         operator.confirmRestore(group.id());
-        venueChanges.recordRestore();
         traders.forEach(ResumingTrader::requestReplay);
         compareWithVenues();
+    }
+
+    /** Without one, a repeated correction continues the day before the wrong date, which is a known issue. */
+    private boolean hasOrderOfWrongDate(ReplicaGroup group) {
+        List<Integer> wrongDates = days.listCurrentDates().stream().skip(1).toList();
+        List<Integer> sessionIds = groups.listSessionIds(group.id());
+        return books.getOrders().stream()
+                .map(order -> order.arrival)
+                .anyMatch(row -> wrongDates.contains(row.getTradingDay()) && sessionIds.contains(row.getSessionId()));
     }
 
     /** A session can be removed only on a closed day. */
@@ -349,15 +345,5 @@ public final class ProcedureRun implements ClusterListener {
         notionals.recordBooking();
         operator.awaitCutConfirmation();
         limits.clearAllowances();
-    }
-
-    /** A restore loses the busts that were transferred to a group after its backup, which is a known issue. */
-    private void discardBackupsBeforeTransfers() {
-        List<VenueBooks.Execution> executions = books.getExecutions();
-        executions.subList(inspectedExecutionCount, executions.size()).stream()
-                .filter(groups::isInFormerGroup)
-                .flatMap(execution -> groups.listGroupIds(execution.order().key.account()).stream())
-                .forEach(backupsByGroupId::remove);
-        inspectedExecutionCount = executions.size();
     }
 }

@@ -1,7 +1,5 @@
 package com.rakestone.simulation.procedure;
 
-import java.util.function.UnaryOperator;
-
 import com.rakestone.admin.GroupResult;
 import com.rakestone.admin.change.PositionLoad;
 import com.rakestone.config.FixVenueSettings;
@@ -20,6 +18,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /** Answers the alarms as the runbooks say, until the gateways agree with the venues. */
 final class Reconciler {
@@ -40,7 +39,6 @@ final class Reconciler {
     /** The dates whose events and filled notional lack executions that a reset has discarded. */
     private final Set<Integer> incompleteDates = new HashSet<>();
 
-    private int dateWithoutEvents;
     private boolean hasDelayedReset;
     private boolean hasResetAlarm;
 
@@ -64,11 +62,6 @@ final class Reconciler {
         hasDelayedReset = true;
     }
 
-    /** The restore can have published the corrected date's first fills on the wrong date, which is a known issue. */
-    void recordRestoreOfLostCorrection() {
-        dateWithoutEvents = days.listCurrentDates().get(0);
-    }
-
     /** Returns whether the positions had to be set. Only a sequence reset that has raised an alarm may cause that. */
     boolean awaitAgreement() {
         Optional<String> mismatch = pollMismatch(this::findMismatch);
@@ -82,9 +75,6 @@ final class Reconciler {
             mismatch = pollMismatch(this::findMismatch);
         }
         requireNoMismatch(mismatch);
-        if (hasResetAlarm) {
-            operator.executeInEveryGroup(new Command.ClearBreaks());
-        }
         if (hasDelayedReset || setsPositions) {
             venueChanges.keepEarlierFills();
         }
@@ -112,10 +102,7 @@ final class Reconciler {
         if (mismatch.isPresent() || !Collections.disjoint(dates, incompleteDates)) {
             return mismatch;
         }
-        return comparison.notionals().findMismatch(dates)
-                .or(() -> dates.get(0) == dateWithoutEvents
-                        ? Optional.empty()
-                        : comparison.findEventMismatch(dates.get(0)));
+        return comparison.notionals().findMismatch(dates).or(() -> comparison.findEventMismatch(dates.get(0)));
     }
 
     /** Runs until the cluster is idle and {@code mismatchFinder} returns nothing, or returns the mismatch at the timeout. */
@@ -146,7 +133,6 @@ final class Reconciler {
         if (kinds.contains(Alarm.Kind.MALFORMED_ENTRY)) {
             throw new AssertionError("MALFORMED_ENTRY: " + summary.alarms());
         }
-        hasResetAlarm |= kinds.contains(Alarm.Kind.RECONCILIATION_NEEDED) && hasResettingVenue();
         Optional<EngineSummary.Session> brokenSession = summary.sessions().stream()
                 .filter(EngineSummary.Session::hasBreak)
                 .findFirst();
@@ -157,6 +143,11 @@ final class Reconciler {
                 throw new AssertionError("VENUE_BREAK: " + summary.alarms());
             }
             operator.attemptCommand(group.id(), new Command.ResyncSessions(venueId));
+            return true;
+        }
+        if (kinds.contains(Alarm.Kind.RECONCILIATION_NEEDED) && hasResettingVenue()) {
+            hasResetAlarm = true;
+            operator.executeCommand(group.id(), new Command.ClearBreaks());
             return true;
         }
         if (kinds.contains(Alarm.Kind.MOVED_ACCOUNT_EXECUTION)) {

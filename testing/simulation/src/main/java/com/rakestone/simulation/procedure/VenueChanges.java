@@ -24,7 +24,6 @@ final class VenueChanges implements ClusterListener {
     private final RandomGenerator random;
     private final VenueBooks books;
     private final LedgerLimits limits;
-    private final DayProcedures days;
     private final Consumer<String> counter;
     private final long maxIntervalNs;
     private final Set<LedgerRow> reducedFills = new HashSet<>();
@@ -32,16 +31,9 @@ final class VenueChanges implements ClusterListener {
     private final Set<Integer> endedSessionIds = new HashSet<>();
     private boolean isEnabled;
     private boolean raisesQuantities;
-    private long restoreTimeNs;
     private long nextChangeTimeNs;
 
-    VenueChanges(
-            SimulatedCluster cluster,
-            VenueBooks books,
-            LedgerLimits limits,
-            DayProcedures days,
-            Consumer<String> counter) {
-        this.days = days;
+    VenueChanges(SimulatedCluster cluster, VenueBooks books, LedgerLimits limits, Consumer<String> counter) {
         this.cluster = cluster;
         this.books = books;
         this.limits = limits;
@@ -62,10 +54,6 @@ final class VenueChanges implements ClusterListener {
     /** Returns whether {@code venue} has ever raised an order's quantity. */
     boolean hasContradiction(VenueNode venue) {
         return contradictingVenues.contains(venue);
-    }
-
-    void recordRestore() {
-        restoreTimeNs = cluster.getTimeNs();
     }
 
     /** No gateway reads these sessions any more. */
@@ -129,7 +117,7 @@ final class VenueChanges implements ClusterListener {
         if (!order.venue.isFix() || random.nextInt(3) == 0) {
             counter.accept("BUST");
             order.venue.bustFill(fill);
-        } else if (raisesQuantities && canRestore && isKnownToGateway(order)) {
+        } else if (raisesQuantities && canRestore) {
             counter.accept("RESTORING_BUST");
             contradictingVenues.add(order.venue);
             order.venue.changeFixMarket(market -> market.reduceFill(fill, 0, true));
@@ -137,12 +125,6 @@ final class VenueChanges implements ClusterListener {
             counter.accept("CORRECTION");
             order.venue.changeFixMarket(market -> market.reduceFill(fill, random.nextLong(fill.getQuantity()), false));
         }
-    }
-
-    /** The gateway ignores the reopening of an earlier date's order, or of a recovered one, which is a known issue. */
-    private boolean isKnownToGateway(Order order) {
-        return order.arrival.getTradingDay() == days.listCurrentDates().get(0)
-                && order.arrival.getTimeNs() > restoreTimeNs;
     }
 
     private <T> T pickRecentElement(List<T> elements) {

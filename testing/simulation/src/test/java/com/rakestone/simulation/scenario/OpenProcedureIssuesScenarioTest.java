@@ -20,7 +20,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** The known issues that the random procedures avoid. */
+/** The faults that the random procedures have found. Those runs avoid the ones that are expected to fail. */
 class OpenProcedureIssuesScenarioTest extends GroupChangeScenario {
     private static final int LATE_DAY = 20_300_601;
 
@@ -103,6 +103,29 @@ class OpenProcedureIssuesScenarioTest extends GroupChangeScenario {
 
         restoreFirstGroup(backup);
         moveAccount(2);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a repeated correction of a date without orders continues the day before it",
+            withExceptions = AssertionError.class)
+    void repeatedCorrectionOfAnIdleDateAddsNoFilledNotional() {
+        startUncheckedCluster();
+        Backup backup = cluster.getOperator().takeBackup(primary);
+        fillOrder(venue);
+        changeDay(new Command.OpenDay(NEXT_DAY), NEXT_DAY);
+        changeDay(new Command.CorrectDay(NEXT_DAY + 1, true), NEXT_DAY + 1);
+        awaitEvent(sendOrder(), EventType.ACCEPTED);
+
+        restoreFirstGroup(backup);
+        cluster.getOperator().attemptCommand(1, new Command.CorrectDay(NEXT_DAY + 1, true));
+
+        assertThat(group.findPrimary()
+                        .orElseThrow()
+                        .getEngine()
+                        .getExposure("ACCOUNT1")
+                        .filledNotional())
+                .isZero();
     }
 
     private LedgerRow getFirstFill() {
