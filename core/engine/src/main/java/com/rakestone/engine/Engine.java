@@ -183,10 +183,7 @@ public final class Engine {
 
     /** Returns whether a venue has, or may have, client order IDs that the journal lacks, or keys may be revoked. */
     public boolean isHistoryInDoubt() {
-        return state.group.isSet(GroupTable.IS_AWAITING_VENUES)
-                || state.group.isSet(GroupTable.IS_HISTORY_LOST)
-                || state.group.isSet(GroupTable.IS_RESTORING)
-                || state.group.isSet(GroupTable.HAS_STALE_KEYS);
+        return state.group.isHistoryInDoubt();
     }
 
     public boolean isDiskLow() {
@@ -195,7 +192,7 @@ public final class Engine {
 
     /** Returns the journal time from which a TickEntry fires a timer or continues work; or {@link Long#MAX_VALUE}. */
     public long getNextTimerNs() {
-        if (dispatcher.hasPendingWork()) {
+        if (dispatcher.hasPendingWork() || state.group.canResumeTimers()) {
             return 0;
         }
         long disconnectTimerNs = state.group.get(GroupTable.NEXT_TIMER_NS);

@@ -318,6 +318,7 @@ final class EntryDispatcher implements RequestProcessor {
                     InboundMessageEntryDecoder.TEMPLATE_ID,
                     InboundReportEntryDecoder.TEMPLATE_ID -> applySequencedEntry(buffer, frameOffset);
             case TickEntryDecoder.TEMPLATE_ID -> {
+                timers.resumeTimers();
                 commands.continueCommands();
                 continueBulkCancels();
             }

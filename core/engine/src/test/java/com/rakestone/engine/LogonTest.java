@@ -129,6 +129,7 @@ class LogonTest {
         disconnectWithOpenOrder();
         fixture.advanceTime(SECOND_NS - 1);
         fixture.startEpoch();
+        fixture.finishPendingWork();
         fixture.advanceTime(SECOND_NS - 1);
         assertThat(venue.listRequests()).isEmpty();
         fixture.advanceTime(1);

@@ -312,6 +312,8 @@ public enum Rule {
     EMPTY_HISTORY_OF_NEW_GROUP(Versions.V4),
     /** Each strategy records whether it has kept all of its accounts since the trading day opened. */
     KEPT_ACCOUNTS_RECORD(Versions.V4),
+    /** After a takeover, the grace periods of cancel-on-disconnect start only when strategies can log on. */
+    GRACE_PERIOD_AWAITS_SERVICE(Versions.V4),
     /** An earlier day's execution for an account that its strategy has lost counts as a loss of the current day. */
     FORMER_ACCOUNT_EXECUTIONS(Versions.V4),
     /** A request that others may have overtaken during a slow lookup of its ID is denied, if it proves to be new. */

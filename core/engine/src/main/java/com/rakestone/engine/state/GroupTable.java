@@ -141,6 +141,9 @@ public final class GroupTable extends ScalarTable {
     /** The words in the {@link RateWindowTable} that are marks of a strategy. */
     static final Column MARK_COUNT = LAYOUT.addLong("mark_count");
 
+    /** Some grace periods of cancel-on-disconnect start at the next tick at which strategies can log on. */
+    public static final Column HAS_SUSPENDED_TIMERS = LAYOUT.addFlag("has_suspended_timers");
+
     /** A row of the {@link OvertakenRequestTable}. */
     static final Column LAST_EVICTED_OVERTAKEN_REQUEST = LAYOUT.addRowNumber("last_evicted_overtaken_request");
 
@@ -185,6 +188,15 @@ public final class GroupTable extends ScalarTable {
 
     public void replaceOpenNotionalTerm(long oldTerm, long newTerm) {
         OPEN_NOTIONAL.replaceTerm(getWords(), getOffset(ROW), oldTerm, newTerm);
+    }
+
+    /** Strategies cannot log on meanwhile. */
+    public boolean isHistoryInDoubt() {
+        return isSet(IS_AWAITING_VENUES) || isSet(IS_HISTORY_LOST) || isSet(IS_RESTORING) || isSet(HAS_STALE_KEYS);
+    }
+
+    public boolean canResumeTimers() {
+        return isSet(HAS_SUSPENDED_TIMERS) && !isHistoryInDoubt();
     }
 
     public int getTradingDay() {

@@ -7,12 +7,14 @@ import com.rakestone.engine.order.BulkCancels;
 import com.rakestone.engine.state.EntryContext;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.StrategyTable;
+import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.sbe.Reason;
 import java.util.concurrent.TimeUnit;
 
 /** The grace periods of cancel-on-disconnect, in journal time. */
 public final class DisconnectTimers {
     private static final long NO_DEADLINE = 0;
+    private static final long SUSPENDED = Long.MAX_VALUE;
 
     private final GroupTable group;
     private final StrategyTable strategies;
@@ -62,6 +64,31 @@ public final class DisconnectTimers {
                     TimeUnit.MILLISECONDS.toNanos(strategies.get(strategyId, StrategyTable.GRACE_PERIOD_MS));
             strategies.set(strategyId, CANCEL_DEADLINE_NS, Math.max(1, context.journalTimeNs + gracePeriodNs));
             hasChanged = true;
+        }
+    }
+
+    /** Follows a takeover. The new primary accepts logons only after its replay, and after the venues confirm a cold start. */
+    void restartTimer(int strategyId) {
+        // No logon can meet a period of 0.
+        if (group.isActive(Rule.GRACE_PERIOD_AWAITS_SERVICE)
+                && strategies.isSet(strategyId, StrategyTable.GRACE_PERIOD_MS)) {
+            strategies.set(strategyId, CANCEL_DEADLINE_NS, SUSPENDED);
+            group.setFlag(GroupTable.HAS_SUSPENDED_TIMERS, true);
+            hasChanged = true;
+        } else {
+            startTimer(strategyId);
+        }
+    }
+
+    /** Must be called at every tick. Only a primary that has replayed its journal writes one. */
+    public void resumeTimers() {
+        if (group.canResumeTimers()) {
+            group.setFlag(GroupTable.HAS_SUSPENDED_TIMERS, false);
+            for (int strategyId = 1; strategyId < strategies.getRowLimit(); strategyId++) {
+                if (strategies.get(strategyId, CANCEL_DEADLINE_NS) == SUSPENDED) {
+                    startTimer(strategyId);
+                }
+            }
         }
     }
 

@@ -114,7 +114,7 @@ public final class LogonHandler {
                 endLogon(strategyId);
             }
             if (timers.isRunning(strategyId)) {
-                timers.startTimer(strategyId);
+                timers.restartTimer(strategyId);
             }
         }
     }
