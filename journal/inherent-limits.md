@@ -37,7 +37,7 @@ also among the README's known issues. Not every limit is inherent: a row says so
 | The HTTP port shows roles, rates and halt scopes without a key, and an observer key reads all of its strategy's accounts | Both are documented scopes of access, and neither permits a change. Narrower ones are possible, and are not built. | No |
 | A FIX venue keeps a frozen host's logon | See [the frozen primary](bugs/fix-frozen-primary.md). | 5 |
 | A FIX venue's reset discards a bust | See [discarded reports](bugs/fix-reset-discards-reports.md). | 1, and 3 through the wrong position |
-| A date that was mistyped too early, but was not past in UTC when it was opened, is corrected without `--correct-date` | Its commands and times equal those of a roll, which is what the operator has asked for. See [the correction](bugs/correction-to-later-date.md). | No |
+| A date that was mistyped too early, but was not past in UTC when it was opened, is corrected without `--correct-date` | Its commands and times equal those of a roll, which is what the operator has asked for. See [the correction](bugs/correction-to-later-date.md). | 3 |
 | A `--command-id` is reused after 528,384 further commands | Arbitrary IDs cannot be remembered for ever in bounded memory. See [the late retry](bugs/late-command-retry.md). | No; the documented bound |
 | A position load includes some late executions and another change | A file has no execution IDs. See [late executions](bugs/late-execution-after-load.md). | 3, through the wrong position |
 | Two hosts run one replica under one address: a virtual machine is cloned with its memory, or a replica that is forced to join takes the address of a host that still runs | A clone has the original's keys, disk, sync marker and open epoch, so no message tells the two apart. A peer admits one process for each ID, but each copy can reach another peer. It takes an operator's action, and is outside the fault model. | No |

@@ -29,6 +29,7 @@ and [missed targets](missed-targets.md) has the speed targets.
 | Fault | Test |
 |---|---|
 | In `per-venue`, a partitioned group keeps its allocation after a limit cut, and another group can ack an order just after a bust. | `OpenLimitIssuesTest.partitionedGroupAdmitsNothingAboveACutLimit`, `OpenLimitIssuesTest.bustCountsInEveryGroupAtOnce` |
+| Correcting a date that was too early, but not past in UTC, renews the day's filled notional if `--correct-date` is omitted. | `OpenAdmissionIssuesTest.correctionOfAFutureDateWithoutTheOptionKeepsTheFilledNotional` |
 | A sell that fills above its price band can exceed `max_gross_notional`. | `OpenAdmissionIssuesTest.sellThatFillsAboveTheBandStaysWithinTheGrossLimit` |
 | After a failover or an outage, a venue can receive more than the rate limit in one second. | `OpenLimitIssuesTest.backlogForAVenueStaysWithinTheRateLimit` |
 | After a restart of the whole group, a clock that has gone back by less than the outage extends a send deadline by as much. | `StaleRequestScenarioTest.clockOffsetWithinTheOutageDoesNotChangeADeadline` |

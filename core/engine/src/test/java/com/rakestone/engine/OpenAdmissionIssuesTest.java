@@ -56,4 +56,20 @@ class OpenAdmissionIssuesTest {
 
         assertThat(groups.getOutcome(2, 1).type).as("the outcome").isEqualTo(EventType.ACKED);
     }
+
+    @Test
+    @ExpectedToFail(
+            value = "without --correct-date, a correction of a date that was not past resets the filled notional",
+            withExceptions = AssertionError.class)
+    void correctionOfAFutureDateWithoutTheOptionKeepsTheFilledNotional() {
+        fixture.setLimit(MAX_GROSS_NOTIONAL, GROSS_LIMIT);
+        scenario.rollDay(DayScenario.CORRECT_DAY + 1);
+        fixture.getVenue(1).fillOrder(fixture.openOrder(buy(1, 45, 20)), 45, 20);
+
+        scenario.rollDay(DayScenario.CORRECT_DAY + 2);
+
+        assertThat(fixture.submitOrder(buy(2, 45, 20)).reason)
+                .as("the reason for a buy of 900 after fills of 900")
+                .isEqualTo(Reason.NOTIONAL_LIMIT);
+    }
 }
