@@ -18,7 +18,8 @@ and [missed targets](missed-targets.md) has the speed targets.
 
 | Fault | Test |
 |---|---|
-| After a restore, a repeated `day open --correct-date` adds the filled notional of the day before the wrong date, if that date had no orders in the group. | `OpenProcedureIssuesScenarioTest.repeatedCorrectionOfAnIdleDateAddsNoFilledNotional` |
+| A restore over a corrected date can omit that date's fills from its events, if a slower session reports the wrong date after them. The positions are right. | `OpenProcedureIssuesScenarioTest.restoreKeepsTheCorrectedDatesFillsAfterASlowerSessionReportsTheWrongDate` |
+| After a restore, a repeated `day open --correct-date` can add the filled notional of the day before the wrong date, unless every session had orders on the wrong date. | `OpenProcedureIssuesScenarioTest.repeatedCorrectionOfAnIdleDateAddsNoFilledNotional` |
 | A restore of an account's former group, from before the move, does not transfer the busts that it recovers. `confirm-restore` waits for the operator's correction. | `OpenProcedureIssuesScenarioTest.restoredFormerGroupTransfersABustThatFollowedTheMove` |
 | A FIX restore recovers no fill from before the venue's last sequence reset. | `LostFixOrderTest.fillBeforeTheVenuesLastResetIsRecovered` |
 | A FIX restore cannot book a lost order's fill if the venue does not echo Account and its strategy has several. `confirm-restore` waits for the operator's correction. | `LostFixOrderTest.fillWithoutAccountIsBookedIfItsStrategyHasSeveral` |
@@ -95,6 +96,8 @@ All are from builds up to 0.3.0, at up to 200,000 requests/s. None lost or repea
 
 ## Gaps in the checks
 
+- One procedure run in about 1,500 with FIX venues ended with a break and one unanswered request that no `session resync` cleared, after reopened and restated orders.
+  It has no diagnosis and no scenario: seed 89 in `per-venue`, at commit d07ebd16.
 - Random FIX seeds have no lost ledger. The simulator runs without TLS.
 - The [procedure runs](../testing/simulation/README.md#procedure-runs) avoid the known issues and the restore of a group that has gained an account, have only crashes and connection resets as faults, and do not use the history checker.
 - The history checker keeps the lower band and rate, omits a detached venue's orders until the next day, and skips the open notional after a position load.

@@ -59,15 +59,11 @@ final class DayProcedures {
     }
 
     /** Repeats the closes and openings after the date that the restored {@code group} has. */
-    void repeatLostDays(ReplicaGroup group, boolean repeatsCorrection) {
+    void repeatLostDays(ReplicaGroup group) {
         cluster.runUntil(group::hasTradingDay);
         int date = operator.executeCommand(group.id(), new Command.QueryGroupState())
                 .getData(ResultData.GroupState.class)
                 .tradingDay();
-        List<Integer> dates = listCurrentDates();
-        if (repeatsCorrection && date == dates.get(0) && date > dates.get(1)) {
-            operator.executeCommand(group.id(), new Command.CorrectDay(date, true));
-        }
         for (Day day : days.stream()
                 .dropWhile(candidate -> candidate.date() != date)
                 .skip(1)

@@ -230,6 +230,10 @@ public final class ProcedureRun implements ClusterListener {
             runTraffic();
         }
         changeDay(days::correctDate);
+        if (isTooEarly) {
+            // Repeated after a restore, this correction can continue another day, which is a known issue.
+            backupsByGroupId.clear();
+        }
         groupIdsWithLostCorrection.addAll(backupsByGroupId.keySet());
     }
 
@@ -307,21 +311,15 @@ public final class ProcedureRun implements ClusterListener {
         notionals.recordRestore();
         GroupRestores.restoreGroups(cluster, List.of(group), Map.of(group.id(), backup));
         operator.executeCommand(group.id(), new Command.ApplySymbols(cluster.getSymbols()));
-        days.repeatLostDays(group, groupIdsWithLostCorrection.contains(group.id()) && hasOrderOfWrongDate(group));
+        days.repeatLostDays(group);
+        if (groupIdsWithLostCorrection.contains(group.id())) {
+            reconciler.recordRestoreOfLostCorrection();
+        }
         repeatConfigurationChange();
         new GroupComparison(operator.createRequests(cluster.getConfiguration())).requireConfirmableRestore();
         operator.confirmRestore(group.id());
         traders.forEach(ResumingTrader::requestReplay);
         compareWithVenues();
-    }
-
-    /** Without one, a repeated correction continues the day before the wrong date, which is a known issue. */
-    private boolean hasOrderOfWrongDate(ReplicaGroup group) {
-        List<Integer> wrongDates = days.listCurrentDates().stream().skip(1).toList();
-        List<Integer> sessionIds = groups.listSessionIds(group.id());
-        return books.getOrders().stream()
-                .map(order -> order.arrival)
-                .anyMatch(row -> wrongDates.contains(row.getTradingDay()) && sessionIds.contains(row.getSessionId()));
     }
 
     /** A session can be removed only on a closed day. */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.rakestone.config.Layout;
 import com.rakestone.engine.api.Command;
 import com.rakestone.gateway.Backup;
+import com.rakestone.protocol.Event;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.simulation.cluster.GatewayNode;
@@ -66,11 +67,8 @@ class OpenProcedureIssuesScenarioTest extends GroupChangeScenario {
         fillOrder(venue);
 
         restoreFirstGroup(backup);
-        ResumingTrader observer = new ResumingTrader(cluster, strategy.getStrategyId(), true);
-        cluster.addListener(observer);
-        cluster.runFor(Duration.ofSeconds(1));
 
-        assertThat(observer.getEventsByGroup().values().stream().flatMap(List::stream))
+        assertThat(replayDay())
                 .anyMatch(event -> event.type == EventType.FILLED && event.reason != Reason.PREVIOUS_DAY);
     }
 
@@ -126,6 +124,34 @@ class OpenProcedureIssuesScenarioTest extends GroupChangeScenario {
                         .getExposure("ACCOUNT1")
                         .filledNotional())
                 .isZero();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a slower session's wrong date discards the corrected date's recovered events",
+            withExceptions = AssertionError.class)
+    void restoreKeepsTheCorrectedDatesFillsAfterASlowerSessionReportsTheWrongDate() {
+        startUncheckedCluster();
+        Backup backup = cluster.getOperator().takeBackup(primary);
+        changeDay(new Command.OpenConfirmedDay(LATE_DAY), LATE_DAY);
+        awaitEvent(sendOrder(strategy, otherVenue, RESTING_PRICE), EventType.ACCEPTED);
+        changeDay(new Command.OpenConfirmedDay(NEXT_DAY), NEXT_DAY);
+        fillOrder(venue);
+        awaitEvent(sendOrder(strategy, otherVenue, RESTING_PRICE), EventType.ACCEPTED);
+        group.replicas().forEach(replica -> cluster.getLink(otherVenue, replica).setDelayNs(10_000_000));
+
+        restoreFirstGroup(backup);
+
+        assertThat(replayDay()).anyMatch(event -> event.type == EventType.FILLED);
+    }
+
+    private List<Event> replayDay() {
+        ResumingTrader observer = new ResumingTrader(cluster, strategy.getStrategyId(), true);
+        cluster.addListener(observer);
+        cluster.runFor(Duration.ofSeconds(1));
+        return observer.getEventsByGroup().values().stream()
+                .flatMap(List::stream)
+                .toList();
     }
 
     private LedgerRow getFirstFill() {

@@ -116,11 +116,7 @@ class RevocationScenarioTest extends ClusterScenario {
                 assertThat(client.sendToReplica(1, replicaId, request, timeout).outcome())
                         .isNotEqualTo(Outcome.DONE);
             }
-            assertThat(client.getReplicaStatus(1, replicaId, timeout)
-                            .engine()
-                            .orElseThrow()
-                            .halts())
-                    .isEmpty();
+            assertThat(client.getReplicaStatus(1, replicaId, timeout).engine()).isEmpty();
 
             cluster.getNetwork().unblockAllLinks();
             cluster.runUntilSettled();
