@@ -58,8 +58,6 @@ and [missed targets](missed-targets.md) has the speed targets.
 | With one host down, a reboot of a second stops the group until the first returns or an operator runs `force-join`. | `RebootOutageScenarioTest.twoReplicasTradeAfterOneRebootsWhileTheThirdIsDown` |
 | After two or three hosts reboot, one unreachable venue blocks all trading until `accept-journal`. | `RebootOutageScenarioTest.reachableVenueTradesAfterAllHostsRebootWhileAnotherIsUnreachable` |
 | Until version 4 is active, shared positions are not bounded by the heap. A limit cut over about 900,000 of them causes repeated takeovers, and can exhaust the default heap if a member group is down or many orders are open. | `SharedMemoryBoundsTest.version3RefusesSharedPositionsBeyondTheHeapEstimate` |
-| `session detach` with about 640,000 orders can cause a takeover. | `DetachKnownIssueTest.detachTakesBoundedSteps` |
-| `config apply` with about 240,000 permissions can cause a takeover. | `LargeTopologyTest.lastEntryOfATopologyVisitsFewPermissions` |
 
 ## Without a test yet
 
