@@ -136,6 +136,20 @@ public final class SentRequestTable extends KeyedTable {
         return get(findRow(packOwner(FILL_ADJUSTMENT, strategyId), orderId), PREVIOUS_ID);
     }
 
+    /** Records whether the venue's CumQty still counts the order's busted fills, as its latest bust or correction shows. */
+    public void recordCumulativeQuantity(int order, long cumulativeQuantity) {
+        int row = findRow(getOwner(order, FILL_ADJUSTMENT), getOrderId(order));
+        if (row != NO_ROW) {
+            setFlag(row, HAS_REPORT, cumulativeQuantity == orders.getFilledQuantity(order));
+        }
+    }
+
+    /** Returns the part of the order's fills that the venue's CumQty may omit. */
+    public long getUncountedQuantity(int order) {
+        int row = findRow(getOwner(order, FILL_ADJUSTMENT), getOrderId(order));
+        return isSet(row, HAS_REPORT) ? 0 : Math.max(0, -get(row, PREVIOUS_ID));
+    }
+
     /** Returns false if the table is full. The row has {@link #HAS_REPORT} if the report answers the order's cancel. */
     public boolean tryDeferEnd(int order, long cumulativeQuantity, boolean answersCancel) {
         if (size() >= MAX_SIZE_FOR_ABSENT_ORDERS) {

@@ -42,6 +42,9 @@ final class OrderStateChecks {
 
     /** Follows the booking of a report that is no repetition. {@code order} may have ended, or be {@code NO_ROW}. */
     void checkOrder(int order) {
+        if (order != NO_ROW && message.changesEarlierFill()) {
+            sentRequests.recordCumulativeQuantity(order, message.cumulativeQuantity);
+        }
         if (!orders.isSet(order, OrderTable.IS_OPEN)
                 || tryApplyDeferredEnd(order)
                 || !describesOrder()

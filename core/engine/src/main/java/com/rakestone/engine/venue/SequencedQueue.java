@@ -143,6 +143,9 @@ public final class SequencedQueue implements OutboundQueue {
         if (target.getType() == OutboundMessage.Type.REPLACE || target.getType() == OutboundMessage.Type.CANCEL) {
             copyInstructions(request, target.getWords(), target.getOffset());
         }
+        if (target.getType() == OutboundMessage.Type.REPLACE) {
+            omitBustedQuantity(request, target.getWords(), target.getOffset());
+        }
         if (slots.isSet(row, OutboundSlotTable.IS_RETRY)) {
             RequestRecord.clearClientOrderId(target.getWords(), target.getOffset());
         }
@@ -159,6 +162,18 @@ public final class SequencedQueue implements OutboundQueue {
                     words,
                     RequestRecord.getInstructionsOffset(words, offset));
         }
+    }
+
+    /** An order's quantity counts its busted fills, but the venue works OrderQty minus a CumQty that may omit them. */
+    private void omitBustedQuantity(int request, long[] words, int offset) {
+        long bustedQuantity =
+                state.sentRequests.getUncountedQuantity(state.requests.getInt(request, RequestTable.ORDER));
+        RequestRecord.putTerms(
+                words,
+                offset,
+                Math.max(1, RequestRecord.getQuantity(words, offset) - bustedQuantity),
+                RequestRecord.getPrice(words, offset),
+                RequestRecord.getAttributes(words, offset));
     }
 
     private boolean mayResend(int request, long slot, OutboundMessage.Type type) {
