@@ -195,6 +195,18 @@ class SequenceRecoveryTest {
         assertThat(fixture.getActiveAlarms()).containsExactly(Alarm.Kind.RECONCILIATION_NEEDED);
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {0, 13})
+    void oldNumbersReturnIfEveryRefusalHasNumberOne(long expectedNumber) {
+        startWithOrder(Versions.V4, InboundType.REJECTED);
+        IntStream.range(0, 9).forEach(count -> link.receive(InboundType.TEST_REQUEST, 0));
+        answerLogon(LOGOUT, 1, 0);
+        assertThat(answerLogon(LOGOUT, 1, expectedNumber)).isEqualTo("1 LOGON");
+
+        assertThat(answerLogon(LOGON, 29, 0)).isEqualTo("14 LOGON");
+        assertThat(fixture.getActiveAlarms()).isEmpty();
+    }
+
     @Test
     void oldNumbersReturnIfALowLogoutWasNoReset() {
         startWithOrder(Versions.V4, InboundType.REJECTED);

@@ -133,7 +133,7 @@ final class NumberingResets {
 
     /** A low Logout proves no reset, because some venues give every refusal number 1. So the old numbers can return. */
     private boolean tryApplyRefusalOfNewNumbering(int sessionId, boolean isVenueAhead) {
-        if (message.sequenceNumber >= layers.get(sessionId, PREVIOUS_INBOUND_NUMBER)) {
+        if (mayUsePreviousNumbers(sessionId, isVenueAhead)) {
             slots.continueAt(sessionId, layers.get(sessionId, PREVIOUS_NEXT_SLOT));
             layers.set(sessionId, CONFIRMED_SLOT, layers.get(sessionId, PREVIOUS_CONFIRMED_SLOT));
             layers.set(sessionId, NEXT_INBOUND_NUMBER, layers.get(sessionId, PREVIOUS_INBOUND_NUMBER));
@@ -156,6 +156,17 @@ final class NumberingResets {
         // The venue has consumed a Logon that it refused, or whose reply was lost.
         slots.continueAt(sessionId, message.argument);
         return true;
+    }
+
+    /** If a refusal shows nothing, and only such refusals have suggested the reset, the two numberings alternate. */
+    private boolean mayUsePreviousNumbers(int sessionId, boolean isVenueAhead) {
+        if (message.sequenceNumber >= layers.get(sessionId, PREVIOUS_INBOUND_NUMBER)) {
+            return true;
+        }
+        return isVenueAhead
+                ? message.argument > Math.max(MAX_INITIAL_NUMBER, layers.get(sessionId, PREVIOUS_CONFIRMED_SLOT))
+                        && message.argument <= layers.get(sessionId, PREVIOUS_NEXT_SLOT)
+                : message.sequenceNumber == 1 && layers.isSet(sessionId, MAY_NEED_RESET);
     }
 
     private void restartNumbering(int sessionId) {
