@@ -55,6 +55,7 @@ and [missed targets](missed-targets.md) has the speed targets.
 | Fault | Test |
 |---|---|
 | A frozen or lost host stops its FIX sessions for 3 to 5 s, cancels and kills included. | `FixScenarioTest.sessionResumesWithinOneSecondOfAHostsFreeze` |
+| A path that accepts TCP connections and carries nothing keeps a FIX session down for 11 s, and its orders wait 3 s for their denial. | `FixAdapterTest.pathThatCarriesNothingCausesAHandoverWithinOneSecond` |
 | With one host down, a reboot of a second stops the group until the first returns or an operator runs `force-join`. | `RebootOutageScenarioTest.twoReplicasTradeAfterOneRebootsWhileTheThirdIsDown` |
 | After two or three hosts reboot, one unreachable venue blocks all trading until `accept-journal`. | `RebootOutageScenarioTest.reachableVenueTradesAfterAllHostsRebootWhileAnotherIsUnreachable` |
 | Until version 4 is active, shared positions are not bounded by the heap. A limit cut over about 900,000 of them causes repeated takeovers, and can exhaust the default heap if a member group is down or many orders are open. | `SharedMemoryBoundsTest.version3RefusesSharedPositionsBeyondTheHeapEstimate` |
@@ -71,8 +72,6 @@ FIX:
 - A removed session cannot log on from a replica whose disk was replaced, or if it was removed before the upgrade to 0.4.0.
 - A new session that reuses a removed one's CompID starts with a venue break, unless the venue has reset its numbers.
 - A venue that refuses every logon during the day causes two handovers, which cancel resting orders at venues with cancel-on-disconnect.
-- No relay carries a session. A path that accepts TCP connections and carries nothing keeps it down for 11 s, and orders wait 3 s for their `SESSION_DOWN` denial.
-- A venue that needs over 3 s to answer during a recovery has its logon dropped and repeated. With TLS 1.3, MINA 2.1.4 can leave a Logon unread, which also costs 3 s.
 - A gap fill whose entry is lost at a takeover waits for the report timeout if its cause was `possible_duplicates = "gap-fill"`, or a halt that has since ended.
 - A bust of a replaced order that has been deleted has the replace's ID as its order ID. `reconcile` compares no order's terms or final state.
 

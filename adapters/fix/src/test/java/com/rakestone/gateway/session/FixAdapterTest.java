@@ -28,6 +28,7 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One adapter on a simulated network, with no state machine behind it, so nothing supplies a message to send. */
 class FixAdapterTest {
@@ -179,6 +180,33 @@ class FixAdapterTest {
     }
 
     @Test
+    void recoveryThatTimedOutGetsTwiceTheTime() {
+        connectWithExpectedNumber(1);
+        runCycles(adapter, 3_200);
+        assertThat(venueSockets).hasSize(2);
+
+        startRecovery(1);
+        runCycles(adapter, 5_500);
+        assertThat(venueSockets).hasSize(2);
+
+        runCycles(adapter, 700);
+        assertThat(venueSockets).hasSize(3);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "only the logon timeout reveals a path that carries nothing",
+            withExceptions = AssertionError.class)
+    void pathThatCarriesNothingCausesAHandoverWithinOneSecond() {
+        channel.isDownDuringDay = true;
+        adapter.setServingEpoch(EPOCH);
+
+        runCycles(adapter, 1_000);
+
+        assertThat(adapter.isDirectlyReachable()).isFalse();
+    }
+
+    @Test
     void replicaWhoseLogonsFailLosesTheVenueUntilTheOutageEnds() {
         channel.isDownDuringDay = true;
         adapter.setServingEpoch(EPOCH);
@@ -219,6 +247,10 @@ class FixAdapterTest {
     private void connectWithExpectedNumber(long number) {
         adapter.setServingEpoch(EPOCH);
         runCycles(adapter, 10);
+        startRecovery(number);
+    }
+
+    private void startRecovery(long number) {
         Map<String, Object> results = Map.of(
                 "isLatestConnection",
                 true,

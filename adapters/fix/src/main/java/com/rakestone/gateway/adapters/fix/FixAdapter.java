@@ -28,6 +28,8 @@ final class FixAdapter implements VenueAdapter {
     private static final long SILENCE_TICK_NS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final int TICKS_PER_SECOND = 10;
 
+    private static final int MAX_TIMEOUT_DOUBLING_COUNT = 4;
+
     private final SessionJournal journal;
     private final SequencedSession session;
     private final NanoClock clock;
@@ -43,6 +45,10 @@ final class FixAdapter implements VenueAdapter {
     private boolean isServing;
     private boolean isCountedAsReachable;
     private int silentTickCount;
+
+    /** The recoveries in a row that the venue's silence has ended. Each doubles the timeout of the next. */
+    private int silentRecoveryCount;
+
     private String loggedFailure;
 
     /** The text of the venue's Logout on this connection, which explains the close that follows it. */
@@ -198,14 +204,18 @@ final class FixAdapter implements VenueAdapter {
         if (silentTickCount == 0) {
             connector.recordContact(nowNs);
         }
+        boolean isRecovering = session.getPhase() == Phase.RECORDING;
+        int timeoutTickCount = maxSilentTickCount << (isRecovering ? silentRecoveryCount : 0);
         if (session.mustDisconnect()) {
             buffers.flushTo(current);
             disconnect("the gateway ended the logon");
-        } else if (silenceTimer.pollTick(nowNs) && ++silentTickCount > maxSilentTickCount) {
-            disconnect("the venue sent no message for " + maxSilentTickCount / TICKS_PER_SECOND + " s");
+        } else if (silenceTimer.pollTick(nowNs) && ++silentTickCount > timeoutTickCount) {
+            silentRecoveryCount = Math.min(MAX_TIMEOUT_DOUBLING_COUNT, silentRecoveryCount + (isRecovering ? 1 : 0));
+            disconnect("the venue sent no message for " + timeoutTickCount / TICKS_PER_SECOND + " s");
         } else if (session.getPhase() == Phase.SENDING) {
             connector.recordOpenSession(nowNs);
             logonFailures.recordOpenSession();
+            silentRecoveryCount = 0;
         }
     }
 
