@@ -6,11 +6,14 @@ import com.rakestone.protocol.OrderKeys;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.ExecutionLookupEntryEncoder;
 import com.rakestone.protocol.sbe.Reason;
+import java.util.HashSet;
+import java.util.Set;
 import org.agrona.collections.LongHashSet;
 
 /** Collects what a strategy's events say about one order, and about the execution that a held message names. */
 public final class OrderHistory {
     private final LongHashSet clientOrderIds = new LongHashSet();
+    private final Set<String> venueOrderIds = new HashSet<>();
     private final InboundMessage message;
     private final int strategyId;
     private final long orderId;
@@ -39,6 +42,7 @@ public final class OrderHistory {
         currentId = orderId;
         latestExecutionId = message.referencedExecutionId;
         clientOrderIds.add(orderId);
+        venueOrderIds.add(message.venueOrderId.toString());
     }
 
     public void encodeResult(ExecutionLookupEntryEncoder entry) {
@@ -56,6 +60,9 @@ public final class OrderHistory {
     }
 
     void applyEventOfOwnDay(Event event) {
+        if (event.venueDetails != null && clientOrderIds.contains(event.clientOrderId)) {
+            venueOrderIds.add(event.venueDetails.getOrderId().toString());
+        }
         if (event.type == EventType.ACKED && event.orderId == orderId) {
             clientOrderIds.add(event.clientOrderId);
         } else if (event.type == EventType.REPLACED && event.orderId == orderId) {
@@ -65,8 +72,13 @@ public final class OrderHistory {
         }
     }
 
+    /** Such an event does not state its order's day, and an order of another day can have the same IDs. */
     void applyEventOfLaterDay(Event event) {
-        if (event.reason == Reason.PREVIOUS_DAY) {
+        if (event.reason == Reason.PREVIOUS_DAY
+                && event.getOrderKey() == orderKey
+                && (event.venueDetails == null
+                        || venueOrderIds.contains(
+                                event.venueDetails.getOrderId().toString()))) {
             applyExecution(event);
         }
     }

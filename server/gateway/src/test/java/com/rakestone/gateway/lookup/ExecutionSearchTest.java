@@ -116,6 +116,22 @@ class ExecutionSearchTest {
     }
 
     @Test
+    void bustOfAnotherDaysOrderWithTheSameIdsIsIgnored() {
+        startNextDay();
+        Event bust = new Event().reset(EventType.BUSTED, -2, Reason.PREVIOUS_DAY);
+        bust.executionId = CORRECTION_ID;
+        bust.quantity = 30;
+        bust.price = 20;
+        bust.setOrderKey(ORDER_KEY);
+        bust.venueDetails = new VenueDetails().setValues("V0", "E9", 0, "");
+        appendEvent(STRATEGY_ID, bust);
+        message.referencedExecutionId = FILL_ID;
+        message.venueOrderId = "V1";
+
+        assertThat(runSearch().isLatestBusted()).isZero();
+    }
+
+    @Test
     void gatewaysCancelIdIsResolvedByTheOrderIdOfItsVenue() {
         message.strategyId = FixOrderId.GATEWAY_STRATEGY_ID;
         message.venueOrderId = "V1";
