@@ -38,6 +38,15 @@ also among the README's known issues. Not every limit is inherent: a row says so
 | A FIX venue keeps a frozen host's logon | See [the frozen primary](bugs/fix-frozen-primary.md). | 5 |
 | A FIX venue's reset discards a bust | See [discarded reports](bugs/fix-reset-discards-reports.md). | 1, and 3 through the wrong position |
 | A date that was mistyped too early, but was not past in UTC when it was opened, is corrected without `--correct-date` | Its commands and times equal those of a roll, which is what the operator has asked for. See [the correction](bugs/correction-to-later-date.md). | 3 |
+| A FIX venue loses an executed order's number and its report in a crash that delays no logon | It then sends what it would after a connection reset. See [the resend](bugs/fix-resend-after-hidden-crash.md). It breaks the documented requirement to keep its numbers and reports. | 2 |
+| A crossing post-only order gets `VENUE_REJECTED` at a FIX venue | OrdRejReason, CxlRejReason and ExecRestatementReason have no such value in QuickFIX/J's dictionaries of FIX 4.2 and 4.4, and Text is free-form. Labelling every unexplained reject of a post-only order would mislabel the others. The event has the venue's text. | The documented reason |
+| A FIX order leaves after its deadline or a halt, behind a full socket | A request counts as sent once it is encoded, and none is encoded while earlier bytes are unwritten, so at most 32 KiB wait. They follow the requests in the kernel's and the venue's buffers, which are as late, and which nothing can recall. | No; the deadline bounds the send, not the arrival |
+| `session resync` releases an earlier day's detached order on the operator's word | Only if the venue has proven nothing in its answers to a cancel and to an OrderStatusRequest, and after a break that names the order. No other FIX 4.2 message asks about an order, so the alternative is to reserve it for good. | No, if the operator has ended it as the break says |
+| A detached session with a break is reset only by a resync | A choice: a break means that the venue's answers contradict the journal, so they release nothing without an operator. The exposure stays reserved. | No |
+| A new session that reuses a removed one's CompID starts with a venue break | The venue expects a number that this session never assigned, exactly as after a lost journal. The session has no order yet, and `session resync` resets the numbers. | No |
+| A FIX venue that refuses every logon causes two handovers | A standby cannot test a logon, so only a handover shows whether the fault is the primary's. See [the failed logons](bugs/fix-logon-fails-only-on-primary.md). Cancel-on-disconnect at other venues is their documented reaction to any failover. | No |
+| With TLS 1.3, a venue on MINA 2.1.4 can leave a Logon unread | The fault is the venue's. The gateway reconnects after 3 s of silence, and cannot tell that from a slow venue sooner. | No; the venue is down |
+| `reconcile` compares no FIX order's terms or final state | It compares which orders arrived, and every execution, which determine the positions. Comparing the terms is possible, and is not built. | No |
 | A `--command-id` is reused after 528,384 further commands | Arbitrary IDs cannot be remembered for ever in bounded memory. See [the late retry](bugs/late-command-retry.md). | No; the documented bound |
 | A position load includes some late executions and another change | A file has no execution IDs. See [late executions](bugs/late-execution-after-load.md). | 3, through the wrong position |
 | Two hosts run one replica under one address: a virtual machine is cloned with its memory, or a replica that is forced to join takes the address of a host that still runs | A clone has the original's keys, disk, sync marker and open epoch, so no message tells the two apart. A peer admits one process for each ID, but each copy can reach another peer. It takes an operator's action, and is outside the fault model. | No |

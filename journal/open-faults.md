@@ -8,8 +8,10 @@ and [missed targets](missed-targets.md) has the speed targets.
 | Fault | Test |
 |---|---|
 | A FIX venue's sequence reset discards a bust or correction that it made while disconnected. The position stays wrong, with an alarm. | `SequenceRecoveryTest.bustBetweenTheLogoutAndAScheduledResetIsBooked` |
+| A FIX venue that resets its numbers within 2 minutes of a takeover, and still reads the deposed primary's socket, can execute an order that ended as unsent. | `SequenceRecoveryTest.scheduledResetDoesNotOpenTheNumberOfAnOrderThatEndedUnsent` |
 | A FIX venue that loses both an executed order's number and its report in a crash gets that order again, with PossDupFlag, if it is back within a second or the primary fails too. | `HiddenVenueCrashTest.orderIsNotResentAfterACrashThatLeavesNoEvidence` |
 | A FIX execution without Account, of an order from before the previous trading day, is a venue break and is not booked if its strategy traded several accounts on that session and day, or before version 4 or a restore. | `EarlierOrderReportTest.fillWithoutAccountOfAnOldOrderIsBookedIfItsStrategyTradedSeveral`, `ExecutionByOrderTest.fillWithoutAccountOfAnOrderThatTheHistoryLacksIsBooked` |
+| A removed FIX session gets no busts, with an alarm, while no replica that can be primary has its saved settings, as after disk replacements or a removal before 0.4.0. | `FixAdapterTest.removedSessionConnectsFromAReplicaWithANewDisk` |
 | A late fill or bust that a `positions load` includes is counted twice if the load has also changed that position for another reason, or if it reaches another `per-venue` group. One that equals an unrelated change is skipped. Both raise an alarm. | `LateExecutionTest.bustThatALoadIncludesBesideAnotherChangeIsCountedOnce`, `LateExecutionTest.bustThatEqualsAnUnrelatedChangeIsAdded` |
 | A new client instance without a resume point that retries after the day has rolled trades again, as does an ID that is reused in another group. | `OpenDeliveryIssuesScenarioTest.newInstancesRetryAfterADayRollDoesNotReachTheVenue`, `OpenLimitIssuesTest.idThatAnotherGroupHasAckedIsNotAckedAgain` |
 | With `durability = "memory"`, two overlapping crashes stop the group until `force-join`, which can lose acked orders. | `OpenDeliveryIssuesScenarioTest.ackedOrderIsServedAfterTwoCrashesWithMemoryDurability` |
@@ -66,14 +68,7 @@ These are from reading, or were seen once.
 
 FIX:
 
-- A venue that resets its numbers on its own, while it still reads a deposed primary's socket, can execute an order of the previous day that ended as unsent. Its check of SendingTime is the only protection.
-- Up to 32 KiB of encoded orders can leave after their deadline or a halt, behind a full socket.
-- `session resync` releases an earlier day's detached order whose cancel was refused, on the operator's word. A detached session with a break is reset only by a resync.
-- A removed session cannot log on from a replica whose disk was replaced, or if it was removed before the upgrade to 0.4.0.
-- A new session that reuses a removed one's CompID starts with a venue break, unless the venue has reset its numbers.
-- A venue that refuses every logon during the day causes two handovers, which cancel resting orders at venues with cancel-on-disconnect.
 - A gap fill whose entry is lost at a takeover waits for the report timeout if its cause was `possible_duplicates = "gap-fill"`, or a halt that has since ended.
-- A bust of a replaced order that has been deleted has the replace's ID as its order ID. `reconcile` compares no order's terms or final state.
 
 Limits and commands:
 

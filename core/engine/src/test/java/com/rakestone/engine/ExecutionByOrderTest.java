@@ -17,6 +17,7 @@ import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.protocol.sbe.Side;
 import com.rakestone.protocol.sbe.VenueOrderStatus;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
@@ -121,6 +122,19 @@ class ExecutionByOrderTest {
                 .extracting(event -> event.type)
                 .containsExactly(EventType.FILLED, EventType.BUSTED);
         assertThat(getPosition()).isZero();
+    }
+
+    @Test
+    void bustOfADeletedReplacedOrderHasItsFirstIdAsOrderId() {
+        fixture.replaceOrder(buy(2, 100, 19), 1);
+        link.receive(InboundType.REPLACED, 2);
+        receiveFill(2, FILL_ID, 100, message -> {});
+        List<Long> orderIds = new ArrayList<>();
+        fixture.engine.setReportObserver(report -> orderIds.add(report.orderId));
+
+        receiveBust(2, FILL_ID, message -> {});
+
+        assertThat(orderIds).containsExactly(1L);
     }
 
     @Test

@@ -416,6 +416,31 @@ class SequenceRecoveryTest {
         assertThat(link.queue.getNextInboundNumber()).isEqualTo(20);
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "a venue's own reset makes the number of an order in an old socket valid again",
+            withExceptions = AssertionError.class)
+    void scheduledResetDoesNotOpenTheNumberOfAnOrderThatEndedUnsent() {
+        startWithOrder(Versions.V4, InboundType.REJECTED);
+        fixture.submitOrder(buy(2, 10, 20));
+        fixture.failOver();
+        fixture.cancelOrder(3, 2);
+        answerLogon(LOGON, 20, 0);
+        link.receive(RESEND_REQUEST, 4);
+        link.takeMessages();
+        link.confirmSlots();
+        link.receive(InboundType.CANCEL_REJECTED, 2, Reason.UNKNOWN_ORDER);
+        openNextDay();
+
+        answerLogon(LOGON, 1, 0);
+        answerLogon(LOGON, 1, 0);
+        link.confirmSlots();
+
+        assertThat(link.queue.getPhase() == Phase.OPEN && link.queue.getConfirmedSlot() < 4)
+                .as("the venue accepts the order with number 4")
+                .isFalse();
+    }
+
     private static void addOrderState(InboundMessage message, VenueOrderStatus status, int version) {
         message.hasOrderState = version == Versions.V4;
         message.requestId.setId(EngineFixture.FIRST_DAY, 1, 1);

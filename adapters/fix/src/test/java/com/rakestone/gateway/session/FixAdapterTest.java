@@ -244,6 +244,18 @@ class FixAdapterTest {
         assertThat(unconfigured.getLastFailure()).contains("[sessions.fix] table for session 2", "restart");
     }
 
+    /** Session 2 stands for a removed session whose saved settings this replica lacks. */
+    @Test
+    @ExpectedToFail(value = "a removed session's settings are not replicated", withExceptions = AssertionError.class)
+    void removedSessionConnectsFromAReplicaWithANewDisk() {
+        VenueAdapter removed = createAdapter(2);
+        removed.setServingEpoch(EPOCH);
+
+        runCycles(removed, 100);
+
+        assertThat(venueSockets).isNotEmpty();
+    }
+
     private void connectWithExpectedNumber(long number) {
         adapter.setServingEpoch(EPOCH);
         runCycles(adapter, 10);
