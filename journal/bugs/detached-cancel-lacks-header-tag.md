@@ -10,4 +10,4 @@
 
 **Remaining:** An order that only a restore's replay or a search of the history has shown has no known tags.
 
-**Cost:** One row of instructions for each such order that has any. Needs version 4. **Test:** `OrderInstructionsTest.cancelOfADeletedOrderHasItsInstructions`.
+**Cost:** One row of instructions for each such order that has any; the heap estimate with FIX grows by about 11 MiB. Needs version 4. **Test:** `OrderInstructionsTest.cancelOfADeletedOrderHasItsInstructions`.

@@ -6,6 +6,6 @@
 
 **Cause:** Admission took the number of unanswered requests for the queue's length. A FIX venue can read a request and leave it unanswered without a limit.
 
-**Fix:** The queue is the requests without a slot, plus the unconfirmed slots up to the latest request's.
+**Fix:** The queue is the requests without a slot, plus the slots up to the latest request's that the venue has neither confirmed nor answered. Repeated cancels count while they wait for the throttle.
 
 **Cost:** Needs version 4. **Test:** `ThrottleQueueTest`.

@@ -169,7 +169,9 @@ public final class AdmissionChecks {
                 ? 0
                 : state.sessions.get(sessionId, SessionTable.LAST_REQUEST_NUMBER) - firstWaitingNumber + 1;
         long unconfirmedCount = layers.get(sessionId, SequencedSessionTable.LAST_REQUEST_SLOT)
-                - layers.get(sessionId, SequencedSessionTable.CONFIRMED_SLOT);
+                - Math.max(
+                        layers.get(sessionId, SequencedSessionTable.CONFIRMED_SLOT),
+                        layers.get(sessionId, SequencedSessionTable.LAST_ANSWERED_SLOT));
         return Math.min(unansweredCount, waitingCount + Math.max(0, unconfirmedCount));
     }
 
