@@ -66,10 +66,6 @@ and [missed targets](missed-targets.md) has the speed targets.
 
 These are from reading, or were seen once.
 
-FIX:
-
-- A gap fill whose entry is lost at a takeover waits for the report timeout if its cause was `possible_duplicates = "gap-fill"`, or a halt that has since ended.
-
 Limits and commands:
 
 

@@ -10,6 +10,7 @@ import com.rakestone.engine.state.HaltTable;
 import com.rakestone.engine.state.OrderTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.table.SlotTable;
+import com.rakestone.engine.venue.SequencedSessions;
 import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.sbe.CommandEntryDecoder;
 import com.rakestone.protocol.sbe.HaltScope;
@@ -18,6 +19,7 @@ import java.util.stream.Stream;
 
 /** Halt, kill and resume, and the query for what a kill has left open. */
 final class HaltCommands {
+    private final EngineServices services;
     private final State state;
     private final HaltTable halts;
     private final OrderTable orders;
@@ -25,6 +27,7 @@ final class HaltCommands {
     private final RiskNotifier notifier;
 
     HaltCommands(EngineServices services) {
+        this.services = services;
         state = services.state();
         halts = state.halts;
         orders = state.orders;
@@ -53,6 +56,7 @@ final class HaltCommands {
         if (halts.isSet(halt, HaltTable.NEXT_ORDER)) {
             throw CommandRefusal.ofTemporary("the kill of this target has not queued all its cancels yet");
         }
+        SequencedSessions.recordHaltedRequests(services);
         notifier.notifyHalt(halt, false);
         halts.deleteRow(halt);
         return 1;

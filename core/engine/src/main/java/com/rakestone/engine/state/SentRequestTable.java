@@ -31,6 +31,9 @@ public final class SentRequestTable extends KeyedTable {
     public static final Column HAS_REPORT = LAYOUT.addFlag("has_report");
     /** The request was gap-filled or has timed out, so the venue probably lacks it. */
     public static final Column IS_PRESUMED_LOST = LAYOUT.addFlag("is_presumed_lost");
+    /** From version 4: a primary may have gap-filled the request, and lost that entry. */
+    public static final Column MAY_BE_GAP_FILLED = LAYOUT.addFlag("may_be_gap_filled");
+
     /** The cancel followed a replace that was unanswered. */
     public static final Column FOLLOWS_REPLACE = LAYOUT.addFlag("follows_replace");
     /** The venue has rejected the cancel's last slot. For a replace: it has no open order with that ID. */

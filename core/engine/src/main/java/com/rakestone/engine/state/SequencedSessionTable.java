@@ -110,6 +110,9 @@ public final class SequencedSessionTable extends SmallTable {
     public static final Column LOGON_SLOT = LAYOUT.addLong("logon_slot");
     public static final Column RESEND_COUNT = LAYOUT.addLong("resend_count");
     public static final Column RESEND_BEGIN_SLOT = LAYOUT.addLong("resend_begin_slot");
+    /** From version 4: the adapter gap-fills every order and replace of a resend. */
+    public static final Column HAS_NO_RESENDS = LAYOUT.addFlag("has_no_resends");
+
     /** The first slot of a resend that waits for the inbound gap to close; 0 without one. */
     public static final Column DEFERRED_RESEND_SLOT = LAYOUT.addLong("deferred_resend_slot");
 

@@ -49,6 +49,7 @@ final class Connections {
         endConnection(sessionId);
         layers.set(sessionId, SequencedSessionTable.CONNECTION_EPOCH, context.epoch);
         layers.set(sessionId, SequencedSessionTable.LOGON_NUMBER, logonNumber);
+        layers.setFlag(sessionId, SequencedSessionTable.HAS_NO_RESENDS, false);
         if (layers.isSet(sessionId, HAS_NUMBERING_BREAK)) {
             return;
         }

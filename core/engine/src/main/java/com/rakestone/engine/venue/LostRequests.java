@@ -54,7 +54,7 @@ final class LostRequests {
 
     /**
      * Follows a recovery. An earlier primary may have written a gap fill and lost its entry, so each unanswered request
-     * that would be gap-filled now counts as gap-filled, without waiting for the report timeout.
+     * that would be gap-filled now, or may have been, counts as gap-filled, without waiting for the report timeout.
      */
     void applyUnjournaledGapFills(int sessionId) {
         long lastNumber = state.sequencedSessions.get(sessionId, SequencedSessionTable.LAST_ASSIGNED_NUMBER);
@@ -62,9 +62,26 @@ final class LostRequests {
                 number != VenueQueue.NO_REQUEST && number <= lastNumber;
                 number = state.requests.findNextNumber(sessionId, number)) {
             int request = state.requests.findRow(sessionId, number);
-            if (!sentRequests.isSet(sentRequests.findByNumber(sessionId, number), SentRequestTable.HAS_REPORT)
-                    && unsentRequests.findEndReason(request, services.context().wallClockNs) != Reason.NONE) {
+            int sentRequest = sentRequests.findByNumber(sessionId, number);
+            if (!sentRequests.isSet(sentRequest, SentRequestTable.HAS_REPORT)
+                    && (sentRequests.isSet(sentRequest, SentRequestTable.MAY_BE_GAP_FILLED)
+                            || unsentRequests.findEndReason(request, services.context().wallClockNs) != Reason.NONE)) {
                 applyGapFill(sessionId, number);
+            }
+        }
+    }
+
+    void recordHaltedRequests(int sessionId) {
+        long lastNumber = state.sequencedSessions.get(sessionId, SequencedSessionTable.LAST_ASSIGNED_NUMBER);
+        for (long number = state.requests.findNextNumber(sessionId, 0);
+                number != VenueQueue.NO_REQUEST && number <= lastNumber;
+                number = state.requests.findNextNumber(sessionId, number)) {
+            int sentRequest = sentRequests.findByNumber(sessionId, number);
+            if (sentRequest != NO_ROW
+                    && unsentRequests.findEndReason(
+                                    sentRequests.getRequest(sentRequest), services.context().wallClockNs)
+                            == Reason.HALTED) {
+                sentRequests.setFlag(sentRequest, SentRequestTable.MAY_BE_GAP_FILLED, true);
             }
         }
     }

@@ -3,9 +3,11 @@ package com.rakestone.engine.venue;
 import static com.rakestone.engine.state.SequencedSessionTable.DEFERRED_RESEND_SLOT;
 import static com.rakestone.engine.state.SequencedSessionTable.FIRST_RESENDABLE_SLOT;
 import static com.rakestone.engine.state.SequencedSessionTable.NEXT_SLOT;
+import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
 import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.state.OutboundSlotTable;
+import com.rakestone.engine.state.SentRequestTable;
 import com.rakestone.engine.state.SequencedSessionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.protocol.OutboundMessage;
@@ -53,11 +55,27 @@ final class Resends {
                 && beginSlot >= layers.get(sessionId, FIRST_RESENDABLE_SLOT)) {
             layers.set(sessionId, FIRST_RESENDABLE_SLOT, Math.min(beginSlot + 1, layers.get(sessionId, NEXT_SLOT)));
         }
+        if (layers.isSet(sessionId, SequencedSessionTable.HAS_NO_RESENDS)) {
+            recordGapFills(sessionId, beginSlot);
+        }
         layers.set(sessionId, DEFERRED_RESEND_SLOT, 0);
         layers.add(sessionId, SequencedSessionTable.RESEND_COUNT, 1);
         layers.set(sessionId, SequencedSessionTable.RESEND_BEGIN_SLOT, beginSlot);
         layers.set(sessionId, SequencedSessionTable.RESEND_END_SLOT, layers.get(sessionId, NEXT_SLOT));
         slots.sendTestRequest(sessionId);
+    }
+
+    private void recordGapFills(int sessionId, long beginSlot) {
+        OutboundSlotTable rows = state.outboundSlots;
+        for (long slot = Math.max(beginSlot, layers.get(sessionId, SequencedSessionTable.CONFIRMED_SLOT));
+                slot < layers.get(sessionId, NEXT_SLOT);
+                slot++) {
+            int sentRequest = state.sentRequests.findByNumber(
+                    sessionId, rows.get(rows.findRow(sessionId, slot), OutboundSlotTable.REQUEST_NUMBER));
+            if (sentRequest != NO_ROW) {
+                state.sentRequests.setFlag(sentRequest, SentRequestTable.MAY_BE_GAP_FILLED, true);
+            }
+        }
     }
 
     /** Only the slots of earlier connections count, because a venue's crash ends its connection. */

@@ -8,6 +8,7 @@ import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.protocol.InboundMessage;
 import com.rakestone.protocol.InboundMessageCodec;
+import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.sbe.ExecutionLookupEntryDecoder;
 import com.rakestone.protocol.sbe.SequenceResetPolicy;
 import com.rakestone.protocol.sbe.SessionControlEntryDecoder;
@@ -63,6 +64,11 @@ public final class SequencedSessions {
         switch (entry.type()) {
             case CONNECT -> connections.startConnection(sessionId, entry.logonNumber());
             case TIMER -> timers.applyTimer(sessionId);
+            case NO_RESENDS ->
+                layers.setFlag(
+                        sessionId,
+                        SequencedSessionTable.HAS_NO_RESENDS,
+                        state.group.isActive(Rule.POSSIBLE_GAP_FILL_RECORD));
             case REFUSED -> connections.applyRefusedConnection(sessionId);
             default -> connections.applyLostConnection(sessionId);
         }
@@ -91,6 +97,15 @@ public final class SequencedSessions {
             lostRequests.applyGapFill(sessionId, requestNumber);
         }
         slots.confirmFullWindow(sessionId);
+    }
+
+    /** Must precede the end of a halt. The adapter may have gap-filled the requests that it covers. */
+    public static void recordHaltedRequests(EngineServices services) {
+        State state = services.state();
+        if (state.group.isActive(Rule.POSSIBLE_GAP_FILL_RECORD)) {
+            LostRequests lostRequests = new LostRequests(services, new Slots(services));
+            state.sessions.streamIds().filter(state.sessions::isSequenced).forEach(lostRequests::recordHaltedRequests);
+        }
     }
 
     /** The previous primary's connections get no further output. */

@@ -66,6 +66,10 @@ public final class SequencedSession {
         hasRefusal = false;
         reorderBuffer.restartAt(0);
         appendControl(SessionControlType.CONNECT, logonNumber);
+        if (!settings.resendsOrders()
+                && journal.getReferenceData().activeVersion() >= Rule.POSSIBLE_GAP_FILL_RECORD.getVersion()) {
+            appendControl(SessionControlType.NO_RESENDS, 0);
+        }
     }
 
     /** The venue's port is closed. Only the first refusal of an outage is journaled. */

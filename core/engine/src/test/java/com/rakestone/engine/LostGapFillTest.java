@@ -1,0 +1,58 @@
+package com.rakestone.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.rakestone.engine.api.Capacities;
+import com.rakestone.engine.api.Command;
+import com.rakestone.engine.api.HaltTarget;
+import com.rakestone.protocol.Versions;
+import com.rakestone.protocol.sbe.InboundType;
+import com.rakestone.protocol.sbe.SessionControlType;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The primary gap-fills order 1 in slot 3, and fails before it journals that. */
+class LostGapFillTest {
+    private EngineFixture fixture;
+    private SequencedLink link;
+
+    @ParameterizedTest
+    @ValueSource(ints = {Versions.V3, Versions.V4})
+    void orderIsCanceledAtTheRecoveryAfterItsHaltHasEnded(int version) {
+        sendOrder(version);
+        fixture.applyCommand(new Command.Halt(HaltTarget.FIRM));
+        fixture.failOver();
+        fixture.applyCommand(new Command.Resume(HaltTarget.FIRM));
+
+        assertThat(recoverAndCheckForCancel()).isEqualTo(version == Versions.V4);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void orderOfAResendIsCanceledAtTheRecoveryOnlyInGapFillMode(boolean isGapFillMode) {
+        sendOrder(Versions.V4);
+        link.connect();
+        if (isGapFillMode) {
+            link.applyControl(SessionControlType.NO_RESENDS);
+        }
+        link.receive(InboundType.LOGON, 0);
+        link.receive(InboundType.RESEND_REQUEST, 3);
+        fixture.failOver();
+
+        assertThat(recoverAndCheckForCancel()).isEqualTo(isGapFillMode);
+    }
+
+    private void sendOrder(int version) {
+        fixture = new EngineFixture(EngineFixture.createTopology(Capacities.DEFAULTS), version);
+        link = new SequencedLink(fixture);
+        link.logOn();
+        fixture.submitOrder(TestOrder.buy(1, 10, 20));
+    }
+
+    private boolean recoverAndCheckForCancel() {
+        link.connect();
+        link.receive(InboundType.LOGON, 0);
+        link.confirmSlots();
+        return link.takeMessages().stream().anyMatch(message -> message.endsWith("CANCEL 0 of 1"));
+    }
+}
