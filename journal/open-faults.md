@@ -34,6 +34,7 @@ and [missed targets](missed-targets.md) has the speed targets.
 | In `per-venue`, a partitioned group keeps its allocation after a limit cut, and another group can ack an order just after a bust. | `OpenLimitIssuesTest.partitionedGroupAdmitsNothingAboveACutLimit`, `OpenLimitIssuesTest.bustCountsInEveryGroupAtOnce` |
 | Correcting a date that was too early, but not past in UTC, renews the day's filled notional if `--correct-date` is omitted. | `OpenAdmissionIssuesTest.correctionOfAFutureDateWithoutTheOptionKeepsTheFilledNotional` |
 | A sell that fills above its price band can exceed `max_gross_notional`. | `OpenAdmissionIssuesTest.sellThatFillsAboveTheBandStaysWithinTheGrossLimit` |
+| An idle FIX spare whose logon takes over 8 ms fetches its busts only after 100 times that duration, or a minute, so the position is wrong meanwhile. | `SpareSessionTest.spareOfADistantVenueFetchesItsBustsWithinASecond` |
 | After a failover or an outage, a venue can receive more than the rate limit in one second. | `OpenLimitIssuesTest.backlogForAVenueStaysWithinTheRateLimit` |
 | After a restart of the whole group, a clock that has gone back by less than the outage extends a send deadline by as much. | `StaleRequestScenarioTest.clockOffsetWithinTheOutageDoesNotChangeADeadline` |
 
@@ -57,6 +58,7 @@ and [missed targets](missed-targets.md) has the speed targets.
 | Fault | Test |
 |---|---|
 | A frozen or lost host stops its FIX sessions for 3 to 5 s, cancels and kills included. | `FixScenarioTest.sessionResumesWithinOneSecondOfAHostsFreeze` |
+| While 4,096 FIX executions await a search of the history, their session is down, and sends no cancel if its connection ends. | `HeldExecutionOverflowTest.pausedSessionLogsOnForItsCancels` |
 | A path that accepts TCP connections and carries nothing keeps a FIX session down for 11 s, and its orders wait 3 s for their denial. | `FixAdapterTest.pathThatCarriesNothingCausesAHandoverWithinOneSecond` |
 | With one host down, a reboot of a second stops the group until the first returns or an operator runs `force-join`. | `RebootOutageScenarioTest.twoReplicasTradeAfterOneRebootsWhileTheThirdIsDown` |
 | After two or three hosts reboot, one unreachable venue blocks all trading until `accept-journal`. | `RebootOutageScenarioTest.reachableVenueTradesAfterAllHostsRebootWhileAnotherIsUnreachable` |

@@ -8,4 +8,6 @@
 
 **Fix:** A bust or correction with working quantity counts on any day, except during a restore's replay. An unknown order takes the account, symbol and side to which the bust was booked.
 
+Independent testing found that the first attempt took a bust under a detached order's earlier ID for a reopening, a false break: `DetachedOutcomeTest.bustUnderAnEarlierIdIsNoBreak`.
+
 **Cost:** A venue that reports an expired order as working in its bust causes a break. **Test:** `EarlierOrderReportTest.bustThatReopensAnOrderOfThePreviousDayIsABreakAndCancelsIt` and `bustThatReopensAnUnknownOrderIsABreakAndCancelsIt`.

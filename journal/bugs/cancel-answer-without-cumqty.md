@@ -11,6 +11,9 @@ If the venue rejects or ignores the request, or calls the order unknown, the ord
 
 Keeping the break until the fills are known was rejected: a venue that forgets yesterday's orders would stop the session every time that it returns from a detach.
 
+**Faults of the first attempt,** from independent testing: a filled order with a pending replace kept its exposure although its CumQty was stated; the reset's alarm hid the one about the reservation;
+and `config apply` moved an account away from its reservation, which is now refused. `DetachedOutcomeTest.statedFillsOfAnOrderWithAPendingReplaceKeepNoExposure` and `accountWithUnknownFillsKeepsItsRoutes` show the first and the last.
+
 **Cost:** Such an order ends one timer entry and one round trip later, or up to two report timeouts later. The kept exposure includes that of the session's other detached orders with the same account, symbol and side. Needs version 4.
 
 **Test:** `SequenceRecoveryTest.orderThatEndedBeforeAResetStaysReservedUntilItsFillsAreKnown`, and `DetachedOutcomeTest.resyncRequestsTheStatusAndBooksTheDiscardedFillsBeforeTheFinalEvent` and `unknownFillsStayReservedUntilClearBreaksWhileTheSessionTrades`.

@@ -8,4 +8,6 @@
 
 **Fix:** A detached order's outcome row keeps it. A report of an earlier day no longer reads that of the current day's order with the same ID.
 
+Independent testing then got the same fill from the answer for a pending replace's ID, after the order's final event. Such an answer now books nothing.
+
 **Cost:** None measured. **Test:** `DetachedOutcomeTest.correctedQuantityIsNoDiscardedFillOnTheNextDay`.

@@ -3,8 +3,11 @@ package com.rakestone.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.engine.api.Alarm;
+import com.rakestone.engine.api.Capacities;
 import com.rakestone.engine.api.Command;
+import com.rakestone.engine.api.Topology;
 import com.rakestone.protocol.Event;
+import com.rakestone.protocol.OutboundMessage;
 import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.InboundType;
@@ -125,17 +128,68 @@ class DetachedOutcomeTest {
     void correctedQuantityIsNoDiscardedFillOnTheNextDay() {
         venue.sendFill(1, 71, 3, 3, 7);
         venue.sendReport(InboundType.CORRECTED, 1, VenueOrderStatus.WORKING, 4, 6, venue.setTerms(72, 71, 4));
-        detachAndOpenNextDay();
-        link.resetPolicy = SequenceResetPolicy.VENUE_SCHEDULE;
-        logOnWithNumberOne();
-        logOnWithNumberOne();
-        link.confirmSlots();
-        link.fireTimer(200);
+        fixture.replaceOrder(TestOrder.buy(2, 9, 20), 1);
+        returnAfterReset();
 
         List<Event> events = venue.sendReport(
                 InboundType.CANCELED, 1, VenueOrderStatus.CANCELED, 4, 0, report -> report.orderPrice = 20);
 
         assertThat(events).extracting(event -> event.type).containsExactly(EventType.CANCELED);
+        assertThat(venue.sendReport(
+                        InboundType.STATUS, 2, VenueOrderStatus.CANCELED, 4, 0, report -> report.orderPrice = 20))
+                .isEmpty();
+    }
+
+    @Test
+    void bustUnderAnEarlierIdIsNoBreak() {
+        venue.sendFill(1, 71, 3, 3, 7);
+        fixture.replaceOrder(TestOrder.buy(2, 10, 19), 1);
+        link.receive(InboundType.REPLACED, 2);
+        detachAndOpenNextDay();
+
+        venue.sendReport(InboundType.BUSTED, 1, VenueOrderStatus.WORKING, 3, 7, venue.setTerms(72, 71, 3));
+
+        assertThat(fixture.getActiveAlarms()).doesNotContain(Alarm.Kind.VENUE_BREAK);
+        assertThat(venue.getWorkingNotional()).isEqualTo(7 * 19);
+    }
+
+    @Test
+    void statedFillsOfAnOrderWithAPendingReplaceKeepNoExposure() {
+        fixture.replaceOrder(TestOrder.buy(2, 12, 20), 1);
+        returnAfterReset();
+
+        List.copyOf(link.takeOutput()).stream()
+                .filter(message -> message.getType() == OutboundMessage.Type.CANCEL)
+                .forEach(cancel -> venue.answerCancel(
+                        cancel, InboundType.CANCEL_REJECTED, VenueOrderStatus.FILLED, Reason.TOO_LATE));
+        link.fireTimer(200);
+        LongStream.of(1, 2).forEach(id -> venue.sendReport(InboundType.STATUS, id, VenueOrderStatus.FILLED, 10, 0));
+        link.fireTimer(200);
+
+        assertThat(describeEvents(fixture.output.events)).containsExactly("FILLED -1 10 PREVIOUS_DAY");
+        assertThat(venue.getWorkingNotional()).isZero();
+    }
+
+    @Test
+    void accountWithUnknownFillsKeepsItsRoutes() {
+        rejectCancelOfResync();
+        sendStatus(VenueOrderStatus.REJECTED, 0);
+        link.fireTimer(200);
+        fixture.applyCommand(new Command.CloseDay());
+        IntStream.rangeClosed(2, 4).forEach(venueId -> fixture.getVenue(venueId).confirmRequests());
+        link.fireTimer(200);
+        Topology base = EngineFixture.createTopology(Capacities.DEFAULTS);
+
+        Topology withoutRoute = new Topology(
+                base.rulesVersion(),
+                base.capacities(),
+                base.sessions(),
+                base.routes().subList(1, base.routes().size()),
+                base.strategies(),
+                base.sharing());
+
+        assertThat(fixture.sendCommand(new Command.ApplyTopology(withoutRoute)).detail())
+                .contains("reserved for unknown fills");
     }
 
     @ParameterizedTest
@@ -189,6 +243,15 @@ class DetachedOutcomeTest {
         link.fireTimer(200);
         assertThat(link.takeMessages()).anyMatch(message -> message.endsWith("STATUS_REQUEST 1"));
         return events;
+    }
+
+    private void returnAfterReset() {
+        detachAndOpenNextDay();
+        link.resetPolicy = SequenceResetPolicy.VENUE_SCHEDULE;
+        logOnWithNumberOne();
+        logOnWithNumberOne();
+        link.confirmSlots();
+        link.fireTimer(200);
     }
 
     private void logOnWithNumberOne() {

@@ -2,6 +2,7 @@ package com.rakestone.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.rakestone.engine.api.Alarm;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.OutboundQueue;
 import com.rakestone.engine.state.HeldExecutionTable;
@@ -9,10 +10,12 @@ import com.rakestone.protocol.OrderKeys;
 import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.ExecutionLookupEntryEncoder;
 import com.rakestone.protocol.sbe.InboundType;
+import com.rakestone.protocol.sbe.SessionControlType;
 import com.rakestone.protocol.sbe.Side;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Order 1 ends before version 4, and its fills have no account, so each is held for a search of the event history. */
 class HeldExecutionOverflowTest {
@@ -58,9 +61,25 @@ class HeldExecutionOverflowTest {
         assertThat(link.queue.isInputPaused()).isTrue();
         assertThat(link.queue.getPhase()).isEqualTo(OutboundQueue.Phase.OPEN);
         assertThat(otherLink.queue.isInputPaused()).isFalse();
+        link.fireTimer(200);
+        assertThat(fixture.getActiveAlarms()).containsExactly(Alarm.Kind.SESSION_DOWN);
 
         applyLookupResults();
         assertThat(link.queue.isInputPaused()).isFalse();
+        link.fireTimer(200);
+        assertThat(fixture.getActiveAlarms()).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a recovery must read the executions that precede its end",
+            withExceptions = AssertionError.class)
+    void pausedSessionLogsOnForItsCancels() {
+        LongStream.rangeClosed(1, HeldExecutionTable.MAX_ROW_COUNT / 2).forEach(this::receiveFill);
+
+        link.applyControl(SessionControlType.DISCONNECT);
+
+        assertThat(link.queue.mayConnect()).isTrue();
     }
 
     private void receiveFill(long executionId) {

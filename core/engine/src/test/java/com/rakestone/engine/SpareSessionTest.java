@@ -18,10 +18,12 @@ import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.protocol.sbe.SessionControlType;
 import com.rakestone.protocol.sbe.SessionDownEntryEncoder;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Session 5 is the spare of session 1. Each test starts after its first logon, with order 1 sent on session 1. */
 class SpareSessionTest {
@@ -72,6 +74,27 @@ class SpareSessionTest {
     @Test
     void spareThatHasAFillFetchesItsBustsWithinASecond() {
         openOrderOnSpare(buy(2, 10, 20));
+        main.logOn();
+        spare.receiveExecution(InboundType.FILLED, 2, 71, 0, 10);
+        spare.fireTimer(200);
+        spare.applyControl(SessionControlType.DISCONNECT);
+
+        spare.fireTimer(1000);
+
+        assertThat(spare.queue.mayConnect()).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a spare polls less often if its logon is slow, because a frozen host would keep it",
+            withExceptions = AssertionError.class)
+    void spareOfADistantVenueFetchesItsBustsWithinASecond() {
+        fixture.failOver();
+        spare.connect();
+        fixture.advanceTime(TimeUnit.MILLISECONDS.toNanos(50));
+        spare.receive(InboundType.LOGON, 0);
+        spare.confirmSlots();
+        fixture.submitOrder(buy(2, 10, 20));
         main.logOn();
         spare.receiveExecution(InboundType.FILLED, 2, 71, 0, 10);
         spare.fireTimer(200);

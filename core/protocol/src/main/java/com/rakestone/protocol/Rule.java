@@ -213,7 +213,7 @@ public enum Rule {
     /** A detach carries the orders of a session in bounded steps. */
     BOUNDED_DETACH(Versions.V4),
 
-    /** An idle spare with a fill of the current or the previous trading day logs on each second while the day is open. */
+    /** An idle spare with a fill of the current or the previous trading day logs on up to once a second while the day is open. */
     SPARE_BUST_POLLS(Versions.V4),
 
     /** A FIX session's throttle queue omits the unanswered requests that the venue has read. */

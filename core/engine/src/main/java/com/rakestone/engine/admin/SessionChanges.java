@@ -1,7 +1,9 @@
 package com.rakestone.engine.admin;
 
 import com.rakestone.engine.api.Topology;
+import com.rakestone.engine.state.CarriedExposureTable;
 import com.rakestone.engine.state.GroupTable;
+import com.rakestone.engine.state.PositionTable;
 import com.rakestone.engine.state.SessionAddressTable;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.StagingTable;
@@ -86,12 +88,25 @@ final class SessionChanges {
                 requireNoCarriedExposure(state, route.sessionId(), subject);
                 requireNoCarriedExposure(
                         state, sessions.getInt(route.sessionId(), SessionTable.SPARE_SESSION_ID), subject);
+                requireNoUnreconciledExposure(state, route.account());
             }
         }
         sessions.streamTopologyIds()
                 .filter(sessionId ->
                         sessions.isSet(sessionId, SessionTable.MAIN_SESSION_ID) && !plannedIds.contains(sessionId))
                 .forEach(spareId -> requireNoCarriedExposure(state, spareId, "it"));
+    }
+
+    private static void requireNoUnreconciledExposure(State state, String account) {
+        int accountId = state.accounts.findId(account);
+        CarriedExposureTable rows = state.carriedExposure;
+        if (rows.streamSessionRows(CarriedExposureTable.UNRECONCILED)
+                .anyMatch(
+                        row -> state.positions.getInt(rows.getPosition(row), PositionTable.ACCOUNT_ID) == accountId)) {
+            throw new CommandRefusal(
+                    "account '" + account
+                            + "' has exposure reserved for unknown fills; correct its positions and run 'clear-breaks' before removing a route");
+        }
     }
 
     private static void requireNoCarriedExposure(State state, int sessionId, String subject) {

@@ -105,6 +105,12 @@ public final class Alarms {
         raiseAlarm(Alarm.Kind.RECONCILIATION_NEEDED, state.sessions.describeSession(sessionId) + ": " + problem);
     }
 
+    /** For a problem that an earlier alarm of this kind, such as a daily reset's, must not hide. */
+    public void replaceReconciliationNeeded(int sessionId, String problem) {
+        state.alarms.removeAlarm(Alarm.Kind.RECONCILIATION_NEEDED, 0);
+        raiseReconciliationNeeded(sessionId, problem);
+    }
+
     /** Emits an alarm for each execution, so that the log lists every correction. That of a transfer ends with it. */
     public void raiseMovedAccountExecution(int accountId, int symbolId, long positionChange, boolean isTransferred) {
         if (isTransferred) {

@@ -16,6 +16,9 @@ public final class DetachedOutcomeTable extends KeyedTable {
     /** The venue may have filled more than {@link #QUANTITY}. */
     public static final Column HAS_PENDING_REPLACE = LAYOUT.addFlag("has_pending_replace");
 
+    /** The venue has called one of the order's IDs filled, with a CumQty that is booked. */
+    public static final Column HAS_STATED_FILLS = LAYOUT.addFlag("has_stated_fills");
+
     public static final Column TRADING_DAY = LAYOUT.addBits("trading_day", Integer.SIZE);
 
     /** See {@link OrderKeys}. */

@@ -10,8 +10,8 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** The queue of executions that wait for a search of the event history. Their numbers start at 1. */
 public final class HeldExecutionTable extends KeyedTable {
-    /** The full table takes about 2.5 MiB. A session without a row may still add one. */
-    public static final int MAX_ROW_COUNT = 1 << 12;
+    /** The full table takes about 5 MiB. A session without a row may still add one. */
+    public static final int MAX_ROW_COUNT = 1 << 13;
 
     /** Above the longest body of an inbound entry. */
     private static final int BODY_LENGTH = 576;

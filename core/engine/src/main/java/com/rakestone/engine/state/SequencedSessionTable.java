@@ -66,6 +66,11 @@ public final class SequencedSessionTable extends SmallTable {
     /** From version 4, in a spare session: the trading day on which it last got an execution. */
     public static final Column LAST_EXECUTION_DAY = LAYOUT.addBits("last_execution_day", Integer.SIZE);
 
+    /** From version 4, in a spare session: when its last Logon got its slot, and how long that recovery took. */
+    public static final Column LOGON_TIME_NS = LAYOUT.addLong("logon_time_ns");
+
+    public static final Column RECOVERY_DURATION_NS = LAYOUT.addLong("recovery_duration_ns");
+
     /** A spare session that is not needed, and does not connect. */
     public static final Column IS_STANDING_BY = LAYOUT.addFlag("is_standing_by");
 

@@ -94,6 +94,10 @@ final class Connections {
         layers.set(sessionId, SequencedSessionTable.GAP_END_NUMBER, 0);
         layers.set(sessionId, LOGON_SLOT, layers.get(sessionId, SequencedSessionTable.NEXT_SLOT));
         layers.setPhase(sessionId, phase);
+        if (services.state().sessions.isSet(sessionId, SessionTable.MAIN_SESSION_ID)
+                && group.isActive(Rule.SPARE_BUST_POLLS)) {
+            layers.set(sessionId, SequencedSessionTable.LOGON_TIME_NS, context.journalTimeNs);
+        }
         slots.assignSlot(sessionId, OutboundMessage.Type.LOGON, layers.get(sessionId, IS_RESET_PENDING));
     }
 
@@ -127,6 +131,12 @@ final class Connections {
     void openSession(int sessionId) {
         if (layers.getPhase(sessionId) == Phase.RECOVERING) {
             layers.setPhase(sessionId, Phase.OPEN);
+            if (layers.isSet(sessionId, SequencedSessionTable.LOGON_TIME_NS)) {
+                layers.set(
+                        sessionId,
+                        SequencedSessionTable.RECOVERY_DURATION_NS,
+                        context.journalTimeNs - layers.get(sessionId, SequencedSessionTable.LOGON_TIME_NS));
+            }
             layers.setFlag(sessionId, SequencedSessionTable.MAY_HAVE_CRASHED, false);
             layers.set(sessionId, SequencedSessionTable.DISCONNECTION_EPOCH, 0);
             startReportTimeout(sessionId);

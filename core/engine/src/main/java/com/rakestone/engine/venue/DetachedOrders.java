@@ -234,6 +234,8 @@ final class DetachedOrders {
         if (endsEveryVersion
                 || (!hasOtherVersions && (message.type == InboundType.CANCELED || message.hasFinishedStatus()))) {
             outcomes.applyEnd(findOutcome(row), message);
+        } else if (message.hasFinishedStatus()) {
+            outcomes.applyFilledVersion(findOutcome(row), message);
         }
         if (hasOtherVersions && endsEveryVersion) {
             rows.setFlag(row, DetachedOrderTable.HAS_ORDER_ENDED, true);

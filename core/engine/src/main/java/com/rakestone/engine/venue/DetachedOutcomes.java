@@ -88,20 +88,30 @@ final class DetachedOutcomes {
 
     /** Applies a report that the order has ended. Unless its fills are then known, the order waits for {@link #endOrders}. */
     void applyEnd(int row, InboundMessage message) {
-        long bookedQuantity = rows.get(row, FILLED_QUANTITY) + Math.max(0, rows.get(row, FILL_ADJUSTMENT));
-        boolean hasAllFills = message.cumulativeQuantity == InboundMessage.ABSENT
-                ? !mayLackFills(row)
-                : message.cumulativeQuantity <= bookedQuantity;
-        if (row != NO_ROW && hasAllFills) {
+        if (row != NO_ROW && hasAllFills(row, message)) {
             endOrder(row);
         }
+    }
+
+    /** Applies a report that one of the order's IDs is filled. A pending replace may still have reopened it. */
+    void applyFilledVersion(int row, InboundMessage message) {
+        if (row != NO_ROW && message.cumulativeQuantity != InboundMessage.ABSENT) {
+            rows.setFlag(row, DetachedOutcomeTable.HAS_STATED_FILLS, hasAllFills(row, message));
+        }
+    }
+
+    private boolean hasAllFills(int row, InboundMessage message) {
+        long bookedQuantity = rows.get(row, FILLED_QUANTITY) + Math.max(0, rows.get(row, FILL_ADJUSTMENT));
+        return message.cumulativeQuantity == InboundMessage.ABSENT
+                ? !mayLackFills(row)
+                : message.cumulativeQuantity <= bookedQuantity;
     }
 
     /** The venue must have no open order of the session. Returns whether the session has no row left. */
     boolean endOrders(int sessionId, int maxRowCount) {
         int[] endedRows = rows.streamSessionRows(sessionId).limit(maxRowCount).toArray();
         for (int row : endedRows) {
-            if (mayLackFills(row)) {
+            if (mayLackFills(row) && !rows.isSet(row, DetachedOutcomeTable.HAS_STATED_FILLS)) {
                 keepExposure(row);
             }
             endOrder(row);
@@ -118,7 +128,7 @@ final class DetachedOutcomes {
         if (carriedRow != NO_ROW && !state.carriedExposure.isSet(carriedRow, CarriedExposureTable.HAS_UNKNOWN_FILLS)) {
             state.carriedExposure.setFlag(carriedRow, CarriedExposureTable.HAS_UNKNOWN_FILLS, true);
             services.alarms()
-                    .raiseReconciliationNeeded(
+                    .replaceReconciliationNeeded(
                             sessionId,
                             "the venue did not state the fills of order " + rows.get(row, CURRENT_ID) + " of strategy "
                                     + rows.get(row, DetachedOutcomeTable.OWNER)

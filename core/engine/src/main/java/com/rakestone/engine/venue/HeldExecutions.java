@@ -23,7 +23,7 @@ import java.util.TreeMap;
  */
 public final class HeldExecutions {
     /** The rest of the queue is for the executions that the adapters have read before they learn of the pause. */
-    private static final int PAUSE_ROW_COUNT = HeldExecutionTable.MAX_ROW_COUNT / 4;
+    private static final int PAUSE_ROW_COUNT = HeldExecutionTable.MAX_ROW_COUNT / 2;
 
     private final State state;
     private final HeldExecutionTable queue;

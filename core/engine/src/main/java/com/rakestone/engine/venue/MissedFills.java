@@ -3,6 +3,7 @@ package com.rakestone.engine.venue;
 import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
 import com.rakestone.engine.order.EngineServices;
+import com.rakestone.engine.state.DetachedOrderTable;
 import com.rakestone.engine.state.OrderTable;
 import com.rakestone.engine.state.SequencedSessionTable;
 import com.rakestone.engine.state.SessionTable;
@@ -76,11 +77,15 @@ final class MissedFills {
     }
 
     private boolean isBeingCanceled(int sessionId, int order, InboundMessage report) {
-        return order == NO_ROW
-                ? state.detachedOrders.findOrder(report.strategyId, report.tradingDay, report.clientOrderId) != NO_ROW
-                        && (executedOrders.isDetached() || state.sessions.isSet(sessionId, SessionTable.IS_DETACHED))
-                : orders.isSet(order, OrderTable.IS_OPEN)
-                        && state.sessions.isSet(sessionId, SessionTable.IS_RESYNC_REQUESTED);
+        if (order != NO_ROW) {
+            return orders.isSet(order, OrderTable.IS_OPEN)
+                    && state.sessions.isSet(sessionId, SessionTable.IS_RESYNC_REQUESTED);
+        }
+        int row = state.detachedOrders.findOrder(report.strategyId, report.tradingDay, report.clientOrderId);
+        // The row of another version can outlast the order's final event.
+        return state.detachedOrders.isSet(row, DetachedOrderTable.OUTCOME_ID)
+                ? executedOrders.isDetached()
+                : row != NO_ROW && state.sessions.isSet(sessionId, SessionTable.IS_DETACHED);
     }
 
     /** Returns what had been filled before {@code report}, or at most 0 if it does not show that. */

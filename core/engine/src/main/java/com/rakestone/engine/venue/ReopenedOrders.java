@@ -50,6 +50,13 @@ final class ReopenedOrders {
             return;
         }
         int row = rows.findOrder(message.strategyId, message.tradingDay, message.clientOrderId);
+        if (row == NO_ROW && order == NO_ROW && message.changesEarlierFill()) {
+            // It may name an earlier version of a detached order.
+            identity.identifyOrder(message, order);
+            row = identity.isDetached()
+                    ? rows.findOrder(message.strategyId, message.tradingDay, identity.currentId)
+                    : NO_ROW;
+        }
         if (row == NO_ROW) {
             checkEndedOrder(order, wasOpen, bookedKey);
         } else if (rows.getInt(row, DetachedOrderTable.SESSION_ID) == booking.getSessionId()) {

@@ -57,6 +57,11 @@ final class SequencedTimers {
 
     void applyTimer(int sessionId) {
         slots.dropStaleRequests(sessionId);
+        boolean isInputPaused = new HeldExecutions(state).isInputPaused(sessionId);
+        if (isInputPaused) {
+            // No answer to a new order would be read.
+            sessionHandler.applyDown(sessionId);
+        }
         if (connections.mayStartReset(sessionId)) {
             // The Heartbeat starts the reset, so that none is written to a socket that is already blocked.
             slots.sendTestRequest(sessionId);
@@ -72,7 +77,9 @@ final class SequencedTimers {
         }
         if (layers.getPhase(sessionId) == Phase.OPEN) {
             // A SessionDownEntry can follow the entry that opened the session.
-            sessionHandler.markSessionUp(sessionId);
+            if (!isInputPaused) {
+                sessionHandler.markSessionUp(sessionId);
+            }
             expireRequests(sessionId);
             if (sessions.isSet(sessionId, SessionTable.IS_DETACHED)) {
                 releaseDetachedSession(sessionId);

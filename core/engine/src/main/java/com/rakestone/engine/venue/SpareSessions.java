@@ -33,6 +33,9 @@ final class SpareSessions {
     /** With the delay of the next timer entry, this is under a second. */
     private static final long BUST_POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(700);
 
+    /** A frozen host keeps a logon, so a polling spare is logged out this many times as long as a recovery takes. */
+    private static final int IDLE_TIME_FACTOR = 100;
+
     private final EngineServices services;
     private final State state;
     private final SessionTable sessions;
@@ -143,8 +146,14 @@ final class SpareSessions {
                 || slots.isDailyResetDue(spareId)
                 || layers.isSet(spareId, SequencedSessionTable.IS_RESET_PENDING)
                 || !layers.isSet(spareId, SequencedSessionTable.CONFIRMED_SLOT)
-                || (layers.getPhase(spareId) != Phase.OPEN
-                        && idleTimeNs >= (mayGetBusts(spareId) ? BUST_POLL_INTERVAL_NS : CHECK_INTERVAL_NS));
+                || (layers.getPhase(spareId) != Phase.OPEN && idleTimeNs >= computeIdleIntervalNs(spareId));
+    }
+
+    private long computeIdleIntervalNs(int spareId) {
+        long minIdleTimeNs = IDLE_TIME_FACTOR * layers.get(spareId, SequencedSessionTable.RECOVERY_DURATION_NS);
+        return mayGetBusts(spareId)
+                ? Math.min(CHECK_INTERVAL_NS, Math.max(BUST_POLL_INTERVAL_NS, minIdleTimeNs))
+                : CHECK_INTERVAL_NS;
     }
 
     /** No order is checked against a position while the day is closed. */
