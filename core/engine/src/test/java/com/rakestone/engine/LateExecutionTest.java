@@ -5,6 +5,7 @@ import static com.rakestone.engine.TestOrder.buy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.engine.api.Command;
+import com.rakestone.engine.api.ResultData;
 import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.reference.OpeningPosition;
 import com.rakestone.protocol.sbe.EventType;
@@ -81,6 +82,20 @@ class LateExecutionTest {
         scenario.fixture.applyCommand(new Command.AdjustPosition(new OpeningPosition("MAIN", "XYZ", -4)));
 
         assertThat(getPosition()).isEqualTo(6);
+    }
+
+    @Test
+    void bustThatALoadBeforeTheMoveIncludesTransfersNoChange() {
+        loadClosingPosition(6);
+        scenario.fixture.applyCommand(new Command.ApplyTopology(MovedEventTest.createTopologyWithoutMain()));
+
+        bustFill(4);
+
+        ResultData state =
+                scenario.fixture.applyCommand(new Command.QueryGroupState()).data();
+        assertThat(((ResultData.GroupState) state).movedExecutions())
+                .extracting(execution -> execution.change().position())
+                .containsExactly(-4L, 4L);
     }
 
     /** The file has the bust of 4, and a buy of 100 that did not pass the gateway. */

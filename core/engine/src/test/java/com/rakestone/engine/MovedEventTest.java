@@ -45,7 +45,7 @@ class MovedEventTest {
                 .containsExactly(List.of(EventType.BUSTED, Reason.PREVIOUS_DAY, -7L, 10L, 20L));
     }
 
-    private static Topology createTopologyWithoutMain() {
+    static Topology createTopologyWithoutMain() {
         Topology base = EngineFixture.createTopology(Capacities.DEFAULTS);
         return new Topology(
                 base.rulesVersion(),

@@ -79,8 +79,8 @@ public final class ExecutionHandler {
         recoveredFills.recordExecution(report, sign, notional);
         boolean isTransferred = tryKeepForTransfer(report, sign * quantity);
         long positionChange = isTransferred ? 0 : sign * quantity;
-        if (!isTransferred && (!isPartOfCurrentDay || state.getDayState() == EngineSummary.DayState.CLOSED)) {
-            revertIncludedExecutions(report, position, positionChange);
+        if (!isPartOfCurrentDay || state.getDayState() == EngineSummary.DayState.CLOSED) {
+            revertIncludedExecutions(report, position, sign * quantity);
         }
         services.exposure().bookExecution(position, positionChange, sign * notional);
         if (!isPartOfCurrentDay
@@ -138,11 +138,16 @@ public final class ExecutionHandler {
     private void revertIncludedExecutions(VenueReport report, int position, long positionChange) {
         long includedQuantity = state.loadChanges.addLateExecution(
                 report.accountId, report.symbolId, report.tradingDay, positionChange);
-        if (includedQuantity != 0) {
+        if (includedQuantity == 0) {
+            return;
+        }
+        // A move has copied the loaded position, so the reversal follows the account like the execution.
+        if (!state.accounts.hasLeftGroup(report.accountId)
+                || !state.movedExecutions.tryAddExecution(report, -includedQuantity, true)) {
             state.positions.add(position, PositionTable.OPENING_QUANTITY, -includedQuantity);
             services.exposure().bookExecution(position, -includedQuantity, 0);
-            services.alarms().raiseIncludedExecutions(report.accountId, report.symbolId, includedQuantity);
         }
+        services.alarms().raiseIncludedExecutions(report.accountId, report.symbolId, includedQuantity);
     }
 
     private boolean hasKnownNames(VenueReport report) {
