@@ -22,6 +22,8 @@ class YieldingLogonTest {
     void instanceHasTwoSecondsToFollowATakeover() {
         EngineFixture group = new EngineFixture();
         group.startEpoch();
+        // The new primary's first tick follows its replay.
+        group.advanceTime(5 * EngineFixture.SECOND_NS);
         group.advanceTime(EngineFixture.SECOND_NS);
         assertThat(tryLogOn(group, 70)).isFalse();
 

@@ -141,7 +141,7 @@ public final class GroupTable extends ScalarTable {
     /** The words in the {@link RateWindowTable} that are marks of a strategy. */
     static final Column MARK_COUNT = LAYOUT.addLong("mark_count");
 
-    /** Some grace periods of cancel-on-disconnect start at the next tick at which strategies can log on. */
+    /** Some grace periods or reconnect deadlines start at the next tick at which strategies can log on. */
     public static final Column HAS_SUSPENDED_TIMERS = LAYOUT.addFlag("has_suspended_timers");
 
     /** A row of the {@link OvertakenRequestTable}. */

@@ -16,6 +16,9 @@ public final class DisconnectTimers {
     private static final long NO_DEADLINE = 0;
     private static final long SUSPENDED = Long.MAX_VALUE;
 
+    /** Twice the time in which a running client follows a takeover. */
+    private static final long RECONNECT_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(2);
+
     private final GroupTable group;
     private final StrategyTable strategies;
     private final EntryContext context;
@@ -80,6 +83,12 @@ public final class DisconnectTimers {
         }
     }
 
+    /** Follows a takeover that has ended the logon of a running instance. */
+    void awaitReconnection(int strategyId) {
+        strategies.set(strategyId, StrategyTable.RECONNECT_DEADLINE_NS, SUSPENDED);
+        group.setFlag(GroupTable.HAS_SUSPENDED_TIMERS, true);
+    }
+
     /** Must be called at every tick. Only a primary that has replayed its journal writes one. */
     public void resumeTimers() {
         if (group.canResumeTimers()) {
@@ -87,6 +96,10 @@ public final class DisconnectTimers {
             for (int strategyId = 1; strategyId < strategies.getRowLimit(); strategyId++) {
                 if (strategies.get(strategyId, CANCEL_DEADLINE_NS) == SUSPENDED) {
                     startTimer(strategyId);
+                }
+                if (strategies.get(strategyId, StrategyTable.RECONNECT_DEADLINE_NS) == SUSPENDED) {
+                    strategies.set(
+                            strategyId, StrategyTable.RECONNECT_DEADLINE_NS, context.journalTimeNs + RECONNECT_TIMEOUT_NS);
                 }
             }
         }

@@ -21,14 +21,10 @@ import com.rakestone.protocol.sbe.DisconnectEntryDecoder;
 import com.rakestone.protocol.sbe.LogonEntryDecoder;
 import com.rakestone.protocol.sbe.LogoutReason;
 import com.rakestone.protocol.sbe.Role;
-import java.util.concurrent.TimeUnit;
 
 /** Starts and ends logons. A strategy has at most one, and only its requests are processed. */
 public final class LogonHandler {
     private static final int MAX_LOGON_NUMBER = 0xFFFF;
-
-    /** Twice the time in which a running client follows a takeover. */
-    private static final long RECONNECT_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(2);
 
     private final State state;
     private final StrategyTable strategies;
@@ -107,8 +103,7 @@ public final class LogonHandler {
         }
         for (int strategyId = 1; strategyId < strategies.getRowLimit(); strategyId++) {
             if (hasRunningInstance(strategyId)) {
-                strategies.set(
-                        strategyId, StrategyTable.RECONNECT_DEADLINE_NS, context.journalTimeNs + RECONNECT_TIMEOUT_NS);
+                timers.awaitReconnection(strategyId);
             }
             if (strategies.isSet(strategyId, IS_LOGGED_ON)) {
                 endLogon(strategyId);
