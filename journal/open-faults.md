@@ -45,6 +45,7 @@ and [missed targets](missed-targets.md) has the speed targets.
 | With 2,000,000 replace IDs of open orders, a cancel that names an evicted one is denied, with `TARGET_ID_EVICTED`. | `OpenCommandIssuesTest.cancelFindsItsOrderByAnEvictedId` |
 | By default, an acked order that cannot be sent within 3 s is canceled, and never reaches its venue. | `OpenAdmissionIssuesTest.ackedOrderIsSentAfterAnOutageOfFourSeconds` |
 | The Java client's `close` sends queued orders after an exception outside the listener, unless `discardUnsentOrders` was called. | `DiscardTest.closeAfterAnExceptionSendsNoQueuedOrder` |
+| `drop-copy` cannot read a strategy that `config apply` has removed after `day close`, because that revokes its key. It exits with 1; `audit export` has the events. | `DropCopyTest.removedStrategyWithARevokedKeyIsObserved` |
 | Most denials of shed orders are in no replay, and another order under a shed ID gets that denial instead of `ID_CONFLICT`. | `ShedDenialEventsTest.everyShedOrderHasASequencedDenial`, `ShedRunTest.otherOrderUnderAShedIdIsAConflict` |
 | In `per-venue`, a slow transfer denies an order that fits, and the breaker can halt a strategy whose identical orders alternate between venues. | `OpenAdmissionIssuesTest.orderWithinTheSharedLimitIsAckedAfterASlowTransfer`, `OpenCommandIssuesTest.ordersThatAlternateBetweenGroupsAreNotIdentical` |
 | Sells are valued too high after a band rise that is not retried, or after a rate has fallen and risen. | `OpenCommandIssuesTest.abandonedBandRiseChangesNoValuation`, `OpenCommandIssuesTest.sellCountsAtItsOwnHighestBandTop` |

@@ -4,7 +4,7 @@
 
 **Cause.** A denial names no account, so it was attributed by the strategy's current permissions. A follower also never forgot a permission, and so omitted that strategy's denials on every later day.
 
-**Fix.** The gateway announces that a strategy has lost an account in the day, which counts as a further account. A follower uses only the permissions that were announced for the day that it reads.
+**Fix.** The gateway also announces the accounts that a strategy has lost in the day. A follower uses only the permissions that were announced for the day that it reads, and the file's accounts that the group has never announced. The first fix omitted the latter, so a tester got the denial of an account that only another group routes.
 
 **Cost.** On that day, the copy has none of the strategy's denials, as for any strategy with further accounts.
 

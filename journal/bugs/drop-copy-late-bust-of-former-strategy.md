@@ -4,8 +4,10 @@
 
 **Cause.** The event belongs to the former strategy. Only a strategy that had lost an account in the current day was searched, and only once.
 
-**Fix.** With `Rule.FORMER_ACCOUNT_EXECUTIONS`, an earlier day's execution of an account that its strategy lacks marks that strategy as having lost one. A drop copy follows a marked strategy for the rest of the day.
+**Fix.** With `Rule.FORMER_ACCOUNT_EXECUTIONS`, an earlier day's execution of an account that its strategy lacks is announced like a permission for the rest of the day.
 
-**Cost.** Each following drop copy then holds one of that strategy's 12 observer permits, and omits its denials of that day.
+**Failed attempt.** The gateway first announced only that the strategy had lost some account, and every drop copy followed it. A tester's twelve followers then held all of its observer permits.
+
+**Cost.** A row for each such strategy and account, until the next day. Like the permissions, they are not in the heap estimate.
 
 **Test.** `DropCopyTest.bustOfAnAccountThatItsStrategyLostOvernightIsPrinted`.

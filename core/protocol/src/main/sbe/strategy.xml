@@ -151,8 +151,8 @@
 
   <!-- From protocol version 4, for an observer key: before LogonAccepted, and before the events that follow a change. -->
   <sbe:message name="PermissionNotice" id="38">
-    <field name="account" id="1" type="Name" description="An account of the observed strategy; empty if strategyId may have lost any account in this trading day; * if it has lost one"/>
-    <field name="strategyId" id="2" type="uint16" description="It may trade the account"/>
+    <field name="account" id="1" type="Name" description="An account of the observed strategy; empty if strategyId may have lost any account in this trading day"/>
+    <field name="strategyId" id="2" type="uint16" description="It may have events of the account in this trading day"/>
   </sbe:message>
 
   <!-- From protocol version 4, for a logon with the cache flag. It follows the ImageOrder of its order; the newest is first. -->

@@ -18,9 +18,8 @@ public interface ClientListener {
     default void onRiskNotice(int groupId, RiskNotice notice) {}
 
     /**
-     * With an observer key, from release 0.4.0 of the gateway: {@code strategyId} may trade {@code account}, which is an
+     * With an observer key, from release 0.4.0 of the gateway: {@code strategyId} may have events of {@code account}, which is an
      * account of the observed strategy. If it is empty, {@code strategyId} may have lost any account in this trading day.
-     * If it is {@code *}, {@code strategyId} has lost one.
      */
     default void onPermission(int groupId, int strategyId, String account) {}
 

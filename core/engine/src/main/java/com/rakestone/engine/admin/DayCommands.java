@@ -138,6 +138,7 @@ final class DayCommands {
         }
         continueDate(tradingDay);
         state.shedRanges.deleteAllRows();
+        state.formerPermissions.deleteAllRows();
         state.sentRequests.deleteAllRows();
         // What was traded under a mistyped date belongs to the corrected day.
         if (!isCorrection) {

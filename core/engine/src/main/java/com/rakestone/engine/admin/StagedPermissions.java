@@ -81,7 +81,7 @@ final class StagedPermissions {
     }
 
     void replacePermissions() {
-        removedRows.stream().map(this::getStrategyId).forEach(this::recordLostAccount);
+        removedRows.stream().forEach(this::recordLostAccount);
         newAccounts.forEach(state.accounts::internName);
         permissions.deleteAllRows();
         for (int row = findNextRow(0); row != 0; row = findNextRow(row)) {
@@ -92,13 +92,14 @@ final class StagedPermissions {
         }
     }
 
-    private void recordLostAccount(int strategyId) {
+    private void recordLostAccount(int permissionRow) {
+        int strategyId = getStrategyId(permissionRow);
         state.strategies.setFlag(strategyId, StrategyTable.HAS_KEPT_ACCOUNTS, false);
-        state.strategies.setFlag(
-                strategyId,
-                StrategyTable.HAS_LOST_ACCOUNT,
-                state.group.isActive(Rule.KEPT_ACCOUNTS_RECORD)
-                        && state.strategies.isSet(strategyId, StrategyTable.LAST_SEQUENCE));
+        if (state.group.isActive(Rule.KEPT_ACCOUNTS_RECORD)
+                && state.strategies.isSet(strategyId, StrategyTable.LAST_SEQUENCE)) {
+            state.formerPermissions.findOrInsertRow(
+                    strategyId, permissions.getInt(permissionRow, PermissionTable.ACCOUNT_ID));
+        }
     }
 
     private int getStrategyId(int permissionRow) {

@@ -26,10 +26,7 @@ public record ReferenceSnapshot(
         int activeVersion,
         List<Permission> permissions) {
     /** An empty {@code account} stands for any account that the strategy may have lost in the trading day. */
-    public record Permission(int strategyId, String account) {
-        /** From version 4, stands for an account that a strategy with events of the trading day has certainly lost. */
-        public static final String LOST_ACCOUNT = "*";
-    }
+    public record Permission(int strategyId, String account) {}
 
     public static final ReferenceSnapshot EMPTY =
             new ReferenceSnapshot(0, new NameTable(), new NameTable(), List.of(), List.of(), List.of(), List.of());
@@ -82,8 +79,11 @@ public record ReferenceSnapshot(
                 List.of());
     }
 
-    public boolean hasLostAccount(int strategyId) {
-        return permissions.contains(new Permission(strategyId, Permission.LOST_ACCOUNT));
+    /** From version 4, this includes the accounts that a strategy with events has lost in the trading day. */
+    public boolean hasAccount(int strategyId) {
+        return permissions.stream()
+                .anyMatch(permission -> permission.strategyId() == strategyId
+                        && !permission.account().isEmpty());
     }
 
     /** Returns the lowest generation of this key that is still valid; 0 if none was revoked. */

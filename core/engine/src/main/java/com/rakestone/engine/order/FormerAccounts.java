@@ -1,10 +1,9 @@
 package com.rakestone.engine.order;
 
 import com.rakestone.engine.state.State;
-import com.rakestone.engine.state.StrategyTable;
 import com.rakestone.protocol.Rule;
 
-/** A drop copy reads only the strategies that have its account, or that have lost one in the trading day. */
+/** A drop copy reads only the strategies that have its account, or that have lost it in the trading day. */
 public final class FormerAccounts {
     private FormerAccounts() {}
 
@@ -13,9 +12,9 @@ public final class FormerAccounts {
         State state = services.state();
         if (state.group.isActive(Rule.FORMER_ACCOUNT_EXECUTIONS)
                 && !state.permissions.isPermitted(strategyId, accountId)
-                && !state.strategies.isSet(strategyId, StrategyTable.HAS_LOST_ACCOUNT)) {
-            state.strategies.setFlag(strategyId, StrategyTable.HAS_KEPT_ACCOUNTS, false);
-            state.strategies.setFlag(strategyId, StrategyTable.HAS_LOST_ACCOUNT, true);
+                && accountId >= 0
+                && !state.formerPermissions.isPermitted(strategyId, accountId)) {
+            state.formerPermissions.findOrInsertRow(strategyId, accountId);
             services.output().onReferenceDataChanged(state.copyReferenceData());
         }
     }

@@ -46,16 +46,19 @@ public final class PermissionTable extends KeyedTable {
         return accountsByStrategy;
     }
 
-    List<Permission> listPermissions(StrategyTable strategies, AccountTable accounts) {
-        List<Permission> former = IntStream.range(1, strategies.getRowLimit())
+    List<Permission> listPermissions(
+            PermissionTable formerPermissions, StrategyTable strategies, AccountTable accounts) {
+        Stream<Permission> unnamed = IntStream.range(1, strategies.getRowLimit())
                 .filter(strategyId -> strategies.isConfigured(strategyId)
                         || strategies.isSet(strategyId, StrategyTable.LAST_SEQUENCE))
                 .filter(strategyId -> !strategies.isSet(strategyId, StrategyTable.HAS_KEPT_ACCOUNTS))
-                .boxed()
-                .flatMap(strategyId -> strategies.isSet(strategyId, StrategyTable.HAS_LOST_ACCOUNT)
-                        ? Stream.of(new Permission(strategyId, ""), new Permission(strategyId, Permission.LOST_ACCOUNT))
-                        : Stream.of(new Permission(strategyId, "")))
-                .toList();
+                .mapToObj(strategyId -> new Permission(strategyId, ""));
+        Stream<Permission> named = formerPermissions
+                .streamRows()
+                .mapToObj(row -> new Permission(
+                        formerPermissions.getInt(row, STRATEGY_ID),
+                        accounts.getName(formerPermissions.getInt(row, ACCOUNT_ID))));
+        List<Permission> former = Stream.concat(unnamed, named).toList();
         if (listedDigest != getDigest() || !former.equals(listedFormerPermissions)) {
             listedDigest = getDigest();
             listedFormerPermissions = former;

@@ -33,6 +33,10 @@ public final class State {
     public final CarriedExposureTable carriedExposure = new CarriedExposureTable();
     public final RouteTable routes = new RouteTable();
     public final PermissionTable permissions = new PermissionTable();
+
+    /** From version 4: the accounts that a strategy may have events of in the trading day, although it has lost them. */
+    public final PermissionTable formerPermissions = new PermissionTable();
+
     public final RevocationTable revocations = new RevocationTable();
     public final KeyTable keys = new KeyTable();
     public final HaltTable halts = new HaltTable();
@@ -158,6 +162,7 @@ public final class State {
                 .addTable("held_requests", heldRequests)
                 .addTable("shed_ranges", shedRanges)
                 .addTable("overtaken_requests", overtakenRequests)
+                .addTable("former_permissions", formerPermissions)
                 .addTable("rate_window", rateWindow)
                 .addTable("sequenced_sessions", sequencedSessions)
                 .addTable("outbound_slots", outboundSlots)
@@ -327,7 +332,7 @@ public final class State {
                 group.get(GroupTable.JOURNAL_GENERATION),
                 group.isSet(GroupTable.HAS_STALE_KEYS),
                 group.getActiveVersion(),
-                permissions.listPermissions(strategies, accounts));
+                permissions.listPermissions(formerPermissions, strategies, accounts));
     }
 
     private void migrateFormat8Order(int order) {

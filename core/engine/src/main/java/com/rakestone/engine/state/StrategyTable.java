@@ -111,9 +111,6 @@ public final class StrategyTable extends TopologyTable {
     /** The strategy has lost no account since the trading day opened, so its permissions cover all of its events. */
     public static final Column HAS_KEPT_ACCOUNTS = LAYOUT.addFlag("has_kept_accounts");
 
-    /** Without this or {@link #HAS_KEPT_ACCOUNTS}, the trading day opened before version 4. */
-    public static final Column HAS_LOST_ACCOUNT = LAYOUT.addFlag("has_lost_account");
-
     /** The journal time until which the instance whose logon a takeover has ended counts as running; 0 for none. */
     public static final Column RECONNECT_DEADLINE_NS = LAYOUT.addLong("reconnect_deadline_ns");
 
@@ -159,7 +156,6 @@ public final class StrategyTable extends TopologyTable {
         set(strategyId, LOWEST_EVICTED_ID, 0);
         set(strategyId, HIGHEST_EVICTED_ID, 0);
         setFlag(strategyId, HAS_UNINDEXED_ALIAS, false);
-        setFlag(strategyId, HAS_LOST_ACCOUNT, false);
     }
 
     public void startInstance(int strategyId, long instanceId) {

@@ -99,7 +99,9 @@ public final class DisconnectTimers {
                 }
                 if (strategies.get(strategyId, StrategyTable.RECONNECT_DEADLINE_NS) == SUSPENDED) {
                     strategies.set(
-                            strategyId, StrategyTable.RECONNECT_DEADLINE_NS, context.journalTimeNs + RECONNECT_TIMEOUT_NS);
+                            strategyId,
+                            StrategyTable.RECONNECT_DEADLINE_NS,
+                            context.journalTimeNs + RECONNECT_TIMEOUT_NS);
                 }
             }
         }

@@ -11,7 +11,6 @@ import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.config.InvalidInputException;
 import com.rakestone.config.StrategyClients;
 import com.rakestone.config.StrategyConfiguration;
-import com.rakestone.engine.api.ReferenceSnapshot.Permission;
 import com.rakestone.protocol.Event;
 import com.rakestone.transport.TransportContext;
 import java.util.Collections;
@@ -83,9 +82,9 @@ final class DropCopy implements AutoCloseable {
         if (hasSourceChange) {
             hasSourceChange = false;
             Stream<Source> searches = sources.values().stream()
-                    .filter(source -> !source.isFollowed() && !source.isSearched)
+                    .filter(source -> !source.isRequired && !source.isSearched)
                     .limit(MAX_CONCURRENT_SEARCHES);
-            activeSources = Stream.concat(sources.values().stream().filter(Source::isFollowed), searches)
+            activeSources = Stream.concat(sources.values().stream().filter(source -> source.isRequired), searches)
                     .toList();
         }
         return activeSources.stream().mapToInt(Source::poll).sum();
@@ -138,14 +137,14 @@ final class DropCopy implements AutoCloseable {
         boolean isSearched;
         boolean mustExist;
 
-        /** It has lost an account, so its search lasts for the day: a bust can come at any time. */
-        boolean hasLostAccount;
-
         @Nullable
         Position start;
 
         /** The strategy's accounts in the day that is being read. Empty with a gateway of release 0.3.0. */
         private final Set<String> announcedAccounts = new HashSet<>();
+
+        /** Those of every day. A group does not announce an account that it does not route. */
+        private final Set<String> routedAccounts = new HashSet<>();
 
         private @Nullable DayFollower follower;
         private long retryTimeNs = context.clock().nanoTime();
@@ -176,7 +175,13 @@ final class DropCopy implements AutoCloseable {
                 }
                 onStartFailure(failure);
             } catch (ClientTerminatedException termination) {
-                if (follower != null && follower.isRemoved()) {
+                boolean isRevoked =
+                        isRequired && !mustExist && termination.getReason() == TerminationReason.KEY_REVOKED;
+                if (isRevoked) {
+                    printer.recordGap(
+                            "the events of strategy " + strategyId + " are missing, because its key is revoked");
+                }
+                if (isRevoked || (follower != null && follower.isRemoved())) {
                     isRequired = false;
                     mustExist = false;
                     endSearch();
@@ -195,12 +200,8 @@ final class DropCopy implements AutoCloseable {
             return follower == null ? Position.CURRENT_DAY : follower.getPosition();
         }
 
-        boolean isFollowed() {
-            return isRequired || hasLostAccount;
-        }
-
         boolean isReady() {
-            return isFollowed() ? follower != null && follower.isReady() : isSearched;
+            return isRequired ? follower != null && follower.isReady() : isSearched;
         }
 
         String describeStatus() {
@@ -219,7 +220,9 @@ final class DropCopy implements AutoCloseable {
         public void onEvent(int groupId, Event event) {
             replayedEventCount += isReady() ? 0 : 1;
             DayFollower reader = Objects.requireNonNull(follower);
-            Set<String> strategyAccounts = announcedAccounts.isEmpty() ? getAccounts(strategyId) : announcedAccounts;
+            Set<String> strategyAccounts = new HashSet<>(getAccounts(strategyId));
+            strategyAccounts.removeAll(routedAccounts);
+            strategyAccounts.addAll(announcedAccounts);
             if (printer.printEvent(
                     strategyId,
                     strategyAccounts,
@@ -238,10 +241,9 @@ final class DropCopy implements AutoCloseable {
             announcingGroupIds.add(groupId);
             if (!account.isEmpty() && permittedId == strategyId) {
                 announcedAccounts.add(account);
+                routedAccounts.add(account);
             }
-            if (account.equals(Permission.LOST_ACCOUNT)) {
-                addSource(permittedId, route, false, getPosition()).hasLostAccount = true;
-            } else if (account.isEmpty() || accounts.contains(account)) {
+            if (account.isEmpty() || accounts.contains(account)) {
                 addSource(permittedId, route, !account.isEmpty(), getPosition());
             }
         }
@@ -249,8 +251,6 @@ final class DropCopy implements AutoCloseable {
         @Override
         public void onDayStart() {
             announcedAccounts.clear();
-            isSearched &= !hasLostAccount;
-            hasLostAccount = false;
         }
 
         @Override
@@ -269,7 +269,7 @@ final class DropCopy implements AutoCloseable {
                         .filter(key -> key.groupId() == route.groupId())
                         .forEach(key -> addSource(key.strategyId(), route, false, getPosition()));
             }
-            if (!isFollowed()) {
+            if (!isRequired) {
                 endSearch();
             }
         }
@@ -293,7 +293,6 @@ final class DropCopy implements AutoCloseable {
         private void endSearch() {
             closeFollower();
             isSearched = true;
-            hasLostAccount = false;
             hasSourceChange = true;
         }
     }

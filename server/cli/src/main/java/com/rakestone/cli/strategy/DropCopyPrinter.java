@@ -3,6 +3,7 @@ package com.rakestone.cli.strategy;
 import com.rakestone.protocol.Event;
 import java.io.PrintWriter;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -17,7 +18,7 @@ final class DropCopyPrinter {
     private final PrintWriter output;
     private final PrintWriter errors;
     private final Map<Integer, Long> unattributedCountsByStrategy = new TreeMap<>();
-    private final List<String> gaps = new ArrayList<>();
+    private final Set<String> gaps = new LinkedHashSet<>();
 
     DropCopyPrinter(Set<String> accounts, PrintWriter output, PrintWriter errors) {
         this.accounts = accounts;

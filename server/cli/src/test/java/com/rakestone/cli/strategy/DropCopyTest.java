@@ -14,6 +14,7 @@ import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.protocol.VersionRange;
 import com.rakestone.protocol.Versions;
+import com.rakestone.protocol.sbe.Role;
 import com.rakestone.simulation.cluster.ClusterListener;
 import com.rakestone.simulation.cluster.ClusterOptions;
 import com.rakestone.simulation.cluster.GatewayNode;
@@ -28,6 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DropCopyTest {
     private final ClusterOptions options = DropCopyFixture.createOptions();
@@ -227,7 +229,7 @@ class DropCopyTest {
         assertThat(fixture.listLines()).map(line -> line.get("type").asString()).doesNotContain("DENIED");
     }
 
-    /** The first bust is of another account, so it ends no search. */
+    /** The first bust is of another account. */
     @ParameterizedTest
     @CsvSource({"3, false", "4, false", "4, true"})
     void bustOfAnAccountThatItsStrategyLostOvernightIsPrinted(int version, boolean startsBeforeBusts) {
@@ -258,6 +260,27 @@ class DropCopyTest {
         }
 
         assertThat(fixture.listOrderEvents()).containsExactly("BUSTED 7");
+    }
+
+    @Test
+    void removedStrategyWithARevokedKeyFailsTheCopy() {
+        assertThat(copyDayOfRevokedStrategy().printer.listOmissions())
+                .singleElement()
+                .asString()
+                .contains("strategy 2");
+    }
+
+    @Test
+    @ExpectedToFail(value = "'config apply' revokes a removed strategy's key", withExceptions = AssertionError.class)
+    void removedStrategyWithARevokedKeyIsObserved() {
+        assertThat(listFills(copyDayOfRevokedStrategy())).containsExactly("FILLED 7");
+    }
+
+    private DropCopyFixture copyDayOfRevokedStrategy() {
+        DropCopyFixture fixture = removeStrategyAfterItsFill();
+        fixture.cluster.getOperator().executeCommand(1, new Command.RevokeKeys(Role.STRATEGY, 2, 2));
+        fixture.startDropCopy();
+        return fixture;
     }
 
     @Test
@@ -307,13 +330,18 @@ class DropCopyTest {
     }
 
     private DropCopyFixture copyDayOfRemovedStrategy() {
+        DropCopyFixture fixture = removeStrategyAfterItsFill();
+        fixture.startDropCopy();
+        return fixture;
+    }
+
+    private DropCopyFixture removeStrategyAfterItsFill() {
         options.builder.strategies(DropCopyFixture.createStrategies(List.of(ACCOUNT)));
         DropCopyFixture fixture = new DropCopyFixture(1, options);
         fixture.submitOrder(2, ACCOUNT, 7, CROSSING_PRICE);
         fixture.closeDay();
         ClusterConfiguration old = fixture.cluster.getConfiguration();
         fixture.applyConfiguration(old.strategies().subList(0, 1), old.sessions());
-        fixture.startDropCopy();
         return fixture;
     }
 

@@ -25,8 +25,7 @@ final class PermissionNotifier {
                 .collect(Collectors.toSet());
         for (Permission permission : permissions) {
             String account = permission.account();
-            if ((account.isEmpty() || account.equals(Permission.LOST_ACCOUNT) || ownAccounts.contains(account))
-                    && sentPermissions.add(permission)) {
+            if ((account.isEmpty() || ownAccounts.contains(account)) && sentPermissions.add(permission)) {
                 outbox.sendVersion4Message(
                         new PermissionNoticeEncoder(),
                         notice -> notice.account(account).strategyId(permission.strategyId()));

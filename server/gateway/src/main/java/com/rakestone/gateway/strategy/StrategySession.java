@@ -260,7 +260,7 @@ final class StrategySession implements FrameHandler, AutoCloseable {
         if (referenceData.tradingDay() != logon.getTradingDay()) {
             endDay(logon);
         } else if (!referenceData.strategyIds().contains(getStrategyId())
-                && !referenceData.hasLostAccount(getStrategyId())) {
+                && !referenceData.hasAccount(getStrategyId())) {
             logOut(LogoutReason.UNKNOWN_STRATEGY, "strategy " + getStrategyId() + " was removed");
         }
     }
