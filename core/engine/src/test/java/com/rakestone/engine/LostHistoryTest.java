@@ -6,6 +6,7 @@ import static com.rakestone.engine.TestOrder.buy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.engine.api.AcceptedLogon;
+import com.rakestone.engine.api.Alarm;
 import com.rakestone.engine.api.Capacities;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.CommandResult;
@@ -117,6 +118,20 @@ class LostHistoryTest {
 
         scenario.fixture.applyCommand(new Command.OpenConfirmedDay(MISTYPED_DAY));
         scenario.fixture.applyCommand(new Command.ConfirmRestore());
+    }
+
+    @Test
+    void fillOfALostDayIsNotTransferredForAnAccountThatHadLeft() {
+        DayScenario scenario = new DayScenario(Versions.V4);
+        scenario.closeDay();
+        Topology base = EngineFixture.createTopology(Capacities.DEFAULTS);
+        scenario.fixture.applyCommand(new Command.ApplyTopology(new Topology(
+                base.rulesVersion(), base.capacities(), base.sessions(), List.of(), List.of(), base.sharing())));
+        scenario.startRestore();
+
+        scenario.reportTrade(ORDER, CORRECT_DAY);
+
+        assertThat(scenario.fixture.getActiveAlarms()).doesNotContain(Alarm.Kind.MOVED_ACCOUNT_EXECUTION);
     }
 
     @Test

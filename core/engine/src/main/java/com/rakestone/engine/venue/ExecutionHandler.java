@@ -121,7 +121,9 @@ public final class ExecutionHandler {
     }
 
     private boolean tryKeepForTransfer(VenueReport report, long positionChange) {
-        return (state.accounts.hasLeftGroup(report.accountId) || isBeingImported(report.accountId))
+        // An order of a lost day shows that the account had returned, so its next move has copied the execution.
+        boolean hasLeft = state.accounts.hasLeftGroup(report.accountId) && !state.dates.isLostDay(report.tradingDay);
+        return (hasLeft || isBeingImported(report.accountId))
                 && state.group.isActive(Rule.MOVED_EXECUTION_TRANSFER)
                 && state.movedExecutions.tryAddExecution(
                         report, positionChange, state.strategies.isConfigured(report.strategyId));

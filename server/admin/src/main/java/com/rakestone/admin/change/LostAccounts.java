@@ -22,6 +22,12 @@ record LostAccounts(GroupStates states, Routes plannedRoutes) {
                 || !states.getState(plannedIds.get(0)).isActive(Rule.RELEASED_ACCOUNT_COPIES)) {
             return Optional.empty();
         }
+        // The copy of an account that has returned can include busts of its earlier stay, which the restore recovers.
+        if (states.getState(plannedIds.get(0)).unroutedAccounts().stream()
+                .anyMatch(
+                        unrouted -> unrouted.isExported() && unrouted.account().equals(account))) {
+            return Optional.empty();
+        }
         List<Map.Entry<Integer, Boolean>> copies = states.getGroupIds().stream()
                 .filter(groupId -> !plannedIds.contains(groupId))
                 .flatMap(groupId -> states.getState(groupId).unroutedAccounts().stream()

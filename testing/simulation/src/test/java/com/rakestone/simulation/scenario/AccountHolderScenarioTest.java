@@ -17,6 +17,7 @@ import com.rakestone.engine.api.ResultData;
 import com.rakestone.gateway.Backup;
 import com.rakestone.protocol.VersionRange;
 import com.rakestone.protocol.Versions;
+import com.rakestone.protocol.reference.OpeningPosition;
 import com.rakestone.protocol.reference.SymbolDefinition;
 import com.rakestone.protocol.reference.Valuation;
 import com.rakestone.simulation.cluster.GatewayNode;
@@ -29,6 +30,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restore, a removed group or an edited file would leave ACCOUNT1 with two holders, with none, or with a wrong valuation. */
 class AccountHolderScenarioTest extends GroupChangeScenario {
@@ -127,6 +129,42 @@ class AccountHolderScenarioTest extends GroupChangeScenario {
                 .isEqualTo(queryGroup(1, new Command.QueryAccountCopy("ACCOUNT1"), ResultData.AccountCopy.class)
                         .limits());
         assertThat(queryState(2).halts()).anyMatch(halt -> halt.target().name().equals("ACCOUNT1"));
+    }
+
+    @Test
+    void accountThatReturnedAfterTheBackupIsNotRegainedFromACopy() {
+        startUncheckedCluster();
+        closeDay();
+        moveAccount(2);
+        Backup backup = cluster.getOperator().takeBackup(primary);
+        moveAccount(1);
+        restoreFirstGroup(backup);
+
+        assertThatThrownBy(() -> moveAccount(1)).hasMessageContaining("no group holds account 'ACCOUNT1'");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a restore from before an account's round trip lacks its stay in the other group",
+            withExceptions = AssertionError.class)
+    void restoreKeepsThePositionChangeOfARoundTrip() {
+        startUncheckedCluster();
+        closeDay();
+        Backup backup = cluster.getOperator().takeBackup(primary);
+        moveAccount(2);
+        cluster.getOperator().executeCommand(2, new Command.AdjustPosition(new OpeningPosition("ACCOUNT1", "AAA", 40)));
+        moveAccount(1);
+        restoreFirstGroup(backup);
+
+        moveAccount(1);
+
+        assertThat(queryPosition(1)).isEqualTo(40);
+    }
+
+    private void restoreFirstGroup(Backup backup) {
+        group.replicas().forEach(replica -> replica.restoreBackup(backup));
+        group.replicas().forEach(GatewayNode::start);
+        cluster.runFor(Duration.ofSeconds(2));
     }
 
     /** A group under the ID of a removed initial group starts with the file's routes. */
