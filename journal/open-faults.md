@@ -60,6 +60,7 @@ and [missed targets](missed-targets.md) has the speed targets.
 | Fault | Test |
 |---|---|
 | A frozen or lost host stops its FIX sessions for 3 to 5 s, cancels and kills included. | `FixScenarioTest.sessionResumesWithinOneSecondOfAHostsFreeze` |
+| If every replica's disk is slow, the requests behind the retry of an old cancel-all wait without a limit for its ID lookup. | `RetryFilterTest.orderOvertakesASlowCancelAllBeforeItsClientLogsOnAgain` |
 | While 4,096 FIX executions await a search of the history, their session is down, and sends no cancel if its connection ends. | `HeldExecutionOverflowTest.pausedSessionLogsOnForItsCancels` |
 | A path that accepts TCP connections and carries nothing keeps a FIX session down for 11 s, and its orders wait 3 s for their denial. | `FixAdapterTest.pathThatCarriesNothingCausesAHandoverWithinOneSecond` |
 | With one host down, a reboot of a second stops the group until the first returns or an operator runs `force-join`. | `RebootOutageScenarioTest.twoReplicasTradeAfterOneRebootsWhileTheThirdIsDown` |

@@ -8,6 +8,9 @@ A handover usually ends the wait, but not if the other disks are slow too.
 **Fix.** After 600 ms, a slow request that delays another is recorded in an `OvertakenRequestEntry`, and then delays nothing. A retry never reaches the state machine, and gets its
 original outcome when the lookup ends. A new request is denied with `ORDER_TOO_OLD` under any logon of the day (`Rule.OVERTAKEN_REQUEST_DENIAL`). An overtaken replace's ID stays a valid target.
 
+**Failed attempt.** The 600 ms first counted from the logon's own lookup. A tester showed that a client logs on again every 300 ms without an answer, so they never passed. They now count
+from the request's creation, with at least 100 ms in the current logon. A cancel-all has no creation time, so the requests behind its own slow lookup can still wait for the disk.
+
 Passing a request once it exceeds the maximum age needs no entry, and was rejected: a new instance's retry has a new age, a reducing replace has none, and the age can be disabled.
 
 **Cost.** A new entry type, and a table of the latest 65,536 such requests. A reducing replace or a cancel-all whose own lookup takes over 600 ms can now be denied. Not measured.

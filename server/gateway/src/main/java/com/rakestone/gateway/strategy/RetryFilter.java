@@ -24,6 +24,9 @@ final class RetryFilter {
     /** A slow lookup delays other requests for this long. A handover to a faster disk takes less. */
     private static final long MAX_BLOCKING_TIME_NS = TimeUnit.MILLISECONDS.toNanos(600);
 
+    /** A client logs on again after 300 ms without an answer, so the time before this logon counts beyond this wait. */
+    private static final long MIN_BLOCKING_TIME_NS = TimeUnit.MILLISECONDS.toNanos(100);
+
     /** Receives the requests whose ID is unused. */
     interface Journal {
         boolean hasCapacity(Request request);
@@ -184,10 +187,16 @@ final class RetryFilter {
                 || (!orderedRequests.isEmpty() && DeferredRequests.isBarrier(orderedRequests.element()));
     }
 
+    private boolean hasBlockedTooLong(QueuedRequest request) {
+        long startTimeNs = request.canExpire() ? request.creationTimeNs : request.enqueueTimeNs;
+        return stage.cycleTimeNs - request.enqueueTimeNs >= MIN_BLOCKING_TIME_NS
+                && (request.isCancel() || stage.cycleTimeNs - startTimeNs >= MAX_BLOCKING_TIME_NS);
+    }
+
     /** A shed run must still deny its IDs, so it is never overtaken. A cancel is harmless at any later time. */
     private boolean tryMarkOvertaken(QueuedRequest request) {
         if (!request.isLookupPending()
-                || stage.cycleTimeNs - request.enqueueTimeNs < MAX_BLOCKING_TIME_NS
+                || !hasBlockedTooLong(request)
                 || request.isShedRun()
                 || !stage.supportsOvertakenRequests()) {
             return false;

@@ -8,7 +8,9 @@ import com.rakestone.protocol.Names;
 import com.rakestone.protocol.sbe.DisconnectEntryDecoder;
 import com.rakestone.protocol.sbe.NewOrderEncoder;
 import com.rakestone.protocol.sbe.OvertakenRequestEntryDecoder;
+import com.rakestone.protocol.sbe.ReplaceOrderEncoder;
 import com.rakestone.protocol.sbe.Side;
+import com.rakestone.protocol.sbe.StrategyHeartbeatEncoder;
 import com.rakestone.protocol.sbe.TimeInForce;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -18,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An earlier logon has used the IDs 1 to 3,000 for cancel-alls. The first outcomes are on the disk only. */
 class RetryFilterTest {
@@ -161,6 +164,35 @@ class RetryFilterTest {
         assertThat(fixture.entries)
                 .map(entry -> entry.type() == OvertakenRequestEntryDecoder.TEMPLATE_ID)
                 .endsWith(true, false, false);
+    }
+
+    /** A client logs on again after 300 ms without an answer, which restarts the wait. */
+    @Test
+    @ExpectedToFail(value = "a cancel-all has no creation time", withExceptions = AssertionError.class)
+    void orderOvertakesASlowCancelAllBeforeItsClientLogsOnAgain() {
+        fixture.areDiskLookupsStalled = true;
+        fixture.sendCancelAlls(1);
+        fixture.sendOrder(8_000);
+        fixture.runCycles(300);
+
+        assertThat(fixture.listJournaledIds()).contains(8_000L);
+    }
+
+    @Test
+    void waitForAResentRetryIncludesItsEarlierLogons() {
+        long clientTimeNs = 10_000_000_000L;
+        fixture.areDiskLookupsStalled = true;
+        fixture.client.claimMessage(new StrategyHeartbeatEncoder()).sendTimeNs(clientTimeNs);
+        fixture.client
+                .claimMessage(new ReplaceOrderEncoder())
+                .clientOrderId(1)
+                .origClientOrderId(2)
+                .creationTimeNs(clientTimeNs - 600_000_000);
+        fixture.sendCancelAlls(8_000);
+
+        fixture.runCycles(150);
+
+        assertThat(fixture.listJournaledIds()).containsExactly(8_000L);
     }
 
     @Test
