@@ -11,6 +11,7 @@ import static com.rakestone.protocol.Arguments.requireAtLeast;
  * @param bufferPageCount the latest pages that stay in memory, written or not
  * @param cachePageCount the pages that stay in memory after a disk read
  * @param memtableSlotCount the slots in each of the three in-memory tables of the secondary index
+ * @param summaryWordCount the 64-bit words of the filter that rules out new IDs
  */
 public record EventStoreOptions(
         int pageLength,
@@ -18,7 +19,11 @@ public record EventStoreOptions(
         int chunkPageCount,
         int bufferPageCount,
         int cachePageCount,
-        int memtableSlotCount) {
+        int memtableSlotCount,
+        int summaryWordCount) {
+    /** The size of the page cache and the summary filter in {@link #defaults}. No result depends on either. */
+    public static final long DEFAULT_CACHE_BYTES = 48L << 20;
+
     private static final int MIN_PAGE_LENGTH = 256;
 
     public EventStoreOptions {
@@ -28,16 +33,47 @@ public record EventStoreOptions(
         requireAtLeast("bufferPageCount", bufferPageCount, 4L * chunkPageCount);
         requireAtLeast("cachePageCount", cachePageCount, 1);
         requireAtLeast("memtableSlotCount", memtableSlotCount, 4);
+        requireAtLeast("summaryWordCount", summaryWordCount, 1);
     }
 
-    /** Returns the production sizes, which take 177 MiB of heap. */
+    /** Makes the summary filter as large as one memtable. */
+    public EventStoreOptions(
+            int pageLength,
+            int segmentPageCount,
+            int chunkPageCount,
+            int bufferPageCount,
+            int cachePageCount,
+            int memtableSlotCount) {
+        this(
+                pageLength,
+                segmentPageCount,
+                chunkPageCount,
+                bufferPageCount,
+                cachePageCount,
+                memtableSlotCount,
+                2 * memtableSlotCount);
+    }
+
+    /** Returns the production sizes, which take 189 MiB of heap. */
     public static EventStoreOptions defaults() {
-        return new EventStoreOptions(4096, 65_536, 64, 8192, 1024, 1 << 21);
+        return new EventStoreOptions(4096, 65_536, 64, 8192, 4096, 1 << 21);
     }
 
     /** Returns sizes at which a few hundred events reach every code path. They need sectors of at most 256 bytes. */
     public static EventStoreOptions small() {
         return new EventStoreOptions(MIN_PAGE_LENGTH, 16, 2, 16, 16, 32);
+    }
+
+    /** Gives a third of {@code cacheBytes} to the page cache, and the rest to the summary filter. */
+    public EventStoreOptions withCacheBytes(long cacheBytes) {
+        return new EventStoreOptions(
+                pageLength,
+                segmentPageCount,
+                chunkPageCount,
+                bufferPageCount,
+                Math.toIntExact(cacheBytes / 3 / pageLength),
+                memtableSlotCount,
+                Math.toIntExact(2 * cacheBytes / 3 / Long.BYTES));
     }
 
     int getChunkLength() {

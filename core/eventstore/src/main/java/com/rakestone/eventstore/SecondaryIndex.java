@@ -21,9 +21,6 @@ import org.jspecify.annotations.Nullable;
 final class SecondaryIndex implements AutoCloseable {
     private static final int SPARE_MEMTABLE_COUNT = 2;
 
-    /** Makes the summary as large as one memtable. */
-    private static final int SUMMARY_WORDS_PER_SLOT = 2;
-
     private static final int BASE_RANGE_ENTRIES_PER_SLOT = 2;
 
     final RunSet runSet;
@@ -53,7 +50,7 @@ final class SecondaryIndex implements AutoCloseable {
     SecondaryIndex(StoreResources resources) {
         this.resources = resources;
         runSet = new RunSet(resources);
-        summary = new SummaryFilter(SUMMARY_WORDS_PER_SLOT * resources.options.memtableSlotCount());
+        summary = new SummaryFilter(resources.options.summaryWordCount());
         mergePolicy = new MergePolicy(BASE_RANGE_ENTRIES_PER_SLOT * resources.options.memtableSlotCount());
         remainingRangeEntries = mergePolicy.baseRangeLength();
         merger = new RunMerger(resources, runSet, mergePolicy);

@@ -50,11 +50,12 @@ public record GatewayOptions(
                 .lowDiskSpaceBytes((long) settings.lowDiskSpaceMib() * MIB)
                 .archivesDiscarded(settings.archive() == GatewaySettings.ArchiveMode.DISCARD);
         long snapshotInterval = settings.snapshotIntervalEntries();
+        HeapBudget heapBudget = new HeapBudget(
+                GroupCommands.buildCapacities(configuration.capacities()),
+                Runtime.getRuntime().maxMemory());
         StateOptions state = new StateOptions(
-                new HeapBudget(
-                        GroupCommands.buildCapacities(configuration.capacities()),
-                        Runtime.getRuntime().maxMemory()),
-                EventStoreOptions.defaults(),
+                heapBudget,
+                EventStoreOptions.defaults().withCacheBytes(heapBudget.getCacheBytes()),
                 DIGEST_INTERVAL_ENTRIES,
                 snapshotInterval,
                 snapshotInterval / Membership.REPLICA_COUNT * identity.replicaId());

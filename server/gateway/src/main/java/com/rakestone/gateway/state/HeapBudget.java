@@ -3,6 +3,7 @@ package com.rakestone.gateway.state;
 import com.rakestone.engine.Engine;
 import com.rakestone.engine.api.Capacities;
 import com.rakestone.engine.api.Topology;
+import com.rakestone.eventstore.EventStoreOptions;
 import java.util.Optional;
 
 /**
@@ -13,8 +14,11 @@ import java.util.Optional;
 public record HeapBudget(Capacities preallocation, long maxHeapBytes) {
     private static final long MIB = 1 << 20;
 
-    /** Everything but the engine: the event store's 177 MiB, queues, and free space for the collector. */
-    private static final long RESERVED_BYTES = 308 * MIB;
+    /** Everything but the engine and the event store's caches: the store's other 141 MiB, queues, and free space for the collector. */
+    private static final long RESERVED_BYTES = 272 * MIB;
+
+    /** The event store's caches get at most this fraction of the heap. */
+    private static final int CACHE_DIVISOR = 32;
 
     /** For gateways that share a JVM and stay far below their capacities, such as simulated ones. */
     public static final HeapBudget UNCHECKED = new HeapBudget(Capacities.MINIMAL, Long.MAX_VALUE);
@@ -22,6 +26,10 @@ public record HeapBudget(Capacities preallocation, long maxHeapBytes) {
     /** Returns the budget of a replica with the same preallocation and at most {@code heapBytes}. */
     public HeapBudget limitHeap(long heapBytes) {
         return new HeapBudget(preallocation, Math.min(maxHeapBytes, heapBytes));
+    }
+
+    public long getCacheBytes() {
+        return Math.min(EventStoreOptions.DEFAULT_CACHE_BYTES, maxHeapBytes / CACHE_DIVISOR);
     }
 
     /** Returns the most groups that an account spans, or 0. Only its home group, which is listed first, has their rows. */
@@ -59,10 +67,12 @@ public record HeapBudget(Capacities preallocation, long maxHeapBytes) {
     /** As above, beside {@code extraBytes} for detached orders or shed ranges, which no capacity bounds. */
     public Optional<String> findShortage(
             Capacities capacities, int sessionCount, int fixSessionCount, int sharingGroupCount, long extraBytes) {
-        long requiredBytes = RESERVED_BYTES
+        long stateBytes = RESERVED_BYTES
                 + extraBytes
                 + Engine.estimatePeakHeapBytes(
                         preallocation, capacities, sessionCount, fixSessionCount, sharingGroupCount);
+        long requiredBytes =
+                stateBytes + Math.min(EventStoreOptions.DEFAULT_CACHE_BYTES, stateBytes / (CACHE_DIVISOR - 1));
         if (requiredBytes <= maxHeapBytes) {
             return Optional.empty();
         }

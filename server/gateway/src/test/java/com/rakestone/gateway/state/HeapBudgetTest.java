@@ -6,6 +6,7 @@ import com.rakestone.engine.Engine;
 import com.rakestone.engine.api.Capacities;
 import com.rakestone.engine.api.Topology;
 import com.rakestone.engine.state.State;
+import com.rakestone.eventstore.EventStoreOptions;
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.List;
@@ -30,7 +31,7 @@ class HeapBudgetTest {
         assertThat(budget.findShortage(Capacities.DEFAULTS, 100, 100, 0)).isPresent();
     }
 
-    /** Release 0.3.0 needs 400 MiB, and the upgrade checklist adds 20. */
+    /** Release 0.3.0 needs 400 MiB, and the upgrade checklist adds at least 20. */
     @Test
     void smallFixGroupFitsTheHeapOfTheUpgradeChecklist() {
         Capacities capacities = new Capacities(
@@ -38,6 +39,17 @@ class HeapBudgetTest {
 
         assertThat(new HeapBudget(capacities, 420L << 20).findShortage(capacities, 3, 3, 0))
                 .isEmpty();
+    }
+
+    @Test
+    void onlyASmallHeapShrinksTheEventStoresCaches() {
+        EventStoreOptions defaults = EventStoreOptions.defaults();
+
+        assertThat(defaults.withCacheBytes(new HeapBudget(Capacities.DEFAULTS, 1664L << 20).getCacheBytes()))
+                .isEqualTo(defaults);
+        assertThat(defaults.withCacheBytes(new HeapBudget(Capacities.MINIMAL, 384L << 20).getCacheBytes()))
+                .extracting(EventStoreOptions::cachePageCount, EventStoreOptions::summaryWordCount)
+                .containsExactly(1024, 1 << 20);
     }
 
     @Test
