@@ -1,6 +1,6 @@
 # Open faults
 
-The README's known issues, with their tests. Each test has `@ExpectedToFail`. [Limits of the design](inherent-limits.md) says which cannot be fixed,
+The README's known issues, with their tests. Each JUnit test has `@ExpectedToFail`. [Limits of the design](inherent-limits.md) says which cannot be fixed,
 and [missed targets](missed-targets.md) has the speed targets.
 
 ## Lost or doubled executions and orders
@@ -59,6 +59,7 @@ and [missed targets](missed-targets.md) has the speed targets.
 
 | Fault | Test |
 |---|---|
+| With FIX venues at 200,000 requests/s on one host, the engine has no spare capacity. Waits reach 1.1 s without a fault, and 2.7 s in a takeover. | None, since it depends on the host. [The benchmark](bugs/fix-peak-saturates-engine.md) shows it. |
 | A frozen or lost host stops its FIX sessions for 3 to 5 s, cancels and kills included. | `FixScenarioTest.sessionResumesWithinOneSecondOfAHostsFreeze` |
 | If every replica's disk is slow, the requests behind the retry of an old cancel-all wait without a limit for its ID lookup. | `RetryFilterTest.orderOvertakesASlowCancelAllBeforeItsClientLogsOnAgain` |
 | While 4,096 FIX executions await a search of the history, their session is down, and sends no cancel if its connection ends. | `HeldExecutionOverflowTest.pausedSessionLogsOnForItsCancels` |
@@ -78,7 +79,6 @@ Limits and commands:
 
 All are from builds up to 0.3.0, at up to 200,000 requests/s. None lost or repeated an order.
 
-- [16 of 502 FIX takeovers](fix-venue.md#the-final-runs) exceeded one second, including all twelve with 60,000 orders in doubt. Those runs had an eased proxy, and were not repeated.
 - Without idle CPU time, orders waited up to 1,767 ms after all three replicas had restarted, and the primary changed five times in 5 s ([the run](promise-check.md#the-failed-run)).
 - A restarting gateway's JVM delayed the primary beside it by over 2 s at a load average of 65. `demo` and `tools/promise-check` each had waits of about 2.5 s on a saturated machine.
 - A cold JVM had a p99 of 1.58 s at the peak ([warm-up](warm-up.md)), and a restarted replica warms up only after it has rejoined.

@@ -11,5 +11,5 @@
 The ranges overlap, so these runs show no cost.
 
 The same rate with `--venue-protocol fix`, a crash and a freeze of 5 s, compared 307d4428 with 35d2874b. It decided nothing: the vCPUs waited 183 to 705 s for their host in each run of about 70 s,
-and all six runs had waits of over one second before the first fault. The whole run took 17% more CPU time with the fixes (medians of 1,191 and 1,017 s). The cause is not established.
-The watchdog killed a stalled primary in each of its three runs. The FIX takeovers at the peak are not measured on a quiet host.
+and all six runs had waits of over one second before the first fault. The whole run took 17% more CPU time with the fixes (medians of 1,191 and 1,017 s).
+The watchdog killed a stalled primary in each of its three runs. Later runs found [the engine saturated](bugs/fix-peak-saturates-engine.md).
