@@ -62,7 +62,6 @@ and [missed targets](missed-targets.md) has the speed targets.
 | With FIX venues at 200,000 requests/s on one host, the engine has no spare capacity. Waits reach 1.1 s without a fault, and 2.7 s in a takeover. | None, since it depends on the host. [The benchmark](bugs/fix-peak-saturates-engine.md) shows it. |
 | A frozen or lost host stops its FIX sessions for 3 to 5 s, cancels and kills included. | `FixScenarioTest.sessionResumesWithinOneSecondOfAHostsFreeze` |
 | If every replica's disk is slow, the requests behind the retry of an old cancel-all wait without a limit for its ID lookup. | `RetryFilterTest.orderOvertakesASlowCancelAllBeforeItsClientLogsOnAgain` |
-| If a FIX venue ignores a message and its resent copy, and keeps sending Heartbeats, later requests stall without an alarm, cancels included. | `SequenceRecoveryTest.venueThatIgnoresAResentMessageGetsANewConnection` |
 | While 4,096 FIX executions await a search of the history, their session is down, and sends no cancel if its connection ends. | `HeldExecutionOverflowTest.pausedSessionLogsOnForItsCancels` |
 | A path that accepts TCP connections and carries nothing keeps a FIX session down for 11 s, and its orders wait 3 s for their denial. | `FixAdapterTest.pathThatCarriesNothingCausesAHandoverWithinOneSecond` |
 | With one host down, a reboot of a second stops the group until the first returns or an operator runs `force-join`. | `RebootOutageScenarioTest.twoReplicasTradeAfterOneRebootsWhileTheThirdIsDown` |

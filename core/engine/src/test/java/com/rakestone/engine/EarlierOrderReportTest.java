@@ -50,19 +50,21 @@ class EarlierOrderReportTest {
     }
 
     @Test
-void secondCorrectionOfThePreviousDaysRecoveredFillsHasItsQuantity() {
-venue.openOrder(1, 60);
-venue.sendFill(1, 0, 60, 60, 0);
-closeDay();
-venue.fixture.applyCommand(new Command.OpenDay(NEXT_DAY));
+    void secondCorrectionOfThePreviousDaysRecoveredFillsHasItsQuantity() {
+        venue.openOrder(1, 60);
+        venue.sendFill(1, 0, 60, 60, 0);
+        closeDay();
+        venue.fixture.applyCommand(new Command.OpenDay(NEXT_DAY));
 
-venue.sendReport(InboundType.CORRECTED, 1, VenueOrderStatus.EXPIRED, 55, 0, venue.setTerms(73, 71, 25));
-venue.sendReport(InboundType.CORRECTED, 1, VenueOrderStatus.EXPIRED, 50, 0, venue.setTerms(74, 72, 25));
+        venue.sendReport(InboundType.CORRECTED, 1, VenueOrderStatus.EXPIRED, 55, 0, venue.setTerms(73, 71, 25));
+        venue.sendReport(InboundType.CORRECTED, 1, VenueOrderStatus.EXPIRED, 50, 0, venue.setTerms(74, 72, 25));
 
-assertThat(venue.fixture.getExposure().positions()).extracting(position -> position.position()).containsExactly(50L);
-}
+        assertThat(venue.fixture.getExposure().positions())
+                .extracting(position -> position.position())
+                .containsExactly(50L);
+    }
 
-@Test
+    @Test
     void bustThatReopensAnUnknownOrderIsABreakAndCancelsIt() {
         venue.openOrder(2, 10);
         venue.sendFill(2, 70, 10, 10, 0);

@@ -441,22 +441,22 @@ class SequenceRecoveryTest {
                 .isFalse();
     }
 
-    @Test
-@ExpectedToFail(value = "unanswered TestRequests do not end a connection that has Heartbeats", withExceptions = AssertionError.class)
-void venueThatIgnoresAResentMessageGetsANewConnection() {
-startWithOrder(Versions.V4, ACCEPTED);
-fixture.cancelOrder(2, 1);
-link.receive(RESEND_REQUEST, 4);
+    @ParameterizedTest
+    @ValueSource(ints = {Versions.V3, Versions.V4})
+    void venueThatIgnoresAResentMessageGetsANewConnection(int version) {
+        startWithOrder(version, ACCEPTED);
+        fixture.cancelOrder(2, 1);
+        link.receive(RESEND_REQUEST, 4);
 
-for (int count = 0; count < 60; count++) {
-link.fireTimer(1000);
-link.receive(InboundType.HEARTBEAT, 0);
-}
+        for (int count = 0; count < 60; count++) {
+            link.fireTimer(1000);
+            link.receive(InboundType.HEARTBEAT, 0);
+        }
 
-assertThat(link.queue.getPhase()).isEqualTo(Phase.DOWN);
-}
+        assertThat(link.queue.getPhase()).isEqualTo(version == Versions.V3 ? Phase.OPEN : Phase.DOWN);
+    }
 
-private static void addOrderState(InboundMessage message, VenueOrderStatus status, int version) {
+    private static void addOrderState(InboundMessage message, VenueOrderStatus status, int version) {
         message.hasOrderState = version == Versions.V4;
         message.requestId.setId(EngineFixture.FIRST_DAY, 1, 1);
         message.originalId.setId(EngineFixture.FIRST_DAY, 1, 1);

@@ -198,6 +198,9 @@ public enum Rule {
     /** SESSION_DOWN and SESSION_UP alternate, also with a spare, and a day that opens during an outage has SESSION_DOWN. */
     PAIRED_SESSION_EVENTS(Versions.V4),
 
+    /** A connection ends if its venue sends Heartbeats, and confirms nothing of a resend for 5 s. */
+    STALLED_RESEND_TIMEOUT(Versions.V4),
+
     /** A request that a halt or the setting "gap-fill" may have withheld counts as gap-filled if a recovery leaves it unanswered. */
     POSSIBLE_GAP_FILL_RECORD(Versions.V4),
 

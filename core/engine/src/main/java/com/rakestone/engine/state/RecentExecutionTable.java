@@ -34,10 +34,10 @@ public final class RecentExecutionTable extends EvictingTable {
     /** The bust has preceded the fill, and is not booked yet. */
     public static final Column AWAITS_FILL = LAYOUT.addFlag("awaits_fill");
 
-    /** In the row of an order's recovered fills: see {@link SentRequestTable#getFillAdjustment}, which ends with the day. */
-public static final Column FILL_ADJUSTMENT = LAYOUT.addLong("fill_adjustment");
+    /** The row of an order's recovered fills names no ID. It keeps {@link SentRequestTable#getFillAdjustment} beyond its day. */
+    public static final Column FILL_ADJUSTMENT = CLIENT_ORDER_ID;
 
-RecentExecutionTable(GroupTable group) {
+    RecentExecutionTable(GroupTable group) {
         super(LAYOUT, MAX_ROW_COUNT, group, GroupTable.LAST_EVICTED_EXECUTION);
     }
 

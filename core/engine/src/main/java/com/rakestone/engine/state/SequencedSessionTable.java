@@ -118,6 +118,11 @@ public final class SequencedSessionTable extends SmallTable {
     /** From version 4: the adapter gap-fills every order and replace of a resend. */
     public static final Column HAS_NO_RESENDS = LAYOUT.addFlag("has_no_resends");
 
+    /** From version 4: CONFIRMED_SLOT at the latest resend's start or progress, and the time of that. */
+    public static final Column RESEND_PROGRESS_SLOT = LAYOUT.addLong("resend_progress_slot");
+
+    public static final Column RESEND_PROGRESS_TIME_NS = LAYOUT.addLong("resend_progress_time_ns");
+
     /** The first slot of a resend that waits for the inbound gap to close; 0 without one. */
     public static final Column DEFERRED_RESEND_SLOT = LAYOUT.addLong("deferred_resend_slot");
 

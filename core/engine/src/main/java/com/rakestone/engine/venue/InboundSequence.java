@@ -223,6 +223,8 @@ final class InboundSequence {
             if (connections.mayStartReset(sessionId)) {
                 connections.startReset(sessionId);
             }
+        } else if (slot == 0 && resends.pollStall(sessionId)) {
+            connections.endConnection(sessionId);
         }
     }
 

@@ -6,12 +6,14 @@ import static com.rakestone.engine.state.SequencedSessionTable.NEXT_SLOT;
 import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
 import com.rakestone.engine.order.EngineServices;
+import com.rakestone.engine.state.EntryContext;
 import com.rakestone.engine.state.OutboundSlotTable;
 import com.rakestone.engine.state.SentRequestTable;
 import com.rakestone.engine.state.SequencedSessionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.protocol.OutboundMessage;
 import com.rakestone.protocol.Rule;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 
 /**
@@ -19,11 +21,15 @@ import java.util.stream.LongStream;
  * requests that one again. See journal/bugs/fix-resend-after-hidden-crash.md.
  */
 final class Resends {
+    private static final long STALL_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
+
+    private final EntryContext context;
     private final State state;
     private final SequencedSessionTable layers;
     private final Slots slots;
 
     Resends(EngineServices services) {
+        context = services.context();
         state = services.state();
         layers = state.sequencedSessions;
         slots = new Slots(services);
@@ -50,6 +56,32 @@ final class Resends {
         }
     }
 
+    /** Follows a Heartbeat. A venue that has ignored a resent message repeats its request only on a new connection. */
+    boolean pollStall(int sessionId) {
+        long confirmedSlot = layers.get(sessionId, SequencedSessionTable.CONFIRMED_SLOT);
+        if (!layers.isSet(sessionId, SequencedSessionTable.RESEND_COUNT)
+                || confirmedSlot >= layers.get(sessionId, SequencedSessionTable.RESEND_END_SLOT)
+                || !state.group.isActive(Rule.STALLED_RESEND_TIMEOUT)) {
+            return false;
+        }
+        if (confirmedSlot != layers.get(sessionId, SequencedSessionTable.RESEND_PROGRESS_SLOT)
+                || !layers.isSet(sessionId, SequencedSessionTable.RESEND_PROGRESS_TIME_NS)) {
+            recordProgress(sessionId);
+        }
+        return context.journalTimeNs - layers.get(sessionId, SequencedSessionTable.RESEND_PROGRESS_TIME_NS)
+                >= STALL_TIMEOUT_NS;
+    }
+
+    private void recordProgress(int sessionId) {
+        if (state.group.isActive(Rule.STALLED_RESEND_TIMEOUT)) {
+            layers.set(
+                    sessionId,
+                    SequencedSessionTable.RESEND_PROGRESS_SLOT,
+                    layers.get(sessionId, SequencedSessionTable.CONFIRMED_SLOT));
+            layers.set(sessionId, SequencedSessionTable.RESEND_PROGRESS_TIME_NS, context.journalTimeNs);
+        }
+    }
+
     private void startResend(int sessionId, long beginSlot, boolean hasUnreadReports) {
         if ((hasUnreadReports || layers.isSet(sessionId, SequencedSessionTable.MAY_HAVE_CRASHED))
                 && beginSlot >= layers.get(sessionId, FIRST_RESENDABLE_SLOT)) {
@@ -59,6 +91,7 @@ final class Resends {
             recordGapFills(sessionId, beginSlot);
         }
         layers.set(sessionId, DEFERRED_RESEND_SLOT, 0);
+        recordProgress(sessionId);
         layers.add(sessionId, SequencedSessionTable.RESEND_COUNT, 1);
         layers.set(sessionId, SequencedSessionTable.RESEND_BEGIN_SLOT, beginSlot);
         layers.set(sessionId, SequencedSessionTable.RESEND_END_SLOT, layers.get(sessionId, NEXT_SLOT));

@@ -215,7 +215,7 @@ final class SequencedExecutions {
             report.executionId = 0;
             row = executions.putExecution(report, executedOrder.orderId);
             report.executionId = executionId;
-executions.set(row, RecentExecutionTable.FILL_ADJUSTMENT, executedOrder.getFillAdjustment(message));
+            executions.set(row, RecentExecutionTable.FILL_ADJUSTMENT, executedOrder.getFillAdjustment(message));
         }
         executions.set(row, RecentExecutionTable.QUANTITY, quantity);
     }
@@ -297,7 +297,8 @@ executions.set(row, RecentExecutionTable.FILL_ADJUSTMENT, executedOrder.getFillA
      * Only the change of CumQty shows its quantity.
      */
     private int identifyRecoveredFill() {
-        long netFilledQuantity = executedOrder.filledQuantity + executions.get(findRecoveredFills(), RecentExecutionTable.FILL_ADJUSTMENT);
+        long netFilledQuantity = executedOrder.filledQuantity
+                + executions.get(findRecoveredFills(), RecentExecutionTable.FILL_ADJUSTMENT);
         long quantity = message.quantity - (message.cumulativeQuantity - netFilledQuantity);
         if (message.cumulativeQuantity == InboundMessage.ABSENT || quantity <= 0 || quantity > getRecoveredQuantity()) {
             return NO_ROW;
@@ -350,11 +351,14 @@ executions.set(row, RecentExecutionTable.FILL_ADJUSTMENT, executedOrder.getFillA
         report.typeCode = type.value();
         services.events().attachVenueDetails(type, message);
         reports.applyNextReport(report);
-int recoveredRow = type == EventType.BUSTED || report.isCorrection ? findRecoveredFills() : NO_ROW;
-if (recoveredRow != NO_ROW && state.group.isActive(Rule.MISSED_FILL_RECOVERY)) {
-long change = type == EventType.BUSTED ? -report.quantity : report.quantity;
-executions.set(recoveredRow, RecentExecutionTable.FILL_ADJUSTMENT, Amounts.addSaturated(executions.get(recoveredRow, RecentExecutionTable.FILL_ADJUSTMENT), change));
-}
+        int recoveredRow = type == EventType.BUSTED || report.isCorrection ? findRecoveredFills() : NO_ROW;
+        if (recoveredRow != NO_ROW && state.group.isActive(Rule.MISSED_FILL_RECOVERY)) {
+            long change = type == EventType.BUSTED ? -report.quantity : report.quantity;
+            executions.set(
+                    recoveredRow,
+                    RecentExecutionTable.FILL_ADJUSTMENT,
+                    Amounts.addSaturated(executions.get(recoveredRow, RecentExecutionTable.FILL_ADJUSTMENT), change));
+        }
         if (report.executionId == 0 || report.accountId < 0 || report.symbolId < 0) {
             return NO_ROW;
         }
