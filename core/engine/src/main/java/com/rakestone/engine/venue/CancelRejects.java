@@ -83,6 +83,14 @@ final class CancelRejects {
         }
     }
 
+    /** The venue has answered the cancel without ending the order, so the cancel is no longer pending. */
+    void applyIneffectiveAnswer(int order) {
+        int cancel = sentRequests.findCancel(order);
+        if (cancel != NO_ROW) {
+            retries.endPostponement(cancel);
+        }
+    }
+
     /** Repeats a refused cancel at once if the venue has answered every replace, since it may have named the wrong version. */
     void repeatAfterReplaces(int cancel) {
         int order = sentRequests.getOrder(cancel);

@@ -274,6 +274,9 @@ final class SequencedReports {
             return;
         }
         if (hasStateChecks() && !stateChecks.checkCancel(order, isAnswer)) {
+            if (isAnswer) {
+                cancelRejects.applyIneffectiveAnswer(order);
+            }
             return;
         }
         if (!isAnswer) {
