@@ -22,6 +22,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Order 1 buys 10 at 20, at a FIX venue unless a test says otherwise. */
 class DetachedOutcomeTest {
@@ -209,6 +210,40 @@ class DetachedOutcomeTest {
         assertThat(fixture.engine.getSummary().openOrderCount()).isZero();
         assertThat(fixture.engine.getVenueQueue(1).getUnansweredCount()).isZero();
         assertThat(venue.getWorkingNotional()).isGreaterThanOrEqualTo(8_000 * 200);
+    }
+
+    /** The reset has discarded a fill of 4. */
+    @Test
+    @ExpectedToFail(value = "no answer after the reset has CumQty", withExceptions = AssertionError.class)
+    void discardedFillOfAnOrderThatTheVenueCallsUnknownIsBooked() {
+        rejectCancelOfResync();
+
+        sendStatus(VenueOrderStatus.REJECTED, 0);
+        link.confirmSlots();
+        venue.passTimeouts(3);
+
+        assertThat(fixture.getExposure().filledNotional()).as("filledNotional").isEqualTo(80);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a resync releases the order without a report of its end", withExceptions = AssertionError.class)
+    void resyncKeepsTheExposureOfAnOrderWithoutAFinalReport() {
+        detachAndOpenNextDay();
+        for (int count = 0; count < 10; count++) {
+            link.fireTimer(200);
+            venue.rejectCancel(VenueOrderStatus.REJECTED, Reason.VENUE_REJECTED);
+            venue.passTimeouts(1);
+        }
+        assertThat(venue.getWorkingNotional()).as("workingNotional before the resync").isEqualTo(200);
+
+        fixture.applyCommand(new Command.ResyncSessions(1));
+        for (int count = 0; count < 10; count++) {
+            link.fireTimer(200);
+            venue.rejectCancel(VenueOrderStatus.REJECTED, Reason.VENUE_REJECTED);
+            venue.passTimeouts(1);
+        }
+
+        assertThat(venue.getWorkingNotional()).as("workingNotional after the resync").isEqualTo(200);
     }
 
     private static List<String> describeEvents(List<Event> events) {

@@ -85,6 +85,16 @@ class HiddenVenueCrashTest {
         assertThat(requestResend()).doesNotContain("3 NEW_ORDER 1 resent");
     }
 
+    @Test
+    @ExpectedToFail(value = "a late logon counts as evidence of a crash", withExceptions = AssertionError.class)
+    void orderThatTheVenueNeverReceivedIsResentAfterALateLogon() {
+        loseConnection(Versions.V4);
+        link.connect();
+        link.fireTimer(1000);
+
+        assertThat(requestResend()).contains("3 NEW_ORDER 1 resent");
+    }
+
     private void loseConnection(int version) {
         EngineFixture fixture = new EngineFixture(EngineFixture.createTopology(Capacities.DEFAULTS), version);
         link = new SequencedLink(fixture);

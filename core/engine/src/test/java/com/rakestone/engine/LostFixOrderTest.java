@@ -15,6 +15,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import com.rakestone.protocol.OutboundMessage;
+import com.rakestone.protocol.RequestRecord;
+import com.rakestone.protocol.OrderInstructions;
 
 /** The orders that a backup lacks, and a FIX venue's replay shows. */
 class LostFixOrderTest {
@@ -116,6 +119,20 @@ class LostFixOrderTest {
         finishReplay(venue);
 
         assertThat(venue.fixture.getExposure().filledNotional()).isEqualTo(200);
+    }
+
+    /** The lost order had a trader tag. */
+    @Test
+    @ExpectedToFail(value = "a replayed report does not restore its order's tags", withExceptions = AssertionError.class)
+    void cancelOfALostOrderHasItsHeaderTags() {
+        ReportingVenue venue = startReplay(Versions.V4);
+        acceptOrder(venue, 1);
+        finishReplay(venue);
+
+        OutboundMessage cancel = venue.cancels.get(0);
+
+        assertThat(RequestRecord.copyInstructions(cancel.getWords(), cancel.getOffset(), new byte[OrderInstructions.LENGTH], 0))
+                .as("the length of the cancel's instructions").isPositive();
     }
 
     private static ReportingVenue startReplay(int version) {

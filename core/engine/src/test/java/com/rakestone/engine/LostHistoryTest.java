@@ -316,6 +316,17 @@ class LostHistoryTest {
         assertThat(restored.fixture.submitOrder(ORDER).type).isNotEqualTo(EventType.ACKED);
     }
 
+    @Test
+    @ExpectedToFail(value = "no report shows which date was opened last", withExceptions = AssertionError.class)
+    void correctDayOpensIfNoSessionHasOrdersOfBothDates() {
+        DayScenario scenario = restoreClosedDay(Versions.V4);
+
+        scenario.reportTrade(buy(1, 1, 20).withVenue(2), MISTYPED_DAY);
+        scenario.reportTrade(ORDER, CORRECT_DAY);
+
+        assertThat(scenario.fixture.engine.getTradingDay()).isEqualTo(CORRECT_DAY);
+    }
+
     private static DayScenario restoreClosedDay(int version) {
         DayScenario scenario = new DayScenario(version);
         scenario.closeDay();

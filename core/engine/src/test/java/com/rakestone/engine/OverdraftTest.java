@@ -19,6 +19,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The open notional after a member group's usage of XYZ has exceeded its allocation. The top of each band is 30. */
 class OverdraftTest {
@@ -121,6 +122,20 @@ class OverdraftTest {
         member.setLimit(MAX_OPEN_NOTIONAL, LimitType.NONE);
 
         assertAcked(member.submitOrder(buyAbc("MAIN", 4, 41)));
+    }
+
+    @Test
+    @ExpectedToFail(value = "a member group cannot determine whether an order reduces the firm-wide position", withExceptions = AssertionError.class)
+    void isolatedMemberAcksAReducingOrder() {
+        groups.setLimit(MAX_OPEN_NOTIONAL, 3000);
+        moveHeadroomToAbc("MAIN");
+        groups.isolatedGroupIds.add(MEMBER);
+        venue.bustFill(SALE, 60, 20);
+
+        groups.sendOrder(MEMBER, sell(10, 10, 20));
+        groups.advanceTime(GroupsFixture.MAX_WAIT_NS);
+
+        assertAcked(groups.getOutcome(MEMBER, 10));
     }
 
     /** Leaves the member with no position, no allocation of XYZ, and an unused allocation of 100 ABC. */

@@ -17,6 +17,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which files a replay reads where they disagree, or where no replica has them all. */
 class ArchiveSelectionTest {
@@ -112,6 +113,14 @@ class ArchiveSelectionTest {
 
         assertThat(group.getLastIndex()).isEqualTo(sharedIndex);
         assertThat(group.getOmittedEntryCount()).isOne();
+    }
+
+    @Test
+    @ExpectedToFail(value = "files of a release before 0.4.0 have no commit position", withExceptions = AssertionError.class)
+    void singleReplicaOfAnEarlierReleaseOmitsAckThatWasNeverCommitted() {
+        journal.addNewOrder(1, 1);
+
+        assertThat(exportReplica(journal.writeReplica(1))).doesNotContain(",EVENT,ACKED,");
     }
 
     private static void recordCommit(ReplicaJournal replica, long index) {

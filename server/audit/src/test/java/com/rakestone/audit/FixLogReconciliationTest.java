@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The journal starts with order 1, its execution 2 of 4 at 20, replace 2 and cancel 3. Each test varies the venue's record. */
 class FixLogReconciliationTest {
@@ -212,6 +213,12 @@ class FixLogReconciliationTest {
                         formatReport(ORDER_ID, "17=50|19=2|150=G|32=3|31=20"),
                         formatReport(otherId, "17=B1|19=2|150=H")))
                 .isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(value = "reconcile compares no FIX order's terms", withExceptions = AssertionError.class)
+    void otherOrderTermsAreABreak() {
+        assertThat(reconcileLog(formatReport(ORDER_ID, "17=1|150=0|37=O-1|38=999|44=77"), FILL)).isNotEmpty();
     }
 
     private static String formatReport(String clOrdId, String fields) {

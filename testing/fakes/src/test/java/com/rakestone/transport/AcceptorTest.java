@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AcceptorTest {
     private static final InetSocketAddress ADDRESS = InetSocketAddress.createUnresolved("gateway", 1);
@@ -48,6 +49,26 @@ class AcceptorTest {
             socket.write(ByteBuffer.allocate(1));
             acceptor.poll((principal, connection) -> accepted.add(principal));
         }
+
+        assertThat(accepted).containsExactly(STRATEGY);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a flood that sends bytes evicts random handshakes of its host", withExceptions = AssertionError.class)
+    void handshakeOutlastsAFloodThatSendsBytes() throws IOException {
+        Acceptor acceptor = new Acceptor(network.createContext("gateway", random), ADDRESS, CLUSTER_ID, SECRET::deriveCredential, SIZES);
+        Dialer dialer = new Dialer(network.createContext("operator", random), ADDRESS, SECRET.deriveCredential(STRATEGY), SIZES, 0);
+        List<Principal> accepted = new ArrayList<>();
+        dialer.poll(0);
+
+        for (int count = 0; count < 6 * Acceptor.MAX_HANDSHAKE_COUNT; count++) {
+            Socket socket = network.getHost("operator").connect(ADDRESS);
+            socket.finishConnect();
+            socket.write(ByteBuffer.allocate(1));
+            acceptor.poll((principal, connection) -> accepted.add(principal));
+        }
+        dialer.poll(0);
+        acceptor.poll((principal, connection) -> accepted.add(principal));
 
         assertThat(accepted).containsExactly(STRATEGY);
     }

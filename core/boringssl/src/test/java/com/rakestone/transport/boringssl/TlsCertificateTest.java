@@ -35,6 +35,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import com.rakestone.transport.Dialer;
 
 class TlsCertificateTest {
     private static final String PROVIDERS = "com.rakestone.transport.boringssl.TlsStreamTest#listProviders";
@@ -325,5 +327,18 @@ rA==
         assertThat(TlsMode.AUTO.isEnabledFor(host)).isEqualTo(isEncrypted);
         assertThat(TlsMode.ON.isEnabledFor(host)).isTrue();
         assertThat(TlsMode.OFF.isEnabledFor(host)).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(value = "only a server with a new certificate closes the connection", withExceptions = AssertionError.class)
+    void clientEndsAConnectionWhoseCaIsRetired() {
+        fixture.listen(BoringSsl.PROVIDER);
+        Dialer dialer = fixture.createDialer(fixture.createClient(BoringSsl.PROVIDER), fixture.address);
+        Connection connection = fixture.connect(dialer).initiated();
+
+        writeFile(fixture.caFile, OTHER_AUTHORITY.formatPem().certificate());
+        connection.poll((type, buffer, offset, length) -> true);
+
+        assertThat(dialer.poll(System.nanoTime())).isNull();
     }
 }

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DetachHeapTest {
     @Test
@@ -43,5 +44,13 @@ class DetachHeapTest {
                 .contains("the capacities need");
         assertThat(budget.findShortage(Capacities.DEFAULTS, 4, 0, 0, DetachedHeapEstimate.computeBytes(state, 500_000)))
                 .isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(value = "the shed ranges of 4,096 strategies exceed the default heap", withExceptions = AssertionError.class)
+    void defaultHeapHoldsTheDefaultStrategyCapacity() {
+        HeapBudget budget = new HeapBudget(Capacities.DEFAULTS, 1664L << 20);
+
+        assertThat(budget.findShortage(Capacities.DEFAULTS, 40, 40, 0, HeapEstimate.computeShedRangeBytes(4096))).isEmpty();
     }
 }

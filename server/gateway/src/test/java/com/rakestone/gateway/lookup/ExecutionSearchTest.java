@@ -26,6 +26,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Order 1 of strategy 2 fills 40, is replaced as 2, and has its fill corrected to 30. Many pages follow each event. */
 class ExecutionSearchTest {
@@ -152,6 +153,17 @@ class ExecutionSearchTest {
         lastSequences.merge(STRATEGY_ID, 1L, Long::sum);
 
         assertThat(createSearch().isStoreCurrent()).isFalse();
+    }
+
+    /** The bust is of the day before the order's. Its stored event equals that of {@link #bustOnTheNextDayIsFound}. */
+    @Test
+    @ExpectedToFail(value = "a stored event with PREVIOUS_DAY does not state its order's day", withExceptions = AssertionError.class)
+    void bustOfAnotherDaysOrderWithTheSameOrderIdIsIgnored() {
+        startNextDay();
+        appendExecution(EventType.BUSTED, -2, Reason.PREVIOUS_DAY, CORRECTION_ID, 30);
+        message.referencedExecutionId = FILL_ID;
+
+        assertThat(runSearch().isLatestBusted()).as("isLatestBusted").isZero();
     }
 
     private static void assertOrder(ExecutionLookupEntryDecoder result) {

@@ -21,6 +21,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import com.rakestone.protocol.sbe.ShedRunEncoder;
 
 /** An earlier logon has used the IDs 1 to 3,000 for cancel-alls. The first outcomes are on the disk only. */
 class RetryFilterTest {
@@ -321,6 +322,17 @@ class RetryFilterTest {
         fixture.runCycles(10);
 
         assertThat(listAnswers()).endsWith("ACKED 5000 #0", "ID_CONFLICT 5000 #0");
+    }
+
+    @Test
+    @ExpectedToFail(value = "a cancel-all waits without a limit for the lookup of a ShedRun", withExceptions = AssertionError.class)
+    void cancelAllWaitsUnderOneSecondForTheLookupOfAShedRun() {
+        stallLookupsOfUnusedIds();
+        fixture.client.claimMessage(new ShedRunEncoder()).clientOrderId(3_500).firstClientOrderId(3_499);
+        fixture.sendCancelAlls(8_000);
+        fixture.runCycles(1_000);
+
+        assertThat(fixture.listJournaledIds()).contains(8_000L);
     }
 
     /** Leaves the outcome of ID 3,200 unsent. */

@@ -104,8 +104,13 @@ public final class Operator {
                 Backup.findSnapshot(replica.getDisk().getFiles(), index).orElseThrow());
     }
 
-    /** Repeats the command while the restore still waits for a venue, a group or its keys. It accepts the open date and the positions. */
+    /** Repeats the command while the restore still waits for a venue, a group or its keys. It accepts the open date. */
     public void confirmRestore(int groupId) {
+        confirmRestore(groupId, false);
+    }
+
+    /** With {@code clearsBreaks}, it also clears the alarms about positions that block the confirmation. */
+    public void confirmRestore(int groupId, boolean clearsBreaks) {
         cluster.runUntil(() -> {
             cluster.runFor(CUT_POLL_INTERVAL);
             GroupResult result = client.execute(groupId, new Command.ConfirmRestore(), COMMAND_TIMEOUT);
@@ -114,7 +119,7 @@ public final class Operator {
                         .getData(ResultData.GroupState.class)
                         .tradingDay();
                 client.execute(groupId, new Command.OpenConfirmedDay(tradingDay), COMMAND_TIMEOUT);
-            } else if (result.message().contains("'clear-breaks'")) {
+            } else if (clearsBreaks && result.message().contains("'clear-breaks'")) {
                 client.execute(groupId, new Command.ClearBreaks(), COMMAND_TIMEOUT);
             }
             return result.outcome() == Outcome.DONE;

@@ -40,6 +40,7 @@ public final class ResumingTrader implements ClusterListener, ClientListener {
     private boolean isTerminated;
     private boolean isSuperseded;
     private boolean isTrading;
+    private boolean canMove;
     private long highestId;
     private long nextRequestTimeNs;
 
@@ -54,6 +55,11 @@ public final class ResumingTrader implements ClusterListener, ClientListener {
                 .sorted()
                 .toList();
         client = createClient(groupId -> ResumePoint.START_OF_DAY);
+    }
+
+    /** Accepts UNKNOWN_STRATEGY as a termination, for a run that moves the strategy between groups. */
+    public void allowMoves() {
+        canMove = true;
     }
 
     public int getStrategyId() {
@@ -132,7 +138,13 @@ public final class ResumingTrader implements ClusterListener, ClientListener {
     @Override
     public void onTerminated(ClientTerminatedException termination) {
         switch (termination.getReason()) {
-            case INVALID_SEQUENCE, WRONG_TRADING_DAY, UNKNOWN_STRATEGY -> isTerminated = true;
+            case INVALID_SEQUENCE, WRONG_TRADING_DAY -> isTerminated = true;
+            case UNKNOWN_STRATEGY -> {
+                if (!canMove) {
+                    throw termination;
+                }
+                isTerminated = true;
+            }
             case SESSION_SUPERSEDED -> isSuperseded = true;
             default -> throw termination;
         }

@@ -98,6 +98,7 @@ public final class ProcedureRun implements ClusterListener {
         traders = cluster.getConfiguration().strategies().stream()
                 .map(strategy -> new ResumingTrader(cluster, strategy.id(), false))
                 .toList();
+        traders.forEach(ResumingTrader::allowMoves);
         books = new VenueBooks(cluster);
         limits = new LedgerLimits(cluster, books);
         notionals = new FilledNotionals(books, cluster.getSymbols());
@@ -317,7 +318,7 @@ public final class ProcedureRun implements ClusterListener {
         }
         repeatConfigurationChange();
         new GroupComparison(operator.createRequests(cluster.getConfiguration())).requireConfirmableRestore();
-        operator.confirmRestore(group.id());
+        operator.confirmRestore(group.id(), true);
         traders.forEach(ResumingTrader::requestReplay);
         compareWithVenues();
     }

@@ -32,6 +32,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import java.util.stream.Stream;
 
 /** A command reaches only some groups, or one of its steps fails. */
 class PartialCommandScenarioTest extends GroupChangeScenario {
@@ -155,6 +157,20 @@ class PartialCommandScenarioTest extends GroupChangeScenario {
         assertThat(List.of(queryState(1), queryState(2)))
                 .extracting(state -> state.scopeLimits().get(0).shares().get(ScopeLimitType.MAX_ORDERS_PER_SECOND))
                 .containsExactly(25L, 25L);
+    }
+
+    @Test
+    @ExpectedToFail(value = "with --command-id, a rising share can precede a falling one", withExceptions = AssertionError.class)
+    void rateSharesStayWithinTheLimitBetweenTwoGroupsChanges() {
+        options.builder.layout(Layout.PER_VENUE);
+        startUncheckedCluster();
+        cluster.getOperator().executeInEveryGroup(createRateShares(Map.of(1, 3L)));
+
+        cluster.getOperator().executeCommand(2, createRateShares(Map.of(2, 3L)));
+
+        assertThat(Stream.of(queryState(1), queryState(2))
+                .mapToLong(state -> state.scopeLimits().get(0).shares().getOrDefault(ScopeLimitType.MAX_ORDERS_PER_SECOND, 0L)).sum())
+                .as("the sum of the shares").isLessThanOrEqualTo(100);
     }
 
     private Command.SetScopeLimits createRateShares(Map<Integer, Long> weightsByGroupId) {

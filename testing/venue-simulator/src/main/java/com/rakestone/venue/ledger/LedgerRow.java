@@ -64,12 +64,12 @@ public final class LedgerRow {
         return Reason.get((short) fields[LedgerField.REASON]);
     }
 
-    /** Returns the venue's {@link System#nanoTime} when it read the message that caused this row. */
     /** Returns whether the row is a bust whose quantity works again. */
     public boolean restoresQuantity() {
         return getType() == LedgerRowType.BUSTED && getReason() == Reason.VENUE_UNSOLICITED;
     }
 
+    /** Returns the venue's {@link System#nanoTime} when it read the message that caused this row. */
     public long getTimeNs() {
         return fields[LedgerField.TIME_NS];
     }

@@ -12,6 +12,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Messages above the decoder's bounds, and what a garbled one tells the state machine. */
 class LongMessageDecodingTest {
@@ -61,6 +62,14 @@ class LongMessageDecodingTest {
                 + createInbound("8", "354=8|355=a|32=7|b|" + FILL);
 
         assertThat(decodeStream(stream, 99)).containsExactly("FILLED 5 0 30", "FILLED 5 0 30");
+    }
+
+    @Test
+    @ExpectedToFail(value = "the fields of a message above MAX_BODY_LENGTH are not decoded", withExceptions = AssertionError.class)
+    void oversizedBustIsDecoded() {
+        String stream = createInbound("AE", "571=R1|150=H|17=42|32=1|31=1|11=#1|" + LONG_GROUP);
+
+        assertThat(decodeStream(stream, 4099)).singleElement().asString().startsWith("BUSTED");
     }
 
     /** Returns the type, number, argument and quantity of each message up to a garbled one. */
