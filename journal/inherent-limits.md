@@ -14,7 +14,7 @@ also among the README's known issues. Not every limit is inherent: a row says so
 | After a delay, a venue receives more than the rate limit in one second | Acked orders would have to wait or be canceled. Pacing them is possible, and is not built. | The rate limit, at the venue |
 | A `limits set --command-id` that changes the weights of a rate, or one that misses a group, lets each group apply its larger share for a second or until it is repeated | A retry may follow a later change, so it does not [lower the falling shares first](bugs/rate-shares-overlap.md). A missed group is reported as `UNKNOWN`. | None of the five; a strategy's or the firm's rate limit |
 | A group denies by its fixed share of a strategy's or the firm's limit while another has headroom, and the breaker halts a strategy in one group | A documented choice: `per-account` groups exchange nothing on the order path, and the shares never exceed the limit. `--weights` moves them. | No |
-| A member group with an unanswered overdraft denies reducing orders while it cannot reach the home group | The member holds only a part of the position, so it [cannot tell](open-notional.md#a-bust-in-a-member-group) that an order reduces it. Admitting it could break promise 3. It is the partition case of `ALLOCATION_UNAVAILABLE`. | As that case |
+| A member group with an unanswered overdraft denies reducing orders while it cannot reach the home group | The member holds only a part of the position, so it [cannot tell](open-notional.md#a-bust-in-a-member-group) that an order reduces it. Admitting it could break promise 3. It is the partition case of `ALLOCATION_UNAVAILABLE`. | That a reducing order passes the open notional limit |
 | A group that is formatted under a removed group's ID, while no other group answers, starts with the file's routes | The manual requires an unused ID. On that host, the command and the files equal those of a new cluster's first group, which has no other group to ask. See [the reused ID](bugs/reused-group-id.md). | No; `format` of an existing group is outside the fault model |
 | `exposure` and `limits show` above 1,024 rows are not from one journal index | A documented choice: one step for a million rows would stall the orders. Each row was in force while the command ran. | No |
 | A file command that is interrupted leaves its new names, which use capacity | A name's ID is in the journal and on other threads, so it is never freed. The repeated command uses the same names, and a name alone permits no order. | No |
@@ -41,19 +41,19 @@ also among the README's known issues. Not every limit is inherent: a row says so
 | A FIX venue loses an executed order's number and its report in a crash that delays no logon | It then sends what it would after a connection reset. See [the resend](bugs/fix-resend-after-hidden-crash.md). It breaks the documented requirement to keep its numbers and reports. | 2 |
 | A crossing post-only order gets `VENUE_REJECTED` at a FIX venue | OrdRejReason, CxlRejReason and ExecRestatementReason have no such value in QuickFIX/J's dictionaries of FIX 4.2 and 4.4, and Text is free-form. Labelling every unexplained reject of a post-only order would mislabel the others. The event has the venue's text. | The documented reason |
 | A FIX order leaves after its deadline or a halt, behind a full socket | A request counts as sent once it is encoded, and none is encoded while earlier bytes are unwritten, so at most 32 KiB wait. They follow the requests in the kernel's and the venue's buffers, which are as late, and which nothing can recall. | No; the deadline bounds the send, not the arrival |
-| `session resync` releases an earlier day's detached order on the operator's word | Only if the venue has proven nothing in its answers to a cancel and to an OrderStatusRequest, and after a break that names the order. No other FIX 4.2 message asks about an order, so the alternative is to reserve it for good. | No, if the operator has ended it as the break says |
+| `session resync` releases an earlier day's detached order on the operator's word | Only if the venue has proven nothing in its answers to a cancel and to an OrderStatusRequest, and after a break that names the order. No other FIX 4.2 message asks about an order, so the alternative is to reserve it for good. | That only a report or a proof releases exposure; 3 if the operator has not ended the order |
 | A detached session with a break is reset only by a resync | A choice: a break means that the venue's answers contradict the journal, so they release nothing without an operator. The exposure stays reserved. | No |
 | A new session that reuses a removed one's CompID starts with a venue break | The venue expects a number that this session never assigned, exactly as after a lost journal. The session has no order yet, and `session resync` resets the numbers. | No |
 | A FIX venue that refuses every logon causes two handovers | A standby cannot test a logon, so only a handover shows whether the fault is the primary's. See [the failed logons](bugs/fix-logon-fails-only-on-primary.md). Cancel-on-disconnect at other venues is their documented reaction to any failover. | No |
 | With TLS 1.3, a venue on MINA 2.1.4 can leave a Logon unread | The fault is the venue's. The gateway reconnects after 3 s of silence, and cannot tell that from a slow venue sooner. | No; the venue is down |
-| `reconcile` compares no FIX order's terms or final state | It compares which orders arrived, and every execution, which determine the positions. Comparing the terms is possible, and is not built. | No |
-| A `--command-id` is reused after 528,384 further commands | Arbitrary IDs cannot be remembered for ever in bounded memory. See [the late retry](bugs/late-command-retry.md). | No; the documented bound |
+| `reconcile` compares no FIX order's terms or final state | It compares which orders arrived, and every execution, which determine the positions. Comparing the terms is possible, and is not built. | That `reconcile` reports every difference |
+| A `--command-id` is reused after 528,384 further commands | Arbitrary IDs cannot be remembered for ever in bounded memory. See [the late retry](bugs/late-command-retry.md). | That a command applies once, beyond the documented bound |
 | A position load includes some late executions and another change | A file has no execution IDs. See [late executions](bugs/late-execution-after-load.md). | 3, through the wrong position |
 | Two hosts run one replica under one address: a virtual machine is cloned with its memory, or a replica that is forced to join takes the address of a host that still runs | A clone has the original's keys, disk, sync marker and open epoch, so no message tells the two apart. A peer admits one process for each ID, but each copy can reach another peer. It takes an operator's action, and is outside the fault model. | No |
-| A flood that sends bytes from the operator's own address evicts some handshakes of a `kill` | Nothing tells them apart before the authentication. The choice is random, so the client's retries get through. | No |
+| A flood that sends bytes from the operator's own address evicts some handshakes of a `kill` | Nothing tells them apart before the authentication. The choice is random, so the client's retries get through. | That a kill overtakes handshakes |
 | `keys retire-ca` checks only its own directory | It edits one local file, on a host that may be offline, and tells the operator when to copy it. A gateway that gets the file too early raises an alarm, hands over, and keeps its connections. | No |
 | A simulated venue's certificate expires without a warning, and its connections outlive a retired CA | It is a test double, with no status or metrics. `keys issue` lists and renews its certificate. The warning is documented for gateways. | No |
-| An audit of one or two directories that a release before 0.4.0 wrote last can end with uncommitted entries | Those files do not record a commit. The command prints `KNOWN_COMMITTED false`, and is exact with all three. | No |
+| An audit of one or two directories that a release before 0.4.0 wrote last can end with uncommitted entries | Those files do not record a commit. The command prints `KNOWN_COMMITTED false`, and is exact with all three. | That an audit ends at the last committed entry |
 | After a restore, an ID whose denial was lost can trade | The restored group and its venues are exactly as if the order had never arrived, in which case it must be acked. Only the client knows, and its resume point is refused. | 5, outside the fault model |
 | A FIX restore recovers no fill from before the venue's last sequence reset | See [the argument](bugs/restore-before-sequence-reset.md). | 1 and 3, outside the fault model |
 | A restore cannot assign a fill without Account, or a bust around a lost move | See [doubtful positions](bugs/restore-doubtful-positions.md). `confirm-restore` is refused until the operator has corrected them. | No order trades on them |

@@ -8,11 +8,14 @@ and [missed targets](missed-targets.md) has the speed targets.
 | Fault | Test |
 |---|---|
 | A FIX venue's sequence reset discards a bust or correction that it made while disconnected. The position stays wrong, with an alarm. | `SequenceRecoveryTest.bustBetweenTheLogoutAndAScheduledResetIsBooked` |
+| After a reset, a FIX order ends without its discarded fills, with an alarm, if the venue does not answer its OrderStatusRequest with a CumQty. | `DetachedOutcomeTest.discardedFillOfAnOrderThatTheVenueCallsUnknownIsBooked` |
+| A FIX bust in a message of over 128 KiB is a venue break, and is not booked. | `LongMessageDecodingTest.oversizedBustIsDecoded` |
+| A FIX bust that needs a search of the history is dropped as a repetition if another day's busted order had the same IDs, account, symbol and side. | `ExecutionSearchTest.bustOfAnotherDaysOrderWithTheSameOrderIdIsIgnored` |
 | A FIX venue that resets its numbers within 2 minutes of a takeover, and still reads the deposed primary's socket, can execute an order that ended as unsent. | `SequenceRecoveryTest.scheduledResetDoesNotOpenTheNumberOfAnOrderThatEndedUnsent` |
 | A FIX venue that loses both an executed order's number and its report in a crash gets that order again, with PossDupFlag, if it is back within a second or the primary fails too. | `HiddenVenueCrashTest.orderIsNotResentAfterACrashThatLeavesNoEvidence` |
 | A FIX execution without Account, of an order from before the previous trading day, is a venue break and is not booked if its strategy traded several accounts on that session and day, or before version 4 or a restore. | `EarlierOrderReportTest.fillWithoutAccountOfAnOldOrderIsBookedIfItsStrategyTradedSeveral`, `ExecutionByOrderTest.fillWithoutAccountOfAnOrderThatTheHistoryLacksIsBooked` |
 | A removed FIX session gets no busts, with an alarm, while no replica that can be primary has its saved settings, as after disk replacements or a removal before 0.4.0. | `FixAdapterTest.removedSessionConnectsFromAReplicaWithANewDisk` |
-| A late fill or bust that a `positions load` includes is counted twice if the load has also changed that position for another reason, or if it reaches another `per-venue` group. One that equals an unrelated change is skipped. Both raise an alarm. | `LateExecutionTest.bustThatALoadIncludesBesideAnotherChangeIsCountedOnce`, `LateExecutionTest.bustThatEqualsAnUnrelatedChangeIsAdded` |
+| A late fill or bust that a `positions load` includes is counted twice if the load has also changed that position for another reason, or if it reaches another `per-venue` group. One that equals an unrelated change is skipped. Both raise an alarm. | `LateExecutionTest.bustThatALoadIncludesBesideAnotherChangeIsCountedOnce`, `LateExecutionTest.bustThatEqualsAnUnrelatedChangeIsAdded`, `LateExecutionTest.bustInAMemberGroupThatALoadIncludesIsCountedOnce` |
 | A new client instance without a resume point that retries after the day has rolled trades again, as does an ID that is reused in another group. | `OpenDeliveryIssuesScenarioTest.newInstancesRetryAfterADayRollDoesNotReachTheVenue`, `OpenLimitIssuesTest.idThatAnotherGroupHasAckedIsNotAckedAgain` |
 | With `durability = "memory"`, two overlapping crashes stop the group until `force-join`, which can lose acked orders. | `OpenDeliveryIssuesScenarioTest.ackedOrderIsServedAfterTwoCrashesWithMemoryDurability` |
 
@@ -25,8 +28,10 @@ and [missed targets](missed-targets.md) has the speed targets.
 | A restore of an account's former group, from before the move, does not transfer the busts that it recovers. `confirm-restore` waits for the operator's correction. | `OpenProcedureIssuesScenarioTest.restoredFormerGroupTransfersABustThatFollowedTheMove` |
 | A FIX restore recovers no fill from before the venue's last sequence reset. | `LostFixOrderTest.fillBeforeTheVenuesLastResetIsRecovered` |
 | A FIX restore cannot book a lost order's fill if the venue does not echo Account and its strategy has several. `confirm-restore` waits for the operator's correction. | `LostFixOrderTest.fillWithoutAccountIsBookedIfItsStrategyHasSeveral` |
+| The cancel of a FIX order that only a restore or a search of the history has shown lacks its tags. A venue that requires them leaves it working. | `LostFixOrderTest.cancelOfALostOrderHasItsHeaderTags` |
 | A restore from before an account's move out of a group and back lacks its fills in the other group, and nothing refuses it. | `AccountHolderScenarioTest.restoreKeepsThePositionChangeOfARoundTrip` |
 | After a restore, an ID whose denial was lost can trade. | `LostHistoryTest.retryOfLostDenialIsNotAcked` |
+| If the lost history corrected a wrong date that had orders, a restore can open the wrong one. `confirm-restore` waits for the operator to name the date. | `LostHistoryTest.correctDayOpensIfNoSessionHasOrdersOfBothDates` |
 
 ## Limits that can be exceeded
 
@@ -36,8 +41,11 @@ and [missed targets](missed-targets.md) has the speed targets.
 | Correcting a date that was too early, but not past in UTC, renews the day's filled notional if `--correct-date` is omitted. | `OpenAdmissionIssuesTest.correctionOfAFutureDateWithoutTheOptionKeepsTheFilledNotional` |
 | A sell that fills above its price band can exceed `max_gross_notional`. | `OpenAdmissionIssuesTest.sellThatFillsAboveTheBandStaysWithinTheGrossLimit` |
 | An idle FIX spare whose logon takes over 8 ms fetches its busts only after 100 times that duration, or a minute, so the position is wrong meanwhile. | `SpareSessionTest.spareOfADistantVenueFetchesItsBustsWithinASecond` |
+| `session resync` releases an earlier day's detached FIX order without proof of its end, if the venue answers neither its cancel nor its status request with one. | `DetachedOutcomeTest.resyncKeepsTheExposureOfAnOrderWithoutAFinalReport` |
 | After a failover or an outage, a venue can receive more than the rate limit in one second. | `OpenLimitIssuesTest.backlogForAVenueStaysWithinTheRateLimit` |
+| A `limits set` that changes a rate's weights, with `--command-id` or while it misses a group, lets each group apply its larger share. | `PartialCommandScenarioTest.rateSharesStayWithinTheLimitBetweenTwoGroupsChanges` |
 | After a restart of the whole group, a clock that has gone back by less than the outage extends a send deadline by as much. | `StaleRequestScenarioTest.clockOffsetWithinTheOutageDoesNotChangeADeadline` |
+| A `--command-id` retry after 528,384 further commands is applied again, so a late `resume` can end a later kill. | `FormerCommandTableTest.commandIdIsRetainedBeyondTheCapacity` |
 
 ## Wrong or missing answers
 
@@ -45,10 +53,14 @@ and [missed targets](missed-targets.md) has the speed targets.
 |---|---|
 | With 2,000,000 replace IDs of open orders, a cancel that names an evicted one is denied, with `TARGET_ID_EVICTED`. | `OpenCommandIssuesTest.cancelFindsItsOrderByAnEvictedId` |
 | By default, an acked order that cannot be sent within 3 s is canceled, and never reaches its venue. | `OpenAdmissionIssuesTest.ackedOrderIsSentAfterAnOutageOfFourSeconds` |
+| After a FIX Logon that is unanswered or takes a second, the first order that the venue requests again is canceled, even if the venue never had it. | `HiddenVenueCrashTest.orderThatTheVenueNeverReceivedIsResentAfterALateLogon` |
 | The Java client's `close` sends queued orders after an exception outside the listener, unless `discardUnsentOrders` was called. | `DiscardTest.closeAfterAnExceptionSendsNoQueuedOrder` |
 | `drop-copy` cannot read a strategy that `config apply` has removed after `day close`, because that revokes its key. It exits with 1; `audit export` has the events. | `DropCopyTest.removedStrategyWithARevokedKeyIsObserved` |
+| An audit of one or two directories that a release before 0.4.0 wrote last can include acks that were never committed. | `ArchiveSelectionTest.singleReplicaOfAnEarlierReleaseOmitsAckThatWasNeverCommitted` |
+| `reconcile` reports no difference in a FIX order's terms or final state. | `FixLogReconciliationTest.otherOrderTermsAreABreak` |
 | Most denials of shed orders are in no replay, and another order under a shed ID gets that denial instead of `ID_CONFLICT`. | `ShedDenialEventsTest.everyShedOrderHasASequencedDenial`, `ShedRunTest.otherOrderUnderAShedIdIsAConflict` |
 | In `per-venue`, a slow transfer denies an order that fits, and the breaker can halt a strategy whose identical orders alternate between venues. | `OpenAdmissionIssuesTest.orderWithinTheSharedLimitIsAckedAfterASlowTransfer`, `OpenCommandIssuesTest.ordersThatAlternateBetweenGroupsAreNotIdentical` |
+| In `per-venue`, a member group that cannot reach the home group after a bust denies reducing orders too. | `OverdraftTest.isolatedMemberAcksAReducingOrder` |
 | Sells are valued too high after a band rise that is not retried, or after a rate has fallen and risen. | `OpenCommandIssuesTest.abandonedBandRiseChangesNoValuation`, `OpenCommandIssuesTest.sellCountsAtItsOwnHighestBandTop` |
 | In `per-venue`, a demand recalls only about 8,192 unused allocations of other accounts. The rest count as open notional, and can deny an order that fits the firm's limit. | `UnusedAllocationTest.orderThatFitsRecallsEveryUnusedAllocation` |
 | After all three replicas were down, earlier orders count against the rate limit for up to a second. | `CommitTest.rateWindowOfOneSecondEndsDuringAnOutage` |
@@ -61,12 +73,20 @@ and [missed targets](missed-targets.md) has the speed targets.
 |---|---|
 | With FIX venues at 200,000 requests/s on one host, the engine has no spare capacity. Waits reach 1.1 s without a fault, and 2.7 s in a takeover. | None, since it depends on the host. [The benchmark](bugs/fix-peak-saturates-engine.md) shows it. |
 | A frozen or lost host stops its FIX sessions for 3 to 5 s, cancels and kills included. | `FixScenarioTest.sessionResumesWithinOneSecondOfAHostsFreeze` |
-| If every replica's disk is slow, the requests behind the retry of an old cancel-all wait without a limit for its ID lookup. | `RetryFilterTest.orderOvertakesASlowCancelAllBeforeItsClientLogsOnAgain` |
+| If every replica's disk is slow, the requests behind the retry of an old cancel-all, or behind a run of shed orders, wait without a limit for its ID lookup. | `RetryFilterTest.orderOvertakesASlowCancelAllBeforeItsClientLogsOnAgain`, `RetryFilterTest.cancelAllWaitsUnderOneSecondForTheLookupOfAShedRun` |
 | While 4,096 FIX executions await a search of the history, their session is down, and sends no cancel if its connection ends. | `HeldExecutionOverflowTest.pausedSessionLogsOnForItsCancels` |
 | A path that accepts TCP connections and carries nothing keeps a FIX session down for 11 s, and its orders wait 3 s for their denial. | `FixAdapterTest.pathThatCarriesNothingCausesAHandoverWithinOneSecond` |
 | With one host down, a reboot of a second stops the group until the first returns or an operator runs `force-join`. | `RebootOutageScenarioTest.twoReplicasTradeAfterOneRebootsWhileTheThirdIsDown` |
 | After two or three hosts reboot, one unreachable venue blocks all trading until `accept-journal`. | `RebootOutageScenarioTest.reachableVenueTradesAfterAllHostsRebootWhileAnotherIsUnreachable` |
 | Until version 4 is active, shared positions are not bounded by the heap. A limit cut over about 900,000 of them causes repeated takeovers, and can exhaust the default heap if a member group is down or many orders are open. | `SharedMemoryBoundsTest.version3RefusesSharedPositionsBeyondTheHeapEstimate` |
+| The default heap holds 40 FIX sessions or about 2,000 strategies, not the default capacity of 4,096. `config apply` refuses more. | `DetachHeapTest.defaultHeapHoldsTheDefaultStrategyCapacity` |
+
+## Security
+
+| Fault | Test |
+|---|---|
+| A flood that sends bytes from the operator's own address can evict the handshake of a `kill`, which then needs further attempts. | `AcceptorTest.handshakeOutlastsAFloodThatSendsBytes` |
+| A connection outlives the retirement of its CA until its server has the new `ca.crt` and a new certificate, or, at a simulated venue, restarts. | `TlsCertificateTest.clientEndsAConnectionWhoseCaIsRetired` |
 
 ## Without a test yet
 

@@ -226,7 +226,9 @@ class DetachedOutcomeTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a resync releases the order without a report of its end", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "a resync releases the order without a report of its end",
+            withExceptions = AssertionError.class)
     void resyncKeepsTheExposureOfAnOrderWithoutAFinalReport() {
         detachAndOpenNextDay();
         for (int count = 0; count < 10; count++) {
@@ -234,7 +236,9 @@ class DetachedOutcomeTest {
             venue.rejectCancel(VenueOrderStatus.REJECTED, Reason.VENUE_REJECTED);
             venue.passTimeouts(1);
         }
-        assertThat(venue.getWorkingNotional()).as("workingNotional before the resync").isEqualTo(200);
+        assertThat(venue.getWorkingNotional())
+                .as("workingNotional before the resync")
+                .isEqualTo(200);
 
         fixture.applyCommand(new Command.ResyncSessions(1));
         for (int count = 0; count < 10; count++) {
@@ -243,7 +247,9 @@ class DetachedOutcomeTest {
             venue.passTimeouts(1);
         }
 
-        assertThat(venue.getWorkingNotional()).as("workingNotional after the resync").isEqualTo(200);
+        assertThat(venue.getWorkingNotional())
+                .as("workingNotional after the resync")
+                .isEqualTo(200);
     }
 
     private static List<String> describeEvents(List<Event> events) {

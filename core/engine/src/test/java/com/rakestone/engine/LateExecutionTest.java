@@ -10,12 +10,12 @@ import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.reference.OpeningPosition;
 import com.rakestone.protocol.sbe.EventType;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
-import java.util.stream.IntStream;
 
 /** A buy of 10 fills, the day closes, and a position load precedes the buy's busts. */
 class LateExecutionTest {
@@ -122,7 +122,9 @@ class LateExecutionTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a member group does not know the change that its home group has loaded", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "a member group does not know the change that its home group has loaded",
+            withExceptions = AssertionError.class)
     void bustInAMemberGroupThatALoadIncludesIsCountedOnce() {
         GroupsFixture groups = new GroupsFixture();
         FakeVenue venue = groups.getGroup(2).getVenue(1);
@@ -131,16 +133,25 @@ class LateExecutionTest {
         venue.confirmRequests();
         venue.fillOrder(order, 10, 20);
         groups.applyCommand(new Command.CloseDay());
-        groups.getGroups().forEach(group -> IntStream.rangeClosed(1, 4).forEach(venueId -> group.getVenue(venueId).confirmRequests()));
+        groups.getGroups()
+                .forEach(group -> IntStream.rangeClosed(1, 4)
+                        .forEach(venueId -> group.getVenue(venueId).confirmRequests()));
         groups.applyCommand(new Command.OpenDay(FIRST_DAY + 1));
         // For a file of 6, the member keeps its 10 and the home group books the rest.
-        groups.getGroup(GroupsFixture.HOME).applyCommand(new Command.LoadPositions(List.of(new OpeningPosition("MAIN", "XYZ", -4))));
+        groups.getGroup(GroupsFixture.HOME)
+                .applyCommand(new Command.LoadPositions(List.of(new OpeningPosition("MAIN", "XYZ", -4))));
 
-        groups.getGroup(2).applyEntry(venue.prepareFill(order, 4, 20).type(EventType.BUSTED).tradingDay(FIRST_DAY));
+        groups.getGroup(2)
+                .applyEntry(
+                        venue.prepareFill(order, 4, 20).type(EventType.BUSTED).tradingDay(FIRST_DAY));
         groups.exchangeMessages();
 
-        assertThat(groups.getGroups().stream().flatMap(group -> group.getExposure().positions().stream()).mapToLong(row -> row.position()).sum())
-                .as("the firm-wide position").isEqualTo(6);
+        assertThat(groups.getGroups().stream()
+                        .flatMap(group -> group.getExposure().positions().stream())
+                        .mapToLong(row -> row.position())
+                        .sum())
+                .as("the firm-wide position")
+                .isEqualTo(6);
     }
 
     private void loadOpeningPosition(long position) {

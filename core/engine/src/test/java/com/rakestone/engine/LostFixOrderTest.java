@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.engine.api.Alarm;
 import com.rakestone.protocol.InboundMessage;
+import com.rakestone.protocol.OrderInstructions;
+import com.rakestone.protocol.OutboundMessage;
+import com.rakestone.protocol.RequestRecord;
 import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.RestoreEntryEncoder;
@@ -15,9 +18,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
-import com.rakestone.protocol.OutboundMessage;
-import com.rakestone.protocol.RequestRecord;
-import com.rakestone.protocol.OrderInstructions;
 
 /** The orders that a backup lacks, and a FIX venue's replay shows. */
 class LostFixOrderTest {
@@ -123,7 +123,9 @@ class LostFixOrderTest {
 
     /** The lost order had a trader tag. */
     @Test
-    @ExpectedToFail(value = "a replayed report does not restore its order's tags", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "a replayed report does not restore its order's tags",
+            withExceptions = AssertionError.class)
     void cancelOfALostOrderHasItsHeaderTags() {
         ReportingVenue venue = startReplay(Versions.V4);
         acceptOrder(venue, 1);
@@ -131,8 +133,10 @@ class LostFixOrderTest {
 
         OutboundMessage cancel = venue.cancels.get(0);
 
-        assertThat(RequestRecord.copyInstructions(cancel.getWords(), cancel.getOffset(), new byte[OrderInstructions.LENGTH], 0))
-                .as("the length of the cancel's instructions").isPositive();
+        assertThat(RequestRecord.copyInstructions(
+                        cancel.getWords(), cancel.getOffset(), new byte[OrderInstructions.LENGTH], 0))
+                .as("the length of the cancel's instructions")
+                .isPositive();
     }
 
     private static ReportingVenue startReplay(int version) {

@@ -125,7 +125,9 @@ class OverdraftTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a member group cannot determine whether an order reduces the firm-wide position", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "a member group cannot determine whether an order reduces the firm-wide position",
+            withExceptions = AssertionError.class)
     void isolatedMemberAcksAReducingOrder() {
         groups.setLimit(MAX_OPEN_NOTIONAL, 3000);
         moveHeadroomToAbc("MAIN");

@@ -116,7 +116,9 @@ class ArchiveSelectionTest {
     }
 
     @Test
-    @ExpectedToFail(value = "files of a release before 0.4.0 have no commit position", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "files of a release before 0.4.0 have no commit position",
+            withExceptions = AssertionError.class)
     void singleReplicaOfAnEarlierReleaseOmitsAckThatWasNeverCommitted() {
         journal.addNewOrder(1, 1);
 

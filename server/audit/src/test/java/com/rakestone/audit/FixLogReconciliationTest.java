@@ -218,7 +218,8 @@ class FixLogReconciliationTest {
     @Test
     @ExpectedToFail(value = "reconcile compares no FIX order's terms", withExceptions = AssertionError.class)
     void otherOrderTermsAreABreak() {
-        assertThat(reconcileLog(formatReport(ORDER_ID, "17=1|150=0|37=O-1|38=999|44=77"), FILL)).isNotEmpty();
+        assertThat(reconcileLog(formatReport(ORDER_ID, "17=1|150=0|37=O-1|38=999|44=77"), FILL))
+                .isNotEmpty();
     }
 
     private static String formatReport(String clOrdId, String fields) {

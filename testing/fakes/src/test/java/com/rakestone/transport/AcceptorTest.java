@@ -54,10 +54,14 @@ class AcceptorTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a flood that sends bytes evicts random handshakes of its host", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "a flood that sends bytes evicts random handshakes of its host",
+            withExceptions = AssertionError.class)
     void handshakeOutlastsAFloodThatSendsBytes() throws IOException {
-        Acceptor acceptor = new Acceptor(network.createContext("gateway", random), ADDRESS, CLUSTER_ID, SECRET::deriveCredential, SIZES);
-        Dialer dialer = new Dialer(network.createContext("operator", random), ADDRESS, SECRET.deriveCredential(STRATEGY), SIZES, 0);
+        Acceptor acceptor = new Acceptor(
+                network.createContext("gateway", random), ADDRESS, CLUSTER_ID, SECRET::deriveCredential, SIZES);
+        Dialer dialer = new Dialer(
+                network.createContext("operator", random), ADDRESS, SECRET.deriveCredential(STRATEGY), SIZES, 0);
         List<Principal> accepted = new ArrayList<>();
         dialer.poll(0);
 

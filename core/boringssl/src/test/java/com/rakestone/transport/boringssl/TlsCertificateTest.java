@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.rakestone.certificates.PemPair;
 import com.rakestone.transport.Connection;
+import com.rakestone.transport.Dialer;
 import com.rakestone.transport.boringssl.TlsFixture.Pair;
 import com.rakestone.transport.tls.TlsCertificate;
 import com.rakestone.transport.tls.TlsClient;
@@ -36,7 +37,6 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
-import com.rakestone.transport.Dialer;
 
 class TlsCertificateTest {
     private static final String PROVIDERS = "com.rakestone.transport.boringssl.TlsStreamTest#listProviders";
@@ -330,7 +330,9 @@ rA==
     }
 
     @Test
-    @ExpectedToFail(value = "only a server with a new certificate closes the connection", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "only a server with a new certificate closes the connection",
+            withExceptions = AssertionError.class)
     void clientEndsAConnectionWhoseCaIsRetired() {
         fixture.listen(BoringSsl.PROVIDER);
         Dialer dialer = fixture.createDialer(fixture.createClient(BoringSsl.PROVIDER), fixture.address);

@@ -47,10 +47,13 @@ class DetachHeapTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the shed ranges of 4,096 strategies exceed the default heap", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "the shed ranges of 4,096 strategies exceed the default heap",
+            withExceptions = AssertionError.class)
     void defaultHeapHoldsTheDefaultStrategyCapacity() {
         HeapBudget budget = new HeapBudget(Capacities.DEFAULTS, 1664L << 20);
 
-        assertThat(budget.findShortage(Capacities.DEFAULTS, 40, 40, 0, HeapEstimate.computeShedRangeBytes(4096))).isEmpty();
+        assertThat(budget.findShortage(Capacities.DEFAULTS, 40, 40, 0, HeapEstimate.computeShedRangeBytes(4096)))
+                .isEmpty();
     }
 }

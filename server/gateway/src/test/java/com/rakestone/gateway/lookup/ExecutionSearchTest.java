@@ -157,7 +157,9 @@ class ExecutionSearchTest {
 
     /** The bust is of the day before the order's. Its stored event equals that of {@link #bustOnTheNextDayIsFound}. */
     @Test
-    @ExpectedToFail(value = "a stored event with PREVIOUS_DAY does not state its order's day", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "a stored event with PREVIOUS_DAY does not state its order's day",
+            withExceptions = AssertionError.class)
     void bustOfAnotherDaysOrderWithTheSameOrderIdIsIgnored() {
         startNextDay();
         appendExecution(EventType.BUSTED, -2, Reason.PREVIOUS_DAY, CORRECTION_ID, 30);

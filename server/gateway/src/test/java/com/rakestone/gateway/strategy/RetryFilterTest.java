@@ -9,6 +9,7 @@ import com.rakestone.protocol.sbe.DisconnectEntryDecoder;
 import com.rakestone.protocol.sbe.NewOrderEncoder;
 import com.rakestone.protocol.sbe.OvertakenRequestEntryDecoder;
 import com.rakestone.protocol.sbe.ReplaceOrderEncoder;
+import com.rakestone.protocol.sbe.ShedRunEncoder;
 import com.rakestone.protocol.sbe.Side;
 import com.rakestone.protocol.sbe.StrategyHeartbeatEncoder;
 import com.rakestone.protocol.sbe.TimeInForce;
@@ -21,7 +22,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
-import com.rakestone.protocol.sbe.ShedRunEncoder;
 
 /** An earlier logon has used the IDs 1 to 3,000 for cancel-alls. The first outcomes are on the disk only. */
 class RetryFilterTest {
@@ -325,7 +325,9 @@ class RetryFilterTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a cancel-all waits without a limit for the lookup of a ShedRun", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "a cancel-all waits without a limit for the lookup of a ShedRun",
+            withExceptions = AssertionError.class)
     void cancelAllWaitsUnderOneSecondForTheLookupOfAShedRun() {
         stallLookupsOfUnusedIds();
         fixture.client.claimMessage(new ShedRunEncoder()).clientOrderId(3_500).firstClientOrderId(3_499);

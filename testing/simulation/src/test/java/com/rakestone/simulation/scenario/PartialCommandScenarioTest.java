@@ -31,9 +31,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
-import java.util.stream.Stream;
 
 /** A command reaches only some groups, or one of its steps fails. */
 class PartialCommandScenarioTest extends GroupChangeScenario {
@@ -160,7 +160,9 @@ class PartialCommandScenarioTest extends GroupChangeScenario {
     }
 
     @Test
-    @ExpectedToFail(value = "with --command-id, a rising share can precede a falling one", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "with --command-id, a rising share can precede a falling one",
+            withExceptions = AssertionError.class)
     void rateSharesStayWithinTheLimitBetweenTwoGroupsChanges() {
         options.builder.layout(Layout.PER_VENUE);
         startUncheckedCluster();
@@ -169,8 +171,13 @@ class PartialCommandScenarioTest extends GroupChangeScenario {
         cluster.getOperator().executeCommand(2, createRateShares(Map.of(2, 3L)));
 
         assertThat(Stream.of(queryState(1), queryState(2))
-                .mapToLong(state -> state.scopeLimits().get(0).shares().getOrDefault(ScopeLimitType.MAX_ORDERS_PER_SECOND, 0L)).sum())
-                .as("the sum of the shares").isLessThanOrEqualTo(100);
+                        .mapToLong(state -> state.scopeLimits()
+                                .get(0)
+                                .shares()
+                                .getOrDefault(ScopeLimitType.MAX_ORDERS_PER_SECOND, 0L))
+                        .sum())
+                .as("the sum of the shares")
+                .isLessThanOrEqualTo(100);
     }
 
     private Command.SetScopeLimits createRateShares(Map<Integer, Long> weightsByGroupId) {

@@ -65,7 +65,9 @@ class LongMessageDecodingTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the fields of a message above MAX_BODY_LENGTH are not decoded", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "the fields of a message above MAX_BODY_LENGTH are not decoded",
+            withExceptions = AssertionError.class)
     void oversizedBustIsDecoded() {
         String stream = createInbound("AE", "571=R1|150=H|17=42|32=1|31=1|11=#1|" + LONG_GROUP);
 
