@@ -71,6 +71,7 @@ and [missed targets](missed-targets.md) has the speed targets.
 
 | Fault | Test |
 |---|---|
+| While the primary's acceptor thread is stalled, a strategy that loses its connection waits for the stall to end. | `StalledAcceptorScenarioTest.strategyThatMissesThePrimaryIsServedWithinOneSecond` |
 | With FIX venues at 200,000 requests/s on one host, the engine has no spare capacity. Waits reach 1.1 s without a fault, and 2.7 s in a takeover. | None, since it depends on the host. [The benchmark](bugs/fix-peak-saturates-engine.md) shows it. |
 | A frozen or lost host stops its FIX sessions for 3 to 5 s, cancels and kills included. | `FixScenarioTest.sessionResumesWithinOneSecondOfAHostsFreeze` |
 | If every replica's disk is slow, the requests behind the retry of an old cancel-all, or behind a run of shed orders, wait without a limit for its ID lookup. | `RetryFilterTest.orderOvertakesASlowCancelAllBeforeItsClientLogsOnAgain`, `RetryFilterTest.cancelAllWaitsUnderOneSecondForTheLookupOfAShedRun` |
@@ -116,6 +117,6 @@ All are from builds up to 0.3.0, at up to 200,000 requests/s. None lost or repea
 - The history checker keeps the lower band and rate, omits a detached venue's orders until the next day, and skips the open notional after a position load.
   The comparison with the venues' books covers quantities and filled notional there, but no limit. It skips the filled notional after a lost ledger.
 - The checkers exempt FIX arrivals for 6 s after a broken path, a power loss or a stall without the watchdog. `tools/quickfix-check` checks no wait.
-- The simulator applies the one-second limit to the faults of one replica, but not to a link delay, to slow disks on a whole group, or to its random fault phase.
+- The simulator applies the one-second limit to the faults of one replica, but not to a stalled thread with a second fault, to a link delay, to slow disks on a whole group, or to its random fault phase.
 - No random run has a `force-join`, an upgrade, a diverged replica or an exhausted capacity.
 - `FixAdapterTest` has no TLS case. `tools/multi-host-namespaces --promise-check` needs `--load-hosts 192.0.2.5`.

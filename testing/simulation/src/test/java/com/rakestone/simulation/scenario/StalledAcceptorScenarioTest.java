@@ -1,0 +1,28 @@
+package com.rakestone.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.rakestone.checker.history.TraceRow;
+import com.rakestone.gateway.pipeline.Stage;
+import com.rakestone.protocol.sbe.EventType;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+class StalledAcceptorScenarioTest extends ClusterScenario {
+    @Test
+    @ExpectedToFail(
+            value = "a primary whose acceptor thread is stalled keeps its role, and serves no relayed strategy",
+            withExceptions = AssertionError.class)
+    void strategyThatMissesThePrimaryIsServedWithinOneSecond() {
+        startCluster();
+        primary.setStageStalled(Stage.ACCEPTOR, true);
+        cluster.setPartitioned(strategy, List.of(primary), true);
+
+        TraceRow order = sendOrder();
+        cluster.runFor(Duration.ofSeconds(1));
+
+        assertThat(listEventTypes(order)).contains(EventType.ACKED);
+    }
+}
