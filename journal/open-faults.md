@@ -55,6 +55,7 @@ and [missed targets](missed-targets.md) has the speed targets.
 | By default, an acked order that cannot be sent within 3 s is canceled, and never reaches its venue. | `OpenAdmissionIssuesTest.ackedOrderIsSentAfterAnOutageOfFourSeconds` |
 | After a FIX Logon that is unanswered or takes a second, the first order that the venue requests again is canceled, even if the venue never had it. | `HiddenVenueCrashTest.orderThatTheVenueNeverReceivedIsResentAfterALateLogon` |
 | The Java client's `close` sends queued orders after an exception outside the listener, unless `discardUnsentOrders` was called. | `DiscardTest.closeAfterAnExceptionSendsNoQueuedOrder` |
+| An observer shows an order as filled if its old quantity fills while a larger replace is pending, until `REPLACED`. | `PendingReplaceTest.observedOrderStaysOpenWhileALargerReplaceIsPending` |
 | `drop-copy` cannot read a strategy that `config apply` has removed after `day close`, because that revokes its key. It exits with 1; `audit export` has the events. | `DropCopyTest.removedStrategyWithARevokedKeyIsObserved` |
 | An audit of one or two directories that a release before 0.4.0 wrote last can include acks that were never committed. | `ArchiveSelectionTest.singleReplicaOfAnEarlierReleaseOmitsAckThatWasNeverCommitted` |
 | `reconcile` reports no difference in a FIX order's terms or final state. | `FixLogReconciliationTest.otherOrderTermsAreABreak` |
@@ -93,8 +94,9 @@ and [missed targets](missed-targets.md) has the speed targets.
 
 These are from reading, or were seen once.
 
-Limits and commands:
-
+- After a group's removal, `audit export --day` omits that group's part of an earlier day.
+- One simulated run ended with a FIX venue break that no `session resync` cleared. See [the gaps in the checks](#gaps-in-the-checks).
+- The requests that a full queue of ID lookups leaves in the socket, a cancel-all included, wait for the disk or the handover.
 
 ## Waits over one second that are not reproduced
 
@@ -118,5 +120,6 @@ All are from builds up to 0.3.0, at up to 200,000 requests/s. None lost or repea
   The comparison with the venues' books covers quantities and filled notional there, but no limit. It skips the filled notional after a lost ledger.
 - The checkers exempt FIX arrivals for 6 s after a broken path, a power loss or a stall without the watchdog. `tools/quickfix-check` checks no wait.
 - The simulator applies the one-second limit to the faults of one replica, but not to a stalled thread with a second fault, to a link delay, to slow disks on a whole group, or to its random fault phase.
+- `SLOW_CANCEL` skips a flood of tagged orders on two strategy threads, which fills the simulator's backlog. A cancel then misses its deadline.
 - No random run has a `force-join`, an upgrade, a diverged replica or an exhausted capacity.
 - `FixAdapterTest` has no TLS case. `tools/multi-host-namespaces --promise-check` needs `--load-hosts 192.0.2.5`.
