@@ -53,6 +53,11 @@ public final class SentRequestTable extends KeyedTable {
     /** The version of the order that a replace, or the last slot of a cancel, names. */
     public static final Column PREVIOUS_ID = LAYOUT.addLong("previous_id");
 
+    /** In a {@link #FILL_ADJUSTMENT} row: the part of the net change that the venue has applied to CumQty. */
+    private static final Column COUNTED_ADJUSTMENT = FIRST_SLOT;
+    /** In a {@link #FILL_ADJUSTMENT} row: the net change at the latest {@link #recordCumulativeQuantity}. */
+    private static final Column COMPARED_ADJUSTMENT = LAST_SLOT;
+
     private final GroupTable group;
     private final OrderTable orders;
     private final RequestTable requests;
@@ -142,9 +147,21 @@ public final class SentRequestTable extends KeyedTable {
     /** Records whether the venue's CumQty still counts the order's busted fills, as its latest bust or correction shows. */
     public void recordCumulativeQuantity(int order, long cumulativeQuantity) {
         int row = findRow(getOwner(order, FILL_ADJUSTMENT), getOrderId(order));
-        if (row != NO_ROW) {
-            setFlag(row, HAS_REPORT, cumulativeQuantity == orders.getFilledQuantity(order));
+        if (row == NO_ROW) {
+            return;
         }
+        setFlag(row, HAS_REPORT, cumulativeQuantity == orders.getFilledQuantity(order));
+        long latestAdjustment = get(row, PREVIOUS_ID) - get(row, COMPARED_ADJUSTMENT);
+        if (cumulativeQuantity >= 0 && cumulativeQuantity == getExpectedCumulativeQuantity(order) + latestAdjustment) {
+            add(row, COUNTED_ADJUSTMENT, latestAdjustment);
+        }
+        set(row, COMPARED_ADJUSTMENT, get(row, PREVIOUS_ID));
+    }
+
+    /** Returns the sum of the order's fills, changed by only those busts and corrections that have changed its CumQty. */
+    public long getExpectedCumulativeQuantity(int order) {
+        return orders.getFilledQuantity(order)
+                + get(findRow(getOwner(order, FILL_ADJUSTMENT), getOrderId(order)), COUNTED_ADJUSTMENT);
     }
 
     /** Returns the part of the order's fills that the venue's CumQty may omit. */

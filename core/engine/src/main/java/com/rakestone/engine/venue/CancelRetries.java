@@ -58,7 +58,7 @@ final class CancelRetries {
         sentRequests.set(cancel, BACKOFF_COUNT, computeMaxBackoffCount(sessionId));
     }
 
-    /** The venue has refused {@code cancel}, so it is no longer pending. */
+    /** The venue has answered {@code cancel}, so it is no longer pending. */
     void endPostponement(int cancel) {
         long backoffCount = ((1L << sentRequests.get(cancel, REPEAT_COUNT)) - 1) / 2;
         sentRequests.set(cancel, BACKOFF_COUNT, Math.min(backoffCount, sentRequests.get(cancel, BACKOFF_COUNT)));

@@ -239,14 +239,15 @@ final class OrderStateChecks {
         return message.cumulativeQuantity != ABSENT && hasBookedFills(order) && namesCurrentVersion(order);
     }
 
-    /** Venues differ in whether a bust or a correction changes CumQty. */
+    /** Whether a bust or a correction changes CumQty differs between venues, and between the busts of one order. */
     private boolean hasBookedFills(int order) {
         return message.cumulativeQuantity == ABSENT || isBookedQuantity(order, message.cumulativeQuantity);
     }
 
     private boolean isBookedQuantity(int order, long cumulativeQuantity) {
         return cumulativeQuantity == orders.getFilledQuantity(order)
-                || cumulativeQuantity == getNetFilledQuantity(order);
+                || cumulativeQuantity == getNetFilledQuantity(order)
+                || cumulativeQuantity == sentRequests.getExpectedCumulativeQuantity(order);
     }
 
     private boolean precedesFill(int order) {
