@@ -8,6 +8,7 @@ import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.VenueOrderStatus;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ReplaceAfterBustTest {
@@ -30,5 +31,21 @@ class ReplaceAfterBustTest {
         assertThat(venue.getWorkingNotional()).isEqualTo(30 * 20);
         venue.sendFill(2, 73, 30, cumulativeQuantity + 30, 0);
         venue.assertNothingRemains();
+    }
+
+    /** The replace to 80 is still unwritten when the venue fills the order's 8 and busts them with CumQty 0. */
+    @ParameterizedTest
+    @CsvSource({"EXPIRED, 80", "CANCELED, 80", "FILLED, 72"})
+    void orderQuantityOmitsTheBustOnlyIfTheReplaceCanTakeEffect(VenueOrderStatus status, long expectedQuantity) {
+        ReportingVenue venue = new ReportingVenue(Versions.V4);
+        venue.openOrder(1, 8);
+        venue.fixture.replaceOrder(TestOrder.buy(2, 80, 20), 1);
+        venue.sendFill(1, 71, 8, 8, 0);
+        venue.sendReport(InboundType.BUSTED, 1, status, 0, 0, venue.setTerms(72, 71, 8));
+
+        OutboundMessage replace = venue.link.takeOutput().get(0);
+        assertThat(replace.getType()).isEqualTo(OutboundMessage.Type.REPLACE);
+        assertThat(RequestRecord.getQuantity(replace.getWords(), replace.getOffset()))
+                .isEqualTo(expectedQuantity);
     }
 }

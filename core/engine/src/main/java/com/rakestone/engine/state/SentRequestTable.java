@@ -144,13 +144,17 @@ public final class SentRequestTable extends KeyedTable {
         return get(findRow(packOwner(FILL_ADJUSTMENT, strategyId), orderId), PREVIOUS_ID);
     }
 
-    /** Records whether the venue's CumQty still counts the order's busted fills, as its latest bust or correction shows. */
-    public void recordCumulativeQuantity(int order, long cumulativeQuantity) {
+    /**
+     * Records whether the venue's CumQty still counts the order's busted fills, as its latest bust or correction shows.
+     *
+     * @param isReplaceable false if the report shows an end that no replace can reverse, so that no OrderQty needs a change
+     */
+    public void recordCumulativeQuantity(int order, long cumulativeQuantity, boolean isReplaceable) {
         int row = findRow(getOwner(order, FILL_ADJUSTMENT), getOrderId(order));
         if (row == NO_ROW) {
             return;
         }
-        setFlag(row, HAS_REPORT, cumulativeQuantity == orders.getFilledQuantity(order));
+        setFlag(row, HAS_REPORT, !isReplaceable || cumulativeQuantity == orders.getFilledQuantity(order));
         long latestAdjustment = get(row, PREVIOUS_ID) - get(row, COMPARED_ADJUSTMENT);
         if (cumulativeQuantity >= 0 && cumulativeQuantity == getExpectedCumulativeQuantity(order) + latestAdjustment) {
             add(row, COUNTED_ADJUSTMENT, latestAdjustment);

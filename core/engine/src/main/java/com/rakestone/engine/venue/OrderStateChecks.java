@@ -43,7 +43,8 @@ final class OrderStateChecks {
     /** Follows the booking of a report that is no repetition. {@code order} may have ended, or be {@code NO_ROW}. */
     void checkOrder(int order) {
         if (order != NO_ROW && message.changesEarlierFill()) {
-            sentRequests.recordCumulativeQuantity(order, message.cumulativeQuantity);
+            boolean isReplaceable = !message.hasFinishedStatus() || message.orderStatus == VenueOrderStatus.FILLED;
+            sentRequests.recordCumulativeQuantity(order, message.cumulativeQuantity, isReplaceable);
         }
         if (!orders.isSet(order, OrderTable.IS_OPEN)
                 || tryApplyDeferredEnd(order)
