@@ -112,8 +112,6 @@ All are from builds up to 0.3.0, at up to 200,000 requests/s. None lost or repea
 
 ## Gaps in the checks
 
-- One procedure run in about 1,500 with FIX venues ended with a break and one unanswered request that no `session resync` cleared, after reopened and restated orders.
-  It has no diagnosis and no scenario: seed 89 in `per-venue`, at commit d07ebd16.
 - Random FIX seeds have no lost ledger. The simulator runs without TLS.
 - The [procedure runs](../testing/simulation/README.md#procedure-runs) avoid the known issues and the restore of a group that has gained an account, have only crashes and connection resets as faults, and do not use the history checker.
 - The history checker keeps the lower band and rate, omits a detached venue's orders until the next day, and skips the open notional after a position load.
