@@ -95,7 +95,6 @@ and [missed targets](missed-targets.md) has the speed targets.
 These are from reading, or were seen once.
 
 - After a group's removal, `audit export --day` omits that group's part of an earlier day.
-- One simulated run ended with a FIX venue break that no `session resync` cleared. See [the gaps in the checks](#gaps-in-the-checks).
 - The requests that a full queue of ID lookups leaves in the socket, a cancel-all included, wait for the disk or the handover.
 
 ## Waits over one second that are not reproduced
