@@ -184,6 +184,10 @@ final class DropCopy implements AutoCloseable {
                 if (isRevoked || (follower != null && follower.isRemoved())) {
                     isRequired = false;
                     mustExist = false;
+                    if (sources.values().stream().noneMatch(source -> source.isRequired)) {
+                        printer.recordGap(
+                                "no known strategy trades the accounts any longer, so later events are missing");
+                    }
                     endSearch();
                     return 0;
                 }

@@ -178,8 +178,8 @@ final class DropCopyFixture implements ClusterListener {
         openDay(tradingDay + 1);
     }
 
-    /** The drop copy does not get the new file. */
-    void applyConfiguration(List<StrategyConfiguration> strategies, List<SessionConfiguration> sessions) {
+    /** Only the next drop copy gets the new file. */
+    void editFile(List<StrategyConfiguration> strategies, List<SessionConfiguration> sessions) {
         ClusterConfiguration base = cluster.getConfiguration();
         configuration = new ClusterConfiguration(
                 base.version(),
@@ -197,8 +197,13 @@ final class DropCopyFixture implements ClusterListener {
                 sessions,
                 base.adminKeys(),
                 strategies);
+    }
+
+    /** The drop copy does not get the new file. */
+    void applyConfiguration(List<StrategyConfiguration> strategies, List<SessionConfiguration> sessions) {
+        editFile(strategies, sessions);
         // The simulator's own nodes cannot lose a strategy.
-        if (strategies.size() == base.strategies().size()) {
+        if (strategies.size() == cluster.getConfiguration().strategies().size()) {
             cluster.setConfiguration(configuration);
         }
         Operator operator = cluster.getOperator();

@@ -284,6 +284,55 @@ class DropCopyTest {
     }
 
     @Test
+    void followerThatLosesItsOnlyStrategyReportsAGap() {
+        options.builder.strategies(List.of(
+                new StrategyConfiguration(1, List.of("ACCOUNT2")), new StrategyConfiguration(2, List.of(ACCOUNT))));
+        DropCopyFixture fixture = new DropCopyFixture(1, options);
+        fixture.startDropCopy();
+        fixture.closeDay();
+        ClusterConfiguration old = fixture.cluster.getConfiguration();
+        fixture.applyConfiguration(old.strategies().subList(0, 1), old.sessions());
+
+        fixture.openDay(fixture.tradingDay + 1);
+        fixture.cluster.runFor(Duration.ofSeconds(1));
+
+        assertThat(fixture.printer.hasGap()).isTrue();
+    }
+
+    @Test
+    void strategyThatHasLostAnotherAccountKeepsItsObserverPermits() {
+        options.builder.strategies(DropCopyFixture.createStrategies(List.of("ACCOUNT2", "ACCOUNT3")));
+        DropCopyFixture fixture = new DropCopyFixture(1, options);
+        fixture.closeDay();
+        setAccountsOfSecondStrategy(fixture, "ACCOUNT3");
+        fixture.startDropCopy();
+        fixture.awaitDropCopy();
+
+        List<GatewayClient> observers = Stream.generate(
+                        () -> fixture.createClient(2, builder -> builder.observer(true), (groupId, event) -> {}))
+                .limit(12)
+                .toList();
+
+        fixture.cluster.runUntil(
+                () -> observers.stream().mapToInt(GatewayClient::poll).sum() == 0
+                        && observers.stream().allMatch(GatewayClient::isReady));
+    }
+
+    @Test
+    void denialOfAnAccountThatOnlyAnotherGroupRoutesIsOmitted() {
+        options.builder.strategies(DropCopyFixture.createStrategies(List.of(ACCOUNT)));
+        DropCopyFixture fixture = new DropCopyFixture(1, options);
+        fixture.submitOrder(2, "ELSEWHERE", 7, RESTING_PRICE);
+        fixture.editFile(
+                DropCopyFixture.createStrategies(List.of(ACCOUNT, "ELSEWHERE")),
+                fixture.cluster.getConfiguration().sessions());
+
+        fixture.startDropCopy();
+
+        assertThat(fixture.listOrderEvents()).isEmpty();
+    }
+
+    @Test
     void followerOutlastsTheRemovalOfAStrategy() {
         DropCopyFixture fixture = copyDayOfRemovedStrategy();
 
