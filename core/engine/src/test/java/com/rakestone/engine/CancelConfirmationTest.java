@@ -5,6 +5,7 @@ import static com.rakestone.protocol.sbe.VenueOrderStatus.PENDING_CANCEL;
 import static com.rakestone.protocol.sbe.VenueOrderStatus.WORKING;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.rakestone.engine.api.Alarm;
 import com.rakestone.engine.api.Command;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.FixOrderId;
@@ -63,6 +64,16 @@ class CancelConfirmationTest {
     void bustDoesNotExplainAnUnreportedFill() {
         venue.sendReport(InboundType.BUSTED, 1, WORKING, 8, 91, venue.setTerms(76, 71, 2));
         assertEvents(confirmCancel(8));
+    }
+
+    @Test
+    void contradictoryConfirmationEndsThePostponementOfItsCancel() {
+        confirmCancel(16);
+        resynchronizeSession();
+        assertThat(venue.passTimeouts(2)).containsExactly("CANCEL 0 of 1");
+        assertEvents(venue.rejectCancel(VenueOrderStatus.CANCELED, Reason.TOO_LATE), "CANCELED 1 VENUE_BREAK");
+        venue.passTimeouts(1);
+        assertThat(venue.fixture.getActiveAlarms()).doesNotContain(Alarm.Kind.VENUE_BREAK);
     }
 
     private List<Event> confirmCancel(long cumulativeQuantity) {
