@@ -10,4 +10,7 @@
 
 **Remaining:** A bust that crosses a replace in flight is unknown at its encoding. The confirmation's LeavesQty is then a [contradiction](reported-quantities-ignored.md), which reserves the quantity and cancels the order.
 
-**Cost:** One lookup for each FIX replace. Needs version 4. **Test:** `ReplaceAfterBustTest`.
+**Regression:** Independent testing of the fix found that a TradeCaptureReport has no CumQty, so the replace was too low at a venue that counts busted fills. The order's next fill now decides it.
+Before that fill, the lower OrderQty is sent, since the higher one can exceed a limit. That is a known issue. An OrderStatusRequest could decide it earlier, and was not tried.
+
+**Cost:** One lookup for each FIX replace and fill. Needs version 4. **Test:** `ReplaceAfterBustTest`.

@@ -2,14 +2,17 @@ package com.rakestone.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.rakestone.protocol.InboundMessage;
 import com.rakestone.protocol.OutboundMessage;
 import com.rakestone.protocol.RequestRecord;
 import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.VenueOrderStatus;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ReplaceAfterBustTest {
     /** An order for 100 fills 60, which is busted. Its replace to 90 reserves 30. */
@@ -33,6 +36,23 @@ class ReplaceAfterBustTest {
         venue.assertNothingRemains();
     }
 
+    @ParameterizedTest
+    @CsvSource({"70, 100", "10, 40"})
+    void laterFillShowsWhetherCumQtyCountsABustThatHadNone(long cumulativeQuantity, long expectedQuantity) {
+        ReportingVenue venue = createVenueAfterBustWithoutCumQty();
+        venue.sendFill(1, 73, 10, cumulativeQuantity, 30);
+
+        assertThat(replacePrice(venue)).isEqualTo(expectedQuantity);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "until a report has CumQty, a replace's OrderQty omits a bust that the venue still counts",
+            withExceptions = AssertionError.class)
+    void replaceKeepsItsQuantityAtAVenueThatCountsABustWithoutCumQty() {
+        assertThat(replacePrice(createVenueAfterBustWithoutCumQty())).isEqualTo(100);
+    }
+
     /** The replace to 80 is still unwritten when the venue fills the order's 8 and busts them with CumQty 0. */
     @ParameterizedTest
     @CsvSource({"EXPIRED, 80", "CANCELED, 80", "FILLED, 72"})
@@ -47,5 +67,26 @@ class ReplaceAfterBustTest {
         assertThat(replace.getType()).isEqualTo(OutboundMessage.Type.REPLACE);
         assertThat(RequestRecord.getQuantity(replace.getWords(), replace.getOffset()))
                 .isEqualTo(expectedQuantity);
+    }
+
+    private static ReportingVenue createVenueAfterBustWithoutCumQty() {
+        ReportingVenue venue = new ReportingVenue(Versions.V4);
+        venue.openOrder(1, 100);
+        venue.sendFill(1, 71, 60, 60, 40);
+        venue.sendReport(
+                InboundType.BUSTED,
+                1,
+                VenueOrderStatus.WORKING,
+                InboundMessage.ABSENT,
+                InboundMessage.ABSENT,
+                venue.setTerms(72, 71, 60));
+        return venue;
+    }
+
+    /** Returns the replace's OrderQty. */
+    private static long replacePrice(ReportingVenue venue) {
+        venue.fixture.replaceOrder(TestOrder.buy(2, 100, 19), 1);
+        OutboundMessage replace = venue.link.takeOutput().get(0);
+        return RequestRecord.getQuantity(replace.getWords(), replace.getOffset());
     }
 }

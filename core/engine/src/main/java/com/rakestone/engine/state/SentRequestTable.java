@@ -162,6 +162,14 @@ public final class SentRequestTable extends KeyedTable {
         set(row, COMPARED_ADJUSTMENT, get(row, PREVIOUS_ID));
     }
 
+    /** A later fill shows that the venue's CumQty counts the busted fills, if their own report had none. */
+    public void recordFill(int order, long cumulativeQuantity) {
+        int row = findRow(getOwner(order, FILL_ADJUSTMENT), getOrderId(order));
+        if (row != NO_ROW && cumulativeQuantity == orders.getFilledQuantity(order)) {
+            setFlag(row, HAS_REPORT, true);
+        }
+    }
+
     /** Returns the sum of the order's fills, changed by only those busts and corrections that have changed its CumQty. */
     public long getExpectedCumulativeQuantity(int order) {
         return orders.getFilledQuantity(order)

@@ -45,6 +45,8 @@ final class OrderStateChecks {
         if (order != NO_ROW && message.changesEarlierFill()) {
             boolean isReplaceable = !message.hasFinishedStatus() || message.orderStatus == VenueOrderStatus.FILLED;
             sentRequests.recordCumulativeQuantity(order, message.cumulativeQuantity, isReplaceable);
+        } else if (order != NO_ROW && message.type == InboundType.FILLED) {
+            sentRequests.recordFill(order, message.cumulativeQuantity);
         }
         if (!orders.isSet(order, OrderTable.IS_OPEN)
                 || tryApplyDeferredEnd(order)
