@@ -66,6 +66,7 @@ and [missed targets](missed-targets.md) has the speed targets.
 | In `per-venue`, a demand recalls only about 8,192 unused allocations of other accounts. The rest count as open notional, and can deny an order that fits the firm's limit. | `UnusedAllocationTest.orderThatFitsRecallsEveryUnusedAllocation` |
 | After all three replicas were down, earlier orders count against the rate limit for up to a second. | `CommitTest.rateWindowOfOneSecondEndsDuringAnOutage` |
 | After a FIX bust without CumQty, a replace's OrderQty omits the busted quantity until the order's next fill. A venue that still counts it rejects the replace or shrinks the order. | `ReplaceAfterBustTest.replaceKeepsItsQuantityAtAVenueThatCountsABustWithoutCumQty` |
+| After a FIX correction that raises a fill, each replace shrinks the order by that increase. | `ReplaceAfterBustTest.replaceKeepsTheOpenQuantityAfterAnUpwardCorrection` |
 | At a FIX venue, a crossing post-only order gets `VENUE_REJECTED` instead of `VENUE_POST_ONLY`. | `OrderStateDecodingTest.rejectOfAPostOnlyOrderHasItsOwnReason` |
 | During an upgrade from 0.2.0, a retry of a denied short sale can get `ID_CONFLICT`. On the day of one from 0.1.0, a conflict can pass for a retry. | `OpenCommandIssuesTest.deniedShortSaleHasTheFingerprintThatRelease2Expects`, `Version1FingerprintTest.symbolWithTheSameShortHashIsAConflict` |
 

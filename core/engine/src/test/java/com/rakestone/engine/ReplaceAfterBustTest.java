@@ -42,7 +42,7 @@ class ReplaceAfterBustTest {
         ReportingVenue venue = createVenueAfterBustWithoutCumQty();
         venue.sendFill(1, 73, 10, cumulativeQuantity, 30);
 
-        assertThat(replacePrice(venue)).isEqualTo(expectedQuantity);
+        assertThat(replaceOrder(venue, 100)).isEqualTo(expectedQuantity);
     }
 
     @Test
@@ -50,7 +50,21 @@ class ReplaceAfterBustTest {
             value = "until a report has CumQty, a replace's OrderQty omits a bust that the venue still counts",
             withExceptions = AssertionError.class)
     void replaceKeepsItsQuantityAtAVenueThatCountsABustWithoutCumQty() {
-        assertThat(replacePrice(createVenueAfterBustWithoutCumQty())).isEqualTo(100);
+        assertThat(replaceOrder(createVenueAfterBustWithoutCumQty(), 100)).isEqualTo(100);
+    }
+
+    /** The correction restates the order to 90, of which 60 are open. */
+    @Test
+    @ExpectedToFail(
+            value = "a replace's OrderQty omits what a correction has added to CumQty",
+            withExceptions = AssertionError.class)
+    void replaceKeepsTheOpenQuantityAfterAnUpwardCorrection() {
+        ReportingVenue venue = new ReportingVenue(Versions.V4);
+        venue.openOrder(1, 100);
+        venue.sendFill(1, 71, 30, 30, 70);
+        venue.sendReport(InboundType.CORRECTED, 1, VenueOrderStatus.WORKING, 40, 60, venue.setTerms(72, 71, 40));
+
+        assertThat(replaceOrder(venue, 90) - 40).isEqualTo(60);
     }
 
     /** The replace to 80 is still unwritten when the venue fills the order's 8 and busts them with CumQty 0. */
@@ -84,8 +98,8 @@ class ReplaceAfterBustTest {
     }
 
     /** Returns the replace's OrderQty. */
-    private static long replacePrice(ReportingVenue venue) {
-        venue.fixture.replaceOrder(TestOrder.buy(2, 100, 19), 1);
+    private static long replaceOrder(ReportingVenue venue, long quantity) {
+        venue.fixture.replaceOrder(TestOrder.buy(2, quantity, 19), 1);
         OutboundMessage replace = venue.link.takeOutput().get(0);
         return RequestRecord.getQuantity(replace.getWords(), replace.getOffset());
     }
