@@ -23,13 +23,12 @@ and [missed targets](missed-targets.md) has the speed targets.
 
 | Fault | Test |
 |---|---|
-| A restore over a corrected date can omit that date's fills from its events, if a slower session reports the wrong date after them. The positions are right. | `OpenProcedureIssuesScenarioTest.restoreKeepsTheCorrectedDatesFillsAfterASlowerSessionReportsTheWrongDate` |
+| A restore over a corrected date can omit that date's fills from its events, if a slower session reports the wrong date after them and no session has shown that date's close, as with FIX venues. The positions are right. | `OpenProcedureIssuesScenarioTest.restoreFromFixVenuesKeepsTheCorrectedDatesFills` |
 | After a restore, a repeated `day open --correct-date` can add the filled notional of the day before the wrong date, unless every session had orders on the wrong date. | `OpenProcedureIssuesScenarioTest.repeatedCorrectionOfAnIdleDateAddsNoFilledNotional` |
 | A restore of an account's former group, from before the move, does not transfer the busts that it recovers. `confirm-restore` waits for the operator's correction. | `OpenProcedureIssuesScenarioTest.restoredFormerGroupTransfersABustThatFollowedTheMove` |
 | A FIX restore recovers no fill from before the venue's last sequence reset. | `LostFixOrderTest.fillBeforeTheVenuesLastResetIsRecovered` |
 | A FIX restore cannot book a lost order's fill if the venue does not echo Account and its strategy has several. `confirm-restore` waits for the operator's correction. | `LostFixOrderTest.fillWithoutAccountIsBookedIfItsStrategyHasSeveral` |
 | The cancel of a FIX order that only a restore or a search of the history has shown lacks its tags. A venue that requires them leaves it working. | `LostFixOrderTest.cancelOfALostOrderHasItsHeaderTags` |
-| A restore from before an account's move out of a group and back lacks its fills in the other group, and nothing refuses it. | `AccountHolderScenarioTest.restoreKeepsThePositionChangeOfARoundTrip` |
 | After a restore, an ID whose denial was lost can trade. | `LostHistoryTest.retryOfLostDenialIsNotAcked` |
 | If the lost history corrected a wrong date that had orders, a restore can open the wrong one. `confirm-restore` waits for the operator to name the date. | `LostHistoryTest.correctDayOpensIfNoSessionHasOrdersOfBothDates` |
 

@@ -13,7 +13,7 @@ former groups: a later copy can include fills that the restore recovers again. T
 
 **Found by testing this fix.** An account that had left before the backup and returned was regained with a bust that the restore booked again; that is refused too
 (`accountThatReturnedAfterTheBackupIsNotRegainedFromACopy`). The recovered fills of such a return were transferred to a holder that had them; an execution of a lost day no longer is
-(`LostHistoryTest.fillOfALostDayIsNotTransferredForAnAccountThatHadLeft`). A round trip after the backup is still not detected, because no group records the time of a move.
+(`LostHistoryTest.fillOfALostDayIsNotTransferredForAnAccountThatHadLeft`). A [round trip after the backup](restore-omits-round-trip.md) is refused.
 
 **Cost.** About 6 MiB in the heap estimate. The copy is made within the topology's entry, and is bounded by 65,536 rows; its time was not measured.
 

@@ -81,6 +81,7 @@ public final class CommandEncoder {
         return command instanceof Command.ReserveSession
                 || command instanceof Command.CorrectDay
                 || command instanceof Command.ImportFilledNotional
+                || command instanceof Command.RecordMoveCount
                 || command instanceof Command.AdjustPosition
                 || command instanceof Command.EndExecutionTransfer
                 || command instanceof Command.RegainAccount
@@ -263,6 +264,9 @@ public final class CommandEncoder {
         } else if (command instanceof Command.ImportFilledNotional copy) {
             entry.targetId((int) (copy.filledNotional() >> Integer.SIZE)).minKeyGeneration((int) copy.filledNotional());
             return encodeName(CommandType.IMPORT_FILLED_NOTIONAL, copy.account());
+        } else if (command instanceof Command.RecordMoveCount move) {
+            entry.targetId(move.moveCount());
+            return encodeName(CommandType.RECORD_MOVE_COUNT, move.account());
         } else if (command instanceof Command.EndAccountExport end) {
             return encodeName(CommandType.END_ACCOUNT_EXPORT, end.account());
         } else if (command instanceof Command.AdjustPosition adjust) {

@@ -304,6 +304,8 @@ public enum Rule {
     REPEATED_DATE_CORRECTION(Versions.V4),
     /** A group keeps a copy of each account that it releases, from which the account's restored holder regains it. */
     RELEASED_ACCOUNT_COPIES(Versions.V4),
+    /** A group records how often each of its accounts has moved, which shows a backup to predate a move. */
+    ACCOUNT_MOVE_COUNTS(Versions.V4),
 
     // Version 4: storage, memory and keys.
     /** The positions of accounts that span groups have a lower capacity, because each can need rows for every group. */

@@ -5,12 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.rakestone.audit.replay.GroupJournal;
 import com.rakestone.audit.replay.ReplicaJournal;
 import com.rakestone.protocol.TradingDays;
+import com.rakestone.protocol.sbe.MetadataMembersEncoder;
+import com.rakestone.protocol.sbe.MetadataSlotEncoder;
+import com.rakestone.protocol.sbe.MetadataVoterAddressesEncoder;
 import com.rakestone.storage.LogPosition;
 import com.rakestone.storage.disk.Disk;
+import com.rakestone.storage.disk.DiskFile;
+import com.rakestone.storage.disk.OpenMode;
 import com.rakestone.storage.journal.JournalBackup;
 import com.rakestone.storage.journal.OfflineJournalReader;
 import com.rakestone.storage.memory.MemoryDisk;
 import com.rakestone.storage.metadata.CommitPositionFile;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
@@ -123,6 +129,46 @@ class ArchiveSelectionTest {
         journal.addNewOrder(1, 1);
 
         assertThat(exportReplica(journal.writeReplica(1))).doesNotContain(",EVENT,ACKED,");
+    }
+
+    @Test
+    void commitPositionIsIgnoredAfterAnOlderReleaseUpdatesTheMetadata() {
+        journal.addNewOrder(1, 1);
+        ReplicaJournal replica = journal.writeReplica(1);
+        recordCommit(replica, journal.getLastIndex() - 1);
+
+        eraseVoterAddresses(replica.disk());
+
+        assertThat(exportReplica(replica)).contains(",EVENT,ACKED,");
+        assertThat(new GroupJournal(1, List.of(replica)).isCommitted()).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {5, 6})
+    void commitPositionIsIgnoredIfTheLaterEntriesSpanOverFiveSeconds(int durationSeconds) {
+        int commitIndex = journal.getLastIndex();
+        journal.journalTimePerEntryNs = TimeUnit.SECONDS.toNanos(1);
+        LongStream.rangeClosed(0, durationSeconds).forEach(index -> journal.addCancel(1000 + index, 1));
+        ReplicaJournal replica = journal.writeReplica(1);
+        recordCommit(replica, commitIndex);
+
+        GroupJournal group = new GroupJournal(1, List.of(replica));
+
+        assertThat(group.getLastIndex()).isEqualTo(durationSeconds > 5 ? journal.getLastIndex() : commitIndex);
+        assertThat(group.isCommitted()).isEqualTo(durationSeconds <= 5);
+    }
+
+    /** Gives both metadata slots the format of release 0.3.0. */
+    private static void eraseVoterAddresses(Disk disk) {
+        int addressesOffset = MetadataSlotEncoder.BLOCK_LENGTH + MetadataMembersEncoder.BLOCK_LENGTH;
+        ByteBuffer sector = disk.allocateBuffer(addressesOffset + MetadataVoterAddressesEncoder.BLOCK_LENGTH);
+        try (DiskFile file = disk.open("replica.meta", OpenMode.WRITE_DIRECT)) {
+            for (long slotIndex = 0; slotIndex < 2; slotIndex++) {
+                file.read(slotIndex * sector.capacity(), sector.clear());
+                sector.clear().put(addressesOffset, new byte[sector.capacity() - addressesOffset]);
+                file.write(slotIndex * sector.capacity(), sector);
+            }
+        }
     }
 
     private static void recordCommit(ReplicaJournal replica, long index) {

@@ -59,6 +59,7 @@ final class JournalScript {
     final UnsafeBuffer body = new UnsafeBuffer(new byte[256]);
     int tradingDay;
     long wallClockNs = 1_800_000_000_000_000_000L;
+    long journalTimePerEntryNs;
 
     private final List<Entry> entries = new ArrayList<>();
     private long epoch = 1;
@@ -204,7 +205,11 @@ final class JournalScript {
                         || index == entries.size()
                         || entries.get(index).epoch() != entry.epoch()) {
                     storage.getJournal()
-                            .append(batch.seal(entry.epoch(), index - batch.getEntryCount() + 1L, 0, wallClockNs));
+                            .append(batch.seal(
+                                    entry.epoch(),
+                                    index - batch.getEntryCount() + 1L,
+                                    index * journalTimePerEntryNs,
+                                    wallClockNs));
                     batch.reset();
                     syncJournal(storage, clock);
                 }

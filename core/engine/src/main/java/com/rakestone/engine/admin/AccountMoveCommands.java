@@ -87,6 +87,14 @@ final class AccountMoveCommands {
         return 1;
     }
 
+    long recordMoveCount(String account, int moveCount) {
+        Validation.requireActive(state.group, Rule.ACCOUNT_MOVE_COUNTS);
+        int accountId = Validation.requireKnownName("account", accounts, account);
+        Validation.requireRange("moveCount", moveCount, 0, AccountTable.MOVE_COUNT.mask());
+        accounts.set(accountId, AccountTable.MOVE_COUNT, moveCount);
+        return 1;
+    }
+
     long endExport(String account) {
         int accountId = Validation.requireKnownName("account", accounts, account);
         if (state.routes.findRoutedAccountIds().get(accountId)) {

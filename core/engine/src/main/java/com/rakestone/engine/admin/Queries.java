@@ -1,6 +1,7 @@
 package com.rakestone.engine.admin;
 
 import com.rakestone.engine.allocation.AllocationQueries;
+import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.EngineSummary;
 import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.engine.api.LimitValues;
@@ -149,6 +150,11 @@ public final class Queries {
                         .streamRows()
                         .limit(ResultData.MovedExecution.MAX_LISTED_COUNT)
                         .mapToObj(row -> state.movedExecutions.describeExecution(row, state.accounts, state.symbols))
+                        .toList(),
+                IntStream.range(0, accounts.size())
+                        .filter(accountId -> accounts.isSet(accountId, AccountTable.MOVE_COUNT))
+                        .mapToObj(accountId -> new Command.RecordMoveCount(
+                                accounts.getName(accountId), accounts.getInt(accountId, AccountTable.MOVE_COUNT)))
                         .toList());
     }
 

@@ -126,6 +126,9 @@ public sealed interface Command {
     /** Sets the closed day's filled notional of an account that this group does not route yet. */
     record ImportFilledNotional(String account, long filledNotional) implements Command {}
 
+    /** Records that this group's state of the account includes its first {@code moveCount} moves between groups. */
+    record RecordMoveCount(String account, int moveCount) implements Command {}
+
     /** Records that another group has the state of an account that this group does not route. */
     record EndAccountExport(String account) implements Command {}
 

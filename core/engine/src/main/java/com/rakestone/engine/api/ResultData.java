@@ -87,6 +87,7 @@ public sealed interface ResultData {
      * @param retiredSessions the removed sessions that are still logged on, to receive busts
      * @param activeVersion 0 in the answer of a release before 0.4.0, which also has none of the later components
      * @param movedExecutions at most {@link MovedExecution#MAX_LISTED_COUNT} of them
+     * @param moveCounts those that are not 0
      */
     record GroupState(
             int tradingDay,
@@ -107,7 +108,8 @@ public sealed interface ResultData {
             List<KeyIdentity> keys,
             boolean isRestoreUnconfirmed,
             List<Command.ReserveSession> reservedSessions,
-            List<MovedExecution> movedExecutions)
+            List<MovedExecution> movedExecutions,
+            List<Command.RecordMoveCount> moveCounts)
             implements ResultData {
         public boolean isDayOpen() {
             return dayState == EngineSummary.DayState.OPEN;

@@ -79,6 +79,9 @@ public final class AccountTable extends NamedTable {
     /** The account's allocations with {@link AllocationTable#IS_OVERDRAWN}. */
     public static final Column OVERDRAFT_COUNT = LAYOUT.addLong("overdraft_count");
 
+    /** The account's moves between groups that its state in this group includes. */
+    public static final Column MOVE_COUNT = LAYOUT.addBits("move_count", 24);
+
     AccountTable(int initialCapacity) {
         super(LAYOUT, NAME, NAME_HASH, initialCapacity);
     }

@@ -21,6 +21,10 @@ public final class ReplayedDayTable extends KeyedTable {
         return findRow(sessionId, tradingDay) != NO_ROW;
     }
 
+    public boolean containsOnlyDay(int tradingDay) {
+        return size() > 0 && streamRows().allMatch(row -> getInt(row, KEY) == tradingDay);
+    }
+
     public void recordOrder(int sessionId, int tradingDay) {
         int row = findRow(sessionId, tradingDay);
         if (row == NO_ROW || isSet(row, HAS_SUCCESSOR)) {

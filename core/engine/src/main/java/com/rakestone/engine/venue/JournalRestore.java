@@ -132,8 +132,12 @@ public final class JournalRestore {
             inspectUnknownClose(report);
             return;
         }
+        boolean isMistypedDay = isUnknownDay && wasCorrectedToCurrentDay(report.tradingDay);
+        if (isMistypedDay) {
+            lostDays.recordMistypedDay(report.tradingDay);
+        }
         boolean isNextDay = report.tradingDay > group.getTradingDay()
-                ? isUnknownDay
+                ? isUnknownDay && !isMistypedDay
                 : (isUnknownDay || state.dates.isLostDay(report.tradingDay)) && showsCorrectedDate(report);
         if (isNextDay) {
             handleLostHistory();
@@ -183,6 +187,18 @@ public final class JournalRestore {
             state.dates.raiseValue(report.tradingDay, DateTable.HAS_LOST_CLOSE, 1);
             group.setFlag(IS_NEXT_DAY_RESTORED, true);
         }
+    }
+
+    /** A later date preceded the current day if a faster session has shown its close, and none that of the current day. */
+    private boolean wasCorrectedToCurrentDay(int tradingDay) {
+        int currentDay = group.getTradingDay();
+        return ordersDaysByReports()
+                && tradingDay > currentDay
+                && state.dates.getValue(tradingDay, DateTable.HAS_LOST_CLOSE) != 0
+                && state.dates.isLostDay(currentDay)
+                && state.replayedDays.containsOnlyDay(currentDay)
+                && group.isSet(GroupTable.IS_DAY_OPEN)
+                && !group.isSet(IS_NEXT_DAY_RESTORED);
     }
 
     /** Returns whether the session has sent an order of an earlier date after it had reached the current day. */

@@ -43,6 +43,12 @@ public final class LostDays {
                 });
     }
 
+    /** The current day continues {@code tradingDay}, and so not the day that a report has opened it after. */
+    void recordMistypedDay(int tradingDay) {
+        state.dates.recordCorrection(tradingDay, state.group.getTradingDay());
+        notionals.deleteAllRows();
+    }
+
     /** Returns whether {@code tradingDay} is open, and now continues the former day. {@link RecoveredFills} adds the rest. */
     public boolean tryRepeatCorrection(int tradingDay) {
         int firstRow = notionals.findRow(0, tradingDay);

@@ -31,6 +31,7 @@ final class AccountTransfers {
     void importAccounts(int targetId, List<String> accounts) {
         Map<Integer, Set<String>> accountsByHolderId = new TreeMap<>();
         LostAccounts lostAccounts = new LostAccounts(states, plannedRoutes);
+        MoveCounts moveCounts = new MoveCounts(states);
         for (String account : accounts) {
             if (holders.findHolderId(account).isEmpty()) {
                 lostAccounts
@@ -44,6 +45,9 @@ final class AccountTransfers {
                                 .computeIfAbsent(holderId, id -> new TreeSet<>())
                                 .add(account);
                         requests.executeStep(targetId, new Command.BeginAccountImport(account));
+                        if (!isPlanned(account, holderId)) {
+                            moveCounts.recordMove(requests, account, targetId);
+                        }
                     });
         }
         accountsByHolderId.forEach((holderId, heldAccounts) -> {
@@ -64,6 +68,7 @@ final class AccountTransfers {
                 .map(ResultData.UnroutedAccount::account)
                 .filter(account -> holders.isRouted(account) && !holders.isSharedWith(account, groupId))
                 .collect(Collectors.toCollection(TreeSet::new));
+        accounts.addAll(findRecoveredAccounts(groupId));
         if (accounts.isEmpty()) {
             return;
         }
@@ -74,6 +79,23 @@ final class AccountTransfers {
             requests.executeStep(groupId, limits.buildReplacement(accounts, List.of()));
         }
         accounts.forEach(account -> requests.executeStep(groupId, new Command.EndAccountExport(account)));
+    }
+
+    /** A restore books the fills of an exported account that had returned. Its next move has copied them to its holder. */
+    private Set<String> findRecoveredAccounts(int groupId) {
+        ResultData.GroupState state = states.getState(groupId);
+        if (!state.isRestoreUnconfirmed() || !state.isActive(Rule.MOVED_EXECUTION_TRANSFER)) {
+            return Set.of();
+        }
+        Set<String> exportedAccounts = state.unroutedAccounts().stream()
+                .filter(ResultData.UnroutedAccount::isExported)
+                .map(ResultData.UnroutedAccount::account)
+                .filter(account -> holders.isRouted(account) && !holders.isSharedWith(account, groupId))
+                .collect(Collectors.toSet());
+        return GroupPositions.read(requests, states, groupId).rows().stream()
+                .filter(row -> row.netQuantity() != 0 && exportedAccounts.contains(row.account()))
+                .map(ResultData.BookedPosition::account)
+                .collect(Collectors.toSet());
     }
 
     /** 'limits apply' with the edited file has already moved the limits of an account for which the holder has none. */

@@ -64,6 +64,7 @@ public final class ConfigurationChange {
             List<GroupResult> results = applyPlannedTopologies(origin);
             results.forEach(GroupResult::requireDone);
             GroupStates finalStates = GroupStates.read(requests).requireEveryGroup();
+            new MoveCounts(finalStates).updateRoutingGroups(requests);
             removeMovedState(finalStates);
             new SessionReservations(requests, finalStates).reserveSessions();
             unregisterEmptyGroups(finalStates);

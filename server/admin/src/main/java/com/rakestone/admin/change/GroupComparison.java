@@ -62,7 +62,11 @@ public final class GroupComparison {
                         && states.getState(session.group()).topology().sessions().stream()
                                 .noneMatch(current -> current.sessionId() == session.id()))
                 .map(session -> "group " + session.group() + " lacks session " + session.id() + "; run 'config apply'");
-        Stream.of(missingSessions, new GroupSymbols(requests, states).streamLostSymbols(), listDifferences("").stream())
+        Stream.of(
+                        missingSessions,
+                        new GroupSymbols(requests, states).streamLostSymbols(),
+                        listDifferences("").stream(),
+                        new MoveCounts(states).streamOutdatedHolders(Set.of()))
                 .flatMap(Function.identity())
                 .findFirst()
                 .ifPresent(problem -> {

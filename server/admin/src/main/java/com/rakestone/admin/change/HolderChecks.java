@@ -28,7 +28,10 @@ record HolderChecks(GroupStates states, AccountHolders holders, Routes plannedRo
                         gainedAccounts.stream()
                                 .filter(account -> !abandonsGroup)
                                 .map(this::findLostState),
-                        gainedAccounts.stream().map(this::findNewHomeGroup))
+                        gainedAccounts.stream().map(this::findNewHomeGroup),
+                        new MoveCounts(states)
+                                .streamOutdatedHolders(abandonedAccounts)
+                                .map(Optional::of))
                 .flatMap(Function.identity())
                 .flatMap(Optional::stream)
                 .findFirst();

@@ -45,6 +45,7 @@ record LostAccounts(GroupStates states, Routes plannedRoutes) {
         ResultData.AccountCopy copy = requests.executeStep(sourceId, new Command.QueryAccountCopy(account))
                 .getData(ResultData.AccountCopy.class);
         requests.executeStep(targetId, new Command.BeginAccountImport(account));
+        new MoveCounts(states).recordMove(requests, account, targetId);
         CommandOrigin origin = requests.originFactory().get();
         String reason = "regained from group " + sourceId + (copy.isHalted() ? ", where it was halted" : "")
                 + "; repeat the halts and limits that its strategies had there, then resume it";

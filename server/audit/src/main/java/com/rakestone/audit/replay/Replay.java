@@ -202,6 +202,9 @@ public final class Replay implements AutoCloseable {
         tradingDay = engine.getTradingDay();
         output.hasOutcome = false;
         output.listener = isCurrentDaySelected() || (listener.receivesOtherDays() && !isStopped) ? listener : null;
+        if (isCurrentDaySelected()) {
+            options.progress().onRegisteredGroups(journal, engine.getSummary().registeredGroupIds());
+        }
         hasSelectedDay |= isCurrentDaySelected();
         hasEarlierDay |= tradingDay != 0 && tradingDay < options.tradingDay();
     }

@@ -3,6 +3,7 @@ package com.rakestone.audit.replay;
 import com.rakestone.eventstore.EventStoreOptions;
 import com.rakestone.protocol.TradingDays;
 import com.rakestone.storage.disk.Disk;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,9 @@ public record ReplayOptions(
 
         /** {@code isDayComplete} is false if the journal ends before the close of the selected or last trading day. */
         default void onEnd(GroupJournal journal, boolean isDayComplete) {}
+
+        /** Receives the groups that {@code journal} has registered, at the start of each selected day. */
+        default void onRegisteredGroups(GroupJournal journal, List<Integer> groupIds) {}
 
         /** Returns whether the selected day may precede every day of {@code journal}, as in a group that was added later. */
         default boolean acceptLaterJournal(GroupJournal journal) {

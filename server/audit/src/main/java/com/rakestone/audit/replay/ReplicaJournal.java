@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 
 /** The segments and archives of one replica, which may be running. {@code archiveDisks} may include other replicas' archives. */
@@ -17,6 +18,7 @@ public record ReplicaJournal(Disk disk, List<Disk> archiveDisks) {
     private static final long ABSENT = 0;
     private static final long POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final int MAX_POLL_COUNT = 10;
+    private static final long MAX_UNRECORDED_DURATION_NS = TimeUnit.SECONDS.toNanos(5);
 
     public ReplicaJournal(Disk disk, Disk archiveDisk) {
         this(disk, List.of(archiveDisk));
@@ -32,7 +34,7 @@ public record ReplicaJournal(Disk disk, List<Disk> archiveDisks) {
 
     /**
      * Returns the index through which the replica has recorded that its journal, which ends at {@code lastIndex}, is
-     * committed; nothing if it has no such record. It waits for a running replica's next record.
+     * committed; nothing if it has no such record, or an outdated one. It waits for a running replica's next record.
      */
     OptionalLong findCommitIndex(long lastIndex) {
         CommitPositionFile file = new CommitPositionFile(disk);
@@ -46,8 +48,24 @@ public record ReplicaJournal(Disk disk, List<Disk> archiveDisks) {
             position = file.readPosition().map(Optional::of).orElse(position);
         }
         return position.filter(this::containsPosition).stream()
+                .filter(committed -> committed.index() >= lastIndex
+                        || !(file.isRolledBack() || exceedsUnrecordedDuration(committed.index() + 1, lastIndex)))
                 .mapToLong(committed -> Math.min(committed.index(), lastIndex))
                 .findFirst();
+    }
+
+    /** A backup that is rolled back within one epoch leaves its metadata unchanged, so only its journal shows that. */
+    private boolean exceedsUnrecordedDuration(long firstIndex, long lastIndex) {
+        return findJournalTimeNs(lastIndex) - findJournalTimeNs(firstIndex) > MAX_UNRECORDED_DURATION_NS;
+    }
+
+    private long findJournalTimeNs(long index) {
+        AtomicLong journalTimeNs = new AtomicLong();
+        readBatches(index, batch -> {
+            journalTimeNs.set(batch.getJournalTimeNs());
+            return false;
+        });
+        return journalTimeNs.get();
     }
 
     private boolean containsPosition(LogPosition position) {

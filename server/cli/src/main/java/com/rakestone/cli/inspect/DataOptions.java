@@ -77,6 +77,13 @@ public final class DataOptions {
                 : groupOption.selectGroups(configuration.get()).size();
     }
 
+    /** Returns whether {@link #openJournals} stands for the whole cluster, although the configuration lacks the group. */
+    boolean omitsRemovedGroup(int groupId) {
+        return dataDirectory == null
+                && groupOption.findGroupId().isEmpty()
+                && configuration.get().groups().stream().noneMatch(group -> group.id() == groupId);
+    }
+
     public Disk openArchiveDisk() {
         Optional<Path> directory = dataDirectory == null
                 ? configuration.get().gateway().findArchiveDirectory(getGroup().id(), getReplicaId())

@@ -7,6 +7,7 @@ import com.rakestone.cli.Converters;
 import com.rakestone.cli.Report;
 import com.rakestone.cli.ReportingCommand;
 import com.rakestone.cli.Table;
+import com.rakestone.config.InvalidInputException;
 import com.rakestone.eventstore.EventStoreOptions;
 import com.rakestone.protocol.TradingDays;
 import com.rakestone.storage.disk.FileSystemDisk;
@@ -55,6 +56,7 @@ abstract class ReplayCommand extends ReportingCommand implements ReplayOptions.P
 
     private final Map<GroupJournal, Boolean> dayCompletions = new HashMap<>();
     private final Set<GroupJournal> laterJournals = new HashSet<>();
+    private final Set<Integer> removedGroupIds = new HashSet<>();
     private long lastProgressNs = System.nanoTime();
 
     /** Adds the results to {@code report} and returns the exit code. */
@@ -109,6 +111,21 @@ abstract class ReplayCommand extends ReportingCommand implements ReplayOptions.P
     public final boolean acceptLaterJournal(GroupJournal journal) {
         laterJournals.add(journal);
         return laterJournals.size() < data.countJournals();
+    }
+
+    /** Without --day, a refusal would apply for the rest of the journal's life. */
+    @Override
+    public final void onRegisteredGroups(GroupJournal journal, List<Integer> groupIds) {
+        for (int groupId : groupIds) {
+            if (data.omitsRemovedGroup(groupId) && removedGroupIds.add(groupId)) {
+                String problem = "the configuration lacks group " + groupId + ", which " + journal.describeJournal()
+                        + " has registered; use a --config file with that group, or read each group with --group or --dir";
+                if (tradingDay != TradingDays.ALL) {
+                    throw new InvalidInputException("--day " + tradingDay + " would be incomplete: " + problem);
+                }
+                getErrorOutput().println("warning: " + problem);
+            }
+        }
     }
 
     @Override

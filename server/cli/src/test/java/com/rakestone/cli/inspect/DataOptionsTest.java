@@ -4,6 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.rakestone.audit.replay.GroupJournal;
+import com.rakestone.cli.Rakestone;
+import com.rakestone.engine.CommandEncoder;
+import com.rakestone.engine.api.Command;
+import com.rakestone.protocol.Frame;
 import com.rakestone.storage.ReplicaIdentity;
 import com.rakestone.storage.Storage;
 import com.rakestone.storage.StorageContext;
@@ -13,10 +17,13 @@ import com.rakestone.storage.disk.FileSystemDisk;
 import com.rakestone.storage.journal.BatchBuilder;
 import com.rakestone.storage.journal.JournalBackup;
 import com.rakestone.storage.memory.MemoryDisk;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.agrona.concurrent.CachedNanoClock;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
@@ -101,17 +108,62 @@ class DataOptionsTest {
         assertThatThrownBy(options::openDataDisk).hasMessageContaining("group 2; expected");
     }
 
+    @Test
+    void exportOfADayWithARemovedGroupIsRefused() throws Exception {
+        archiveCommands(
+                new Command.RegisterGroup(2),
+                new Command.OpenConfirmedDay(20270108),
+                new Command.CloseDay(),
+                new Command.UnregisterGroup(2),
+                new Command.OpenConfirmedDay(20270109));
+
+        assertThat(exportAudit(2, "--day=20270108")).contains("lacks group 2");
+        assertThat(directory.resolve("audit.csv")).doesNotExist();
+        assertThat(exportAudit(0, "--day=20270108", "--group=1")).doesNotContain("group 2");
+        assertThat(exportAudit(0, "--day=20270109")).doesNotContain("group 2");
+        assertThat(exportAudit(0)).contains("warning: the configuration lacks group 2");
+    }
+
+    /** Returns the error output. */
+    private String exportAudit(int expectedExitCode, String... options) throws Exception {
+        Path file = Files.writeString(directory.resolve("cluster.toml"), CONFIGURATION);
+        String[] arguments = Stream.concat(
+                        Stream.of("audit", "export", "--config=" + file, "--output=" + directory.resolve("audit.csv")),
+                        Stream.of(options))
+                .toArray(String[]::new);
+        StringWriter errors = new StringWriter();
+        int exitCode = Rakestone.execute(arguments, new PrintWriter(new StringWriter()), new PrintWriter(errors));
+        assertThat(exitCode).as("exit code with %s", errors).isEqualTo(expectedExitCode);
+        return errors.toString();
+    }
+
+    private void archiveCommands(Command... commands) throws Exception {
+        BatchBuilder batch = new BatchBuilder(StorageOptions.small().getMaxBatchLength());
+        for (Command command : commands) {
+            for (byte[] bytes : CommandEncoder.encodeFrames(batch.getEntryCount() + 1L, "ana", "test", command)) {
+                UnsafeBuffer frame = new UnsafeBuffer(bytes);
+                batch.append(Frame.getType(frame, 0), frame, Frame.HEADER_LENGTH, Frame.getBodyLength(frame, 0));
+            }
+        }
+        archiveBatch(batch, FileSystemDisk.create(directory.resolve("data")));
+    }
+
     private static void archiveOneEntry(Disk archives) throws Exception {
+        BatchBuilder batch = new BatchBuilder(StorageOptions.small().getMaxBatchLength());
+        batch.append(1, new UnsafeBuffer(new byte[8]), 0, 8);
+        archiveBatch(batch, archives);
+    }
+
+    private static void archiveBatch(BatchBuilder batch, Disk archives) throws Exception {
+        int lastIndex = batch.getEntryCount();
         Disk disk = new MemoryDisk();
         ReplicaIdentity identity = new ReplicaIdentity(1, 1, 0);
         Storage.format(disk, identity, StorageOptions.small());
         try (Storage storage =
                 Storage.open(StorageContext.of(disk, new CachedNanoClock()), identity, StorageOptions.small())) {
-            BatchBuilder batch = new BatchBuilder(StorageOptions.small().getMaxBatchLength());
-            batch.append(1, new UnsafeBuffer(new byte[8]), 0, 8);
             storage.getJournal().append(batch.seal(1, 1, 0, 0));
             storage.getWriterAgent().doWork();
         }
-        JournalBackup.archiveRange(disk, disk, 1, 1, archives);
+        JournalBackup.archiveRange(disk, disk, 1, lastIndex, archives);
     }
 }

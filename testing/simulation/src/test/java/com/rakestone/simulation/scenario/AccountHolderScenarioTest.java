@@ -12,6 +12,7 @@ import com.rakestone.admin.change.PositionLoad;
 import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.config.Layout;
 import com.rakestone.config.SessionConfiguration;
+import com.rakestone.engine.api.Alarm;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.ResultData;
 import com.rakestone.gateway.Backup;
@@ -30,7 +31,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restore, a removed group or an edited file would leave ACCOUNT1 with two holders, with none, or with a wrong valuation. */
 class AccountHolderScenarioTest extends GroupChangeScenario {
@@ -144,10 +144,7 @@ class AccountHolderScenarioTest extends GroupChangeScenario {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a restore from before an account's round trip lacks its stay in the other group",
-            withExceptions = AssertionError.class)
-    void restoreKeepsThePositionChangeOfARoundTrip() {
+    void restoreFromBeforeARoundTripIsRefusedUntilTheAccountIsAbandoned() {
         startUncheckedCluster();
         closeDay();
         Backup backup = cluster.getOperator().takeBackup(primary);
@@ -155,10 +152,60 @@ class AccountHolderScenarioTest extends GroupChangeScenario {
         cluster.getOperator().executeCommand(2, new Command.AdjustPosition(new OpeningPosition("ACCOUNT1", "AAA", 40)));
         moveAccount(1);
         restoreFirstGroup(backup);
+        GroupRequests requests = createRequests(buildMove(1), this::createOrigin);
 
+        assertThatThrownBy(() -> moveAccount(1)).hasMessageContaining("since the backup of group 1");
+        assertThatThrownBy(new GroupComparison(requests)::requireConfirmableRestore)
+                .hasMessageContaining("since the backup of group 1");
+
+        new ConfigurationChange(requests, Set.of(), Set.of("ACCOUNT1")).applyChange(createOrigin());
+        new GroupComparison(requests).requireConfirmableRestore();
+    }
+
+    @Test
+    void restoreFromAfterARoundTripIsConfirmable() {
+        startUncheckedCluster();
+        closeDay();
+        moveAccount(2);
         moveAccount(1);
+        restoreFirstGroup(cluster.getOperator().takeBackup(primary));
 
-        assertThat(queryPosition(1)).isEqualTo(40);
+        new GroupComparison(createRequests(buildMove(1), this::createOrigin)).requireConfirmableRestore();
+
+        assertThat(queryState(1).moveCounts()).containsExactly(new Command.RecordMoveCount("ACCOUNT1", 2));
+    }
+
+    @Test
+    void moveCountIsRefusedBeforeVersion4() {
+        options.versions = new VersionRange(Versions.MIN_ACTIVE, Versions.V3);
+        startUncheckedCluster();
+
+        assertThatThrownBy(() -> createRequests().executeStep(1, new Command.RecordMoveCount("ACCOUNT1", 1)))
+                .hasMessageContaining("version");
+    }
+
+    @Test
+    void recoveredFillsOfAnAccountThatLeftAgainAreRemoved() {
+        startUncheckedCluster();
+        closeDay();
+        moveAccount(2);
+        Backup backup = cluster.getOperator().takeBackup(primary);
+        moveAccount(1);
+        otherStrategy.kill();
+        openNextDay().groupResults().forEach(GroupResult::requireDone);
+        strategy.startTradingDay(NEXT_DAY);
+        fillOrder(venue);
+        closeDay();
+        moveAccount(2);
+        restoreFirstGroup(backup);
+        assertThat(queryPosition(1)).isEqualTo(QUANTITY);
+
+        moveAccount(2);
+
+        assertThat(List.of(queryPosition(1), queryPosition(2))).containsExactly(0L, QUANTITY);
+        cluster.runFor(Duration.ofMillis(100));
+        assertThat(group.findPrimary().orElseThrow().getEngine().getSummary().alarms())
+                .noneMatch(alarm -> alarm.kind() == Alarm.Kind.OVER_LIMIT);
     }
 
     private void restoreFirstGroup(Backup backup) {

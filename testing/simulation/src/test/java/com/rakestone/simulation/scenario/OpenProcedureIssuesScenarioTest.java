@@ -127,10 +127,24 @@ class OpenProcedureIssuesScenarioTest extends GroupChangeScenario {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a slower session's wrong date discards the corrected date's recovered events",
-            withExceptions = AssertionError.class)
     void restoreKeepsTheCorrectedDatesFillsAfterASlowerSessionReportsTheWrongDate() {
+        restoreWithSlowerSession();
+
+        assertThat(replayDay()).anyMatch(event -> event.type == EventType.FILLED);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a slower FIX session's wrong date discards the corrected date's recovered events",
+            withExceptions = AssertionError.class)
+    void restoreFromFixVenuesKeepsTheCorrectedDatesFills() {
+        options.builder.fixVenues(name -> true, List.of("sequence_reset=never"));
+        restoreWithSlowerSession();
+
+        assertThat(replayDay()).anyMatch(event -> event.type == EventType.FILLED);
+    }
+
+    private void restoreWithSlowerSession() {
         startUncheckedCluster();
         Backup backup = cluster.getOperator().takeBackup(primary);
         changeDay(new Command.OpenConfirmedDay(LATE_DAY), LATE_DAY);
@@ -141,8 +155,6 @@ class OpenProcedureIssuesScenarioTest extends GroupChangeScenario {
         group.replicas().forEach(replica -> cluster.getLink(otherVenue, replica).setDelayNs(10_000_000));
 
         restoreFirstGroup(backup);
-
-        assertThat(replayDay()).anyMatch(event -> event.type == EventType.FILLED);
     }
 
     private List<Event> replayDay() {

@@ -1,0 +1,14 @@
+# A restore was confirmed without the fills of an account's stay in another group
+
+**Found by.** Independent testing of moves and restores. After the backup, an account moved to another group, bought 40 and returned. The restored position was 105 instead of 145.
+
+**Cause.** The restored group routes the account and the other group has exported it, exactly as after a move that precedes the backup.
+
+**Fix.** A move records the account's move count in its new holder (`ACCOUNT_MOVE_COUNTS`). `config apply` and `confirm-restore` refuse while a restored holder's count is below another group's.
+`config apply --abandon-account` raises it. The fills are not recovered: the operator sets the positions.
+
+**Rejected.** Comparing the times of the move and the backup, which depends on two groups' clocks. Comparing trading days, which misses two moves on one evening.
+
+**Cost.** One more command for each moved account, and 24 unused bits of its row. The check needs version 4 in the backup, and a remaining group with the higher count.
+
+**Test.** `AccountHolderScenarioTest.restoreFromBeforeARoundTripIsRefusedUntilTheAccountIsAbandoned` and `restoreFromAfterARoundTripIsConfirmable`.
