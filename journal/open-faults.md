@@ -95,8 +95,12 @@ and [missed targets](missed-targets.md) has the speed targets.
 
 These are from reading, or were seen once.
 
-- After a group's removal, `audit export --day` omits that group's part of an earlier day.
 - The requests that a full queue of ID lookups leaves in the socket, a cancel-all included, wait for the disk or the handover.
+- A restore from before an account's round trip through another group is not refused before version 4, or once that group is removed.
+- An audit of one directory can end early in the first 5 s after a rollback without an election. An audit omits a group that was added and removed within one trading day.
+- While a FIX session waits for searches of the history, its orders were denied for 21 s beside an idle spare, and `status` listed no problem with about 3,600 busts unbooked.
+- After a FIX bust, a cancel's OrderQty can differ from that of the preceding replace.
+- The heap estimate omits permissions, former ones included.
 
 ## Waits over one second that are not reproduced
 
