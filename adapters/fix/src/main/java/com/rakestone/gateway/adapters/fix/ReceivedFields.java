@@ -1,15 +1,10 @@
 package com.rakestone.gateway.adapters.fix;
 
-import com.paritytrading.philadelphia.FIXMessage;
-import com.paritytrading.philadelphia.FIXValue;
-import com.paritytrading.philadelphia.FIXValueOverflowException;
 import com.paritytrading.philadelphia.fix42.FIX42Tags;
 import com.rakestone.protocol.Prices;
-import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.stream.IntStream;
-import org.agrona.AsciiSequenceView;
-import org.agrona.concurrent.UnsafeBuffer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The fields of one received message. Of a repeated tag, the first value counts. */
@@ -30,59 +25,65 @@ final class ReceivedFields {
                     89, 91, 96, 213, 349, 351, 353, 355, 357, 359, 361, 363, 365, 446, 619, 622)
             .collect(BitSet::new, BitSet::set, BitSet::or);
 
-    private final FIXMessage message = new FIXMessage(MAX_FIELD_COUNT, MAX_VALUE_LENGTH + 1);
+    /** A copy of the body, because the input may move while the values are in use. */
+    private final byte[] body = new byte[Framing.MAX_BODY_LENGTH];
 
-    /** For each tag below the length, one more than the index of its field in {@link #message}, or 0. */
+    private final FieldValue[] values = Stream.generate(() -> new FieldValue(body)).limit(MAX_FIELD_COUNT).toArray(FieldValue[]::new);
+    private final int[] tags = new int[MAX_FIELD_COUNT];
+
+    /** For each tag below the length, one more than the index of its field in {@link #values}, or 0. */
     private final short[] fieldNumbers = new short[INDEXED_TAG_COUNT];
 
-    private final UnsafeBuffer view = new UnsafeBuffer();
-    private final AsciiSequenceView value = new AsciiSequenceView();
-    private ByteBuffer input = ByteBuffer.allocate(0);
+    private final FieldValue dataLengthValue = new FieldValue(body);
+    private int fieldCount;
 
     /** Returns null, or why only the fields before some point are available. Raw data is skipped, and a long value cut. */
     @Nullable
     String parseBody(byte[] bytes, int startOffset, int endOffset) {
         clearFields();
-        if (view.byteArray() != bytes) {
-            view.wrap(bytes);
-            input = ByteBuffer.wrap(bytes);
-        }
+        int length = Math.min(body.length, endOffset - startOffset);
+        System.arraycopy(bytes, startOffset, body, 0, length);
         int dataLength = 0;
-        for (int offset = startOffset; offset < endOffset; ) {
+        for (int offset = 0; offset < length; ) {
             int tag = 0;
             for (;
-                    offset < endOffset && tag <= MAX_TAG / 10 && bytes[offset] >= '0' && bytes[offset] <= '9';
+                    offset < length && tag <= MAX_TAG / 10 && body[offset] >= '0' && body[offset] <= '9';
                     offset++) {
-                tag = 10 * tag + bytes[offset] - '0';
+                tag = 10 * tag + body[offset] - '0';
             }
             int valueOffset = offset + 1;
             int valueEnd = valueOffset + (DATA_TAGS.get(tag) ? dataLength : 0);
-            while (valueEnd < endOffset && bytes[valueEnd] != Framing.SEPARATOR) {
+            while (valueEnd < length && body[valueEnd] != Framing.SEPARATOR) {
                 valueEnd++;
             }
-            if (tag == 0 || valueEnd >= endOffset || bytes[offset] != '=') {
+            if (tag == 0 || valueEnd >= length || body[offset] != '=') {
                 return "a field is not in the format TAG=VALUE";
             }
-            value.wrap(view, valueOffset, Math.min(MAX_VALUE_LENGTH, valueEnd - valueOffset));
-            if (!DATA_TAGS.get(tag) && !tryAddField(tag)) {
+            int valueLength = Math.min(MAX_VALUE_LENGTH, valueEnd - valueOffset);
+            if (!DATA_TAGS.get(tag) && !tryAddField(tag, valueOffset, valueLength)) {
                 return "it has more than " + MAX_FIELD_COUNT + " tags";
             }
-            dataLength = isDataLengthTag(tag) ? parseDataLength(endOffset - valueEnd) : 0;
+            dataLength = isDataLengthTag(tag) ? Math.min(length - valueEnd, parseDataLength(valueOffset, valueLength)) : 0;
             offset = valueEnd + 1;
         }
         return null;
     }
 
     @Nullable
-    FIXValue findValue(int tag) {
-        if (tag >= INDEXED_TAG_COUNT) {
-            return message.valueOf(tag);
+    FieldValue findValue(int tag) {
+        if (tag < INDEXED_TAG_COUNT) {
+            return fieldNumbers[tag] == 0 ? null : values[fieldNumbers[tag] - 1];
         }
-        return fieldNumbers[tag] == 0 ? null : message.valueAt(fieldNumbers[tag] - 1);
+        for (int index = 0; index < fieldCount; index++) {
+            if (tags[index] == tag) {
+                return values[index];
+            }
+        }
+        return null;
     }
 
-    FIXValue getRequiredText(int tag) throws InvalidFieldException {
-        FIXValue value = findValue(tag);
+    FieldValue getRequiredText(int tag) throws InvalidFieldException {
+        FieldValue value = findValue(tag);
         if (value == null || value.length() == 0) {
             throw createError(tag, "an ID");
         }
@@ -91,12 +92,12 @@ final class ReceivedFields {
 
     /** Returns an empty text for an absent tag. */
     CharSequence getText(int tag) {
-        FIXValue value = findValue(tag);
+        FieldValue value = findValue(tag);
         return value == null ? "" : value;
     }
 
     char getCode(int tag) {
-        FIXValue value = findValue(tag);
+        FieldValue value = findValue(tag);
         return value == null || value.length() != 1 ? NO_CODE : value.charAt(0);
     }
 
@@ -131,47 +132,36 @@ final class ReceivedFields {
     }
 
     private void clearFields() {
-        for (int index = 0; index < message.getFieldCount(); index++) {
-            if (message.tagAt(index) < INDEXED_TAG_COUNT) {
-                fieldNumbers[message.tagAt(index)] = 0;
+        for (int index = 0; index < fieldCount; index++) {
+            if (tags[index] < INDEXED_TAG_COUNT) {
+                fieldNumbers[tags[index]] = 0;
             }
         }
-        message.reset();
+        fieldCount = 0;
     }
 
     /** Only a long message is searched for repeated tags, which its repeating groups consist of. */
-    private boolean tryAddField(int tag) {
-        if (message.getFieldCount() >= MAX_FIELD_COUNT / 4 && findValue(tag) != null) {
+    private boolean tryAddField(int tag, int valueOffset, int valueLength) {
+        if (fieldCount >= MAX_FIELD_COUNT / 4 && findValue(tag) != null) {
             return true;
         }
-        if (message.getFieldCount() == MAX_FIELD_COUNT) {
+        if (fieldCount == MAX_FIELD_COUNT) {
             return false;
         }
-        copyValue(message.addField(tag));
+        tags[fieldCount] = tag;
+        values[fieldCount++].setRange(valueOffset, valueLength);
         if (tag < INDEXED_TAG_COUNT && fieldNumbers[tag] == 0) {
-            fieldNumbers[tag] = (short) message.getFieldCount();
+            fieldNumbers[tag] = (short) fieldCount;
         }
         return true;
-    }
-
-    /** {@link FIXValue#get} is faster than {@link FIXValue#setString}, but cannot cut a value. */
-    private void copyValue(FIXValue target) {
-        if (value.length() == MAX_VALUE_LENGTH) {
-            target.setString(value);
-            return;
-        }
-        try {
-            target.get(input.position(value.offset()));
-        } catch (FIXValueOverflowException cause) {
-            throw new IllegalStateException("a value of " + value.length() + " bytes exceeds its field", cause);
-        }
     }
 
     private static boolean isDataLengthTag(int tag) {
         return tag == FIX42Tags.SignatureLength || (DATA_TAGS.get(tag + 1) && tag + 1 != FIX42Tags.Signature);
     }
 
-    private int parseDataLength(int maxLength) {
-        return (int) Math.min(maxLength, Math.max(0, Decimals.parseScaled(value, 0)));
+    private int parseDataLength(int valueOffset, int valueLength) {
+        dataLengthValue.setRange(valueOffset, valueLength);
+        return (int) Math.min(Integer.MAX_VALUE, Math.max(0, Decimals.parseScaled(dataLengthValue, 0)));
     }
 }

@@ -1,6 +1,5 @@
 package com.rakestone.gateway.adapters.fix;
 
-import com.paritytrading.philadelphia.FIXValue;
 import com.paritytrading.philadelphia.fix42.FIX42MsgTypes;
 import com.paritytrading.philadelphia.fix42.FIX42Tags;
 import com.rakestone.config.FixVenueSettings;
@@ -352,7 +351,7 @@ final class ReportDecoder {
     }
 
     private boolean namesEarlierRequest() {
-        FIXValue originalId = fields.findValue(FIX42Tags.OrigClOrdID);
+        FieldValue originalId = fields.findValue(FIX42Tags.OrigClOrdID);
         return originalId != null
                 && id.tryParse(originalId)
                 && !originalId.contentEquals(fields.getText(FIX42Tags.ClOrdID));

@@ -1,6 +1,5 @@
 package com.rakestone.gateway.adapters.fix;
 
-import com.paritytrading.philadelphia.FIXValue;
 import com.rakestone.engine.api.ReferenceSnapshot;
 import com.rakestone.protocol.InboundMessage;
 import com.rakestone.protocol.NameTable;
@@ -47,20 +46,20 @@ final class VenueNames {
         return translateName(mappedSymbols, venueSymbols);
     }
 
-    int findAccountId(ReferenceSnapshot referenceData, @Nullable FIXValue account) {
+    int findAccountId(ReferenceSnapshot referenceData, @Nullable FieldValue account) {
         return tryCopyName(account) ? findId(referenceData.accounts()) : InboundMessage.UNKNOWN_ID;
     }
 
-    int findSymbolId(ReferenceSnapshot referenceData, @Nullable FIXValue venueSymbol) {
+    int findSymbolId(ReferenceSnapshot referenceData, @Nullable FieldValue venueSymbol) {
         return tryCopySymbol(venueSymbol) ? findId(referenceData.symbols()) : InboundMessage.UNKNOWN_ID;
     }
 
     /** Returns the gateway's name of {@code venueSymbol}, or "" if there is none. It is valid until the next call of any method. */
-    CharSequence translateSymbol(@Nullable FIXValue venueSymbol) {
+    CharSequence translateSymbol(@Nullable FieldValue venueSymbol) {
         return tryCopySymbol(venueSymbol) ? viewName() : "";
     }
 
-    private boolean tryCopySymbol(@Nullable FIXValue venueSymbol) {
+    private boolean tryCopySymbol(@Nullable FieldValue venueSymbol) {
         return tryCopyName(venueSymbol) && translateName(venueSymbols, mappedSymbols);
     }
 
@@ -80,7 +79,7 @@ final class VenueNames {
         return Math.max(InboundMessage.UNKNOWN_ID, table.findId(name, 0));
     }
 
-    private boolean tryCopyName(@Nullable FIXValue value) {
+    private boolean tryCopyName(@Nullable FieldValue value) {
         if (value == null || value.length() > Names.LENGTH) {
             return false;
         }
