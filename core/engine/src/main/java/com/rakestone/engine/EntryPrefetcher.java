@@ -9,7 +9,6 @@ import com.rakestone.engine.state.OrderTable;
 import com.rakestone.engine.state.OwnBookPrefetcher;
 import com.rakestone.engine.state.ReplaceChainTable;
 import com.rakestone.engine.state.RequestTable;
-import com.rakestone.engine.state.SentRequestTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.state.StrategyTable;
 import com.rakestone.engine.table.LookupBatch;
@@ -69,11 +68,7 @@ public final class EntryPrefetcher {
     private final LookupBatch orderBuckets;
 
     private final LookupBatch aliasBuckets;
-    /** The requests that the reports of sequenced sessions may answer. */
-    private final LookupBatch sentRequests;
-
-    /** The ClOrdIDs that sequenced sessions will record, and those that they will evict. */
-    private final LookupBatch identities;
+    private final SequencedPrefetcher sequencedRows;
 
     private final int[] symbolIds = new int[WINDOW_ENTRY_COUNT];
     private int symbolCount;
@@ -92,8 +87,7 @@ public final class EntryPrefetcher {
         positions = new LookupBatch(state.positions, WINDOW_ENTRY_COUNT);
         orderBuckets = new LookupBatch(orders, WINDOW_ENTRY_COUNT);
         aliasBuckets = new LookupBatch(replaceChains, WINDOW_ENTRY_COUNT);
-        sentRequests = new LookupBatch(state.sentRequests, 2 * WINDOW_ENTRY_COUNT);
-        identities = new LookupBatch(state.orderIdentities, 2 * WINDOW_ENTRY_COUNT);
+        sequencedRows = new SequencedPrefetcher(state, WINDOW_ENTRY_COUNT);
         targets = new LookupBatch(orders, WINDOW_ENTRY_COUNT);
         targetAliases = new LookupBatch(replaceChains, WINDOW_ENTRY_COUNT);
     }
@@ -117,10 +111,7 @@ public final class EntryPrefetcher {
         targets.loadBuckets();
         positions.loadBuckets();
         orderBuckets.loadBuckets();
-        sentRequests.loadBuckets();
-        state.orderIdentities.addKeysOfOldestRows(identities, identities.size());
-        identities.loadBuckets();
-        loadedSum += targets.loadFirstRows() + positions.loadFirstRows() + sentRequests.loadFirstRows();
+        loadedSum += targets.loadFirstRows() + positions.loadFirstRows() + sequencedRows.loadRows();
         loadedSum += targets.loadSecondRows() + positions.loadSecondRows();
         classifyTargets();
         loadedSum += loadAnsweredOrders() + loadAliases() + loadSymbols() + changedOrders.loadReferences();
@@ -128,12 +119,9 @@ public final class EntryPrefetcher {
         symbolCount = 0;
         aliasBuckets.loadBuckets();
         orderBuckets.loadSecondLinks();
-        loadedSum += identities.loadFirstRows();
-        identities.clear();
         orderBuckets.clear();
         aliasBuckets.clear();
         positions.clear();
-        sentRequests.clear();
         targets.clear();
         targetAliases.clear();
         answeredRequests.clear();
@@ -222,11 +210,10 @@ public final class EntryPrefetcher {
         long orderId = getLong(bytes, offset + InboundMessageEntryDecoder.argumentEncodingOffset());
         byte type = bytes[offset + InboundMessageEntryDecoder.typeEncodingOffset()];
         addTarget(strategyId, orderId, type == InboundType.ACCEPTED.value());
-        sentRequests.addKey(SentRequestTable.packOwner(RequestTable.NEW, strategyId), orderId);
-        if (type == InboundType.CANCELED.value()) {
-            sentRequests.addKey(SentRequestTable.packOwner(RequestTable.CANCEL, strategyId), orderId);
-            state.orderIdentities.addKeyOfId(identities, strategyId, orderId);
-        }
+        int kind = type == InboundType.CANCELED.value()
+                ? RequestTable.CANCEL
+                : type == InboundType.REPLACED.value() ? RequestTable.REPLACE : RequestTable.NEW;
+        sequencedRows.addReport(kind, strategyId, orderId);
     }
 
     private void addReports(byte[] bytes, int offset, int length) {
@@ -257,15 +244,23 @@ public final class EntryPrefetcher {
         if (isSearched || type == ReplaceEntryDecoder.TEMPLATE_ID) {
             aliasBuckets.addKey(strategyId, clientOrderId);
         }
+        boolean hasSequencedSessions = state.sequencedSessions.getRowLimit() > 1;
         if (type > DeadlineOrderEntryDecoder.TEMPLATE_ID) {
-            addTarget(
-                    strategyId,
-                    getLong(bytes, offset + CancelEntryDecoder.origClientOrderIdEncodingOffset()),
-                    type == CancelEntryDecoder.TEMPLATE_ID);
-            if (state.orderIdentities.size() > 0) {
-                state.orderIdentities.addKeyOfId(identities, strategyId, clientOrderId);
+            long targetId = getLong(bytes, offset + CancelEntryDecoder.origClientOrderIdEncodingOffset());
+            boolean isCancel = type == CancelEntryDecoder.TEMPLATE_ID;
+            // A cancel for a sequenced session also writes the order's extension.
+            addTarget(strategyId, targetId, isCancel && !hasSequencedSessions);
+            if (hasSequencedSessions) {
+                sequencedRows.addRequest(
+                        isCancel ? RequestTable.CANCEL : RequestTable.REPLACE,
+                        strategyId,
+                        isCancel ? targetId : clientOrderId,
+                        clientOrderId);
             }
         } else if (length >= NewOrderEntryDecoder.BLOCK_LENGTH) {
+            if (hasSequencedSessions) {
+                sequencedRows.addRequest(RequestTable.NEW, strategyId, clientOrderId, clientOrderId);
+            }
             int symbolId = getInt(bytes, offset + NewOrderEntryDecoder.symbolIdEncodingOffset());
             int accountId = getInt(bytes, offset + NewOrderEntryDecoder.accountIdEncodingOffset());
             if (accountId >= 0 && accountId < state.accounts.size() && state.ownBooks.isEnabled(accountId)) {

@@ -106,7 +106,55 @@ public final class InboundMessage {
 
     /** Starts another message, and clears every other field. */
     public InboundMessage reset(InboundType type, long sequenceNumber, boolean isPossibleDuplicate) {
-        this.type = type;
+        resetNumbers(sequenceNumber, isPossibleDuplicate);
+        setEnums(type, Reason.NONE, Side.NULL_VAL, VenueOrderStatus.ABSENT);
+        setTexts("", "", "", "", "");
+        return this;
+    }
+
+    /** Skips the unchanged references, because G1's write barrier puts a memory fence after each store. */
+    void setEnums(InboundType type, Reason reason, Side side, VenueOrderStatus orderStatus) {
+        if (this.type != type) {
+            this.type = type;
+        }
+        if (this.reason != reason) {
+            this.reason = reason;
+        }
+        if (this.side != side) {
+            this.side = side;
+        }
+        if (this.orderStatus != orderStatus) {
+            this.orderStatus = orderStatus;
+        }
+    }
+
+    /** Skips the unchanged references, as {@link #setEnums} does. */
+    @SuppressWarnings("ReferenceEquality")
+    void setTexts(
+            CharSequence venueOrderId,
+            CharSequence venueExecutionId,
+            CharSequence text,
+            CharSequence unknownAccount,
+            CharSequence unknownSymbol) {
+        if (this.venueOrderId != venueOrderId) {
+            this.venueOrderId = venueOrderId;
+        }
+        if (this.venueExecutionId != venueExecutionId) {
+            this.venueExecutionId = venueExecutionId;
+        }
+        if (this.text != text) {
+            this.text = text;
+        }
+        if (this.unknownAccount != unknownAccount) {
+            this.unknownAccount = unknownAccount;
+        }
+        if (this.unknownSymbol != unknownSymbol) {
+            this.unknownSymbol = unknownSymbol;
+        }
+    }
+
+    /** As {@link #reset}, but leaves the fields of {@link #setEnums} and {@link #setTexts}. */
+    void resetNumbers(long sequenceNumber, boolean isPossibleDuplicate) {
         this.sequenceNumber = sequenceNumber;
         this.isPossibleDuplicate = isPossibleDuplicate;
         isPossibleResend = false;
@@ -114,31 +162,22 @@ public final class InboundMessage {
         tradingDay = 0;
         strategyId = 0;
         clientOrderId = 0;
-        reason = Reason.NONE;
         executionId = 0;
         referencedExecutionId = 0;
         quantity = 0;
         price = 0;
         accountId = UNKNOWN_ID;
         symbolId = UNKNOWN_ID;
-        side = Side.NULL_VAL;
         transactTimeNs = 0;
-        venueOrderId = "";
-        venueExecutionId = "";
-        text = "";
-        unknownAccount = "";
-        unknownSymbol = "";
         hasOrderState = false;
         requestId.setId(0, 0, 0);
         originalId.setId(0, 0, 0);
-        orderStatus = VenueOrderStatus.ABSENT;
         orderQuantity = ABSENT;
         orderPrice = ABSENT;
         cumulativeQuantity = ABSENT;
         leavesQuantity = ABSENT;
         averagePrice = ABSENT;
         rejectCode = ABSENT;
-        return this;
     }
 
     /** Returns whether the message names an order. */

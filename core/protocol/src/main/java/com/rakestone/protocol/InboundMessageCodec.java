@@ -8,6 +8,7 @@ import com.rakestone.protocol.sbe.InboundMessageEntryEncoder;
 import com.rakestone.protocol.sbe.InboundReportEntryDecoder;
 import com.rakestone.protocol.sbe.InboundReportEntryEncoder;
 import com.rakestone.protocol.sbe.InboundType;
+import com.rakestone.protocol.sbe.VenueOrderStatus;
 import org.agrona.AsciiSequenceView;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
@@ -121,10 +122,15 @@ public final class InboundMessageCodec {
     /** Decodes a valid body, and returns its session ID. The texts of {@code message} are views of {@code buffer}. */
     public int decodeBody(int entryType, DirectBuffer buffer, int offset, InboundMessage message) {
         decoder.wrap(buffer, offset + getPrefixLength(entryType), InboundMessageEntryDecoder.BLOCK_LENGTH, 0);
-        message.reset(decoder.type(), decoder.sequenceNumber(), decoder.isPossibleDuplicate() != 0);
+        message.resetNumbers(decoder.sequenceNumber(), decoder.isPossibleDuplicate() != 0);
         if (entryType == InboundReportEntryDecoder.TEMPLATE_ID) {
             decodeOrderState(buffer, offset, message);
         }
+        message.setEnums(
+                decoder.type(),
+                decoder.reason(),
+                decoder.side(),
+                message.hasOrderState ? stateDecoder.orderStatus() : VenueOrderStatus.ABSENT);
         if (message.isReport()) {
             message.clientOrderId = decoder.argument();
         } else {
@@ -133,17 +139,16 @@ public final class InboundMessageCodec {
         message.transactTimeNs = decoder.transactTimeNs();
         message.tradingDay = decoder.tradingDay();
         message.strategyId = decoder.strategyId();
-        message.reason = decoder.reason();
-        message.side = decoder.side();
         TermsDecoder terms = decoder.terms();
         if (terms.hasNext()) {
             decodeTerms(terms.next(), message);
         }
-        message.venueOrderId = wrapText(venueOrderId, buffer);
-        message.venueExecutionId = wrapText(venueExecutionId, buffer);
-        message.text = wrapText(text, buffer);
-        message.unknownAccount = wrapText(unknownAccount, buffer);
-        message.unknownSymbol = wrapText(unknownSymbol, buffer);
+        message.setTexts(
+                wrapText(venueOrderId, buffer),
+                wrapText(venueExecutionId, buffer),
+                wrapText(text, buffer),
+                wrapText(unknownAccount, buffer),
+                wrapText(unknownSymbol, buffer));
         return decoder.sessionId();
     }
 
@@ -171,7 +176,6 @@ public final class InboundMessageCodec {
         message.hasOrderState = true;
         message.requestId.setId(entry.requestTradingDay(), entry.requestStrategyId(), entry.requestClientOrderId());
         message.originalId.setId(entry.originalTradingDay(), entry.originalStrategyId(), entry.originalClientOrderId());
-        message.orderStatus = entry.orderStatus();
         message.orderQuantity = Math.max(InboundMessage.ABSENT, entry.orderQuantity());
         message.orderPrice = Math.max(InboundMessage.ABSENT, entry.orderPrice());
         message.cumulativeQuantity = Math.max(InboundMessage.ABSENT, entry.cumulativeQuantity());
@@ -193,7 +197,9 @@ public final class InboundMessageCodec {
 
     private AsciiSequenceView wrapText(AsciiSequenceView view, DirectBuffer buffer) {
         int length = getLength(buffer, decoder.limit());
-        view.wrap(buffer, decoder.limit() + Short.BYTES, length);
+        if (length > 0 || view.length() > 0) {
+            view.wrap(buffer, decoder.limit() + Short.BYTES, length);
+        }
         decoder.limit(decoder.limit() + Short.BYTES + length);
         return view;
     }

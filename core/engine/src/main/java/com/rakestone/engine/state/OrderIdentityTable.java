@@ -133,6 +133,16 @@ public final class OrderIdentityTable extends EvictingTable {
         return row;
     }
 
+    @Override
+    protected long clearCommonColumns(long[] words, long offset) {
+        return STRATEGY_ID.set(words, offset, 0)
+                + IS_CANCEL.set(words, offset, 0)
+                + ORDER_ID.set(words, offset, 0)
+                + CURRENT_ID.set(words, offset, 0)
+                + ORDER_KEY.set(words, offset, 0)
+                + FILLED_QUANTITY.set(words, offset, 0);
+    }
+
     private int putId(int owner, int tradingDay, long clientOrderId, int strategyId, long orderId) {
         int row = putRow(owner, computeKey(tradingDay, clientOrderId));
         set(row, STRATEGY_ID, strategyId);

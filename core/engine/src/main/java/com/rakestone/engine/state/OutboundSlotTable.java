@@ -47,6 +47,14 @@ public final class OutboundSlotTable extends KeyedTable {
         }
     }
 
+    @Override
+    protected long clearCommonColumns(long[] words, long offset) {
+        return TYPE.set(words, offset, 0)
+                + ARGUMENT.set(words, offset, 0)
+                + REQUEST_NUMBER.set(words, offset, 0)
+                + WALL_CLOCK_NS.set(words, offset, 0);
+    }
+
     public OutboundMessage.Type getType(int row) {
         return TYPES[getInt(row, TYPE)];
     }

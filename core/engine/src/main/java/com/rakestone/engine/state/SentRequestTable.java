@@ -246,8 +246,22 @@ public final class SentRequestTable extends KeyedTable {
         return requests.getInt(getRequest(row), RequestTable.ORDER);
     }
 
+    /** Returns 0 unless the row is that of a request. */
+    public int getSessionId(int row) {
+        return getInt(row, SESSION_ID);
+    }
+
     public int getKind(int row) {
         return getInt(row, OWNER) >>> Short.SIZE;
+    }
+
+    @Override
+    protected long clearCommonColumns(long[] words, long offset) {
+        return SESSION_ID.set(words, offset, 0)
+                + REQUEST_NUMBER.set(words, offset, 0)
+                + FIRST_SLOT.set(words, offset, 0)
+                + LAST_SLOT.set(words, offset, 0)
+                + PREVIOUS_ID.set(words, offset, 0);
     }
 
     private int findByKey(int order, int kind, long key) {

@@ -86,10 +86,23 @@ public class KeyedTable extends SlotTable {
         releaseIndexedRow(row);
         long offset = beginWrite(row);
         long[] words = getWords();
-        endWrite(row, IS_ALLOCATED.set(words, offset, 0) + OWNER.set(words, offset, 0) + KEY.set(words, offset, 0));
+        endWrite(
+                row,
+                IS_ALLOCATED.set(words, offset, 0)
+                        + OWNER.set(words, offset, 0)
+                        + KEY.set(words, offset, 0)
+                        + clearCommonColumns(words, offset));
         if (!isRowZero(row)) {
             clearRow(row);
         }
+    }
+
+    /**
+     * Clears the columns that nearly every row has, and returns the sum of the results of {@link Column#set}. That spares
+     * {@link #deleteRow} the loop of {@link #clearRow} over all columns.
+     */
+    protected long clearCommonColumns(long[] words, long offset) {
+        return 0;
     }
 
     public final void deleteAllRows() {

@@ -28,7 +28,8 @@ final class ReceivedFields {
     /** A copy of the body, because the input may move while the values are in use. */
     private final byte[] body = new byte[Framing.MAX_BODY_LENGTH];
 
-    private final FieldValue[] values = Stream.generate(() -> new FieldValue(body)).limit(MAX_FIELD_COUNT).toArray(FieldValue[]::new);
+    private final FieldValue[] values =
+            Stream.generate(() -> new FieldValue(body)).limit(MAX_FIELD_COUNT).toArray(FieldValue[]::new);
     private final int[] tags = new int[MAX_FIELD_COUNT];
 
     /** For each tag below the length, one more than the index of its field in {@link #values}, or 0. */
@@ -46,9 +47,7 @@ final class ReceivedFields {
         int dataLength = 0;
         for (int offset = 0; offset < length; ) {
             int tag = 0;
-            for (;
-                    offset < length && tag <= MAX_TAG / 10 && body[offset] >= '0' && body[offset] <= '9';
-                    offset++) {
+            for (; offset < length && tag <= MAX_TAG / 10 && body[offset] >= '0' && body[offset] <= '9'; offset++) {
                 tag = 10 * tag + body[offset] - '0';
             }
             int valueOffset = offset + 1;
@@ -63,7 +62,8 @@ final class ReceivedFields {
             if (!DATA_TAGS.get(tag) && !tryAddField(tag, valueOffset, valueLength)) {
                 return "it has more than " + MAX_FIELD_COUNT + " tags";
             }
-            dataLength = isDataLengthTag(tag) ? Math.min(length - valueEnd, parseDataLength(valueOffset, valueLength)) : 0;
+            dataLength =
+                    isDataLengthTag(tag) ? Math.min(length - valueEnd, parseDataLength(valueOffset, valueLength)) : 0;
             offset = valueEnd + 1;
         }
         return null;
