@@ -52,7 +52,11 @@ final class BatchWindow implements FrameHandler {
         return entriesLength;
     }
 
+    /** Does nothing for a long batch, which {@link ReplicatedState} prefetches in slices. */
     void prefetchEntries(EntryPrefetcher prefetcher) {
+        if (entriesLength > EarlyPrefetch.MAX_PENDING_LENGTH) {
+            return;
+        }
         byte[] bytes = batches.byteArray();
         int offset = 0;
         while (offset < batchesLength) {

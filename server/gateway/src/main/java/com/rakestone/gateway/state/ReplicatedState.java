@@ -13,6 +13,7 @@ import com.rakestone.gateway.pipeline.StageChannels;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.EventHistory;
 import com.rakestone.protocol.EventRecord;
+import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.RecordBuffer;
 import com.rakestone.protocol.Versions;
 import com.rakestone.storage.LogPosition;
@@ -31,6 +32,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The state machine and its event history, at one applied position. Only the engine stage uses it. */
 final class ReplicatedState implements AutoCloseable {
+    private static final int SLICE_LENGTH = 8192;
+
     private final StageChannels channels;
     private final Storage storage;
     private final SnapshotStore snapshots;
@@ -94,14 +97,31 @@ final class ReplicatedState implements AutoCloseable {
         appliedEpoch = batch.getEpoch();
         journalTimeNs = batch.getJournalTimeNs();
         engine.beginBatch(appliedEpoch, journalTimeNs, batch.getWallClockTimeNs());
-        engine.applyEntries(
-                previousIndex + 1,
-                batch.getBuffer().byteArray(),
-                batch.getEntriesOffset(),
-                batch.getLength() - Batch.HEADER_LENGTH);
+        byte[] bytes = batch.getBuffer().byteArray();
+        int entriesLength = batch.getLength() - Batch.HEADER_LENGTH;
+        if (entriesLength <= EarlyPrefetch.MAX_PENDING_LENGTH) {
+            engine.applyEntries(previousIndex + 1, bytes, batch.getEntriesOffset(), entriesLength);
+        } else {
+            applySlices(bytes, batch.getEntriesOffset(), batch.getEntriesOffset() + entriesLength);
+        }
         long index = engine.getAppliedIndex();
         if (digestSchedule.pollAfterBatch(index, journalTimeNs)) {
             reportDigest(index);
+        }
+    }
+
+    /** A backlog makes batches so long that their rows would leave the cache between the prefetch and their use. */
+    private void applySlices(byte[] bytes, int startOffset, int endOffset) {
+        int sliceOffset = startOffset;
+        while (sliceOffset < endOffset) {
+            int length = 0;
+            while (length < SLICE_LENGTH && sliceOffset + length < endOffset) {
+                length += Frame.HEADER_LENGTH + Frame.getBodyLength(bytes, sliceOffset + length);
+            }
+            engine.getPrefetcher().addEntries(bytes, sliceOffset, length);
+            engine.getPrefetcher().loadRows();
+            engine.applyEntries(engine.getAppliedIndex() + 1, bytes, sliceOffset, length);
+            sliceOffset += length;
         }
     }
 

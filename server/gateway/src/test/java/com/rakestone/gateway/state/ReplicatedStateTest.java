@@ -6,6 +6,7 @@ import com.rakestone.eventstore.EventStoreOptions;
 import com.rakestone.gateway.events.EventAgent;
 import com.rakestone.gateway.pipeline.PipelineFixture;
 import com.rakestone.gateway.pipeline.StageChannels;
+import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.TickEntryEncoder;
 import com.rakestone.storage.ReplicaIdentity;
@@ -86,6 +87,15 @@ class ReplicatedStateTest {
         applyEntries(10);
 
         assertThat(storage.getSnapshots().getPrunableIndex()).isEqualTo(15);
+    }
+
+    @Test
+    void eachEntryOfABatchThatIsPrefetchedInSlicesIsAppliedOnce() throws Exception {
+        int entryCount = EarlyPrefetch.MAX_PENDING_LENGTH / (Frame.HEADER_LENGTH + TickEntryEncoder.BLOCK_LENGTH) + 7;
+
+        applyEntries(entryCount);
+
+        assertThat(state.getEngine().getAppliedIndex()).isEqualTo(entryCount);
     }
 
     private void applyEntries(int entryCount) throws Exception {
