@@ -158,6 +158,18 @@ class FixAdapterTest {
     }
 
     @Test
+    void bodyLengthThatIsFarTooHighIsJournaledAsGarbled() throws IOException {
+        connectWithExpectedNumber(1);
+        writeMessages("A|34=1");
+        venueSockets.get(0).write(CodecFixture.toBuffer("8=FIX.4.4|9=50000|35=8|34=2|49=ALPHA|56=FIRM1|10=000|"));
+        writeMessages("0|34=3");
+
+        runCycles(adapter, 4_000);
+
+        assertThat(listMessages()).containsExactly("1 LOGON", "2 GARBLED");
+    }
+
+    @Test
     void closedPortIsJournaledOnce() {
         listener.close();
         adapter.setServingEpoch(EPOCH);

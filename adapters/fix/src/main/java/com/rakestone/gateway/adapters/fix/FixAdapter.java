@@ -211,7 +211,7 @@ final class FixAdapter implements VenueAdapter {
             disconnect("the gateway ended the logon");
         } else if (silenceTimer.pollTick(nowNs) && ++silentTickCount > timeoutTickCount) {
             silentRecoveryCount = Math.min(MAX_TIMEOUT_DOUBLING_COUNT, silentRecoveryCount + (isRecovering ? 1 : 0));
-            disconnect("the venue sent no message for " + timeoutTickCount / TICKS_PER_SECOND + " s");
+            disconnectAtEndOfInput("the venue sent no message for " + timeoutTickCount / TICKS_PER_SECOND + " s");
         } else if (session.getPhase() == Phase.SENDING) {
             connector.recordOpenSession(nowNs);
             logonFailures.recordOpenSession();
@@ -222,13 +222,13 @@ final class FixAdapter implements VenueAdapter {
     private void readSocket(Socket current) {
         try {
             if (buffers.readFrom(current) < 0) {
-                disconnect(
+                disconnectAtEndOfInput(
                         session.getPhase() == Phase.CONNECTING
                                 ? "the venue closed the connection without a Logon; it may hold another logon, or not know the CompIDs"
                                 : "the venue closed the connection");
             }
         } catch (IOException cause) {
-            disconnect("read failed: " + cause.getMessage());
+            disconnectAtEndOfInput("read failed: " + cause.getMessage());
         }
     }
 
@@ -247,6 +247,15 @@ final class FixAdapter implements VenueAdapter {
                     message.sequenceNumber,
                     formatText(message));
         }
+    }
+
+    /** A BodyLength that is too high hides every later message, so it shows only as silence or as the venue's close. */
+    private void disconnectAtEndOfInput(String cause) {
+        InboundMessage message = decoder.decodeIncompleteMessage(buffers.getInput());
+        if (message != null) {
+            journalMessage(message);
+        }
+        disconnect(cause);
     }
 
     private void disconnect(String cause) {

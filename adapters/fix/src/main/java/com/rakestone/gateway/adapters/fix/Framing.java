@@ -7,7 +7,7 @@ import org.agrona.AsciiEncoding;
 
 /** The envelope of a session's messages: BeginString and BodyLength before the body, and CheckSum after it. */
 final class Framing {
-    /** Of a longer body, only this much is buffered and parsed. */
+    /** A longer body passes through a {@link BodyFilter} instead of being buffered. */
     static final int MAX_BODY_LENGTH = 128 * 1024;
 
     static final int MAX_ENVELOPE_LENGTH = 32;
@@ -25,10 +25,12 @@ final class Framing {
     private final String beginString;
     private final byte[] prefix;
     private int bodyOffset;
+    private int incompleteBodyEndOffset;
 
     /** What remains of an oversized message, with its trailer. */
     private long unskippedLength;
 
+    private int skippedBodyLength;
     private int skippedChecksum;
 
     Framing(String beginString) {
@@ -71,10 +73,12 @@ final class Framing {
         }
         bodyOffset = offset + 1;
         if (bodyOffset + Math.min(bodyLength, MAX_BODY_LENGTH) + TRAILER_LENGTH > endOffset) {
+            incompleteBodyEndOffset = (int) Math.min(endOffset, bodyOffset + bodyLength);
             return INCOMPLETE;
         }
         if (bodyLength > MAX_BODY_LENGTH) {
             unskippedLength = bodyOffset - startOffset + bodyLength + TRAILER_LENGTH;
+            skippedBodyLength = (int) bodyLength;
             skippedChecksum = 0;
         } else {
             checkTrailer(bytes, startOffset, bodyOffset + (int) bodyLength, 0);
@@ -84,9 +88,11 @@ final class Framing {
 
     /** Consumes what the heap buffer {@code input} has of an oversized message. Returns whether that was its end. */
     @SuppressWarnings("ByteBufferBackingArray") // The buffer spans its whole array.
-    boolean trySkipMessage(ByteBuffer input) throws GarbledMessageException {
+    boolean trySkipMessage(ByteBuffer input, BodyFilter filter) throws GarbledMessageException {
         int startOffset = input.position();
+        int firstBodyOffset = startOffset + (int) Math.max(0, unskippedLength - TRAILER_LENGTH - skippedBodyLength);
         if (unskippedLength <= input.remaining()) {
+            filter.appendBytes(input.array(), firstBodyOffset, startOffset + (int) unskippedLength - TRAILER_LENGTH);
             input.position(startOffset + (int) unskippedLength);
             checkTrailer(input.array(), startOffset, input.position() - TRAILER_LENGTH, skippedChecksum);
             return true;
@@ -94,6 +100,7 @@ final class Framing {
         // The trailer and the separator before it are checked together.
         int length = (int) Math.min(input.remaining(), unskippedLength - TRAILER_LENGTH - 1);
         skippedChecksum = (skippedChecksum + computeChecksum(input.array(), startOffset, startOffset + length)) & 0xFF;
+        filter.appendBytes(input.array(), firstBodyOffset, startOffset + length);
         unskippedLength -= length;
         input.position(startOffset + length);
         return false;
@@ -102,6 +109,11 @@ final class Framing {
     /** Returns the offset of the body that {@link #findBodyLength} has just found, or else the input's end. */
     int getBodyOffset() {
         return bodyOffset;
+    }
+
+    /** Returns the end of the body's bytes that have arrived, after the result {@link #INCOMPLETE}. */
+    int getIncompleteBodyEndOffset() {
+        return incompleteBodyEndOffset;
     }
 
     int getEndOffset(int bodyLength) {

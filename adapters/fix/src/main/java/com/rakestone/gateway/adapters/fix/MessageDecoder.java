@@ -23,10 +23,11 @@ final class MessageDecoder {
     private final Framing framing;
     private final TestRequestIds testRequestIds;
     private final ReceivedFields fields = new ReceivedFields();
+    private final BodyFilter filter = new BodyFilter();
     private final InboundMessage message = new InboundMessage();
     private final ReportDecoder reportDecoder;
     private boolean isSkipping;
-    private int skippedByteCount;
+    private long skippedByteCount;
 
     MessageDecoder(SessionProfile profile, TestRequestIds testRequestIds) {
         this.profile = profile;
@@ -50,20 +51,56 @@ final class MessageDecoder {
             if (bodyLength == Framing.INCOMPLETE) {
                 return null;
             }
-            String problem = parseBody(input, bodyLength);
             isSkipping = bodyLength > Framing.MAX_BODY_LENGTH;
             if (isSkipping) {
+                filter.reset();
                 return skipMessage(input, referenceData);
+            }
+            String problem = parseBody(input, bodyLength);
+            if (problem != null) {
+                // The body may only have more tags than the fields can hold.
+                filter.reset();
+                filter.appendBytes(input.array(), framing.getBodyOffset(), framing.getBodyOffset() + bodyLength);
+                problem = filter.parseInto(fields);
             }
             decodeHeader();
             input.position(framing.getEndOffset(bodyLength));
             decodeBody(problem, referenceData);
         } catch (GarbledMessageException cause) {
-            if (!isSkipping) {
+            if (isSkipping) {
+                filter.parseInto(fields);
+            } else {
                 parseBody(input, Framing.MAX_BODY_LENGTH);
             }
             markGarbled(String.valueOf(cause.getMessage()));
         }
+        return message;
+    }
+
+    /**
+     * Takes the unconsumed {@code input} of a connection that has ended or is silent. Returns a garbled message if it
+     * awaits the rest of a body that already has a CheckSum, and otherwise null.
+     */
+    @SuppressWarnings("ByteBufferBackingArray") // The buffer spans its whole array.
+    @Nullable
+    InboundMessage decodeIncompleteMessage(ByteBuffer input) {
+        try {
+            if (!isSkipping) {
+                if (framing.findBodyLength(input.array(), input.position(), input.limit()) != Framing.INCOMPLETE) {
+                    return null;
+                }
+                filter.reset();
+                filter.appendBytes(input.array(), framing.getBodyOffset(), framing.getIncompleteBodyEndOffset());
+            }
+        } catch (GarbledMessageException cause) {
+            // The input is paused, and decodeMessage reports this message when the venue resends it.
+            return null;
+        }
+        if (!filter.hasChecksumField()) {
+            return null;
+        }
+        filter.parseInto(fields);
+        markGarbled("the BodyLength of a message extends beyond its CheckSum");
         return message;
     }
 
@@ -74,7 +111,7 @@ final class MessageDecoder {
 
     /** Returns whether so much of an oversized message has arrived that the venue is not silent. */
     boolean pollSkipProgress() {
-        boolean hasProgress = skippedByteCount >= Framing.MAX_BODY_LENGTH;
+        boolean hasProgress = skippedByteCount >= Framing.MAX_BODY_LENGTH && !filter.hasChecksumField();
         if (hasProgress) {
             skippedByteCount = 0;
         }
@@ -87,17 +124,17 @@ final class MessageDecoder {
         return fields.parseBody(input.array(), offset, offset + Math.min(bodyLength, input.limit() - offset));
     }
 
-    /** The fields hold the start of the oversized message meanwhile. */
     private @Nullable InboundMessage skipMessage(ByteBuffer input, ReferenceSnapshot referenceData)
             throws GarbledMessageException {
         int startOffset = input.position();
-        if (!framing.trySkipMessage(input)) {
+        if (!framing.trySkipMessage(input, filter)) {
             skippedByteCount += input.position() - startOffset;
             return null;
         }
+        String problem = filter.parseInto(fields);
         decodeHeader();
         isSkipping = false;
-        decodeBody("its body has more than " + Framing.MAX_BODY_LENGTH + " bytes", referenceData);
+        decodeBody(problem, referenceData);
         return message;
     }
 

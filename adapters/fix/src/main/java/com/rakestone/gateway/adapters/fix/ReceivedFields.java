@@ -14,8 +14,10 @@ final class ReceivedFields {
     /** The result of {@link #getCode} for a value that is absent, or longer than one character. */
     static final char NO_CODE = 0;
 
+    static final int MAX_TAG = 999_999_999;
+    static final String FORMAT_PROBLEM = "a field is not in the format TAG=VALUE";
+
     private static final int MAX_FIELD_COUNT = 256;
-    private static final int MAX_TAG = 999_999_999;
 
     /** Includes every tag of FIX 4.2 and 4.4. */
     private static final int INDEXED_TAG_COUNT = 1024;
@@ -56,7 +58,7 @@ final class ReceivedFields {
                 valueEnd++;
             }
             if (tag == 0 || valueEnd >= length || body[offset] != '=') {
-                return "a field is not in the format TAG=VALUE";
+                return FORMAT_PROBLEM;
             }
             int valueLength = Math.min(MAX_VALUE_LENGTH, valueEnd - valueOffset);
             if (!DATA_TAGS.get(tag) && !tryAddField(tag, valueOffset, valueLength)) {
@@ -156,7 +158,11 @@ final class ReceivedFields {
         return true;
     }
 
-    private static boolean isDataLengthTag(int tag) {
+    static boolean isDataTag(int tag) {
+        return DATA_TAGS.get(tag);
+    }
+
+    static boolean isDataLengthTag(int tag) {
         return tag == FIX42Tags.SignatureLength || (DATA_TAGS.get(tag + 1) && tag + 1 != FIX42Tags.Signature);
     }
 

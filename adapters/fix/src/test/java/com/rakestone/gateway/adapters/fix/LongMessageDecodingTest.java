@@ -1,5 +1,8 @@
 package com.rakestone.gateway.adapters.fix;
 
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import com.rakestone.protocol.sbe.InboundType;
 import static com.rakestone.gateway.adapters.fix.CodecFixture.REFERENCE_DATA;
 import static com.rakestone.gateway.adapters.fix.CodecFixture.createInbound;
 import static com.rakestone.gateway.adapters.fix.CodecFixture.toBuffer;
@@ -48,7 +51,7 @@ class LongMessageDecodingTest {
     @Test
     void unreadableTradeCaptureReportIsIgnoredOnlyIfItShowsANewTrade() {
         String stream = createInbound("AE", "150=H|" + LONG_GROUP)
-                + createInbound("AE", LONG_GROUP)
+                + createInbound("AE", LONG_GROUP + "x|")
                 + createInbound("AE", "150=F|" + LONG_GROUP)
                 + createInbound("AE", "150=H|58=A|").replace("58=A", "58=B");
 
@@ -65,13 +68,44 @@ class LongMessageDecodingTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the fields of a message above MAX_BODY_LENGTH are not decoded",
-            withExceptions = AssertionError.class)
     void oversizedBustIsDecoded() {
         String stream = createInbound("AE", "571=R1|150=H|17=42|32=1|31=1|11=#1|" + LONG_GROUP);
 
         assertThat(decodeStream(stream, 4099)).singleElement().asString().startsWith("BUSTED");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 7, 4099, 65_536})
+    void fieldsAfterALongGroupRawDataOrManyTagsAreDecoded(int readLength) {
+        String rawData = "a|32=7|10=000|".repeat(20_000);
+        String distinctTags = IntStream.range(5000, 5300).mapToObj(tag -> tag + "=1|").collect(Collectors.joining());
+        String stream = createInbound("8", "448=PARTY|447=D|".repeat(20_000) + FILL + "32=9|")
+                + createInbound("8", "354=" + rawData.length() + "|355=" + rawData + "|" + FILL)
+                + createInbound("8", "58=" + "x".repeat(200_000) + "|" + FILL)
+                + createInbound("8", distinctTags + FILL);
+
+        assertThat(decodeStream(stream, readLength)).hasSize(4).containsOnly("FILLED 5 0 30");
+    }
+
+    @Test
+    void truncatedMessageIsNotGarbled() {
+        String stream = createInbound("8", FILL);
+        for (int length = 0; length <= stream.length(); length++) {
+            assertThat(decoder.decodeIncompleteMessage(toBuffer(stream.substring(0, length)))).isNull();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {50_000, 2_000_000_000})
+    void bodyLengthBeyondTheChecksumIsGarbledAtTheEndOfTheInput(int bodyLength) {
+        String fill = createInbound("8", FILL);
+        ByteBuffer input = toBuffer(fill.replaceFirst("\\|9=\\d+", "|9=" + bodyLength) + fill.repeat(Math.min(3000, bodyLength / 1000)));
+        assertThat(decoder.decodeMessage(input, REFERENCE_DATA)).isNull();
+        assertThat(decoder.pollSkipProgress()).isFalse();
+
+        assertThat(decoder.decodeIncompleteMessage(input))
+                .extracting("type", "sequenceNumber")
+                .containsExactly(InboundType.GARBLED, 5L);
     }
 
     /** Returns the type, number, argument and quantity of each message up to a garbled one. */
