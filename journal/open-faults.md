@@ -9,8 +9,6 @@ and [missed targets](missed-targets.md) has the speed targets.
 |---|---|
 | A FIX venue's sequence reset discards a bust or correction that it made while disconnected. The position stays wrong, with an alarm. | `SequenceRecoveryTest.bustBetweenTheLogoutAndAScheduledResetIsBooked` |
 | After a reset, a FIX order ends without its discarded fills, with an alarm, if the venue does not answer its OrderStatusRequest with a CumQty. | `DetachedOutcomeTest.discardedFillOfAnOrderThatTheVenueCallsUnknownIsBooked` |
-| A FIX bust in a message of over 128 KiB is a venue break, and is not booked. | `LongMessageDecodingTest.oversizedBustIsDecoded` |
-| A FIX bust that needs a search of the history is dropped as a repetition if another day's busted order had the same IDs, account, symbol and side. | `ExecutionSearchTest.bustOfAnotherDaysOrderWithTheSameOrderIdIsIgnored` |
 | A FIX venue that resets its numbers within 2 minutes of a takeover, and still reads the deposed primary's socket, can execute an order that ended as unsent. | `SequenceRecoveryTest.scheduledResetDoesNotOpenTheNumberOfAnOrderThatEndedUnsent` |
 | A FIX venue that loses both an executed order's number and its report in a crash gets that order again, with PossDupFlag, if it is back within a second or the primary fails too. | `HiddenVenueCrashTest.orderIsNotResentAfterACrashThatLeavesNoEvidence` |
 | A FIX execution without Account, of an order from before the previous trading day, is a venue break and is not booked if its strategy traded several accounts on that session and day, or before version 4 or a restore. | `EarlierOrderReportTest.fillWithoutAccountOfAnOldOrderIsBookedIfItsStrategyTradedSeveral`, `ExecutionByOrderTest.fillWithoutAccountOfAnOrderThatTheHistoryLacksIsBooked` |

@@ -6,8 +6,11 @@
 
 **Cause:** An event with `PREVIOUS_DAY` does not state its order's day.
 
-**Fix:** Such an event counts only with the order's account, symbol and side, and with an OrderID that the order or the held message has.
+**Fix:** From version 4, the stored event has a 14-bit code of its order's day, in a detail field that executions did not use. It is in no digest and no client's frame.
 
-**Remaining:** Two orders that agree in all of these too. Telling them apart needs the day in the stored event.
+**An incomplete first attempt:** Comparing the account, symbol, side and OrderID still confused two orders that agree in all of them. That comparison remains for events without the code:
+those from before version 4, and those that another group has transferred.
 
-**Cost:** None measured. **Test:** `ExecutionSearchTest.bustOfAnotherDaysOrderWithTheSameIdsIsIgnored`.
+**Cost:** Up to 3 bytes for each such event.
+
+**Test:** `ExecutionSearchTest.bustOfAnotherDaysOrderWithTheSameOrderIdIsIgnored`, `bustOfAnotherDaysOrderWithTheSameIdsIsIgnored` and `EarlierOrderReportTest.eventOfAnEarlierDaysBustStatesItsOrdersDay`.

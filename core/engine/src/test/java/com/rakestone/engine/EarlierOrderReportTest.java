@@ -6,6 +6,7 @@ import com.rakestone.engine.api.Alarm;
 import com.rakestone.engine.api.Capacities;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.Topology;
+import com.rakestone.protocol.EventRecord;
 import com.rakestone.protocol.InboundMessage;
 import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.ExecutionLookupEntryEncoder;
@@ -35,6 +36,18 @@ class EarlierOrderReportTest {
             withExceptions = AssertionError.class)
     void fillWithoutAccountOfAnOldOrderIsBookedIfItsStrategyTradedSeveral() {
         assertThat(bookOldFill("OTHER")).isEqualTo(4);
+    }
+
+    @Test
+    void eventOfAnEarlierDaysBustStatesItsOrdersDay() {
+        venue.openOrder(1, 10);
+        venue.sendFill(1, 71, 10, 10, 0);
+        closeDay();
+        venue.fixture.applyCommand(new Command.OpenDay(NEXT_DAY));
+
+        assertThat(venue.link.receiveExecution(InboundType.BUSTED, 1, 72, 71, 10))
+                .extracting(event -> event.getOrderDayCode())
+                .containsExactly(EventRecord.computeOrderDayCode(EngineFixture.FIRST_DAY));
     }
 
     @Test

@@ -113,7 +113,9 @@ final class EventPageDecoder {
         event.limitAmount = isDenial ? limitOrKey : 0;
         event.setOrderKey(isDenial ? OrderKeys.NONE : limitOrKey);
         EventRecord.setThirdValue(event, isDenial ? 0 : typeSpecificDetail);
-        event.usedAmount = readDetail();
+        long usedAmountOrDayCode = readDetail();
+        event.usedAmount = isDenial ? usedAmountOrDayCode : 0;
+        event.setOrderDayCode(isDenial ? 0 : (int) usedAmountOrDayCode);
         event.requestedAmount = readDetail();
         event.venueId = (int) readDetail();
         event.venueDetails = sequence == venueDetailsSequence ? venueDetails : null;

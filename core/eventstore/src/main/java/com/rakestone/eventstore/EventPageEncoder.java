@@ -21,7 +21,7 @@ import java.util.Arrays;
  *
  * Varints are zigzag LEB128. The detail fields, from bit 0: reason, quantity, price, executionId, limitAmount,
  * usedAmount, requestedAmount, venueId. Instead of executionId, REPLACED and ACKED have their record's third value, and DENIED has isNotional.
- * Instead of limitAmount, an execution has its order key.
+ * Instead of limitAmount, an execution has its order key, and from rule version 4 instead of usedAmount its orderDayCode.
  * From rule version 3, two zero bytes and the {@link VenueDetails} precede an event that has them.
  * A page of version 1 has the same encoding, without ID_FLAG and with only the mode NEW_TIME.
  */
@@ -91,7 +91,7 @@ final class EventPageEncoder {
     }
 
     boolean hasCapacity(long[] words, int recordOffset, VenueDetails venueDetails) {
-        // An execution's order key is the only field that an ack lacks.
+        // An execution's order key is the only field that an ack lacks. Its orderDayCode fits in the ack's fingerprint.
         int maxEventLength = computeMaxAckLength(words, recordOffset) + Varints.MAX_LENGTH;
         return page.getFreeLength() >= VENUE_DETAILS_PREFIX_LENGTH + venueDetails.getEncodedLength() + maxEventLength;
     }
@@ -214,6 +214,7 @@ final class EventPageEncoder {
         offset = putDetail(offset, maskOffset, firstBit + 2, words[recordOffset + EventRecord.THIRD_VALUE]);
         if (EventRecord.isExecution(EventRecord.getTypeCode(header))) {
             offset = putDetail(offset, maskOffset, 4, words[recordOffset + EventRecord.FINGERPRINT]);
+            offset = putDetail(offset, maskOffset, 5, EventRecord.getOrderDayCode(header));
         }
         return putDetail(offset, maskOffset, 7, EventRecord.getVenueId(header));
     }

@@ -65,6 +65,17 @@ public final class Event {
     /** Stands for {@link #executedOrder} inside a gateway. */
     private long orderKey;
 
+    private int orderDayCode;
+
+    /** Inside a gateway, with the reason PREVIOUS_DAY: {@link EventRecord#computeOrderDayCode} of the order's day, or 0. */
+    public int getOrderDayCode() {
+        return orderDayCode;
+    }
+
+    public void setOrderDayCode(int orderDayCode) {
+        this.orderDayCode = orderDayCode;
+    }
+
     /** See {@link OrderKeys}. */
     public long getOrderKey() {
         return orderKey;
@@ -96,6 +107,7 @@ public final class Event {
         }
         this.clientOrderId = clientOrderId;
         orderKey = OrderKeys.NONE;
+        orderDayCode = 0;
         sequence = 0;
         journalIndex = 0;
         journalTimeNs = 0;
@@ -144,6 +156,7 @@ public final class Event {
         executedOrder = source.executedOrder;
         venueDetails = source.venueDetails == null ? null : source.venueDetails.copy();
         orderKey = source.orderKey;
+        orderDayCode = source.orderDayCode;
         order = source.order;
         wallClockNs = source.wallClockNs;
         return this;

@@ -8,7 +8,7 @@ import com.rakestone.protocol.sbe.Reason;
  * threads. It is neither stored nor sent, so a new field only needs another word.
  *
  * <pre>
- * header bits  0-7 type, 8-15 reason, 16-31 flags, 32-47 venueId, 48-63 strategyId
+ * header bits  0-7 type, 8-15 reason, 16-17 flags, 18-31 orderDayCode, 32-47 venueId, 48-63 strategyId
  * values       DENIED: limitAmount, usedAmount, requestedAmount
  *              REPLACED: quantity, price, orderId
  *              ACKED of a new order: quantity, price, its {@link OrderKeys key}
@@ -44,6 +44,8 @@ public final class EventRecord {
     public static final int BUSTED = EventType.BUSTED.value();
 
     private static final int REASON_SHIFT = 8;
+    private static final int ORDER_DAY_SHIFT = 18;
+    private static final int MAX_ORDER_DAY_CODE = (1 << 14) - 1;
     private static final int VENUE_SHIFT = 32;
     private static final int STRATEGY_SHIFT = 48;
 
@@ -56,7 +58,17 @@ public final class EventRecord {
     public static long createHeader(int strategyId, Event event) {
         return createHeader(strategyId, event.type.value(), event.reason.value())
                 | ((long) event.venueId << VENUE_SHIFT)
+                | ((long) event.getOrderDayCode() << ORDER_DAY_SHIFT)
                 | (event.isNotional ? NOTIONAL_FLAG : 0);
+    }
+
+    /** Returns a non-zero code that differs between any two trading days within ten years. It is stored. */
+    public static int computeOrderDayCode(int tradingDay) {
+        return Math.floorMod(tradingDay, MAX_ORDER_DAY_CODE) + 1;
+    }
+
+    public static int getOrderDayCode(long header) {
+        return (int) (header >>> ORDER_DAY_SHIFT) & MAX_ORDER_DAY_CODE;
     }
 
     public static long createAckHeader(int strategyId, int venueId) {
@@ -138,6 +150,7 @@ public final class EventRecord {
         event.journalIndex = words[offset + JOURNAL_INDEX];
         event.journalTimeNs = words[offset + JOURNAL_TIME_NS];
         event.venueId = getVenueId(header);
+        event.setOrderDayCode(getOrderDayCode(header));
         event.setOrderKey(isExecution(getTypeCode(header)) ? words[offset + FINGERPRINT] : OrderKeys.NONE);
         event.isNotional = (header & NOTIONAL_FLAG) != 0;
         if (event.type == EventType.DENIED) {

@@ -16,6 +16,7 @@ import com.rakestone.engine.state.State;
 import com.rakestone.engine.state.SymbolTable;
 import com.rakestone.engine.table.SlotTable;
 import com.rakestone.protocol.Event;
+import com.rakestone.protocol.EventRecord;
 import com.rakestone.protocol.OrderKeys;
 import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.VenueReport;
@@ -235,6 +236,11 @@ public final class ExecutionHandler {
                     .prepareEvent(report.getType(), isNegated ? -report.clientOrderId : report.clientOrderId, reason);
             if (isNegated || state.group.isActive(Rule.NAMED_EXECUTIONS)) {
                 event.setOrderKey(OrderKeys.packKey(report.accountId, report.symbolId, report.getSide()));
+            }
+            if (reason == Reason.PREVIOUS_DAY
+                    && report.message != null
+                    && state.group.isActive(Rule.EXECUTIONS_BY_ORDER)) {
+                event.setOrderDayCode(EventRecord.computeOrderDayCode(report.tradingDay));
             }
             event.executionId = report.executionId;
             event.quantity = report.quantity;

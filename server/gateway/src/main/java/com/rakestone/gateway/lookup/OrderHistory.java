@@ -1,6 +1,7 @@
 package com.rakestone.gateway.lookup;
 
 import com.rakestone.protocol.Event;
+import com.rakestone.protocol.EventRecord;
 import com.rakestone.protocol.InboundMessage;
 import com.rakestone.protocol.OrderKeys;
 import com.rakestone.protocol.sbe.EventType;
@@ -72,13 +73,12 @@ public final class OrderHistory {
         }
     }
 
-    /** Such an event does not state its order's day, and an order of another day can have the same IDs. */
+    /** An order of another day can have the same IDs. An event from before version 4 does not state its order's day. */
     void applyEventOfLaterDay(Event event) {
-        if (event.reason == Reason.PREVIOUS_DAY
-                && event.getOrderKey() == orderKey
-                && (event.venueDetails == null
-                        || venueOrderIds.contains(
-                                event.venueDetails.getOrderId().toString()))) {
+        boolean isOfOrdersDay = event.getOrderDayCode() == 0
+                ? event.venueDetails == null || venueOrderIds.contains(event.venueDetails.getOrderId())
+                : event.getOrderDayCode() == EventRecord.computeOrderDayCode(message.tradingDay);
+        if (event.reason == Reason.PREVIOUS_DAY && event.getOrderKey() == orderKey && isOfOrdersDay) {
             applyExecution(event);
         }
     }

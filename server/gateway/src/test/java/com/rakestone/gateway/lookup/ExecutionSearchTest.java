@@ -26,7 +26,8 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Order 1 of strategy 2 fills 40, is replaced as 2, and has its fill corrected to 30. Many pages follow each event. */
 class ExecutionSearchTest {
@@ -155,17 +156,21 @@ class ExecutionSearchTest {
         assertThat(createSearch().isStoreCurrent()).isFalse();
     }
 
-    /** The bust is of the day before the order's. Its stored event equals that of {@link #bustOnTheNextDayIsFound}. */
-    @Test
-    @ExpectedToFail(
-            value = "a stored event with PREVIOUS_DAY does not state its order's day",
-            withExceptions = AssertionError.class)
-    void bustOfAnotherDaysOrderWithTheSameOrderIdIsIgnored() {
+    @ParameterizedTest
+    @CsvSource({"1, 0", "0, 1"})
+    void bustOfAnotherDaysOrderWithTheSameOrderIdIsIgnored(int earlierDayCount, short expectedFlag) {
         startNextDay();
-        appendExecution(EventType.BUSTED, -2, Reason.PREVIOUS_DAY, CORRECTION_ID, 30);
+        Event bust = new Event().reset(EventType.BUSTED, -2, Reason.PREVIOUS_DAY);
+        bust.executionId = CORRECTION_ID;
+        bust.quantity = 30;
+        bust.price = 20;
+        bust.setOrderKey(ORDER_KEY);
+        bust.setOrderDayCode(EventRecord.computeOrderDayCode(DAY - earlierDayCount));
+        bust.venueDetails = new VenueDetails().setValues("V1", "E9", 0, "");
+        appendEvent(STRATEGY_ID, bust);
         message.referencedExecutionId = FILL_ID;
 
-        assertThat(runSearch().isLatestBusted()).as("isLatestBusted").isZero();
+        assertThat(runSearch().isLatestBusted()).as("isLatestBusted").isEqualTo(expectedFlag);
     }
 
     private static void assertOrder(ExecutionLookupEntryDecoder result) {

@@ -8,7 +8,47 @@ import org.jspecify.annotations.Nullable;
 
 /** Reduces a body of any length, while it arrives, to the first field of each tag that the decoders read. */
 final class BodyFilter {
-    private static final BitSet DECODED_TAGS = IntStream.of(FIX42Tags.Account, FIX42Tags.AvgPx, FIX42Tags.BeginSeqNo, FIX42Tags.BusinessRejectRefID, FIX42Tags.CheckSum, FIX42Tags.ClOrdID, FIX42Tags.CumQty, FIX42Tags.CxlRejReason, FIX42Tags.CxlRejResponseTo, FIX42Tags.ExecID, FIX42Tags.ExecRefID, FIX42Tags.ExecRestatementReason, FIX42Tags.ExecTransType, FIX42Tags.ExecType, FIX42Tags.GapFillFlag, FIX42Tags.LastPx, FIX42Tags.LastShares, FIX42Tags.LeavesQty, FIX42Tags.MsgSeqNum, FIX42Tags.MsgType, FIX42Tags.NewSeqNo, FIX42Tags.OrdRejReason, FIX42Tags.OrdStatus, FIX42Tags.OrderID, FIX42Tags.OrderQty, FIX42Tags.OrigClOrdID, FIX42Tags.PossDupFlag, FIX42Tags.PossResend, FIX42Tags.Price, FIX42Tags.RefMsgType, FIX42Tags.RefSeqNum, FIX42Tags.ResetSeqNumFlag, FIX42Tags.SenderCompID, FIX42Tags.Side, FIX42Tags.Symbol, FIX42Tags.TargetCompID, FIX42Tags.TestReqID, FIX42Tags.Text, FIX42Tags.TimeInForce, FIX42Tags.TransactTime)
+    private static final BitSet DECODED_TAGS = IntStream.of(
+                    FIX42Tags.Account,
+                    FIX42Tags.AvgPx,
+                    FIX42Tags.BeginSeqNo,
+                    FIX42Tags.BusinessRejectRefID,
+                    FIX42Tags.CheckSum,
+                    FIX42Tags.ClOrdID,
+                    FIX42Tags.CumQty,
+                    FIX42Tags.CxlRejReason,
+                    FIX42Tags.CxlRejResponseTo,
+                    FIX42Tags.ExecID,
+                    FIX42Tags.ExecRefID,
+                    FIX42Tags.ExecRestatementReason,
+                    FIX42Tags.ExecTransType,
+                    FIX42Tags.ExecType,
+                    FIX42Tags.GapFillFlag,
+                    FIX42Tags.LastPx,
+                    FIX42Tags.LastShares,
+                    FIX42Tags.LeavesQty,
+                    FIX42Tags.MsgSeqNum,
+                    FIX42Tags.MsgType,
+                    FIX42Tags.NewSeqNo,
+                    FIX42Tags.OrdRejReason,
+                    FIX42Tags.OrdStatus,
+                    FIX42Tags.OrderID,
+                    FIX42Tags.OrderQty,
+                    FIX42Tags.OrigClOrdID,
+                    FIX42Tags.PossDupFlag,
+                    FIX42Tags.PossResend,
+                    FIX42Tags.Price,
+                    FIX42Tags.RefMsgType,
+                    FIX42Tags.RefSeqNum,
+                    FIX42Tags.ResetSeqNumFlag,
+                    FIX42Tags.SenderCompID,
+                    FIX42Tags.Side,
+                    FIX42Tags.Symbol,
+                    FIX42Tags.TargetCompID,
+                    FIX42Tags.TestReqID,
+                    FIX42Tags.Text,
+                    FIX42Tags.TimeInForce,
+                    FIX42Tags.TransactTime)
             .collect(BitSet::new, BitSet::set, BitSet::or);
 
     /** At most {@link ReceivedFields#MAX_VALUE_LENGTH} bytes for each of {@link #DECODED_TAGS}. */

@@ -1,21 +1,20 @@
 package com.rakestone.gateway.adapters.fix;
 
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import com.rakestone.protocol.sbe.InboundType;
 import static com.rakestone.gateway.adapters.fix.CodecFixture.REFERENCE_DATA;
 import static com.rakestone.gateway.adapters.fix.CodecFixture.createInbound;
 import static com.rakestone.gateway.adapters.fix.CodecFixture.toBuffer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.protocol.InboundMessage;
+import com.rakestone.protocol.sbe.InboundType;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Messages above the decoder's bounds, and what a garbled one tells the state machine. */
 class LongMessageDecodingTest {
@@ -78,7 +77,8 @@ class LongMessageDecodingTest {
     @ValueSource(ints = {1, 7, 4099, 65_536})
     void fieldsAfterALongGroupRawDataOrManyTagsAreDecoded(int readLength) {
         String rawData = "a|32=7|10=000|".repeat(20_000);
-        String distinctTags = IntStream.range(5000, 5300).mapToObj(tag -> tag + "=1|").collect(Collectors.joining());
+        String distinctTags =
+                IntStream.range(5000, 5300).mapToObj(tag -> tag + "=1|").collect(Collectors.joining());
         String stream = createInbound("8", "448=PARTY|447=D|".repeat(20_000) + FILL + "32=9|")
                 + createInbound("8", "354=" + rawData.length() + "|355=" + rawData + "|" + FILL)
                 + createInbound("8", "58=" + "x".repeat(200_000) + "|" + FILL)
@@ -91,7 +91,8 @@ class LongMessageDecodingTest {
     void truncatedMessageIsNotGarbled() {
         String stream = createInbound("8", FILL);
         for (int length = 0; length <= stream.length(); length++) {
-            assertThat(decoder.decodeIncompleteMessage(toBuffer(stream.substring(0, length)))).isNull();
+            assertThat(decoder.decodeIncompleteMessage(toBuffer(stream.substring(0, length))))
+                    .isNull();
         }
     }
 
@@ -99,7 +100,8 @@ class LongMessageDecodingTest {
     @ValueSource(ints = {50_000, 2_000_000_000})
     void bodyLengthBeyondTheChecksumIsGarbledAtTheEndOfTheInput(int bodyLength) {
         String fill = createInbound("8", FILL);
-        ByteBuffer input = toBuffer(fill.replaceFirst("\\|9=\\d+", "|9=" + bodyLength) + fill.repeat(Math.min(3000, bodyLength / 1000)));
+        ByteBuffer input = toBuffer(
+                fill.replaceFirst("\\|9=\\d+", "|9=" + bodyLength) + fill.repeat(Math.min(3000, bodyLength / 1000)));
         assertThat(decoder.decodeMessage(input, REFERENCE_DATA)).isNull();
         assertThat(decoder.pollSkipProgress()).isFalse();
 
