@@ -1,5 +1,10 @@
 package com.rakestone.engine;
 
+import com.rakestone.engine.api.Topology;
+import java.util.HashSet;
+import java.util.HashMap;
+import java.util.Set;
+import java.util.Map;
 import com.rakestone.engine.admin.AccountPage;
 import com.rakestone.engine.admin.ExposureScan;
 import com.rakestone.engine.admin.ListQueries;
@@ -257,13 +262,26 @@ public final class Engine {
                         + state.group.get(GroupTable.OPEN_ORDER_COUNT);
     }
 
-    public static long estimateShedRangeBytes(int strategyCount) {
-        return HeapEstimate.computeShedRangeBytes(strategyCount);
+    /** Returns the most heap of the shed ranges and permissions once {@code topology} replaces that of {@code current}. */
+    public static long estimateStrategyBytes(Topology topology, ReferenceSnapshot current) {
+        Map<Integer, Set<String>> accountsByStrategy = new HashMap<>();
+        topology.strategies()
+                .forEach(strategy -> accountsByStrategy.put(strategy.strategyId(), new HashSet<>(strategy.accounts())));
+        long formerCount = current.permissions().stream()
+                .filter(permission -> !permission.account().isEmpty()
+                        && !accountsByStrategy
+                                .getOrDefault(permission.strategyId(), Set.of())
+                                .contains(permission.account()))
+                .count();
+        return HeapEstimate.computeShedRangeBytes(topology.strategies().size())
+                + HeapEstimate.computePermissionBytes(
+                        accountsByStrategy.values().stream().mapToLong(Set::size).sum(), formerCount);
     }
 
-    /** Returns the most heap of the shed ranges and the detached orders, with one more detach if {@code includesOpenOrders}. */
+    /** Returns the most heap of the shed ranges, permissions and detached orders, with one more detach if {@code includesOpenOrders}. */
     public long estimateExtraBytes(boolean includesOpenOrders) {
-        return estimateShedRangeBytes((int) state.strategies.streamIds().count())
+        return HeapEstimate.computeShedRangeBytes((int) state.strategies.streamIds().count())
+                + HeapEstimate.computePermissionBytes(state.permissions.size(), state.formerPermissions.size())
                 + DetachedHeapEstimate.computeBytes(
                         state, includesOpenOrders ? state.group.get(GroupTable.OPEN_ORDER_COUNT) : 0);
     }

@@ -306,6 +306,8 @@ public enum Rule {
     RELEASED_ACCOUNT_COPIES(Versions.V4),
     /** A group records how often each of its accounts has moved, which shows a backup to predate a move. */
     ACCOUNT_MOVE_COUNTS(Versions.V4),
+    /** Beyond a bound for the whole group, each strategy adds only one more range of shed IDs in a day. */
+    SHARED_SHED_RANGE_BOUND(Versions.V4),
 
     // Version 4: storage, memory and keys.
     /** The positions of accounts that span groups have a lower capacity, because each can need rows for every group. */

@@ -7,6 +7,12 @@ public final class HeapEstimate {
     /** A name as a string, in its table's index, and in the copy that other threads read. */
     private static final int BYTES_PER_NAME = 256;
 
+    /** A word in the list that other threads read, and a reference in the list of its strategy's accounts. */
+    private static final int LISTED_BYTES_PER_PERMISSION = 12;
+
+    /** An object and its reference, in addition. */
+    private static final int LISTED_BYTES_PER_FORMER_PERMISSION = 28;
+
     /** Supplies the row sizes. It is never modified. */
     static final State SAMPLE = new State(Capacities.MINIMAL);
 
@@ -41,11 +47,17 @@ public final class HeapEstimate {
 
     /** Counts the configured strategies instead of the capacity, because each can add its ranges in a day. */
     public static long computeShedRangeBytes(int strategyCount) {
-        return (long) strategyCount
-                * ShedRangeTable.MAX_RANGES_PER_STRATEGY
-                * SAMPLE.shedRanges.getBytesPerRow()
-                * 3
-                / 2;
+        long rangeCount = Math.min(
+                (long) strategyCount * ShedRangeTable.MAX_RANGES_PER_STRATEGY,
+                ShedRangeTable.MAX_SHARED_RANGE_COUNT + strategyCount);
+        return rangeCount * SAMPLE.shedRanges.getBytesPerRow() * 3 / 2;
+    }
+
+    /** Counts the permissions that exist, because no capacity bounds them. Their tables grow by half. */
+    public static long computePermissionBytes(long permissionCount, long formerPermissionCount) {
+        return (permissionCount + formerPermissionCount)
+                        * (SAMPLE.permissions.getBytesPerRow() * 3 / 2 + LISTED_BYTES_PER_PERMISSION)
+                + formerPermissionCount * LISTED_BYTES_PER_FORMER_PERMISSION;
     }
 
     /** Each position counts with a deficit: a holder, and an unconfirmed freeze and recall, for each group. */

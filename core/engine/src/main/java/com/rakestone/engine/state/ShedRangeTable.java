@@ -12,7 +12,13 @@ public final class ShedRangeTable extends KeyedTable {
     /** Bounds a search. Later logons get no send window, and the range of a client that sheds without one is merged. */
     public static final int MAX_RANGES_PER_STRATEGY = 1024;
 
+    /** Bounds the heap. From this size, no logon gets a send window, so each strategy adds at most one more range. */
+    public static final int MAX_SHARED_RANGE_COUNT = 32_768;
+
     private static final RowLayout LAYOUT = createKeyedLayout();
+    /** The range was added beyond {@link #MAX_SHARED_RANGE_COUNT}, so the strategy's later ones are merged into it. */
+    private static final Column IS_FINAL = LAYOUT.addFlag("is_final");
+
     private static final Column FIRST_ID = LAYOUT.addLong("first_id");
     private static final Column LAST_ID = LAYOUT.addLong("last_id");
 
@@ -23,11 +29,13 @@ public final class ShedRangeTable extends KeyedTable {
         this.strategies = strategies;
     }
 
-    public void addRange(int strategyId, long firstId, long lastId) {
+    public void addRange(int strategyId, long firstId, long lastId, boolean hasSharedBound) {
         int rangeCount = strategies.getInt(strategyId, StrategyTable.SHED_RANGE_COUNT);
         int row = findRow(strategyId, rangeCount - 1);
-        if (row == NO_ROW || (get(row, FIRST_ID) != firstId && rangeCount < MAX_RANGES_PER_STRATEGY)) {
+        if (row == NO_ROW
+                || (get(row, FIRST_ID) != firstId && rangeCount < MAX_RANGES_PER_STRATEGY && !isSet(row, IS_FINAL))) {
             row = findOrInsertRow(strategyId, rangeCount);
+            setFlag(row, IS_FINAL, hasSharedBound && size() > MAX_SHARED_RANGE_COUNT);
             strategies.add(strategyId, StrategyTable.SHED_RANGE_COUNT, 1);
             set(row, FIRST_ID, firstId);
             set(row, LAST_ID, lastId);
@@ -42,7 +50,7 @@ public final class ShedRangeTable extends KeyedTable {
     }
 
     public boolean isFull(int strategyId) {
-        return strategies.get(strategyId, StrategyTable.SHED_RANGE_COUNT) == MAX_RANGES_PER_STRATEGY;
+        return strategies.get(strategyId, StrategyTable.SHED_RANGE_COUNT) == MAX_RANGES_PER_STRATEGY || size() >= MAX_SHARED_RANGE_COUNT;
     }
 
     public boolean containsId(int strategyId, long clientOrderId) {

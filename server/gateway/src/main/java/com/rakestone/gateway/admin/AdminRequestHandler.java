@@ -183,18 +183,19 @@ final class AdminRequestHandler {
         if (!(command instanceof Command.ApplyTopology apply)) {
             return Optional.empty();
         }
-        return findHeapShortage(options.heap(), apply.topology())
-                .or(() -> findHeapShortage(options.heap().limitHeap(control.getMinPeerHeapBytes()), apply.topology())
+        long strategyBytes = Engine.estimateStrategyBytes(apply.topology(), control.getReferenceData());
+        return findHeapShortage(options.heap(), apply.topology(), strategyBytes)
+                .or(() -> findHeapShortage(options.heap().limitHeap(control.getMinPeerHeapBytes()), apply.topology(), strategyBytes)
                         .map(shortage -> "on a standby of group " + options.groupId() + ", " + shortage));
     }
 
-    private static Optional<String> findHeapShortage(HeapBudget heap, Topology topology) {
+    private static Optional<String> findHeapShortage(HeapBudget heap, Topology topology, long strategyBytes) {
         return heap.findShortage(
                 topology.capacities(),
                 topology.sessions().size(),
                 countFixSessions(topology),
                 HeapBudget.countSharingGroups(topology),
-                Engine.estimateShedRangeBytes(topology.strategies().size()));
+                strategyBytes);
     }
 
     private static int countFixSessions(Topology topology) {

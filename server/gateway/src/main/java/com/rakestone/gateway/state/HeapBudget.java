@@ -64,7 +64,7 @@ public record HeapBudget(Capacities preallocation, long maxHeapBytes) {
                         .map(shortage -> "with the open orders detached, " + shortage);
     }
 
-    /** As above, beside {@code extraBytes} for detached orders or shed ranges, which no capacity bounds. */
+    /** As above, beside {@code extraBytes} for detached orders, shed ranges and permissions, which no capacity bounds. */
     public Optional<String> findShortage(
             Capacities capacities, int sessionCount, int fixSessionCount, int sharingGroupCount, long extraBytes) {
         long stateBytes = RESERVED_BYTES

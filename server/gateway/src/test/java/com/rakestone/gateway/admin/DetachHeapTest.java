@@ -1,5 +1,6 @@
 package com.rakestone.gateway.admin;
 
+import com.rakestone.engine.state.ShedRangeTable;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.engine.api.Capacities;
@@ -24,8 +25,9 @@ class DetachHeapTest {
                 .isEmpty();
         assertThat(budget.findShortage(Capacities.DEFAULTS, 4, 0, 0, HeapEstimate.computeShedRangeBytes(2000)))
                 .isEmpty();
-        assertThat(budget.findShortage(Capacities.DEFAULTS, 4, 0, 0, HeapEstimate.computeShedRangeBytes(4096)))
-                .isPresent();
+        assertThat(HeapEstimate.computeShedRangeBytes(4096))
+                .isGreaterThan((ShedRangeTable.MAX_SHARED_RANGE_COUNT + 4096)
+                        * new State(Capacities.MINIMAL).shedRanges.getBytesPerRow());
     }
 
     @Test
@@ -47,9 +49,6 @@ class DetachHeapTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the shed ranges of 4,096 strategies exceed the default heap",
-            withExceptions = AssertionError.class)
     void defaultHeapHoldsTheDefaultStrategyCapacity() {
         HeapBudget budget = new HeapBudget(Capacities.DEFAULTS, 1664L << 20);
 
