@@ -2,11 +2,12 @@
 
 **Found by.** Independent testing of the [commit record](audit-includes-uncommitted-entries.md), whose regression it was. `audit export --dir` omitted closed days, with a warning and exit code 0.
 
-**Cause.** Release 0.3.0 does not update `commit.position`, and the audit trusted a record of any age.
+**Cause.** Release 0.3.0 does not update `commit.position`, and the audit took the record for the journal's committed end.
 
-**Fix.** A record that precedes the journal's end is ignored if the last update of `replica.meta` is in the older format, or if the entries after it span over 5 s of journal time.
-The second condition covers a backup that is rolled back without an election. The audit then reads the whole journal, and prints `KNOWN_COMMITTED false`.
+**Fix.** The record is only a lower bound, as are the snapshots and archives. If entries follow the highest bound and may belong to the result, the exit code is 3.
 
-**Cost.** A tail that really stayed uncommitted for over 5 s is included too, with `KNOWN_COMMITTED false`. In the first 5 s of entries after a rollback without an election, the record still applies, with its warning.
+**Failed attempt.** Ignoring a record after an older release's metadata update, or 5 s of later entries. That included uncommitted acks, and still ended early in the first 5 s.
 
-**Test.** `ArchiveSelectionTest.commitPositionIsIgnoredAfterAnOlderReleaseUpdatesTheMetadata` and `commitPositionIsIgnoredIfTheLaterEntriesSpanOverFiveSeconds`.
+**Cost.** The current day of one crashed replica, or of one of an earlier release, gives exit code 3. The command waits 1.5 s for a record to advance.
+
+**Test.** `DataOptionsTest.exportWithEntriesAfterTheCommitPositionFails` and `ArchiveSelectionTest.archivesExtendAnOutdatedCommitPosition`.

@@ -4,8 +4,8 @@
 
 **Cause.** The commands took the groups from the current configuration.
 
-**Fix.** They compare it with the groups that each journal has registered at the start of the day, and refuse `--day` if one is missing. Without `--day` they warn.
+**Fix.** They compare it with the groups that each journal has registered at the start of the day and after each command while it is open, and refuse `--day` if one is missing. Without `--day` they warn.
 
-**Cost.** Such a day needs the earlier configuration file, `--group` or `--dir`. A group that was added and removed within one trading day is not detected.
+**Cost.** Such a day needs the earlier configuration file, `--group` or `--dir`.
 
-**Test.** `DataOptionsTest.exportOfADayWithARemovedGroupIsRefused`.
+**Test.** `DataOptionsTest.exportOfADayWithARemovedGroupIsRefused` and `exportOfADayWithinWhichAGroupWasAddedAndRemovedIsRefused`.

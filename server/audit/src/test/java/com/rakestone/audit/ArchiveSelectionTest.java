@@ -122,53 +122,35 @@ class ArchiveSelectionTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "files of a release before 0.4.0 have no commit position",
-            withExceptions = AssertionError.class)
     void singleReplicaOfAnEarlierReleaseOmitsAckThatWasNeverCommitted() {
         journal.addNewOrder(1, 1);
 
-        assertThat(exportReplica(journal.writeReplica(1))).doesNotContain(",EVENT,ACKED,");
+        assertThat(exportReplica(journal.writeReplicaWithoutCommitPosition(1))).doesNotContain(",EVENT,ACKED,");
     }
 
     @Test
-    void commitPositionIsIgnoredAfterAnOlderReleaseUpdatesTheMetadata() {
+    void archivesExtendAnOutdatedCommitPosition() {
         journal.addNewOrder(1, 1);
-        ReplicaJournal replica = journal.writeReplica(1);
-        recordCommit(replica, journal.getLastIndex() - 1);
+        int archivedIndex = journal.getLastIndex();
+        journal.addNewOrder(2, 1);
+        Disk disk = journal.writeReplica(1).disk();
+        recordCommit(new ReplicaJournal(disk, disk), 1);
+        archiveRange(journal, 1, archivedIndex);
 
-        eraseVoterAddresses(replica.disk());
+        GroupJournal group = new GroupJournal(1, List.of(new ReplicaJournal(disk, archives)));
 
-        assertThat(exportReplica(replica)).contains(",EVENT,ACKED,");
-        assertThat(new GroupJournal(1, List.of(replica)).isCommitted()).isFalse();
+        assertThat(group.getLastIndex()).isEqualTo(archivedIndex);
+        assertThat(group.isCommitted()).isFalse();
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {5, 6})
-    void commitPositionIsIgnoredIfTheLaterEntriesSpanOverFiveSeconds(int durationSeconds) {
-        int commitIndex = journal.getLastIndex();
-        journal.journalTimePerEntryNs = TimeUnit.SECONDS.toNanos(1);
-        LongStream.rangeClosed(0, durationSeconds).forEach(index -> journal.addCancel(1000 + index, 1));
-        ReplicaJournal replica = journal.writeReplica(1);
-        recordCommit(replica, commitIndex);
+    @Test
+    void twoReplicasOfAnEarlierReleaseEndAtTheirLastSharedEntry() {
+        ReplicaJournal shorter = journal.writeReplicaWithoutCommitPosition(1);
+        journal.addNewOrder(1, 1);
 
-        GroupJournal group = new GroupJournal(1, List.of(replica));
+        GroupJournal group = new GroupJournal(1, List.of(shorter, journal.writeReplicaWithoutCommitPosition(1)));
 
-        assertThat(group.getLastIndex()).isEqualTo(durationSeconds > 5 ? journal.getLastIndex() : commitIndex);
-        assertThat(group.isCommitted()).isEqualTo(durationSeconds <= 5);
-    }
-
-    /** Gives both metadata slots the format of release 0.3.0. */
-    private static void eraseVoterAddresses(Disk disk) {
-        int addressesOffset = MetadataSlotEncoder.BLOCK_LENGTH + MetadataMembersEncoder.BLOCK_LENGTH;
-        ByteBuffer sector = disk.allocateBuffer(addressesOffset + MetadataVoterAddressesEncoder.BLOCK_LENGTH);
-        try (DiskFile file = disk.open("replica.meta", OpenMode.WRITE_DIRECT)) {
-            for (long slotIndex = 0; slotIndex < 2; slotIndex++) {
-                file.read(slotIndex * sector.capacity(), sector.clear());
-                sector.clear().put(addressesOffset, new byte[sector.capacity() - addressesOffset]);
-                file.write(slotIndex * sector.capacity(), sector);
-            }
-        }
+        assertThat(group.getLastIndex()).isEqualTo(journal.getLastIndex() - 1);
     }
 
     private static void recordCommit(ReplicaJournal replica, long index) {

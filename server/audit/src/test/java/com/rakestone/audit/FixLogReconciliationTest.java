@@ -1,5 +1,6 @@
 package com.rakestone.audit;
 
+import java.util.Set;
 import static com.rakestone.audit.JournalScript.FIRST_DAY;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -42,6 +43,7 @@ class FixLogReconciliationTest {
     private final Disk checkpoints = new MemoryDisk();
     private int selectedDay = FIRST_DAY;
     private boolean hasConstantAccount;
+    private Set<String> otherGroupCompIds = Set.of();
 
     @TempDir
     Path directory;
@@ -216,10 +218,70 @@ class FixLogReconciliationTest {
     }
 
     @Test
-    @ExpectedToFail(value = "reconcile compares no FIX order's terms", withExceptions = AssertionError.class)
     void otherOrderTermsAreABreak() {
         assertThat(reconcileLog(formatReport(ORDER_ID, "17=1|150=0|37=O-1|38=999|44=77"), FILL))
                 .isNotEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"38=11", "44=20.01", "59=3", "1=OTHER"})
+    void eachDifferentTermIsABreak(String field) {
+        String terms = "38=10|44=20|59=0|1=" + JournalScript.ACCOUNT + "|17=1|150=0|37=O-1";
+
+        assertThat(reconcileLog(formatReport(ORDER_ID, terms), FILL)).isEmpty();
+        assertThat(reconcileLog(formatReport(ORDER_ID, field + "|" + terms), FILL))
+                .containsExactly(Kind.REQUEST_MISMATCH);
+    }
+
+    @Test
+    void replaceWithOtherTermsOrThatTheJournalLacksIsABreak() {
+        String replace = formatReport(REPLACE_ID, "17=3|150=5|38=30|44=20|41=" + ORDER_ID);
+
+        assertThat(reconcileLog(ACCEPTANCE, FILL, replace, replace)).isEmpty();
+        assertThat(reconcileLog(ACCEPTANCE, FILL, replace.replace("38=30", "38=31")))
+                .containsExactly(Kind.REQUEST_MISMATCH);
+        assertThat(reconcileLog(ACCEPTANCE, FILL, replace.replace(REPLACE_ID, FixOrderId.format(FIRST_DAY, 1, 8))))
+                .containsExactly(Kind.REPORT_MISSING_IN_JOURNAL);
+    }
+
+    @Test
+    void orderThatHasEndedOnlyInTheJournalIsABreak() {
+        String acceptance = formatReport(ORDER_ID, "17=1|150=0|39=0|37=O-1");
+        String cancel = formatReport(GATEWAY_CANCEL_ID, "17=4|150=4|39=4|37=O-1");
+
+        assertThat(reconcileLog(acceptance, FILL)).containsExactly(Kind.REPORT_MISSING_AT_VENUE);
+        assertThat(reconcileLog(acceptance, FILL, cancel, acceptance)).isEmpty();
+    }
+
+    @Test
+    void orderThatHasEndedOnlyAtTheVenueIsABreak() {
+        venue.submitAcceptedOrder(4, 1);
+        String otherId = FixOrderId.format(FIRST_DAY, 1, 4);
+        String acceptance = formatReport(otherId, "17=5|150=0|39=0|37=O-4");
+
+        assertThat(reconcileLog(ACCEPTANCE, FILL, acceptance)).isEmpty();
+        assertThat(reconcileLog(ACCEPTANCE, FILL, acceptance, formatReport(otherId, "17=6|150=4|39=4")))
+                .containsExactly(Kind.REPORT_MISSING_IN_JOURNAL);
+    }
+
+    @Test
+    void orderWithoutItsCancelInTheLedgerIsABreak() {
+        venue.rows.add(
+                0, new LedgerRow().setType(LedgerRowType.LOGON, Reason.NONE).setField(LedgerField.SESSION_ID, 1));
+        venue.rows.removeIf(row -> row.getType() == LedgerRowType.CANCELED);
+
+        assertThat(findBreakKinds(ExecutionStatement.readLedger(venue.writeLedger(directory))))
+                .containsExactly(Kind.REPORT_MISSING_AT_VENUE);
+    }
+
+    @Test
+    void messagesOfAGroupThatIsNotReadAreSkipped() {
+        String otherFill = formatReport(FixOrderId.format(FIRST_DAY, 2, 7), FILL_FIELDS).replace("56=FIRM", "56=FIRM2");
+        assertThat(reconcileLog(FILL, otherFill)).containsExactly(Kind.REPORT_MISSING_IN_JOURNAL);
+
+        otherGroupCompIds = Set.of("FIRM2");
+
+        assertThat(reconcileLog(FILL, otherFill)).isEmpty();
     }
 
     private static String formatReport(String clOrdId, String fields) {
@@ -234,7 +296,7 @@ class FixLogReconciliationTest {
     private List<Kind> reconcileLog(String... lines) {
         Path file = directory.resolve("venue.log");
         TextFiles.write(file, String.join("\n", lines));
-        return findBreakKinds(new ExecutionStatement("ALPHA", Map.of()).addFixLogs(List.of(file)));
+        return findBreakKinds(new ExecutionStatement("ALPHA", Map.of()).setOtherGroupCompIds(otherGroupCompIds).addFixLogs(List.of(file)));
     }
 
     private List<Kind> reconcileCsv(String row) {

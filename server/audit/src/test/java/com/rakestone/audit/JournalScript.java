@@ -1,5 +1,7 @@
 package com.rakestone.audit;
 
+import com.rakestone.storage.metadata.CommitPositionFile;
+import com.rakestone.storage.LogPosition;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import com.rakestone.audit.replay.GroupJournal;
@@ -59,7 +61,6 @@ final class JournalScript {
     final UnsafeBuffer body = new UnsafeBuffer(new byte[256]);
     int tradingDay;
     long wallClockNs = 1_800_000_000_000_000_000L;
-    long journalTimePerEntryNs;
 
     private final List<Entry> entries = new ArrayList<>();
     private long epoch = 1;
@@ -188,6 +189,12 @@ final class JournalScript {
     }
 
     ReplicaJournal writeReplica(int maxBatchEntries) {
+        ReplicaJournal replica = writeReplicaWithoutCommitPosition(maxBatchEntries);
+        new CommitPositionFile(replica.disk()).writePosition(new LogPosition(epoch, entries.size()));
+        return replica;
+    }
+
+    ReplicaJournal writeReplicaWithoutCommitPosition(int maxBatchEntries) {
         Disk disk = new MemoryDisk();
         ReplicaIdentity identity = new ReplicaIdentity(1, 1, 0);
         Storage.format(disk, identity, StorageOptions.small());
@@ -208,7 +215,7 @@ final class JournalScript {
                             .append(batch.seal(
                                     entry.epoch(),
                                     index - batch.getEntryCount() + 1L,
-                                    index * journalTimePerEntryNs,
+                                    0,
                                     wallClockNs));
                     batch.reset();
                     syncJournal(storage, clock);

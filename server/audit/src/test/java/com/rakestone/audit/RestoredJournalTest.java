@@ -1,5 +1,6 @@
 package com.rakestone.audit;
 
+import com.rakestone.protocol.Versions;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -27,13 +28,14 @@ import org.junit.jupiter.api.Test;
 /** Two journals share the entries of a backup. One was lost, and the other continues it in a later generation. */
 class RestoredJournalTest {
     private static final int SECOND_DAY = JournalScript.FIRST_DAY + 1;
+    private static final int MISTYPED_DAY = 20270120;
     private static final long GENERATION = 1_800_000_000;
     private static final String LOST_REQUEST = "REQUEST,CANCEL,1,,777,";
     private static final String RESTORED_REQUEST = "REQUEST,CANCEL,1,,888,";
 
     private final JournalScript lost = new JournalScript();
     private final JournalScript restored = new JournalScript();
-    private final int backupIndex = restored.getLastIndex();
+    private int backupIndex = restored.getLastIndex();
     private final Disk archives = new MemoryDisk();
     private final Disk checkpoints = new MemoryDisk();
 
@@ -72,6 +74,24 @@ class RestoredJournalTest {
 
         assertThat(exportDay(SECOND_DAY)).contains(RESTORED_REQUEST);
         assertThatThrownBy(() -> exportDay(JournalScript.FIRST_DAY)).hasMessageContaining("lacks index 1");
+    }
+
+    @Test
+    void mistypedLaterDateBeforeTheBaseIsReplayed() throws IOException {
+        VenueScript venue = new VenueScript(restored);
+        restored.activateVersion(Versions.V4);
+        venue.closeDay();
+        restored.openDay(MISTYPED_DAY);
+        restored.addCancel(777, 1);
+        venue.closeDay();
+        restored.openDay(MISTYPED_DAY - 5);
+        backupIndex = restored.getLastIndex();
+        archiveJournal(restored, 1);
+        writeBase();
+        restored.startGeneration(GENERATION);
+        archiveJournal(restored, backupIndex + 1);
+
+        assertThat(exportDay(MISTYPED_DAY)).contains("REQUEST,CANCEL,1,,777,");
     }
 
     private void restoreAndTrade() {

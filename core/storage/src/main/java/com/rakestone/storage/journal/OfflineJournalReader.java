@@ -74,6 +74,19 @@ public final class OfflineJournalReader {
         return reader.getSummary();
     }
 
+    /** Returns the last index of the current history that an archive holds, or 0. */
+    public static long findLastArchivedIndex(Disk disk, List<Disk> archiveDisks) {
+        OfflineJournalReader reader = new OfflineJournalReader(disk, archiveDisks, 1, batch -> true);
+        List<BatchSource> sources = reader.listSources();
+        return sources.stream()
+                .filter(source -> DivergentArchives.unwrapSource(source) instanceof ArchiveSource)
+                .sorted(Comparator.comparingLong(BatchSource::getLastIndex).reversed())
+                .filter(source -> !reader.divergentArchives.isLost(source, sources))
+                .mapToLong(BatchSource::getLastIndex)
+                .findFirst()
+                .orElse(0);
+    }
+
     /** Throws {@link StorageException} if the directory's segments, or else its archives, name another group. */
     public static void requireGroup(Disk disk, OptionalLong clusterId, int groupId) {
         ArchiveOwner owner = ArchiveOwner.findInSegments(SegmentListing.read(disk));

@@ -44,11 +44,6 @@ public final class CommitPositionFile {
         return Optional.of(new LogPosition(decoder.epoch(), decoder.lastIndex()));
     }
 
-    /** Returns whether a release before 0.4.0, which does not update this file, has made the last metadata update. */
-    public boolean isRolledBack() {
-        return MetadataFile.isLastWrittenByOlderRelease(disk);
-    }
-
     public void writePosition(LogPosition position) {
         new CommitPositionEncoder().wrap(buffer, 0).epoch(position.epoch()).lastIndex(position.index());
         checksum.seal(buffer, 0, LENGTH);

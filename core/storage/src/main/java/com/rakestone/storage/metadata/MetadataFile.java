@@ -94,30 +94,6 @@ final class MetadataFile implements AutoCloseable {
                 Exclusion.fromCode(members.exclusion()));
     }
 
-    /** Returns whether the latest intact slot lacks the voter addresses, as before 0.4.0. It only reads. */
-    static boolean isLastWrittenByOlderRelease(Disk disk) {
-        if (!disk.exists(NAME)) {
-            return false;
-        }
-        ByteBuffer sector = disk.allocateBuffer(ADDRESSES_OFFSET + ADDRESSES_LENGTH);
-        UnsafeBuffer buffer = new UnsafeBuffer(sector);
-        Checksum checksum = new Checksum();
-        MetadataSlotDecoder slot =
-                new MetadataSlotDecoder().wrap(buffer, 0, SLOT_LENGTH, MetadataSlotDecoder.SCHEMA_VERSION);
-        long lastUpdateNumber = -1;
-        boolean hasAddresses = true;
-        try (DiskFile existingFile = disk.open(NAME, OpenMode.READ)) {
-            for (long slotIndex = 0; slotIndex < SLOT_COUNT; slotIndex++) {
-                if (existingFile.read(slotIndex * sector.capacity(), sector.clear()) == sector.capacity()
-                        && checksum.isIntact(buffer, 0, SLOT_LENGTH)
-                        && slot.updateNumber() > lastUpdateNumber) {
-                    lastUpdateNumber = slot.updateNumber();
-                    hasAddresses = checksum.isIntact(buffer, ADDRESSES_OFFSET, ADDRESSES_LENGTH);
-                }
-            }
-        }
-        return !hasAddresses;
-    }
 
     private boolean hasMembers() {
         return IntStream.range(0, MEMBERS_LENGTH).anyMatch(index -> buffer.getByte(SLOT_LENGTH + index) != 0);

@@ -19,6 +19,8 @@ import java.util.Set;
  * journal, so the two are matched by execution ID, and the record is held in memory.
  */
 public final class ExecutionStatement {
+    record Replace(OrderKey order, VenueTerms terms) {}
+
     final String venue;
     final Map<String, String> venueSymbols;
     final List<VenueExecution> executions = new ArrayList<>();
@@ -29,6 +31,11 @@ public final class ExecutionStatement {
     /** The ClOrdIDs of accepted orders that no gateway made. */
     final Set<String> foreignOrderIds = new LinkedHashSet<>();
 
+    /** The replaces that the venue has confirmed, by their own ID. */
+    final Map<OrderKey, Replace> replaces = new LinkedHashMap<>();
+
+    Set<String> otherGroupCompIds = Set.of();
+    boolean hasCsvFile;
     boolean hasConstantAccount;
 
     /** The executions from this index were written after the comparison began, so the journal may lack them. */
@@ -43,17 +50,15 @@ public final class ExecutionStatement {
     /** Reads the ledger of a local FIX venue, which has the gateway's symbol names. */
     public static ExecutionStatement readLedger(LedgerFile ledger) {
         ExecutionStatement statement = new ExecutionStatement(ledger.venue(), Map.of());
+        LedgerOrders ledgerOrders = new LedgerOrders(statement);
         try (LedgerReader reader = LedgerReader.open(ledger.path())) {
             for (LedgerRow row = reader.readRow(); row != null; row = reader.readRow()) {
                 if (row.getType().isExecution()) {
                     statement.executions.add(convertRow(row, reader.getNames()));
                     statement.settledCount += reader.getBlockOffset() < ledger.length() ? 1 : 0;
-                } else if (row.getType() == LedgerRowType.ACCEPTED) {
-                    OrderKey key = new OrderKey(row.getTradingDay(), row.getStrategyId(), row.getOrderId());
-                    statement.addOrder(key);
-                    if (reader.getBlockOffset() < ledger.length()) {
-                        statement.addAcceptance(key, row.getSessionId(), Long.toString(row.getSequence()));
-                    }
+                }
+                if (row.getType().isReport()) {
+                    ledgerOrders.readRow(row, reader.getNames(), reader.getBlockOffset() < ledger.length());
                 }
             }
         }
@@ -68,6 +73,7 @@ public final class ExecutionStatement {
     }
 
     public ExecutionStatement addCsvFile(Path file) {
+        hasCsvFile = true;
         ExecutionCsv.readExecutions(file, this::addExecution);
         return this;
     }
@@ -78,16 +84,21 @@ public final class ExecutionStatement {
         return this;
     }
 
-    void addOrder(OrderKey key) {
-        orders.putIfAbsent(key, VenueOrder.WITHOUT_ACCEPTANCE);
+    /** The sessions at this venue of the groups that are not read. It must precede {@link #addFixLogs}, which skips them. */
+    public ExecutionStatement setOtherGroupCompIds(Set<String> compIds) {
+        otherGroupCompIds = Set.copyOf(compIds);
+        return this;
     }
 
-    /** An acceptance that repeats the previous {@code venueOrderId} counts once. */
-    void addAcceptance(OrderKey key, int sessionId, String venueOrderId) {
-        VenueOrder order = orders.getOrDefault(key, VenueOrder.WITHOUT_ACCEPTANCE);
-        if (order.acceptanceCount() == 0 || !order.venueOrderId().equals(venueOrderId)) {
-            orders.put(key, new VenueOrder(sessionId, venueOrderId, order.acceptanceCount() + 1));
-        }
+    /** Returns the order, which it adds if it is absent. */
+    VenueOrder addOrder(OrderKey key) {
+        return orders.computeIfAbsent(key, unused -> new VenueOrder());
+    }
+
+    /** Returns false for a repetition. */
+    boolean addReplace(OrderKey order, long clientOrderId, VenueTerms terms) {
+        OrderKey key = new OrderKey(order.tradingDay(), order.strategyId(), clientOrderId);
+        return replaces.putIfAbsent(key, new Replace(order, terms)) == null;
     }
 
     void addExecution(VenueExecution execution) {

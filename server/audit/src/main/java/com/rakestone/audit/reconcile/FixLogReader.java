@@ -37,6 +37,7 @@ final class FixLogReader {
 
     private enum Kind {
         ACCEPTANCE,
+        REPLACE,
         FILL,
         TRADE_CANCEL,
         TRADE_CORRECTION,
@@ -62,9 +63,11 @@ final class FixLogReader {
     private final Map<String, Long> filledQuantities = new HashMap<>();
 
     private final ExecutionStatement statement;
+    private final FixLogOrders orders;
 
     FixLogReader(ExecutionStatement statement) {
         this.statement = statement;
+        orders = new FixLogOrders(statement);
     }
 
     void readLog(Path file) {
@@ -80,6 +83,9 @@ final class FixLogReader {
     }
 
     private void readMessage(FixLogMessage message) {
+        if (statement.otherGroupCompIds.contains(message.getText(TARGET_COMP_ID))) {
+            return;
+        }
         String originalId = message.getText(ORIG_CL_ORD_ID);
         OrderKey original = OrderKey.parseClOrdId(originalId);
         if (original != null
@@ -90,6 +96,9 @@ final class FixLogReader {
         if (message.getText(MSG_TYPE).equals("AE") && message.getText(EXEC_TYPE).equals("H")) {
             readBust(message);
         }
+        if (message.getText(MSG_TYPE).equals("9")) {
+            orders.readCancelReject(message, findOrder(message));
+        }
         if (!message.getText(MSG_TYPE).equals("8")) {
             return;
         }
@@ -99,18 +108,20 @@ final class FixLogReader {
         }
         switch (classifyReport(message)) {
             case ACCEPTANCE -> readAcceptance(message, order);
+            case REPLACE -> orders.readReplace(message, order);
             case FILL -> readFill(message);
             case TRADE_CANCEL -> readBust(message);
             case TRADE_CORRECTION -> readCorrection(message);
             case OTHER -> {}
         }
+        orders.readStatus(message, order);
     }
 
     private void readAcceptance(FixLogMessage message, @Nullable OrderKey order) {
         if (order == null) {
             statement.foreignOrderIds.add(message.getText(CL_ORD_ID));
         } else if (getFirstClOrdId(message).equals(message.getText(CL_ORD_ID))) {
-            statement.addAcceptance(order, 0, message.getText(ORDER_ID));
+            orders.readAcceptance(message, order);
         }
     }
 
@@ -139,7 +150,7 @@ final class FixLogReader {
                         .computeIfAbsent(reference, unused -> new LinkedHashMap<>())
                         .put(getOrderName(message), key);
             }
-            statement.addExecution(createExecution(message, true, reference, 0, 0));
+            addBust(message, reference);
             addFill(message);
         }
     }
@@ -147,7 +158,7 @@ final class FixLogReader {
     private void readBust(FixLogMessage message) {
         Key reference = findLatestVersion(message);
         if (recordIdentity(seenBusts, message, reference, 0, 0)) {
-            statement.addExecution(createExecution(message, true, reference, 0, 0));
+            addBust(message, reference);
         }
     }
 
@@ -196,6 +207,11 @@ final class FixLogReader {
         return isNewByClOrdId && (isNewByOrderId || venueOrderId.equals(getFirstClOrdId(message)));
     }
 
+    private void addBust(FixLogMessage message, Key reference) {
+        statement.addExecution(createExecution(message, true, reference, 0, 0));
+        orders.readBust(message, findOrder(message));
+    }
+
     private void addFill(FixLogMessage message) {
         statement.addExecution(createExecution(
                 message, false, readKey(message, EXEC_ID), message.getQuantity(LAST_QTY), message.getPrice(LAST_PX)));
@@ -209,6 +225,7 @@ final class FixLogReader {
             default ->
                 switch (message.getRequiredText(EXEC_TYPE)) {
                     case "0" -> Kind.ACCEPTANCE;
+ case "5" -> Kind.REPLACE;
                     case "1", "2", "F" -> Kind.FILL;
                     case "H" -> Kind.TRADE_CANCEL;
                     case "G" -> Kind.TRADE_CORRECTION;

@@ -1,5 +1,10 @@
 package com.rakestone.audit.reconcile;
 
+import com.rakestone.protocol.Frame;
+import com.rakestone.audit.trail.RequestRecords;
+import com.rakestone.audit.trail.TrailRecord;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import com.rakestone.audit.reconcile.VenueExecution.OrderKey;
 import com.rakestone.audit.replay.Replay;
 import com.rakestone.audit.replay.ReplayListener;
@@ -31,6 +36,10 @@ final class GroupReconciler implements ReplayListener, AutoCloseable {
     /** Those of the selected days. */
     private final Map<Integer, FixSession> fixSessions = new TreeMap<>();
 
+    /** Those of the statements that have orders. */
+    private final Set<OrderReconciler> orders = new LinkedHashSet<>();
+
+    private final RequestRecords requestRecords;
     private boolean mayHaveNewSessions = true;
 
     private record FixSession(String venue, MutableLong executionCount) {}
@@ -39,12 +48,19 @@ final class GroupReconciler implements ReplayListener, AutoCloseable {
         this.replay = replay;
         this.ledgers = ledgers;
         this.result = result;
+        requestRecords = new RequestRecords(replay);
     }
 
     @Override
     public void onEntry(DirectBuffer buffer, int frameOffset) {
         if (mayHaveNewSessions) {
             openNewSessions();
+        }
+        if (!orders.isEmpty()
+                && replay.isCurrentDaySelected()
+                && RequestRecords.isRequest(Frame.getType(buffer, frameOffset))) {
+            TrailRecord request = requestRecords.decodeRequest(buffer, frameOffset);
+            orders.forEach(reconciler -> reconciler.addRequest(request));
         }
     }
 
@@ -70,10 +86,7 @@ final class GroupReconciler implements ReplayListener, AutoCloseable {
 
     @Override
     public void onEvent(int strategyId, Event event) {
-        if (event.type == EventType.ACKED && !statementsBySessionId.isEmpty()) {
-            OrderKey order = new OrderKey(replay.getTradingDay(), strategyId, event.clientOrderId);
-            statementsBySessionId.values().forEach(statement -> statement.addJournalOrder(order));
-        }
+        orders.forEach(reconciler -> reconciler.compareEvent(strategyId, event, replay));
     }
 
     @Override
@@ -110,6 +123,7 @@ final class GroupReconciler implements ReplayListener, AutoCloseable {
     void finishSessions() {
         openNewSessions();
         new TreeMap<>(sessions).values().forEach(SessionReconciler::finishSession);
+        orders.forEach(reconciler -> reconciler.compareFinalStates(replay));
         fixSessions.forEach((sessionId, session) -> {
             long executionCount = session.executionCount().get();
             int unansweredCount = replay.isCurrentDaySelected()
@@ -140,6 +154,9 @@ final class GroupReconciler implements ReplayListener, AutoCloseable {
             if (statement != null) {
                 statementsBySessionId.put(session.sessionId(), statement);
                 statement.addReplayedDay(replay.getTradingDay());
+                if (statement.getOrders().hasAcceptances()) {
+                    orders.add(statement.getOrders());
+                }
             }
             if (!replay.isCurrentDaySelected()) {
                 continue;

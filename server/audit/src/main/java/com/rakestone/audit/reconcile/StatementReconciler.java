@@ -62,15 +62,15 @@ final class StatementReconciler {
         replayedDays.add(day);
     }
 
-    void addJournalOrder(OrderKey order) {
-        orders.addJournalOrder(order);
+    OrderReconciler getOrders() {
+        return orders;
     }
 
     void compareReport(VenueReport report, Replay replay) {
         if (report.isExecution) {
             compareExecution(report, replay);
-        } else if (report.getType() == EventType.ACCEPTED && replay.isCurrentDaySelected()) {
-            orders.compareAcceptance(report, replay);
+        } else if (replay.isCurrentDaySelected()) {
+            orders.compareReport(report, replay);
         }
     }
 
@@ -153,6 +153,9 @@ final class StatementReconciler {
         String note = order != null && isSkipped(order.tradingDay())
                 ? "; the journal of its order's trading day " + order.tradingDay() + " could not be read"
                 : "";
+        if (statement.hasCsvFile && !statement.otherGroupCompIds.isEmpty()) {
+            note += "; it may belong to a group that was not read";
+        }
         result.addBreak(new Break(
                 Kind.REPORT_MISSING_IN_JOURNAL,
                 0,

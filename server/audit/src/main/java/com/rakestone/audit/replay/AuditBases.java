@@ -19,10 +19,15 @@ record AuditBases(GroupJournal journal, Supplier<Engine> idleEngines) {
                 .flatMap(files -> files.listAuditBaseIndexes().stream().map(index -> new Base(files, index)))
                 .filter(base -> base.index() > engine.getAppliedIndex())
                 .sorted(Comparator.comparingLong(Base::index).reversed())
-                .filter(base -> loadBase(idleEngines.get(), base).getTradingDay() < tradingDay)
+                .filter(base -> precedesDay(loadBase(idleEngines.get(), base), tradingDay))
                 .filter(this::isContinued)
                 .findFirst()
                 .ifPresent(base -> loadBase(engine, base));
+    }
+
+    /** A mistyped later date can have ended before the base's day opened. */
+    private static boolean precedesDay(Engine base, int tradingDay) {
+        return base.getTradingDay() < tradingDay && !base.isDayUsed(tradingDay);
     }
 
     /** A later restore from an earlier backup has lost the base too. */

@@ -18,8 +18,7 @@ import java.util.function.Predicate;
 
 /**
  * A group's journal, assembled from its replicas' files. Its end is fixed at construction: with all three replicas, at
- * the last entry that two of them hold; with fewer, at the last one that they show to be committed. Without a
- * replica's record of that, it ends at the highest position, which may be uncommitted.
+ * the last entry that two of them hold; with fewer, at the last one that they show to be committed.
  */
 public final class GroupJournal {
     public static final int UNKNOWN_GROUP = 0;
@@ -44,7 +43,6 @@ public final class GroupJournal {
     private final int groupId;
     private final List<Source> sources = new ArrayList<>();
     private final List<String> tailProblems;
-    private final boolean isCommitted;
     private final long lastIndex;
     private final long omittedEntryCount;
     private final long generation;
@@ -72,10 +70,7 @@ public final class GroupJournal {
                 .filter(tail -> tail.summary().problems().isEmpty())
                 .toList();
         boolean hasEveryReplica = intactTails.size() == GroupConfiguration.REPLICA_COUNT;
-        OptionalLong commitIndex =
-                hasEveryReplica ? OptionalLong.of(sources.get(1).lastIndex()) : findCommitIndex();
-        isCommitted = commitIndex.isPresent();
-        lastIndex = commitIndex.orElse(sources.get(0).lastIndex());
+        lastIndex = hasEveryReplica ? sources.get(1).lastIndex() : findCommitIndex();
         omittedEntryCount = hasEveryReplica ? 0 : sources.get(0).lastIndex() - lastIndex;
         // The damage can hide later entries, unless a quorum is intact or an intact replica ends at the same position.
         boolean isEndConfirmed = intactTails.size() > 1
@@ -83,12 +78,12 @@ public final class GroupJournal {
         tailProblems = isEndConfirmed ? List.of() : highest.summary().problems();
     }
 
-    private OptionalLong findCommitIndex() {
+    private long findCommitIndex() {
         long sharedIndex = sources.size() > 1 ? sources.get(1).lastIndex() : 0;
         return sources.stream()
-                .flatMapToLong(source -> source.replica().findCommitIndex(source.lastIndex()).stream())
-                .map(index -> Math.max(index, sharedIndex))
-                .max();
+                .filter(source -> source.lastIndex() > sharedIndex)
+                .mapToLong(source -> source.replica().findCommitIndex(source.lastIndex()))
+                .reduce(sharedIndex, Math::max);
     }
 
     /** Returns how many entries after {@link #getLastIndex} only the missing replicas could show to be committed. */
@@ -131,9 +126,14 @@ public final class GroupJournal {
         return lastIndex;
     }
 
-    /** Returns whether two replicas are known to hold every entry. */
+    /** Returns whether the files show, for each of their entries, whether it is committed. */
     public boolean isCommitted() {
-        return isCommitted;
+        return omittedEntryCount == 0;
+    }
+
+    public String describeOmission() {
+        return "the last " + omittedEntryCount + " entries of " + describeJournal()
+                + " are omitted; only the other replicas' files can show whether they are committed";
     }
 
     /**

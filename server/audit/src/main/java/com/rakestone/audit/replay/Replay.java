@@ -92,6 +92,9 @@ public final class Replay implements AutoCloseable {
         });
         beginDay(listener);
         journal.readBatches(index + 1, batch -> applyBatch(batch, listener));
+        if (!isStopped && !journal.isCommitted()) {
+            options.progress().onOmittedEntries(journal);
+        }
         if (!hasSelectedDay && (hasEarlierDay || !options.progress().acceptLaterJournal(journal))) {
             throw new InvalidInputException(journal.describeJournal() + " has no trading day " + options.tradingDay()
                     + "; it reached trading day " + tradingDay);
@@ -175,8 +178,19 @@ public final class Replay implements AutoCloseable {
                 checkpoints.saveIfAbsent(engine, wallClockNs);
             }
         }
+        if (CommandFrames.isCommand(Frame.getType(entry, 0)) && isCurrentDaySelected()) {
+            reportGroupsOfOpenDay();
+        }
         if (index % PROGRESS_INTERVAL_ENTRIES == 0) {
             options.progress().onProgress(journal, index);
+        }
+    }
+
+    /** A group that is added during an open day joins it. */
+    private void reportGroupsOfOpenDay() {
+        EngineSummary summary = engine.getSummary();
+        if (summary.dayState() == EngineSummary.DayState.OPEN) {
+            options.progress().onRegisteredGroups(journal, summary.registeredGroupIds());
         }
     }
 

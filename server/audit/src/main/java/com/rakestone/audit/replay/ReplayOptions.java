@@ -26,7 +26,10 @@ public record ReplayOptions(
         /** {@code isDayComplete} is false if the journal ends before the close of the selected or last trading day. */
         default void onEnd(GroupJournal journal, boolean isDayComplete) {}
 
-        /** Receives the groups that {@code journal} has registered, at the start of each selected day. */
+        /** Called if the entries that are not known to be committed, and so are omitted, may belong to the result. */
+        default void onOmittedEntries(GroupJournal journal) {}
+
+        /** Receives the groups that {@code journal} has registered, whenever a selected day opens or may have gained one. */
         default void onRegisteredGroups(GroupJournal journal, List<Integer> groupIds) {}
 
         /** Returns whether the selected day may precede every day of {@code journal}, as in a group that was added later. */

@@ -1,5 +1,8 @@
 package com.rakestone.audit.replay;
 
+import com.rakestone.storage.snapshot.SnapshotFiles;
+import java.io.UncheckedIOException;
+import java.io.IOException;
 import com.rakestone.storage.LogPosition;
 import com.rakestone.storage.disk.Disk;
 import com.rakestone.storage.journal.JournalSummary;
@@ -17,8 +20,7 @@ import java.util.concurrent.locks.LockSupport;
 public record ReplicaJournal(Disk disk, List<Disk> archiveDisks) {
     private static final long ABSENT = 0;
     private static final long POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(50);
-    private static final int MAX_POLL_COUNT = 10;
-    private static final long MAX_UNRECORDED_DURATION_NS = TimeUnit.SECONDS.toNanos(5);
+    private static final int MAX_POLL_COUNT = 30;
 
     public ReplicaJournal(Disk disk, Disk archiveDisk) {
         this(disk, List.of(archiveDisk));
@@ -33,10 +35,21 @@ public record ReplicaJournal(Disk disk, List<Disk> archiveDisks) {
     }
 
     /**
-     * Returns the index through which the replica has recorded that its journal, which ends at {@code lastIndex}, is
-     * committed; nothing if it has no such record, or an outdated one. It waits for a running replica's next record.
+     * Returns the index through which the replica's files show its journal, which ends at {@code lastIndex}, to be
+     * committed. A release before 0.4.0 records no commit position, but its snapshots and archives are committed too.
      */
-    OptionalLong findCommitIndex(long lastIndex) {
+    long findCommitIndex(long lastIndex) {
+        long commitIndex = awaitRecordedIndex(lastIndex);
+        if (commitIndex < lastIndex) {
+            commitIndex = Math.max(
+                    commitIndex,
+                    Math.max(findSnapshotIndex(), OfflineJournalReader.findLastArchivedIndex(disk, archiveDisks)));
+        }
+        return Math.min(commitIndex, lastIndex);
+    }
+
+    /** A running replica's next record covers {@code lastIndex}. */
+    private long awaitRecordedIndex(long lastIndex) {
         CommitPositionFile file = new CommitPositionFile(disk);
         Optional<LogPosition> position = file.readPosition();
         for (int pollCount = 0;
@@ -47,25 +60,24 @@ public record ReplicaJournal(Disk disk, List<Disk> archiveDisks) {
             LockSupport.parkNanos(POLL_INTERVAL_NS);
             position = file.readPosition().map(Optional::of).orElse(position);
         }
-        return position.filter(this::containsPosition).stream()
-                .filter(committed -> committed.index() >= lastIndex
-                        || !(file.isRolledBack() || exceedsUnrecordedDuration(committed.index() + 1, lastIndex)))
-                .mapToLong(committed -> Math.min(committed.index(), lastIndex))
-                .findFirst();
+        return position.filter(this::containsPosition).map(LogPosition::index).orElse(0L);
     }
 
-    /** A backup that is rolled back within one epoch leaves its metadata unchanged, so only its journal shows that. */
-    private boolean exceedsUnrecordedDuration(long firstIndex, long lastIndex) {
-        return findJournalTimeNs(lastIndex) - findJournalTimeNs(firstIndex) > MAX_UNRECORDED_DURATION_NS;
+    private long findSnapshotIndex() {
+        SnapshotFiles files = new SnapshotFiles(disk);
+        return files.listNumbers().stream()
+                .flatMap(number -> readSnapshotPosition(files, number).stream())
+                .filter(this::containsPosition)
+                .mapToLong(LogPosition::index)
+                .reduce(0, Math::max);
     }
 
-    private long findJournalTimeNs(long index) {
-        AtomicLong journalTimeNs = new AtomicLong();
-        readBatches(index, batch -> {
-            journalTimeNs.set(batch.getJournalTimeNs());
-            return false;
-        });
-        return journalTimeNs.get();
+    private static Optional<LogPosition> readSnapshotPosition(SnapshotFiles files, long number) {
+        try {
+            return Optional.of(files.readManifest(number).position());
+        } catch (IOException | UncheckedIOException damagedOrDeleted) {
+            return Optional.empty();
+        }
     }
 
     private boolean containsPosition(LogPosition position) {

@@ -19,8 +19,8 @@ import java.time.Instant;
 import org.agrona.DirectBuffer;
 
 /** Decodes request entries into records. */
-final class RequestRecords {
-    static final String NEW = "NEW";
+public final class RequestRecords {
+    public static final String NEW = "NEW";
     static final String REPLACE = "REPLACE";
 
     private final Replay replay;
@@ -33,11 +33,11 @@ final class RequestRecords {
     /** Every request entry starts with the fields of a cancel-all. */
     private final CancelAllEntryDecoder header = new CancelAllEntryDecoder();
 
-    RequestRecords(Replay replay) {
+    public RequestRecords(Replay replay) {
         this.replay = replay;
     }
 
-    static boolean isRequest(int entryType) {
+    public static boolean isRequest(int entryType) {
         return (entryType >= NewOrderEntryDecoder.TEMPLATE_ID && entryType <= CancelAllEntryDecoder.TEMPLATE_ID)
                 || entryType == UnknownNameOrderEntryDecoder.TEMPLATE_ID
                 || entryType == ExpiredOrderEntryDecoder.TEMPLATE_ID
@@ -49,7 +49,7 @@ final class RequestRecords {
         return Replay.decodeEntry(header, buffer, frameOffset).strategyId();
     }
 
-    TrailRecord decodeRequest(DirectBuffer buffer, int frameOffset) {
+    public TrailRecord decodeRequest(DirectBuffer buffer, int frameOffset) {
         Replay.decodeEntry(header, buffer, frameOffset);
         return switch (Frame.getType(buffer, frameOffset)) {
             case CancelEntryDecoder.TEMPLATE_ID -> decodeCancel(buffer, frameOffset);

@@ -21,7 +21,7 @@ public final class AuditCommand {
                 names = "--output",
                 required = true,
                 paramLabel = "FILE",
-                description = "Replaced only if the export succeeds.")
+                description = "Replaced only if the exit code is 0 or 3.")
         Path outputFile = Path.of("");
 
         @Option(

@@ -1,5 +1,6 @@
 package com.rakestone.cli.inspect;
 
+import java.util.stream.Collectors;
 import com.rakestone.audit.reconcile.Break;
 import com.rakestone.audit.reconcile.ExecutionStatement;
 import com.rakestone.audit.reconcile.LedgerFile;
@@ -126,7 +127,16 @@ public final class ReconcileCommand extends ReplayCommand {
     private ExecutionStatement createStatement(String venue) {
         return new ExecutionStatement(
                         venue, data.configuration.get().getVenue(venue).getFix().getVenueSymbols())
-                .setConstantAccount(hasConstantAccount(venue));
+                .setConstantAccount(hasConstantAccount(venue))
+                .setOtherGroupCompIds(collectOtherGroupCompIds(venue));
+    }
+
+    private Set<String> collectOtherGroupCompIds(String venue) {
+        return data.configuration.get().sessions().stream()
+                .filter(session -> session.venue().equals(venue)
+                        && data.groupOption.findGroupId().orElse(session.group()) != session.group())
+                .map(session -> session.getFix().senderCompId())
+                .collect(Collectors.toSet());
     }
 
     private boolean hasConstantAccount(String venueName) {

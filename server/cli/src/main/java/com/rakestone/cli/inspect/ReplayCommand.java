@@ -1,5 +1,6 @@
 package com.rakestone.cli.inspect;
 
+import com.rakestone.cli.ExitCodes;
 import com.rakestone.audit.replay.GroupJournal;
 import com.rakestone.audit.replay.ReplayOptions;
 import com.rakestone.bench.support.Cleanup;
@@ -56,6 +57,7 @@ abstract class ReplayCommand extends ReportingCommand implements ReplayOptions.P
 
     private final Map<GroupJournal, Boolean> dayCompletions = new HashMap<>();
     private final Set<GroupJournal> laterJournals = new HashSet<>();
+    private final Set<GroupJournal> incompleteJournals = new HashSet<>();
     private final Set<Integer> removedGroupIds = new HashSet<>();
     private long lastProgressNs = System.nanoTime();
 
@@ -72,7 +74,8 @@ abstract class ReplayCommand extends ReportingCommand implements ReplayOptions.P
                     checkpointDirectory == null ? null : FileSystemDisk.create(checkpointDirectory),
                     EventStoreOptions.defaults(),
                     this);
-            return runReplay(options, report);
+            int exitCode = runReplay(options, report);
+            return incompleteJournals.isEmpty() ? exitCode : ExitCodes.UNKNOWN_OUTCOME;
         }
     }
 
@@ -83,12 +86,6 @@ abstract class ReplayCommand extends ReportingCommand implements ReplayOptions.P
                 journal.getLastIndex(),
                 journal.isCommitted(),
                 dayCompletions.getOrDefault(journal, false)));
-        journals.stream()
-                .filter(journal -> journal.getOmittedEntryCount() > 0)
-                .forEach(journal -> getErrorOutput()
-                        .println("warning: the last " + journal.getOmittedEntryCount() + " entries of "
-                                + journal.describeJournal()
-                                + " are omitted; only the other replicas' files can show whether they are committed"));
     }
 
     static Optional<Long> toCell(long value) {
@@ -125,6 +122,13 @@ abstract class ReplayCommand extends ReportingCommand implements ReplayOptions.P
                 }
                 getErrorOutput().println("warning: " + problem);
             }
+        }
+    }
+
+    @Override
+    public final void onOmittedEntries(GroupJournal journal) {
+        if (incompleteJournals.add(journal)) {
+            getErrorOutput().println("error: the result is incomplete: " + journal.describeOmission());
         }
     }
 

@@ -1,5 +1,7 @@
 package com.rakestone.cli.inspect;
 
+import com.rakestone.storage.metadata.CommitPositionFile;
+import com.rakestone.storage.LogPosition;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -79,11 +81,11 @@ class DataOptionsTest {
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2})
     void replicasWithOnePathAreOneCopyWithEveryReplicasArchives(int archivingReplicaId) throws Exception {
-        Files.createDirectory(directory.resolve("data"));
+        writeBatches(FileSystemDisk.create(directory.resolve("data")), createOneEntryBatch(), createOneEntryBatch());
         for (int id = 0; id < 3; id++) {
             Disk archives = FileSystemDisk.create(directory.resolve("archives/group-1-replica-" + id));
             if (id == archivingReplicaId) {
-                archiveOneEntry(archives);
+                archiveBatch(createOneEntryBatch(), archives);
             }
         }
         Path file = Files.writeString(directory.resolve("cluster.toml"), CONFIGURATION);
@@ -124,6 +126,34 @@ class DataOptionsTest {
         assertThat(exportAudit(0)).contains("warning: the configuration lacks group 2");
     }
 
+    @Test
+    void exportOfADayWithinWhichAGroupWasAddedAndRemovedIsRefused() throws Exception {
+        archiveCommands(
+                new Command.OpenConfirmedDay(20270108),
+                new Command.RegisterGroup(2),
+                new Command.CloseDay(),
+                new Command.UnregisterGroup(2),
+                new Command.OpenConfirmedDay(20270109),
+                new Command.CloseDay(),
+                new Command.RegisterGroup(3));
+
+        assertThat(exportAudit(2, "--day=20270108")).contains("lacks group 2");
+        assertThat(exportAudit(0, "--day=20270109")).doesNotContain("lacks group");
+    }
+
+    /** That is the state of a replica which has been rolled back to release 0.3.0, or has crashed. */
+    @Test
+    void exportWithEntriesAfterTheCommitPositionFails() throws Exception {
+        Disk disk = FileSystemDisk.create(directory.resolve("data"));
+        writeBatches(disk, createBatch(new Command.OpenConfirmedDay(20270108)), createBatch(new Command.CloseDay()));
+        new CommitPositionFile(disk).writePosition(new LogPosition(1, 1));
+
+        assertThat(exportAudit(3)).contains("the result is incomplete: the last 1 entries");
+
+        new CommitPositionFile(disk).writePosition(new LogPosition(1, 2));
+        assertThat(exportAudit(0)).doesNotContain("incomplete");
+    }
+
     /** Returns the error output. */
     private String exportAudit(int expectedExitCode, String... options) throws Exception {
         Path file = Files.writeString(directory.resolve("cluster.toml"), CONFIGURATION);
@@ -138,6 +168,10 @@ class DataOptionsTest {
     }
 
     private void archiveCommands(Command... commands) throws Exception {
+        archiveBatch(createBatch(commands), FileSystemDisk.create(directory.resolve("data")));
+    }
+
+    private static BatchBuilder createBatch(Command... commands) {
         BatchBuilder batch = new BatchBuilder(StorageOptions.small().getMaxBatchLength());
         for (Command command : commands) {
             for (byte[] bytes : CommandEncoder.encodeFrames(batch.getEntryCount() + 1L, "ana", "test", command)) {
@@ -145,25 +179,33 @@ class DataOptionsTest {
                 batch.append(Frame.getType(frame, 0), frame, Frame.HEADER_LENGTH, Frame.getBodyLength(frame, 0));
             }
         }
-        archiveBatch(batch, FileSystemDisk.create(directory.resolve("data")));
+        return batch;
     }
 
-    private static void archiveOneEntry(Disk archives) throws Exception {
+    private static BatchBuilder createOneEntryBatch() {
         BatchBuilder batch = new BatchBuilder(StorageOptions.small().getMaxBatchLength());
         batch.append(1, new UnsafeBuffer(new byte[8]), 0, 8);
-        archiveBatch(batch, archives);
+        return batch;
     }
 
     private static void archiveBatch(BatchBuilder batch, Disk archives) throws Exception {
         int lastIndex = batch.getEntryCount();
         Disk disk = new MemoryDisk();
+        writeBatches(disk, batch);
+        JournalBackup.archiveRange(disk, disk, 1, lastIndex, archives);
+    }
+
+    private static void writeBatches(Disk disk, BatchBuilder... batches) throws Exception {
         ReplicaIdentity identity = new ReplicaIdentity(1, 1, 0);
         Storage.format(disk, identity, StorageOptions.small());
         try (Storage storage =
                 Storage.open(StorageContext.of(disk, new CachedNanoClock()), identity, StorageOptions.small())) {
-            storage.getJournal().append(batch.seal(1, 1, 0, 0));
+            long firstIndex = 1;
+            for (BatchBuilder batch : batches) {
+                storage.getJournal().append(batch.seal(1, firstIndex, 0, 0));
+                firstIndex += batch.getEntryCount();
+            }
             storage.getWriterAgent().doWork();
         }
-        JournalBackup.archiveRange(disk, disk, 1, lastIndex, archives);
     }
 }

@@ -251,14 +251,10 @@ class ExecutionComparisonTest implements ClusterListener, ClientListener {
 
     private List<Execution> readAuditExport() {
         List<GroupJournal> journals = cluster.getGroups().stream()
-                .map(group -> {
-                    MemoryDisk disk = group.findPrimary()
-                            .orElseThrow()
-                            .getDisk()
-                            .getFiles()
-                            .copy();
-                    return new GroupJournal(group.id(), List.of(new ReplicaJournal(disk, disk)));
-                })
+                .map(group -> new GroupJournal(group.id(), group.replicas().stream()
+                        .map(replica -> replica.getDisk().getFiles().copy())
+                        .map(disk -> new ReplicaJournal(disk, disk))
+                        .toList()))
                 .toList();
         StringWriter text = new StringWriter();
         try (CsvWriter csv = new CsvWriter(text, TrailExport.COLUMNS)) {
