@@ -8,4 +8,6 @@
 
 **Cost.** Gateways whose certificates have all expired still replicate. Clients refuse them, and the keyed challenge still applies.
 
+**Still open.** A clock beyond only the peer's certificate refuses that peer (`nodeWhoseClockIsBeyondOnlyItsPeersCertificateAcceptsIt`). Accepting it would accept every expired certificate.
+
 **Test.** `TlsCertificateTest.nodeWhoseClockIsAheadStarts` and `nodeAcceptsAnExpiredPeerOnlyWhileItsOwnCertificateHasExpiredToo`.

@@ -176,6 +176,27 @@ rA==
                 .contains("expired at");
     }
 
+    /** By the node's clock, its peer's certificate has expired, and its own, which was renewed later, has not. */
+    @Test
+    @ExpectedToFail(
+            value = "a clock between the expiry of a peer's certificate and that of the node's own refuses the peer",
+            withExceptions = AssertionError.class)
+    void nodeWhoseClockIsBeyondOnlyItsPeersCertificateAcceptsIt() {
+        TrustedAuthorities authorities = TrustedAuthorities.createForNode(fixture.caFile, fixture.warnings::add);
+        var unused = TlsCertificate.loadForServer(
+                fixture.certificateFile, fixture.keyFile, List.of(HOST), authorities, fixture.warnings::add);
+        PemPair peerPair = AUTHORITY.issueCertificate("server", List.of(HOST), NOW.minus(Duration.ofDays(400)));
+        fixture.listen(
+                fixture.createServerContext(
+                        fixture.loadCertificate(), Requirement.REQUIRED, new FixedPairProvider(peerPair)),
+                fixture.address);
+        Dialer dialer = fixture.createDialer(new TlsClient(TlsMode.ON, authorities, BoringSsl.PROVIDER), fixture.address);
+
+        fixture.pollUntil(() -> dialer.poll(System.nanoTime()) != null || dialer.hasFailed());
+
+        assertThat(dialer.hasFailed()).as(dialer.getLastFailure()).isFalse();
+    }
+
     @ParameterizedTest(name = "{0}")
     @MethodSource("listBadPairs")
     void badPairIsAnErrorAtStartAndOneWarningLater(String expectedPattern, PemPair badPair) {
