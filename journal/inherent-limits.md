@@ -46,14 +46,14 @@ also among the README's known issues. Not every limit is inherent: a row says so
 | A new session that reuses a removed one's CompID starts with a venue break | The venue expects a number that this session never assigned, exactly as after a lost journal. The session has no order yet, and `session resync` resets the numbers. | No |
 | A FIX venue that refuses every logon causes two handovers | A standby cannot test a logon, so only a handover shows whether the fault is the primary's. See [the failed logons](bugs/fix-logon-fails-only-on-primary.md). Cancel-on-disconnect at other venues is their documented reaction to any failover. | No |
 | With TLS 1.3, a venue on MINA 2.1.4 can leave a Logon unread | The fault is the venue's. The gateway reconnects after 3 s of silence, and cannot tell that from a slow venue sooner. | No; the venue is down |
-| `reconcile` compares no FIX order's terms or final state | It compares which orders arrived, and every execution, which determine the positions. Comparing the terms is possible, and is not built. | That `reconcile` reports every difference |
 | A `--command-id` is reused after 528,384 further commands | Arbitrary IDs cannot be remembered for ever in bounded memory. See [the late retry](bugs/late-command-retry.md). | That a command applies once, beyond the documented bound |
 | A position load includes some late executions and another change | A file has no execution IDs. See [late executions](bugs/late-execution-after-load.md). | 3, through the wrong position |
 | Two hosts run one replica under one address: a virtual machine is cloned with its memory, or a replica that is forced to join takes the address of a host that still runs | A clone has the original's keys, disk, sync marker and open epoch, so no message tells the two apart. A peer admits one process for each ID, but each copy can reach another peer. It takes an operator's action, and is outside the fault model. | No |
 | A flood that sends bytes from the operator's own address evicts some handshakes of a `kill` | Nothing tells them apart before the authentication. The choice is random, so the client's retries get through. | That a kill overtakes handshakes |
 | `keys retire-ca` checks only its own directory | It edits one local file, on a host that may be offline, and tells the operator when to copy it. A gateway that gets the file too early raises an alarm, hands over, and keeps its connections. | No |
 | A simulated venue's certificate expires without a warning, and its connections outlive a retired CA | It is a test double, with no status or metrics. `keys issue` lists and renews its certificate. The warning is documented for gateways. | No |
-| An audit of one or two directories that a release before 0.4.0 wrote last can end with uncommitted entries | Those files do not record a commit. The command prints `KNOWN_COMMITTED false`, and is exact with all three. | That an audit ends at the last committed entry |
 | After a restore, an ID whose denial was lost can trade | The restored group and its venues are exactly as if the order had never arrived, in which case it must be acked. Only the client knows, and its resume point is refused. | 5, outside the fault model |
 | A FIX restore recovers no fill from before the venue's last sequence reset | See [the argument](bugs/restore-before-sequence-reset.md). | 1 and 3, outside the fault model |
 | A restore cannot assign a fill without Account, or a bust around a lost move | See [doubtful positions](bugs/restore-doubtful-positions.md). `confirm-restore` is refused until the operator has corrected them. | No order trades on them |
+| A restore precedes an account's stay in a group that was added and removed since | The backup does not know that group, and its journal is gone. The restored group and its venue sessions are as if the account had never left. A third group could keep a record, which is not built. | 1 and 3, outside the fault model |
+| A gateway's clock is beyond a peer's certificate, but not beyond its own | It cannot tell that from a certificate that has really expired, and accepting those would leave a leaked TLS key valid for ever. See [the clock](bugs/clock-beyond-certificate.md). | That any clock offset is tolerated |

@@ -21,9 +21,9 @@ and [missed targets](missed-targets.md) has the speed targets.
 
 | Fault | Test |
 |---|---|
-| A restore over a corrected date can omit that date's fills from its events, if a slower session reports the wrong date after them and no session has shown that date's close, as with FIX venues. The positions are right. | `OpenProcedureIssuesScenarioTest.restoreFromFixVenuesKeepsTheCorrectedDatesFills` |
 | After a restore, a repeated `day open --correct-date` can add the filled notional of the day before the wrong date, unless every session had orders on the wrong date. | `OpenProcedureIssuesScenarioTest.repeatedCorrectionOfAnIdleDateAddsNoFilledNotional` |
 | A restore of an account's former group, from before the move, does not transfer the busts that it recovers. `confirm-restore` waits for the operator's correction. | `OpenProcedureIssuesScenarioTest.restoredFormerGroupTransfersABustThatFollowedTheMove` |
+| A restore silently lacks an account's fills in a group that was both added and removed since the backup. | `AccountHolderScenarioTest.restoreFromBeforeARoundTripThroughATemporaryGroupIsRefused` |
 | A FIX restore recovers no fill from before the venue's last sequence reset. | `LostFixOrderTest.fillBeforeTheVenuesLastResetIsRecovered` |
 | A FIX restore cannot book a lost order's fill if the venue does not echo Account and its strategy has several. `confirm-restore` waits for the operator's correction. | `LostFixOrderTest.fillWithoutAccountIsBookedIfItsStrategyHasSeveral` |
 | The cancel of a FIX order that only a restore or a search of the history has shown lacks its tags. A venue that requires them leaves it working. | `LostFixOrderTest.cancelOfALostOrderHasItsHeaderTags` |
@@ -54,8 +54,6 @@ and [missed targets](missed-targets.md) has the speed targets.
 | The Java client's `close` sends queued orders after an exception outside the listener, unless `discardUnsentOrders` was called. | `DiscardTest.closeAfterAnExceptionSendsNoQueuedOrder` |
 | An observer shows an order as filled if its old quantity fills while a larger replace is pending, until `REPLACED`. | `PendingReplaceTest.observedOrderStaysOpenWhileALargerReplaceIsPending` |
 | `drop-copy` cannot read a strategy that `config apply` has removed after `day close`, because that revokes its key. It exits with 1; `audit export` has the events. | `DropCopyTest.removedStrategyWithARevokedKeyIsObserved` |
-| An audit of one or two directories that a release before 0.4.0 wrote last can include acks that were never committed. | `ArchiveSelectionTest.singleReplicaOfAnEarlierReleaseOmitsAckThatWasNeverCommitted` |
-| `reconcile` reports no difference in a FIX order's terms or final state. | `FixLogReconciliationTest.otherOrderTermsAreABreak` |
 | Most denials of shed orders are in no replay, and another order under a shed ID gets that denial instead of `ID_CONFLICT`. | `ShedDenialEventsTest.everyShedOrderHasASequencedDenial`, `ShedRunTest.otherOrderUnderAShedIdIsAConflict` |
 | In `per-venue`, a slow transfer denies an order that fits, and the breaker can halt a strategy whose identical orders alternate between venues. | `OpenAdmissionIssuesTest.orderWithinTheSharedLimitIsAckedAfterASlowTransfer`, `OpenCommandIssuesTest.ordersThatAlternateBetweenGroupsAreNotIdentical` |
 | In `per-venue`, a member group that cannot reach the home group after a bust denies reducing orders too. | `OverdraftTest.isolatedMemberAcksAReducingOrder` |
@@ -77,10 +75,10 @@ and [missed targets](missed-targets.md) has the speed targets.
 | If every replica's disk is slow, the requests behind the retry of an old cancel-all, or behind a run of shed orders, wait without a limit for its ID lookup. | `RetryFilterTest.orderOvertakesASlowCancelAllBeforeItsClientLogsOnAgain`, `RetryFilterTest.cancelAllWaitsUnderOneSecondForTheLookupOfAShedRun` |
 | While 4,096 FIX executions await a search of the history, their session is down, and sends no cancel if its connection ends. | `HeldExecutionOverflowTest.pausedSessionLogsOnForItsCancels` |
 | A path that accepts TCP connections and carries nothing keeps a FIX session down for 11 s, and its orders wait 3 s for their denial. | `FixAdapterTest.pathThatCarriesNothingCausesAHandoverWithinOneSecond` |
+| With TLS, a gateway whose clock is beyond the expiry of a peer's certificate, but not of its own, cannot connect to that peer. | `TlsCertificateTest.nodeWhoseClockIsBeyondOnlyItsPeersCertificateAcceptsIt` |
 | With one host down, a reboot of a second stops the group until the first returns or an operator runs `force-join`. | `RebootOutageScenarioTest.twoReplicasTradeAfterOneRebootsWhileTheThirdIsDown` |
 | After two or three hosts reboot, one unreachable venue blocks all trading until `accept-journal`. | `RebootOutageScenarioTest.reachableVenueTradesAfterAllHostsRebootWhileAnotherIsUnreachable` |
 | Until version 4 is active, shared positions are not bounded by the heap. A limit cut over about 900,000 of them causes repeated takeovers, and can exhaust the default heap if a member group is down or many orders are open. | `SharedMemoryBoundsTest.version3RefusesSharedPositionsBeyondTheHeapEstimate` |
-| The default heap holds 40 FIX sessions or about 2,000 strategies, not the default capacity of 4,096. `config apply` refuses more. | `DetachHeapTest.defaultHeapHoldsTheDefaultStrategyCapacity` |
 
 ## Security
 
@@ -94,11 +92,8 @@ and [missed targets](missed-targets.md) has the speed targets.
 These are from reading, or were seen once.
 
 - The requests that a full queue of ID lookups leaves in the socket, a cancel-all included, wait for the disk or the handover.
-- A restore from before an account's round trip through another group is not refused before version 4, or once that group is removed.
-- An audit of one directory can end early in the first 5 s after a rollback without an election. An audit omits a group that was added and removed within one trading day.
 - While a FIX session waits for searches of the history, its orders were denied for 21 s beside an idle spare, and `status` listed no problem with about 3,600 busts unbooked.
 - After a FIX bust, a cancel's OrderQty can differ from that of the preceding replace.
-- The heap estimate omits permissions, former ones included.
 
 ## Waits over one second that are not reproduced
 

@@ -7,8 +7,14 @@
 **Fix.** A move records the account's move count in its new holder (`ACCOUNT_MOVE_COUNTS`). `config apply` and `confirm-restore` refuse while a restored holder's count is below another group's.
 `config apply --abandon-account` raises it. The fills are not recovered: the operator sets the positions.
 
+A move before version 4 has no count, so `confirm-restore` asks for `--confirm-account` for each such account of a restored group. It also refuses while the backup lists a group
+that has been removed since. A move sends its count to the account's earlier groups too.
+
+**Still open.** A group that was added and removed since the backup leaves no trace (`restoreFromBeforeARoundTripThroughATemporaryGroupIsRefused`).
+
 **Rejected.** Comparing the times of the move and the backup, which depends on two groups' clocks. Comparing trading days, which misses two moves on one evening.
 
-**Cost.** One more command for each moved account, and 24 unused bits of its row. The check needs version 4 in the backup, and a remaining group with the higher count.
+**Cost.** One more command for each moved account, and 24 unused bits of its row. `--confirm-account` is needed even if the uncounted move preceded the backup.
 
-**Test.** `AccountHolderScenarioTest.restoreFromBeforeARoundTripIsRefusedUntilTheAccountIsAbandoned` and `restoreFromAfterARoundTripIsConfirmable`.
+**Test.** `AccountHolderScenarioTest.restoreFromBeforeARoundTripIsRefusedUntilTheAccountIsAbandoned`, `restoreFromAfterARoundTripIsConfirmable`,
+`restoreFromBeforeARoundTripOfVersion3NeedsTheAccountsConfirmation` and `restoreFromBeforeAGroupsRemovalIsRefusedUntilTheGroupIsAbandoned`.

@@ -7,6 +7,9 @@
 **Fix.** The later date is not opened if another session has shown its close, none has shown the close of the current day, and that is the only lost day with orders so far.
 It is recorded as corrected, so its fills count in the current day's notional.
 
-**Still open.** Without that close, as with FIX venues only, the report may be of the real next day, so it still opens its date.
+FIX has no close. There the evidence is a TransactTime of the later date's report that precedes that of an order of the current day, unless the session has shown the current day itself.
 
-**Test.** `OpenProcedureIssuesScenarioTest.restoreKeepsTheCorrectedDatesFillsAfterASlowerSessionReportsTheWrongDate`; `restoreFromFixVenuesKeepsTheCorrectedDatesFills` shows the open case.
+**Cost.** It compares two venues' clocks. If they differ by more than the time between the two days' orders, or a venue omits TransactTime, the wrong date can open;
+`confirm-restore` then [waits for the operator](restore-doubtful-date.md) unless a session has orders of both dates.
+
+**Test.** `OpenProcedureIssuesScenarioTest.restoreKeepsTheCorrectedDatesFillsAfterASlowerSessionReportsTheWrongDate` and `restoreFromFixVenuesKeepsTheCorrectedDatesFills`.

@@ -73,6 +73,8 @@
       <validValue name="REGAIN_ACCOUNT" description="From version 4. targetName is the account, whose StagedPosition rows are added">157</validValue>
       <validValue name="QUERY_ACCOUNT_COPY" description="From version 4. targetName is the account">158</validValue>
       <validValue name="QUERY_TRANSFERS" description="From version 4. targetId is the holder">159</validValue>
+      <validValue name="QUERY_BOOKED_TRANSFER" description="From version 4. targetName is the transfer ID in hexadecimal">161</validValue>
+      <validValue name="COPY_ACCOUNT" description="From version 4. targetName is the account">162</validValue>
       <validValue name="RECORD_MOVE_COUNT" description="From version 4. targetName is the account, and targetId its move count">160</validValue>
       <validValue name="IMPORT_FILLED_NOTIONAL" description="From version 4. targetId and minKeyGeneration are its high and low 32 bits">148</validValue>
       <validValue name="RESYNC_SESSIONS">70</validValue>

@@ -82,11 +82,13 @@ public final class CommandEncoder {
                 || command instanceof Command.CorrectDay
                 || command instanceof Command.ImportFilledNotional
                 || command instanceof Command.RecordMoveCount
+                || command instanceof Command.CopyAccount
                 || command instanceof Command.AdjustPosition
                 || command instanceof Command.EndExecutionTransfer
                 || command instanceof Command.RegainAccount
                 || command instanceof Command.QueryAccountCopy
                 || command instanceof Command.QueryTransfers
+                || command instanceof Command.QueryBookedTransfer
                 || command instanceof Command.DerivedLoad;
     }
 
@@ -264,6 +266,8 @@ public final class CommandEncoder {
         } else if (command instanceof Command.ImportFilledNotional copy) {
             entry.targetId((int) (copy.filledNotional() >> Integer.SIZE)).minKeyGeneration((int) copy.filledNotional());
             return encodeName(CommandType.IMPORT_FILLED_NOTIONAL, copy.account());
+        } else if (command instanceof Command.CopyAccount copy) {
+            return encodeName(CommandType.COPY_ACCOUNT, copy.account());
         } else if (command instanceof Command.RecordMoveCount move) {
             entry.targetId(move.moveCount());
             return encodeName(CommandType.RECORD_MOVE_COUNT, move.account());
@@ -277,6 +281,8 @@ public final class CommandEncoder {
             return encodeName(CommandType.REGAIN_ACCOUNT, regain.account());
         } else if (command instanceof Command.QueryAccountCopy query) {
             return encodeName(CommandType.QUERY_ACCOUNT_COPY, query.account());
+        } else if (command instanceof Command.QueryBookedTransfer query) {
+            return encodeName(CommandType.QUERY_BOOKED_TRANSFER, HexFormat.of().toHexDigits(query.transferId()));
         } else if (command instanceof Command.QueryTransfers query) {
             entry.targetId(query.holderId());
             return CommandType.QUERY_TRANSFERS;

@@ -1,10 +1,5 @@
 package com.rakestone.engine;
 
-import com.rakestone.engine.api.Topology;
-import java.util.HashSet;
-import java.util.HashMap;
-import java.util.Set;
-import java.util.Map;
 import com.rakestone.engine.admin.AccountPage;
 import com.rakestone.engine.admin.ExposureScan;
 import com.rakestone.engine.admin.ListQueries;
@@ -23,6 +18,7 @@ import com.rakestone.engine.api.LimitValues;
 import com.rakestone.engine.api.OutboundQueue;
 import com.rakestone.engine.api.ReferenceSnapshot;
 import com.rakestone.engine.api.ResultData;
+import com.rakestone.engine.api.Topology;
 import com.rakestone.engine.api.VenueQueue;
 import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.order.StateImages;
@@ -44,8 +40,12 @@ import com.rakestone.protocol.VenueReport;
 import com.rakestone.protocol.Versions;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -275,12 +275,16 @@ public final class Engine {
                 .count();
         return HeapEstimate.computeShedRangeBytes(topology.strategies().size())
                 + HeapEstimate.computePermissionBytes(
-                        accountsByStrategy.values().stream().mapToLong(Set::size).sum(), formerCount);
+                        accountsByStrategy.values().stream()
+                                .mapToLong(Set::size)
+                                .sum(),
+                        formerCount);
     }
 
     /** Returns the most heap of the shed ranges, permissions and detached orders, with one more detach if {@code includesOpenOrders}. */
     public long estimateExtraBytes(boolean includesOpenOrders) {
-        return HeapEstimate.computeShedRangeBytes((int) state.strategies.streamIds().count())
+        return HeapEstimate.computeShedRangeBytes(
+                        (int) state.strategies.streamIds().count())
                 + HeapEstimate.computePermissionBytes(state.permissions.size(), state.formerPermissions.size())
                 + DetachedHeapEstimate.computeBytes(
                         state, includesOpenOrders ? state.group.get(GroupTable.OPEN_ORDER_COUNT) : 0);

@@ -32,6 +32,7 @@ public sealed interface AdminRequest {
                 Command.QueryBookedPositions.class,
                 Command.QueryAccountCopy.class,
                 Command.QueryTransfers.class,
+                Command.QueryBookedTransfer.class,
                 Command.QueryTopology.class);
         private static final Set<Class<?>> RISK_COMMANDS = Set.of(
                 Command.Halt.class,

@@ -5,25 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.rakestone.audit.replay.GroupJournal;
 import com.rakestone.audit.replay.ReplicaJournal;
 import com.rakestone.protocol.TradingDays;
-import com.rakestone.protocol.sbe.MetadataMembersEncoder;
-import com.rakestone.protocol.sbe.MetadataSlotEncoder;
-import com.rakestone.protocol.sbe.MetadataVoterAddressesEncoder;
 import com.rakestone.storage.LogPosition;
 import com.rakestone.storage.disk.Disk;
-import com.rakestone.storage.disk.DiskFile;
-import com.rakestone.storage.disk.OpenMode;
 import com.rakestone.storage.journal.JournalBackup;
 import com.rakestone.storage.journal.OfflineJournalReader;
 import com.rakestone.storage.memory.MemoryDisk;
 import com.rakestone.storage.metadata.CommitPositionFile;
-import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which files a replay reads where they disagree, or where no replica has them all. */
 class ArchiveSelectionTest {

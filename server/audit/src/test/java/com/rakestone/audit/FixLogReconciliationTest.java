@@ -1,6 +1,5 @@
 package com.rakestone.audit;
 
-import java.util.Set;
 import static com.rakestone.audit.JournalScript.FIRST_DAY;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -20,12 +19,12 @@ import com.rakestone.venue.ledger.LedgerRowType;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The journal starts with order 1, its execution 2 of 4 at 20, replace 2 and cancel 3. Each test varies the venue's record. */
 class FixLogReconciliationTest {
@@ -276,7 +275,8 @@ class FixLogReconciliationTest {
 
     @Test
     void messagesOfAGroupThatIsNotReadAreSkipped() {
-        String otherFill = formatReport(FixOrderId.format(FIRST_DAY, 2, 7), FILL_FIELDS).replace("56=FIRM", "56=FIRM2");
+        String otherFill =
+                formatReport(FixOrderId.format(FIRST_DAY, 2, 7), FILL_FIELDS).replace("56=FIRM", "56=FIRM2");
         assertThat(reconcileLog(FILL, otherFill)).containsExactly(Kind.REPORT_MISSING_IN_JOURNAL);
 
         otherGroupCompIds = Set.of("FIRM2");
@@ -296,7 +296,9 @@ class FixLogReconciliationTest {
     private List<Kind> reconcileLog(String... lines) {
         Path file = directory.resolve("venue.log");
         TextFiles.write(file, String.join("\n", lines));
-        return findBreakKinds(new ExecutionStatement("ALPHA", Map.of()).setOtherGroupCompIds(otherGroupCompIds).addFixLogs(List.of(file)));
+        return findBreakKinds(new ExecutionStatement("ALPHA", Map.of())
+                .setOtherGroupCompIds(otherGroupCompIds)
+                .addFixLogs(List.of(file)));
     }
 
     private List<Kind> reconcileCsv(String row) {

@@ -1,7 +1,5 @@
 package com.rakestone.audit;
 
-import com.rakestone.storage.metadata.CommitPositionFile;
-import com.rakestone.storage.LogPosition;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import com.rakestone.audit.replay.GroupJournal;
@@ -31,6 +29,7 @@ import com.rakestone.protocol.sbe.SessionResetEntryEncoder;
 import com.rakestone.protocol.sbe.Side;
 import com.rakestone.protocol.sbe.TimeInForce;
 import com.rakestone.protocol.sbe.VersionEntryEncoder;
+import com.rakestone.storage.LogPosition;
 import com.rakestone.storage.ReplicaIdentity;
 import com.rakestone.storage.Storage;
 import com.rakestone.storage.StorageContext;
@@ -38,6 +37,7 @@ import com.rakestone.storage.StorageOptions;
 import com.rakestone.storage.disk.Disk;
 import com.rakestone.storage.journal.BatchBuilder;
 import com.rakestone.storage.memory.MemoryDisk;
+import com.rakestone.storage.metadata.CommitPositionFile;
 import java.io.StringWriter;
 import java.util.ArrayList;
 import java.util.List;
@@ -212,11 +212,7 @@ final class JournalScript {
                         || index == entries.size()
                         || entries.get(index).epoch() != entry.epoch()) {
                     storage.getJournal()
-                            .append(batch.seal(
-                                    entry.epoch(),
-                                    index - batch.getEntryCount() + 1L,
-                                    0,
-                                    wallClockNs));
+                            .append(batch.seal(entry.epoch(), index - batch.getEntryCount() + 1L, 0, wallClockNs));
                     batch.reset();
                     syncJournal(storage, clock);
                 }

@@ -1,6 +1,5 @@
 package com.rakestone.audit;
 
-import com.rakestone.protocol.Versions;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,6 +11,7 @@ import com.rakestone.engine.api.Alarm;
 import com.rakestone.engine.table.SnapshotCursor;
 import com.rakestone.protocol.TradingDays;
 import com.rakestone.protocol.VenueReport;
+import com.rakestone.protocol.Versions;
 import com.rakestone.storage.disk.Disk;
 import com.rakestone.storage.disk.DiskOutputStream;
 import com.rakestone.storage.disk.NumberedFiles;

@@ -190,7 +190,8 @@ rA==
                 fixture.createServerContext(
                         fixture.loadCertificate(), Requirement.REQUIRED, new FixedPairProvider(peerPair)),
                 fixture.address);
-        Dialer dialer = fixture.createDialer(new TlsClient(TlsMode.ON, authorities, BoringSsl.PROVIDER), fixture.address);
+        Dialer dialer =
+                fixture.createDialer(new TlsClient(TlsMode.ON, authorities, BoringSsl.PROVIDER), fixture.address);
 
         fixture.pollUntil(() -> dialer.poll(System.nanoTime()) != null || dialer.hasFailed());
 

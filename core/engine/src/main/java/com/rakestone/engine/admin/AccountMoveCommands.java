@@ -92,7 +92,27 @@ final class AccountMoveCommands {
         int accountId = Validation.requireKnownName("account", accounts, account);
         Validation.requireRange("moveCount", moveCount, 0, AccountTable.MOVE_COUNT.mask());
         accounts.set(accountId, AccountTable.MOVE_COUNT, moveCount);
+        if (accounts.isSet(accountId, AccountTable.IS_EXPORTED)) {
+            // The account has left the group to which it moved from here, so the copy is outdated.
+            state.releasedAccounts.deleteCopies(selectAccount(accountId));
+        }
         return 1;
+    }
+
+    long copyAccount(String account) {
+        Validation.requireActive(state.group, Rule.RELEASED_ACCOUNT_COPIES);
+        int accountId = Validation.requireKnownName("account", accounts, account);
+        if (!accounts.isSet(accountId, AccountTable.IS_RELEASED)) {
+            throw new CommandRefusal("account '" + account + "' is not released by this group");
+        }
+        new ReleasedAccounts(state).copyAccounts(selectAccount(accountId));
+        return 1;
+    }
+
+    private static BitSet selectAccount(int accountId) {
+        BitSet accountIds = new BitSet();
+        accountIds.set(accountId);
+        return accountIds;
     }
 
     long endExport(String account) {
@@ -129,13 +149,16 @@ final class AccountMoveCommands {
 
     long endExecutionTransfer(String transferId, int holderId) {
         Validation.requireRange("holderId", holderId, 0, Validation.MAX_ID);
+        return state.movedExecutions.endTransfer(parseTransferId(transferId), holderId, state.transferredExecutions)
+                ? 1
+                : 0;
+    }
+
+    static long parseTransferId(String transferId) {
         if (!transferId.matches("\\p{XDigit}{16}")) {
             throw new CommandRefusal("transferId '" + transferId + "' must have 16 hexadecimal digits");
         }
-        return state.movedExecutions.endTransfer(
-                        HexFormat.fromHexDigitsToLong(transferId), holderId, state.transferredExecutions)
-                ? 1
-                : 0;
+        return HexFormat.fromHexDigitsToLong(transferId);
     }
 
     long reserveSession(int sessionId, int groupId) {

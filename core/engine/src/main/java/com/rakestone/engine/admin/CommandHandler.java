@@ -240,6 +240,7 @@ public final class CommandHandler {
             case REOPEN_DAY -> CommandEffect.ofCount(days.reopenDay(entry.targetId()));
             case BEGIN_ACCOUNT_IMPORT -> CommandEffect.ofCount(moves.beginImport(entry.targetName()));
             case IMPORT_FILLED_NOTIONAL -> CommandEffect.ofCount(moves.importFilledNotional(entry));
+            case COPY_ACCOUNT -> CommandEffect.ofCount(moves.copyAccount(entry.targetName()));
             case RECORD_MOVE_COUNT ->
                 CommandEffect.ofCount(moves.recordMoveCount(entry.targetName(), entry.targetId()));
             case END_ACCOUNT_EXPORT -> CommandEffect.ofCount(moves.endExport(entry.targetName()));

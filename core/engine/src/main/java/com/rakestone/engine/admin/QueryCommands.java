@@ -36,6 +36,9 @@ final class QueryCommands {
             case QUERY_TOPOLOGY -> new ResultData.CurrentTopology(queries.getTopology());
             case QUERY_ACCOUNT_COPY -> new ReleasedAccounts(state).describeCopy(entry.targetName());
             case QUERY_TRANSFERS -> queries.getTransfers(entry.targetId());
+            case QUERY_BOOKED_TRANSFER ->
+                new ResultData.BookedTransfer(new TransferView(state)
+                        .isTransferBooked(AccountMoveCommands.parseTransferId(entry.targetName())));
             case QUERY_GROUP_STATE -> queries.getGroupState();
             case QUERY_BOOKED_POSITIONS -> answerPage(entry, true, queries::getBookedPositions);
             default -> null;

@@ -28,8 +28,14 @@ public final class TransferView {
         return state.movedExecutions.size() > 0 || state.group.isSet(GroupTable.HAS_IMPORTED_ACCOUNT);
     }
 
-    /** Returns the first row after {@code row} that awaits its transfer, or {@code NO_ROW}. */
+    /**
+     * Returns the first row after {@code row} that awaits its transfer, or {@code NO_ROW}. A restored group offers none,
+     * because an earlier holder may have booked it; the operator's commands ask every group.
+     */
     public int findNextOffer(int row) {
+        if (state.group.isSet(GroupTable.IS_RESTORE_UNCONFIRMED)) {
+            return NO_ROW;
+        }
         int nextRow = row + 1;
         while (nextRow < state.movedExecutions.getRowLimit() && !state.movedExecutions.isAllocated(nextRow)) {
             nextRow++;

@@ -129,6 +129,9 @@ public sealed interface Command {
     /** Records that this group's state of the account includes its first {@code moveCount} moves between groups. */
     record RecordMoveCount(String account, int moveCount) implements Command {}
 
+    /** Replaces the copy of a released account with its current state, which is about to move. It needs version 4. */
+    record CopyAccount(String account) implements Command {}
+
     /** Records that another group has the state of an account that this group does not route. */
     record EndAccountExport(String account) implements Command {}
 
@@ -150,6 +153,9 @@ public sealed interface Command {
 
     /** Returns the {@link ResultData.Transfers} that the group {@code holderId} has booked. */
     record QueryTransfers(int holderId) implements Command {}
+
+    /** Asks whether the group has booked a moved execution. It needs version 4. */
+    record QueryBookedTransfer(long transferId) implements Command {}
 
     /** Records that a session ID belongs to another group. A {@code groupId} of 0 stands for a removed group. */
     record ReserveSession(int sessionId, int groupId) implements Command {}

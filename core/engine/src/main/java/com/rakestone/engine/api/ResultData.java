@@ -149,6 +149,8 @@ public sealed interface ResultData {
 
     record Transfers(List<MovedExecution> executions) implements ResultData {}
 
+    record BookedTransfer(boolean isBooked) implements ResultData {}
+
     /** Omits the positions whose two quantities are 0. */
     record BookedPositions(List<BookedPosition> rows) implements ResultData {}
 

@@ -13,6 +13,9 @@ public final class ReplayedDayTable extends KeyedTable {
     /** The session's next order was of another day, or the operator has chosen one. */
     private static final Column HAS_SUCCESSOR = LAYOUT.addFlag("has_successor");
 
+    /** The latest TransactTime with which a FIX venue has answered an order of the day, or 0. */
+    private static final Column LAST_ORDER_TIME_NS = LAYOUT.addLong("last_order_time_ns");
+
     ReplayedDayTable() {
         super(LAYOUT, 0);
     }
@@ -25,14 +28,21 @@ public final class ReplayedDayTable extends KeyedTable {
         return size() > 0 && streamRows().allMatch(row -> getInt(row, KEY) == tradingDay);
     }
 
-    public void recordOrder(int sessionId, int tradingDay) {
+    public boolean hasOrderAfter(int tradingDay, long venueTimeNs) {
+        return streamRows()
+                .anyMatch(row -> getInt(row, KEY) == tradingDay && get(row, LAST_ORDER_TIME_NS) > venueTimeNs);
+    }
+
+    public void recordOrder(int sessionId, int tradingDay, long venueTimeNs) {
         int row = findRow(sessionId, tradingDay);
         if (row == NO_ROW || isSet(row, HAS_SUCCESSOR)) {
             streamRows()
                     .filter(other -> getInt(other, OWNER) == sessionId)
                     .forEach(other -> setFlag(other, HAS_SUCCESSOR, true));
-            setFlag(findOrInsertRow(sessionId, tradingDay), HAS_SUCCESSOR, false);
+            row = findOrInsertRow(sessionId, tradingDay);
+            setFlag(row, HAS_SUCCESSOR, false);
         }
+        set(row, LAST_ORDER_TIME_NS, Math.max(venueTimeNs, get(row, LAST_ORDER_TIME_NS)));
     }
 
     public void endEveryDay() {

@@ -50,7 +50,8 @@ public final class ShedRangeTable extends KeyedTable {
     }
 
     public boolean isFull(int strategyId) {
-        return strategies.get(strategyId, StrategyTable.SHED_RANGE_COUNT) == MAX_RANGES_PER_STRATEGY || size() >= MAX_SHARED_RANGE_COUNT;
+        return strategies.get(strategyId, StrategyTable.SHED_RANGE_COUNT) == MAX_RANGES_PER_STRATEGY
+                || size() >= MAX_SHARED_RANGE_COUNT;
     }
 
     public boolean containsId(int strategyId, long clientOrderId) {

@@ -106,7 +106,8 @@ public final class RequestHandler {
             state.shedRanges.addRange(
                     entry.strategyId,
                     Math.max(1, Math.min(entry.origClientOrderId, entry.clientOrderId)),
-                    entry.clientOrderId, state.group.isActive(Rule.SHARED_SHED_RANGE_BOUND));
+                    entry.clientOrderId,
+                    state.group.isActive(Rule.SHARED_SHED_RANGE_BOUND));
             outcome.deny(endsWithOrder ? Reason.ORDER_TOO_OLD : Reason.UNKNOWN_ORDER);
             publishOutcome(entry);
         }

@@ -132,7 +132,7 @@ public final class JournalRestore {
             inspectUnknownClose(report);
             return;
         }
-        boolean isMistypedDay = isUnknownDay && wasCorrectedToCurrentDay(report.tradingDay);
+        boolean isMistypedDay = isUnknownDay && wasCorrectedToCurrentDay(report);
         if (isMistypedDay) {
             lostDays.recordMistypedDay(report.tradingDay);
         }
@@ -158,7 +158,7 @@ public final class JournalRestore {
             sessions.set(report.sessionId, SessionTable.REPLAYED_DAY, report.tradingDay);
         }
         if (ordersDaysByReports() && state.dates.isLostDay(report.tradingDay) && isFirstAnswerToOrder(report)) {
-            state.replayedDays.recordOrder(report.sessionId, report.tradingDay);
+            state.replayedDays.recordOrder(report.sessionId, report.tradingDay, getVenueTimeNs(report));
         }
         if (report.getType() == EventType.DAY_CLOSED
                 && report.tradingDay == group.getTradingDay()
@@ -189,16 +189,29 @@ public final class JournalRestore {
         }
     }
 
-    /** A later date preceded the current day if a faster session has shown its close, and none that of the current day. */
-    private boolean wasCorrectedToCurrentDay(int tradingDay) {
+    /** A later date preceded the current day if a faster session has shown its close or a later order, and none the current day's close. */
+    private boolean wasCorrectedToCurrentDay(VenueReport report) {
+        int tradingDay = report.tradingDay;
         int currentDay = group.getTradingDay();
         return ordersDaysByReports()
                 && tradingDay > currentDay
-                && state.dates.getValue(tradingDay, DateTable.HAS_LOST_CLOSE) != 0
+                && (state.dates.getValue(tradingDay, DateTable.HAS_LOST_CLOSE) != 0
+                        || precedesOrderOfCurrentDay(report))
                 && state.dates.isLostDay(currentDay)
                 && state.replayedDays.containsOnlyDay(currentDay)
                 && group.isSet(GroupTable.IS_DAY_OPEN)
                 && !group.isSet(IS_NEXT_DAY_RESTORED);
+    }
+
+    /** FIX has no close. The order of a session's own reports outranks the venues' clocks. */
+    private boolean precedesOrderOfCurrentDay(VenueReport report) {
+        return getVenueTimeNs(report) != 0
+                && !state.replayedDays.containsDay(report.sessionId, group.getTradingDay())
+                && state.replayedDays.hasOrderAfter(group.getTradingDay(), getVenueTimeNs(report));
+    }
+
+    private static long getVenueTimeNs(VenueReport report) {
+        return report.message == null ? 0 : report.message.transactTimeNs;
     }
 
     /** Returns whether the session has sent an order of an earlier date after it had reached the current day. */

@@ -94,7 +94,6 @@ final class MetadataFile implements AutoCloseable {
                 Exclusion.fromCode(members.exclusion()));
     }
 
-
     private boolean hasMembers() {
         return IntStream.range(0, MEMBERS_LENGTH).anyMatch(index -> buffer.getByte(SLOT_LENGTH + index) != 0);
     }

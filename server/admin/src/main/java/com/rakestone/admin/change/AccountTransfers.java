@@ -46,7 +46,8 @@ final class AccountTransfers {
                                 .add(account);
                         requests.executeStep(targetId, new Command.BeginAccountImport(account));
                         if (!isPlanned(account, holderId)) {
-                            moveCounts.recordMove(requests, account, targetId);
+                            moveCounts.recordMove(requests, account, holderId, targetId);
+                            updateCopy(holderId, account);
                         }
                     });
         }
@@ -58,6 +59,13 @@ final class AccountTransfers {
                 copyFilledNotionals(holderId, targetId, heldAccounts);
             }
         });
+    }
+
+    /** The copy is from the release, after which the holder may have booked busts and position changes. */
+    private void updateCopy(int holderId, String account) {
+        if (states.getState(holderId).isActive(Rule.RELEASED_ACCOUNT_COPIES) && !holders.isRouted(account)) {
+            requests.executeStep(holderId, new Command.CopyAccount(account));
+        }
     }
 
     /** Removes what a group still has of the accounts that only other groups route. */

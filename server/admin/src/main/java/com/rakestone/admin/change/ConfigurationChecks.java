@@ -37,6 +37,8 @@ record ConfigurationChecks(GroupRequests requests, GroupStates states) {
                         abandonedAccounts)
                 .findProblem(changesByGroupId.values(), !abandonedGroupIds.isEmpty())
                 .ifPresent(ConfigurationChecks::refuseChange);
+        RecoveredPositions.streamConflicts(requests, states, abandonedAccounts)
+                .forEach(ConfigurationChecks::refuseChange);
         states.streamStates().forEach(this::requireValidKeys);
         changesByGroupId.forEach(this::requireSameProtocols);
         changesByGroupId.forEach(this::requireFixSupport);

@@ -30,7 +30,7 @@ final class ExecutionTransfers {
     }
 
     /** Offers each restored holder what it has booked before. It recognizes the executions that its backup has. */
-    static void repeatLostTransfers(GroupRequests requests, GroupStates states) {
+    private static void repeatLostTransfers(GroupRequests requests, GroupStates states) {
         AccountHolders holders = new AccountHolders(states);
         Set<String> duplicateAccounts = Set.copyOf(holders.listDuplicateAccounts());
         List<Integer> groupIds = states.getGroupIds().stream()
@@ -74,18 +74,60 @@ final class ExecutionTransfers {
             int sourceId,
             List<MovedExecution> executions) {
         Set<String> duplicateAccounts = Set.copyOf(holders.listDuplicateAccounts());
+        MoveCounts moveCounts = new MoveCounts(states);
+        boolean isRestored = states.getState(sourceId).isRestoreUnconfirmed();
         boolean hasProgress = false;
         for (MovedExecution execution : executions) {
             String account = execution.change().account();
             int holderId = holders.findHolderId(account).orElse(sourceId);
             if (!duplicateAccounts.contains(account)
+                    && (hasEveryGroup(states) || !isRestored)
                     && (holders.isRouted(account) || states.failures().isEmpty())
                     && states.getState(holderId).isActive(Rule.MOVED_EXECUTION_TRANSFER)) {
-                bookExecution(requests, sourceId, holderId, execution);
-                requests.executeStep(sourceId, new Command.EndExecutionTransfer(execution.transferId(), holderId));
+                Optional<Integer> bookingId =
+                        isRestored ? findBookingGroupId(requests, states, execution) : Optional.empty();
+                if (bookingId.isEmpty()) {
+                    if (isRestored && moveCounts.mayHaveReturnedSinceBackup(account, sourceId)) {
+                        continue;
+                    }
+                    bookExecution(requests, sourceId, holderId, execution);
+                }
+                requests.executeStep(
+                        sourceId, new Command.EndExecutionTransfer(execution.transferId(), bookingId.orElse(holderId)));
                 hasProgress = true;
             }
         }
         return hasProgress && executions.size() == MovedExecution.MAX_LISTED_COUNT;
+    }
+
+    /**
+     * Returns a restored group's executions that no group has booked, but which it may have booked itself during a later
+     * stay of the account. They are not transferred.
+     */
+    static List<MovedExecution> listDoubtfulExecutions(GroupRequests requests, GroupStates states, int groupId) {
+        MoveCounts moveCounts = new MoveCounts(states);
+        GroupState state = states.getState(groupId);
+        return state.movedExecutions().stream()
+                .filter(execution -> state.isRestoreUnconfirmed()
+                        && moveCounts.mayHaveReturnedSinceBackup(
+                                execution.change().account(), groupId)
+                        && findBookingGroupId(requests, states, execution).isEmpty())
+                .toList();
+    }
+
+    private static boolean hasEveryGroup(GroupStates states) {
+        return states.getGroupIds().containsAll(states.configuredIds());
+    }
+
+    /** A restore recovers an execution whose transfer it has lost, and the account may have moved on with it since. */
+    private static Optional<Integer> findBookingGroupId(
+            GroupRequests requests, GroupStates states, MovedExecution execution) {
+        return states.getGroupIds().stream()
+                .filter(groupId -> states.getState(groupId).isActive(Rule.MOVED_EXECUTION_TRANSFER))
+                .filter(groupId -> requests.executeStep(
+                                groupId, new Command.QueryBookedTransfer(execution.transferId()))
+                        .getData(ResultData.BookedTransfer.class)
+                        .isBooked())
+                .findFirst();
     }
 }

@@ -56,6 +56,19 @@ public final class GroupComparison {
 
     /** Throws {@link AdminException} if a restored group may not trade beside the others yet. */
     public void requireConfirmableRestore() {
+        requireConfirmableRestore(Set.of());
+    }
+
+    /** As above, except for {@code confirmedAccounts}, whose state the operator has checked. */
+    public void requireConfirmableRestore(Set<String> confirmedAccounts) {
+        Stream<String> removedGroups = states.statesByGroupId().entrySet().stream()
+                .filter(group -> group.getValue().isRestoreUnconfirmed())
+                .flatMap(group -> group.getValue().registeredGroupIds().stream()
+                        .filter(otherId -> !states.configuredIds().contains(otherId))
+                        .map(otherId -> "the backup of group " + group.getKey() + " predates the removal of group "
+                                + otherId + ", and lacks the fills of any account that has been there since; run"
+                                + " 'config apply --abandon-group " + otherId
+                                + "' and then set those accounts' positions, halts, kills and limits"));
         // A session's logon is what fences the lost IDs that reached its venue.
         Stream<String> missingSessions = requests.configuration().sessions().stream()
                 .filter(session -> states.getState(session.group()).isRestoreUnconfirmed()
@@ -63,10 +76,14 @@ public final class GroupComparison {
                                 .noneMatch(current -> current.sessionId() == session.id()))
                 .map(session -> "group " + session.group() + " lacks session " + session.id() + "; run 'config apply'");
         Stream.of(
+                        removedGroups,
                         missingSessions,
                         new GroupSymbols(requests, states).streamLostSymbols(),
                         listDifferences("").stream(),
-                        new MoveCounts(states).streamOutdatedHolders(Set.of()))
+                        new MoveCounts(states).streamOutdatedHolders(Set.of()),
+                        new MoveCounts(states).streamUncountedMoves(confirmedAccounts),
+                        RecoveredPositions.streamConflicts(requests, states, Set.of()),
+                        streamDoubtfulTransfers(confirmedAccounts))
                 .flatMap(Function.identity())
                 .findFirst()
                 .ifPresent(problem -> {
@@ -74,9 +91,31 @@ public final class GroupComparison {
                 });
     }
 
-    /** Books, in each restored group, the moved executions that were transferred to it after its backup. */
+    /** Books, in each restored group, the moved executions that were transferred to it after its backup, and transfers its own. */
     public void repeatLostTransfers() {
-        ExecutionTransfers.repeatLostTransfers(requests, states);
+        ExecutionTransfers.transferExecutions(requests, states);
+    }
+
+    /** Discards the doubtful executions of {@code confirmedAccounts}, whose positions include them now. */
+    public void discardDoubtfulTransfers(Set<String> confirmedAccounts) {
+        for (int groupId : states.getGroupIds()) {
+            ExecutionTransfers.listDoubtfulExecutions(requests, states, groupId).stream()
+                    .filter(execution ->
+                            confirmedAccounts.contains(execution.change().account()))
+                    .forEach(execution ->
+                            requests.executeStep(groupId, new Command.EndExecutionTransfer(execution.transferId(), 0)));
+        }
+    }
+
+    private Stream<String> streamDoubtfulTransfers(Set<String> confirmedAccounts) {
+        return states.getGroupIds().stream()
+                .flatMap(groupId -> ExecutionTransfers.listDoubtfulExecutions(requests, states, groupId).stream()
+                        .map(ResultData.MovedExecution::change)
+                        .filter(change -> !confirmedAccounts.contains(change.account()))
+                        .map(change -> "group " + groupId + " has recovered a late execution of " + change.position()
+                                + " in " + change.symbol() + " for account '" + change.account()
+                                + "', which has moved several times since the backup and may include it; set its"
+                                + " positions to those at the venues, then add --confirm-account " + change.account()));
     }
 
     /** Each group that routes an account must itself know that the others do. */

@@ -107,6 +107,12 @@ record GroupStates(Set<Integer> configuredIds, Map<Integer, GroupState> statesBy
         return Objects.requireNonNull(statesByGroupId.get(groupId));
     }
 
+    boolean hasExported(int groupId, String account) {
+        return getState(groupId).unroutedAccounts().stream()
+                .anyMatch(
+                        unrouted -> unrouted.isExported() && unrouted.account().equals(account));
+    }
+
     Stream<GroupState> streamStates() {
         return statesByGroupId.values().stream();
     }

@@ -23,9 +23,7 @@ record LostAccounts(GroupStates states, Routes plannedRoutes) {
             return Optional.empty();
         }
         // The copy of an account that has returned can include busts of its earlier stay, which the restore recovers.
-        if (states.getState(plannedIds.get(0)).unroutedAccounts().stream()
-                .anyMatch(
-                        unrouted -> unrouted.isExported() && unrouted.account().equals(account))) {
+        if (states.hasExported(plannedIds.get(0), account)) {
             return Optional.empty();
         }
         List<Map.Entry<Integer, Boolean>> copies = states.getGroupIds().stream()
@@ -35,7 +33,11 @@ record LostAccounts(GroupStates states, Routes plannedRoutes) {
                                 unrouted.isExported() && unrouted.account().equals(account))
                         .map(unrouted -> Map.entry(groupId, unrouted.hasCopy())))
                 .toList();
-        return copies.size() == 1 && copies.get(0).getValue()
+        // A backup that was taken during the move can have the imported positions already.
+        return copies.size() == 1
+                        && copies.get(0).getValue()
+                        && !new MoveCounts(states)
+                                .hasLaterMove(account, copies.get(0).getKey(), plannedIds.get(0))
                 ? Optional.of(copies.get(0).getKey())
                 : Optional.empty();
     }
@@ -45,7 +47,6 @@ record LostAccounts(GroupStates states, Routes plannedRoutes) {
         ResultData.AccountCopy copy = requests.executeStep(sourceId, new Command.QueryAccountCopy(account))
                 .getData(ResultData.AccountCopy.class);
         requests.executeStep(targetId, new Command.BeginAccountImport(account));
-        new MoveCounts(states).recordMove(requests, account, targetId);
         CommandOrigin origin = requests.originFactory().get();
         String reason = "regained from group " + sourceId + (copy.isHalted() ? ", where it was halted" : "")
                 + "; repeat the halts and limits that its strategies had there, then resume it";
@@ -58,5 +59,6 @@ record LostAccounts(GroupStates states, Routes plannedRoutes) {
             requests.executeStep(targetId, limits.buildReplacement(Set.of(account), copy.limits()));
         }
         requests.executeStep(targetId, new Command.RegainAccount(account, copy.positions()));
+        new MoveCounts(states).recordMove(requests, account, sourceId, targetId);
     }
 }

@@ -2,6 +2,7 @@ package com.rakestone.admin.change;
 
 import com.rakestone.admin.GroupRequests;
 import com.rakestone.engine.api.Command;
+import com.rakestone.engine.api.ResultData;
 import com.rakestone.protocol.Rule;
 import java.util.HashMap;
 import java.util.List;
@@ -47,9 +48,45 @@ final class MoveCounts {
                         .stream());
     }
 
-    /** Precedes the account's first route in {@code targetId}. */
-    void recordMove(GroupRequests requests, String account, int targetId) {
-        recordCount(requests, account, targetId, getMaxCount(account) + 1);
+    /** Describes each account of a restored holder that has been in another group at a time that no count shows. */
+    Stream<String> streamUncountedMoves(Set<String> confirmedAccounts) {
+        return states.statesByGroupId().entrySet().stream()
+                .flatMap(group -> group.getValue().unroutedAccounts().stream()
+                        .filter(unrouted -> unrouted.isExported() && !confirmedAccounts.contains(unrouted.account()))
+                        .map(ResultData.UnroutedAccount::account)
+                        .flatMap(account -> holders
+                                .findHolderId(account)
+                                .filter(holderId -> states.getState(holderId).isRestoreUnconfirmed()
+                                        && (getMaxCount(account) == 0
+                                                || !states.getState(holderId).isActive(Rule.ACCOUNT_MOVE_COUNTS)))
+                                .map(holderId -> "account '" + account + "' has been in group " + group.getKey()
+                                        + ", and without version 4 no journal shows whether that was after the backup of group "
+                                        + holderId
+                                        + "; check its positions, halts, kills and limits, then add --confirm-account "
+                                        + account)
+                                .stream()));
+    }
+
+    /** A former group's count is at most one below the holder's, unless it was restored from before further moves. */
+    boolean mayHaveReturnedSinceBackup(String account, int groupId) {
+        return getCount(account, groupId) < getMaxCount(account) - 1;
+    }
+
+    /** Returns whether a later move than that into {@code sourceId} has reached {@code targetId}. */
+    boolean hasLaterMove(String account, int sourceId, int targetId) {
+        return getCount(account, targetId) > getCount(account, sourceId);
+    }
+
+    /**
+     * Precedes the account's first route in {@code targetId}. Its earlier groups get the count too, so that it outlives
+     * the removal of {@code sourceId}, and they delete their outdated copies.
+     */
+    void recordMove(GroupRequests requests, String account, int sourceId, int targetId) {
+        int moveCount = getMaxCount(account) + 1;
+        recordCount(requests, account, targetId, moveCount);
+        states.getGroupIds().stream()
+                .filter(groupId -> groupId != sourceId && groupId != targetId && states.hasExported(groupId, account))
+                .forEach(groupId -> recordCount(requests, account, groupId, moveCount));
     }
 
     /** Follows a validated change, after which each group that routes an account has its current state. */

@@ -225,7 +225,7 @@ final class FixLogReader {
             default ->
                 switch (message.getRequiredText(EXEC_TYPE)) {
                     case "0" -> Kind.ACCEPTANCE;
- case "5" -> Kind.REPLACE;
+                    case "5" -> Kind.REPLACE;
                     case "1", "2", "F" -> Kind.FILL;
                     case "H" -> Kind.TRADE_CANCEL;
                     case "G" -> Kind.TRADE_CORRECTION;

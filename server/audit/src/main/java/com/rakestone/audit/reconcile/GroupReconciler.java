@@ -1,22 +1,20 @@
 package com.rakestone.audit.reconcile;
 
-import com.rakestone.protocol.Frame;
-import com.rakestone.audit.trail.RequestRecords;
-import com.rakestone.audit.trail.TrailRecord;
-import java.util.LinkedHashSet;
-import java.util.Set;
-import com.rakestone.audit.reconcile.VenueExecution.OrderKey;
 import com.rakestone.audit.replay.Replay;
 import com.rakestone.audit.replay.ReplayListener;
+import com.rakestone.audit.trail.RequestRecords;
+import com.rakestone.audit.trail.TrailRecord;
 import com.rakestone.engine.api.Alarm;
 import com.rakestone.engine.api.CommandResult;
 import com.rakestone.engine.api.Topology;
 import com.rakestone.protocol.Event;
+import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.VenueReport;
-import com.rakestone.protocol.sbe.EventType;
 import java.util.BitSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.agrona.CloseHelper;
 import org.agrona.DirectBuffer;

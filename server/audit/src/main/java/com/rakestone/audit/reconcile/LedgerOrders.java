@@ -26,8 +26,9 @@ final class LedgerOrders {
         switch (row.getType()) {
             case ACCEPTED -> {
                 if (isSettled) {
-                    statement.addOrder(key).addAcceptance(
-                            row.getSessionId(), Long.toString(row.getSequence()), readTerms(row, names));
+                    statement
+                            .addOrder(key)
+                            .addAcceptance(row.getSessionId(), Long.toString(row.getSequence()), readTerms(row, names));
                 }
                 statement.addOrder(key).raiseState(State.WORKING);
                 updateQuantities(key, row.getQuantity(), quantities.filled());

@@ -1,21 +1,21 @@
 package com.rakestone.audit.reconcile;
 
-import com.rakestone.audit.reconcile.VenueOrder.State;
-import com.rakestone.protocol.sbe.EventType;
-import com.rakestone.protocol.Event;
-import com.rakestone.audit.trail.RequestRecords;
-import com.rakestone.audit.trail.TrailRecord;
-import java.util.Comparator;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.LinkedHashMap;
-import java.util.HashMap;
-import java.util.Map;
 import com.rakestone.audit.reconcile.Break.Kind;
 import com.rakestone.audit.reconcile.VenueExecution.OrderKey;
+import com.rakestone.audit.reconcile.VenueOrder.State;
 import com.rakestone.audit.replay.Replay;
+import com.rakestone.audit.trail.RequestRecords;
+import com.rakestone.audit.trail.TrailRecord;
+import com.rakestone.protocol.Event;
 import com.rakestone.protocol.VenueReport;
+import com.rakestone.protocol.sbe.EventType;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
 

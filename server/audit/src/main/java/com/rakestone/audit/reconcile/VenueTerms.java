@@ -16,8 +16,7 @@ record VenueTerms(
     Differences compareOrder(TrailRecord request, ExecutionStatement statement) {
         Differences differences = compareAmounts(request.quantity, request.price);
         compareText(differences, "account", request.account, statement.hasConstantAccount ? "" : account);
-        compareText(
-                differences, "symbol", statement.venueSymbols.getOrDefault(request.symbol, request.symbol), symbol);
+        compareText(differences, "symbol", statement.venueSymbols.getOrDefault(request.symbol, request.symbol), symbol);
         compareText(differences, "side", VenueExecution.formatSide(request.side.equals(Side.BUY.name())), side);
         compareText(differences, "time_in_force", request.timeInForce, timeInForce);
         return differences;

@@ -1,19 +1,17 @@
 package com.rakestone.audit.replay;
 
-import com.rakestone.storage.snapshot.SnapshotFiles;
-import java.io.UncheckedIOException;
-import java.io.IOException;
 import com.rakestone.storage.LogPosition;
 import com.rakestone.storage.disk.Disk;
 import com.rakestone.storage.journal.JournalSummary;
 import com.rakestone.storage.journal.JournalVisitor;
 import com.rakestone.storage.journal.OfflineJournalReader;
 import com.rakestone.storage.metadata.CommitPositionFile;
+import com.rakestone.storage.snapshot.SnapshotFiles;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 
 /** The segments and archives of one replica, which may be running. {@code archiveDisks} may include other replicas' archives. */

@@ -1,6 +1,5 @@
 package com.rakestone.cli.inspect;
 
-import java.util.stream.Collectors;
 import com.rakestone.audit.reconcile.Break;
 import com.rakestone.audit.reconcile.ExecutionStatement;
 import com.rakestone.audit.reconcile.LedgerFile;
@@ -24,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

@@ -1,10 +1,10 @@
 package com.rakestone.cli.inspect;
 
-import com.rakestone.cli.ExitCodes;
 import com.rakestone.audit.replay.GroupJournal;
 import com.rakestone.audit.replay.ReplayOptions;
 import com.rakestone.bench.support.Cleanup;
 import com.rakestone.cli.Converters;
+import com.rakestone.cli.ExitCodes;
 import com.rakestone.cli.Report;
 import com.rakestone.cli.ReportingCommand;
 import com.rakestone.cli.Table;

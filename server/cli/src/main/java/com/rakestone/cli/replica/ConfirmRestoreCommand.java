@@ -14,8 +14,10 @@ import com.rakestone.config.AdminRole;
 import com.rakestone.engine.api.Alarm;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.EngineSummary;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import picocli.CommandLine;
 import picocli.CommandLine.Mixin;
@@ -27,6 +29,12 @@ import picocli.CommandLine.Mixin;
 public final class ConfirmRestoreCommand extends ChangeCommand {
     @Mixin
     final GroupOption groupOption = new GroupOption();
+
+    @CommandLine.Option(
+            names = "--confirm-account",
+            paramLabel = "NAME",
+            description = "A moved account that a refusal names, and whose state you have checked; repeatable.")
+    Set<String> confirmedAccounts = new HashSet<>();
 
     ConfirmRestoreCommand() {
         super(AdminRole.OPERATE);
@@ -40,8 +48,9 @@ public final class ConfirmRestoreCommand extends ChangeCommand {
             throw new AdminException(Outcome.REFUSED, "every group is running, and none has an unconfirmed restore");
         }
         GroupComparison groups = session.compareGroups();
-        groups.requireConfirmableRestore();
+        groups.requireConfirmableRestore(confirmedAccounts);
         groups.repeatLostTransfers();
+        groups.discardDoubtfulTransfers(confirmedAccounts);
         CommandOrigin origin = createOrigin(report);
         return new GroupResults(session.createRequests(origin).executeCommands(commands, origin))
                 .reportOutcomes(report);

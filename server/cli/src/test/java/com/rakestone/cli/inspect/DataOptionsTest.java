@@ -1,7 +1,5 @@
 package com.rakestone.cli.inspect;
 
-import com.rakestone.storage.metadata.CommitPositionFile;
-import com.rakestone.storage.LogPosition;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +8,7 @@ import com.rakestone.cli.Rakestone;
 import com.rakestone.engine.CommandEncoder;
 import com.rakestone.engine.api.Command;
 import com.rakestone.protocol.Frame;
+import com.rakestone.storage.LogPosition;
 import com.rakestone.storage.ReplicaIdentity;
 import com.rakestone.storage.Storage;
 import com.rakestone.storage.StorageContext;
@@ -19,6 +18,7 @@ import com.rakestone.storage.disk.FileSystemDisk;
 import com.rakestone.storage.journal.BatchBuilder;
 import com.rakestone.storage.journal.JournalBackup;
 import com.rakestone.storage.memory.MemoryDisk;
+import com.rakestone.storage.metadata.CommitPositionFile;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;

@@ -251,10 +251,12 @@ class ExecutionComparisonTest implements ClusterListener, ClientListener {
 
     private List<Execution> readAuditExport() {
         List<GroupJournal> journals = cluster.getGroups().stream()
-                .map(group -> new GroupJournal(group.id(), group.replicas().stream()
-                        .map(replica -> replica.getDisk().getFiles().copy())
-                        .map(disk -> new ReplicaJournal(disk, disk))
-                        .toList()))
+                .map(group -> new GroupJournal(
+                        group.id(),
+                        group.replicas().stream()
+                                .map(replica -> replica.getDisk().getFiles().copy())
+                                .map(disk -> new ReplicaJournal(disk, disk))
+                                .toList()))
                 .toList();
         StringWriter text = new StringWriter();
         try (CsvWriter csv = new CsvWriter(text, TrailExport.COLUMNS)) {

@@ -185,7 +185,10 @@ final class AdminRequestHandler {
         }
         long strategyBytes = Engine.estimateStrategyBytes(apply.topology(), control.getReferenceData());
         return findHeapShortage(options.heap(), apply.topology(), strategyBytes)
-                .or(() -> findHeapShortage(options.heap().limitHeap(control.getMinPeerHeapBytes()), apply.topology(), strategyBytes)
+                .or(() -> findHeapShortage(
+                                options.heap().limitHeap(control.getMinPeerHeapBytes()),
+                                apply.topology(),
+                                strategyBytes)
                         .map(shortage -> "on a standby of group " + options.groupId() + ", " + shortage));
     }
 

@@ -1,12 +1,12 @@
 package com.rakestone.gateway.admin;
 
-import com.rakestone.engine.state.ShedRangeTable;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.engine.api.Capacities;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.state.DetachedHeapEstimate;
 import com.rakestone.engine.state.HeapEstimate;
+import com.rakestone.engine.state.ShedRangeTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.gateway.state.HeapBudget;
 import com.rakestone.protocol.sbe.Role;
@@ -14,7 +14,6 @@ import java.nio.file.Path;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DetachHeapTest {
     @Test

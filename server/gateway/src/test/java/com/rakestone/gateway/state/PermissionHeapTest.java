@@ -25,8 +25,19 @@ class PermissionHeapTest {
     void onlyThePermissionsThatAChangeRemovesCountInAddition() {
         ReferenceSnapshot empty = ReferenceSnapshot.EMPTY;
         ReferenceSnapshot current = new ReferenceSnapshot(
-                0, empty.accounts(), empty.symbols(), List.of(), List.of(), List.of(), List.of(), 0, false, Versions.V4,
-                listAccounts(1001).stream().map(account -> new ReferenceSnapshot.Permission(1, account)).toList());
+                0,
+                empty.accounts(),
+                empty.symbols(),
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of(),
+                0,
+                false,
+                Versions.V4,
+                listAccounts(1001).stream()
+                        .map(account -> new ReferenceSnapshot.Permission(1, account))
+                        .toList());
 
         assertThat(estimateBytes(1, 1001, current)).isEqualTo(estimateBytes(1, 1001, empty));
         assertThat(estimateBytes(1, 1, current) - estimateBytes(1, 1, empty)).isGreaterThan(1000 * ROW_BYTES);
@@ -36,8 +47,12 @@ class PermissionHeapTest {
     void defaultHeapHoldsEveryStrategyWithItsPermissions() {
         HeapBudget budget = new HeapBudget(Capacities.DEFAULTS, 1664L << 20);
 
-        assertThat(budget.findShortage(Capacities.DEFAULTS, 40, 40, 0, estimateBytes(4096, 16, ReferenceSnapshot.EMPTY))).isEmpty();
-        assertThat(budget.findShortage(Capacities.DEFAULTS, 30, 30, 0, estimateBytes(4096, 64, ReferenceSnapshot.EMPTY))).isEmpty();
+        assertThat(budget.findShortage(
+                        Capacities.DEFAULTS, 40, 40, 0, estimateBytes(4096, 16, ReferenceSnapshot.EMPTY)))
+                .isEmpty();
+        assertThat(budget.findShortage(
+                        Capacities.DEFAULTS, 30, 30, 0, estimateBytes(4096, 64, ReferenceSnapshot.EMPTY)))
+                .isEmpty();
     }
 
     private static long estimateBytes(int strategyCount, int accountCount, ReferenceSnapshot current) {
@@ -46,7 +61,13 @@ class PermissionHeapTest {
                 .mapToObj(strategyId -> new Topology.Strategy(strategyId, accounts))
                 .toList();
         return Engine.estimateStrategyBytes(
-                new Topology(Topology.RULES_VERSION, Capacities.DEFAULTS, List.of(), List.of(), strategies, Topology.Sharing.SINGLE_GROUP),
+                new Topology(
+                        Topology.RULES_VERSION,
+                        Capacities.DEFAULTS,
+                        List.of(),
+                        List.of(),
+                        strategies,
+                        Topology.Sharing.SINGLE_GROUP),
                 current);
     }
 

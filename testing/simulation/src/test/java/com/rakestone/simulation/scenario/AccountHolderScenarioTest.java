@@ -12,6 +12,7 @@ import com.rakestone.admin.change.PositionLoad;
 import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.config.Layout;
 import com.rakestone.config.SessionConfiguration;
+import com.rakestone.config.StrategyConfiguration;
 import com.rakestone.engine.api.Alarm;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.ResultData;
@@ -23,14 +24,18 @@ import com.rakestone.protocol.reference.SymbolDefinition;
 import com.rakestone.protocol.reference.Valuation;
 import com.rakestone.simulation.cluster.GatewayNode;
 import com.rakestone.simulation.cluster.SimulatedCluster;
+import com.rakestone.simulation.cluster.StrategyNode;
+import com.rakestone.venue.ledger.LedgerRowType;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restore, a removed group or an edited file would leave ACCOUNT1 with two holders, with none, or with a wrong valuation. */
 class AccountHolderScenarioTest extends GroupChangeScenario {
@@ -175,6 +180,252 @@ class AccountHolderScenarioTest extends GroupChangeScenario {
         assertThat(queryState(1).moveCounts()).containsExactly(new Command.RecordMoveCount("ACCOUNT1", 2));
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void restoreFromBeforeARoundTripOfVersion3NeedsTheAccountsConfirmation(boolean activatesVersion4) {
+        options.versions = new VersionRange(Versions.MIN_ACTIVE, Versions.V3);
+        startUncheckedCluster();
+        closeDay();
+        Backup backup = cluster.getOperator().takeBackup(primary);
+        moveAccount(2);
+        moveAccount(1);
+        if (activatesVersion4) {
+            group.replicas().forEach(replica -> replica.installBuild(Versions.SUPPORTED));
+        }
+        restoreFirstGroup(backup);
+        if (activatesVersion4) {
+            executeCommand(new Command.ActivateVersion(Versions.V4));
+        }
+        GroupComparison comparison = new GroupComparison(createRequests(buildMove(1), this::createOrigin));
+
+        assertThatThrownBy(comparison::requireConfirmableRestore).hasMessageContaining("--confirm-account ACCOUNT1");
+        comparison.requireConfirmableRestore(Set.of("ACCOUNT1"));
+    }
+
+    @Test
+    void restoreFromBeforeAGroupsRemovalIsRefusedUntilTheGroupIsAbandoned() {
+        startUncheckedCluster();
+        closeDay();
+        Backup backup = cluster.getOperator().takeBackup(primary);
+        moveAccount(2);
+        moveAccount(1);
+        restoreFirstGroup(backup);
+        GroupRequests requests = createRequestsWithoutGroup(buildMove(1), 2);
+
+        assertThatThrownBy(new GroupComparison(requests)::requireConfirmableRestore)
+                .hasMessageContaining("predates the removal of group 2");
+
+        new ConfigurationChange(requests, Set.of(2)).applyChange(createOrigin());
+        new GroupComparison(requests).requireConfirmableRestore();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "no remaining journal shows a group that was added and removed since the backup",
+            withExceptions = AssertionError.class)
+    void restoreFromBeforeARoundTripThroughATemporaryGroupIsRefused() {
+        startUncheckedCluster();
+        closeDay();
+        executeCommand(new Command.UnregisterGroup(2));
+        Backup backup = cluster.getOperator().takeBackup(primary);
+        moveAccount(2);
+        moveAccount(1);
+        restoreFirstGroup(backup);
+
+        assertThatThrownBy(new GroupComparison(createRequestsWithoutGroup(buildMove(1), 2))::requireConfirmableRestore)
+                .hasMessageContaining("backup of group 1");
+    }
+
+    @Test
+    void backupDuringAnInterruptedMoveIsNotAddedToTheCopy() {
+        startUncheckedCluster();
+        fillOrder(venue);
+        closeDay();
+        for (int stepCount = 1; queryPosition(2) == 0; stepCount++) {
+            assertThat(tryMove(2, stepCount)).isFalse();
+        }
+        Backup backup = takeBackup(2);
+        moveAccount(2);
+        restoreGroup(2, backup);
+
+        assertThatThrownBy(() -> moveAccount(2)).hasMessageContaining("no group holds account 'ACCOUNT1'");
+
+        new ConfigurationChange(createRequests(buildMove(2), this::createOrigin), Set.of(), Set.of("ACCOUNT1"))
+                .applyChange(createOrigin());
+        assertThat(queryPosition(2)).isEqualTo(QUANTITY);
+    }
+
+    @Test
+    void copyFromBeforeAStayInARemovedGroupIsNotRegained() {
+        configureThreeGroups();
+        startUncheckedCluster();
+        fillOrder(venue);
+        closeDay();
+        moveAmongThree(1);
+        executeInGroup(3, new Command.UnregisterGroup(2));
+        Backup backup = takeBackup(3);
+        moveAmongThree(2);
+        moveAmongThree(3);
+        executeInGroup(1, new Command.UnregisterGroup(2));
+        restoreGroup(3, backup);
+        GroupRequests requests = createRequestsWithoutGroup(buildMoveAmongThree(3), 2);
+
+        assertThatThrownBy(() -> new ConfigurationChange(requests, Set.of()))
+                .hasMessageContaining("no group holds account 'ACCOUNT1'");
+    }
+
+    @Test
+    void restoreOfBothGroupsDoesNotEraseTheNewHoldersFillsUnasked() {
+        startUncheckedCluster();
+        fillOrder(venue);
+        closeDay();
+        List<Backup> backups = List.of(takeBackup(1), takeBackup(2));
+        moveAccount(2);
+        restoreGroup(1, backups.get(0));
+        restoreGroup(2, backups.get(1));
+        // The simulated strategies keep their first routes, so this stands for a fill that group 2 has recovered.
+        executeInGroup(2, new Command.BeginAccountImport("ACCOUNT1"));
+        executeInGroup(2, new Command.AdjustPosition(new OpeningPosition("ACCOUNT1", "AAA", QUANTITY)));
+        GroupRequests requests = createRequests(buildMove(2), this::createOrigin);
+
+        assertThatThrownBy(() -> moveAccount(2)).hasMessageContaining("group 2 has recovered a position of 10");
+        assertThatThrownBy(new GroupComparison(requests)::requireConfirmableRestore)
+                .hasMessageContaining("group 2 has recovered a position of 10");
+    }
+
+    @Test
+    void restoredFormerGroupDoesNotRepeatABustInAThirdGroup() {
+        configureThreeGroups();
+        startUncheckedCluster();
+        fillOrder(venue);
+        closeDay();
+        moveAmongThree(2);
+        Backup backup = takeBackup(1);
+        venue.bustFill(venue.listRows(LedgerRowType.FILLED).get(0));
+        cluster.runFor(Duration.ofSeconds(1));
+        moveAmongThree(3);
+        assertThat(queryPosition(3)).isZero();
+
+        restoreFirstGroup(backup);
+        assertThat(queryState(1).movedExecutions()).hasSize(1);
+        new GroupComparison(createRequests(buildMoveAmongThree(3), this::createOrigin)).repeatLostTransfers();
+
+        assertThat(queryState(1).movedExecutions()).isEmpty();
+        assertThat(queryPosition(3)).isZero();
+    }
+
+    @Test
+    void regainedAccountHasTheBustThatArrivedWhileItHadNoGroup() {
+        startUncheckedCluster();
+        fillOrder(venue);
+        closeDay();
+        Backup backup = takeBackup(2);
+        strategy.kill();
+        executeCommand(new Command.ApplyTopology(new GroupCommands(buildMove(2), 1).buildTopology()));
+        venue.bustFill(venue.listRows(LedgerRowType.FILLED).get(0));
+        cluster.runFor(Duration.ofMillis(100));
+        moveAccount(2);
+        restoreGroup(2, backup);
+
+        moveAccount(2);
+
+        assertThat(listRoutingGroupIds()).containsExactly(2);
+        assertThat(queryPosition(2)).isZero();
+    }
+
+    @Test
+    void bustOfALaterStayInTheRestoredGroupIsNotRepeated() {
+        startUncheckedCluster();
+        fillOrder(venue);
+        closeDay();
+        moveAccount(2);
+        Backup backup = takeBackup(1);
+        moveAccount(1);
+        venue.bustFill(venue.listRows(LedgerRowType.FILLED).get(0));
+        cluster.runFor(Duration.ofMillis(100));
+        moveAccount(2);
+        restoreFirstGroup(backup);
+        moveAccount(2);
+        GroupComparison comparison = new GroupComparison(createRequests(buildMove(2), this::createOrigin));
+
+        assertThat(queryPosition(2)).isZero();
+        assertThatThrownBy(comparison::requireConfirmableRestore).hasMessageContaining("--confirm-account ACCOUNT1");
+
+        comparison.requireConfirmableRestore(Set.of("ACCOUNT1"));
+        comparison.discardDoubtfulTransfers(Set.of("ACCOUNT1"));
+        executeCommand(new Command.ConfirmRestore());
+        cluster.runFor(Duration.ofSeconds(1));
+        assertThat(queryPosition(2)).isZero();
+    }
+
+    private void configureThreeGroups() {
+        options.builder
+                .groupCount(3)
+                .strategies(IntStream.rangeClosed(1, 3)
+                        .mapToObj(id -> new StrategyConfiguration(id, List.of("ACCOUNT" + id)))
+                        .toList());
+    }
+
+    private void moveAmongThree(int groupId) {
+        strategy.kill();
+        new ConfigurationChange(createRequests(buildMoveAmongThree(groupId), this::createOrigin), Set.of())
+                .applyChange(createOrigin());
+    }
+
+    private ClusterConfiguration buildMoveAmongThree(int groupId) {
+        ClusterConfiguration base = cluster.getConfiguration();
+        return buildConfiguration(
+                base.groups(),
+                base.sessions().stream()
+                        .map(session -> {
+                            List<String> accounts = new ArrayList<>(session.accounts());
+                            accounts.remove("ACCOUNT1");
+                            accounts.add("SPARE" + session.group());
+                            if (session.group() == groupId) {
+                                accounts.add("ACCOUNT1");
+                            }
+                            return new SessionConfiguration(session.id(), session.venue(), session.group(), accounts);
+                        })
+                        .toList());
+    }
+
+    private GroupRequests createRequestsWithoutGroup(ClusterConfiguration base, int groupId) {
+        List<SessionConfiguration> sessions = base.sessions().stream()
+                .filter(session -> session.group() != groupId)
+                .toList();
+        return createRequests(
+                new ClusterConfiguration(
+                        base.version(),
+                        base.clusterId(),
+                        base.keyDirectory(),
+                        base.symbolsFile(),
+                        base.limitsFile(),
+                        base.durability(),
+                        base.tls(),
+                        base.tlsOptional(),
+                        base.gateway(),
+                        base.capacities(),
+                        base.groups().stream()
+                                .filter(kept -> kept.id() != groupId)
+                                .toList(),
+                        base.venues(),
+                        sessions,
+                        base.adminKeys(),
+                        base.strategies().stream()
+                                .filter(kept -> !kept.accounts().contains("ACCOUNT2"))
+                                .toList()),
+                this::createOrigin);
+    }
+
+    private void executeInGroup(int groupId, Command command) {
+        cluster.getOperator().executeCommand(groupId, command);
+    }
+
+    private Backup takeBackup(int groupId) {
+        return cluster.getOperator()
+                .takeBackup(cluster.getGroup(groupId).findPrimary().orElseThrow());
+    }
+
     @Test
     void moveCountIsRefusedBeforeVersion4() {
         options.versions = new VersionRange(Versions.MIN_ACTIVE, Versions.V3);
@@ -209,8 +460,16 @@ class AccountHolderScenarioTest extends GroupChangeScenario {
     }
 
     private void restoreFirstGroup(Backup backup) {
-        group.replicas().forEach(replica -> replica.restoreBackup(backup));
-        group.replicas().forEach(GatewayNode::start);
+        restoreGroup(1, backup);
+    }
+
+    private void restoreGroup(int groupId, Backup backup) {
+        if (groupId != 1) {
+            cluster.getStrategies().forEach(StrategyNode::kill);
+        }
+        List<GatewayNode> replicas = cluster.getGroup(groupId).replicas();
+        replicas.forEach(replica -> replica.restoreBackup(backup));
+        replicas.forEach(GatewayNode::start);
         cluster.runFor(Duration.ofSeconds(2));
     }
 

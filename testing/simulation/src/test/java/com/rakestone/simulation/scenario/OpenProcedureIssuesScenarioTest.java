@@ -134,9 +134,6 @@ class OpenProcedureIssuesScenarioTest extends GroupChangeScenario {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a slower FIX session's wrong date discards the corrected date's recovered events",
-            withExceptions = AssertionError.class)
     void restoreFromFixVenuesKeepsTheCorrectedDatesFills() {
         options.builder.fixVenues(name -> true, List.of("sequence_reset=never"));
         restoreWithSlowerSession();
