@@ -60,8 +60,7 @@ and [missed targets](missed-targets.md) has the speed targets.
 | Sells are valued too high after a band rise that is not retried, or after a rate has fallen and risen. | `OpenCommandIssuesTest.abandonedBandRiseChangesNoValuation`, `OpenCommandIssuesTest.sellCountsAtItsOwnHighestBandTop` |
 | In `per-venue`, a demand recalls only about 8,192 unused allocations of other accounts. The rest count as open notional, and can deny an order that fits the firm's limit. | `UnusedAllocationTest.orderThatFitsRecallsEveryUnusedAllocation` |
 | After all three replicas were down, earlier orders count against the rate limit for up to a second. | `CommitTest.rateWindowOfOneSecondEndsDuringAnOutage` |
-| After a FIX bust without CumQty, a replace's OrderQty omits the busted quantity until the order's next fill. A venue that still counts it rejects the replace or shrinks the order. | `ReplaceAfterBustTest.replaceKeepsItsQuantityAtAVenueThatCountsABustWithoutCumQty` |
-| After a FIX correction that raises a fill, each replace shrinks the order by that increase. | `ReplaceAfterBustTest.replaceKeepsTheOpenQuantityAfterAnUpwardCorrection` |
+| After a FIX bust without CumQty, a replace's OrderQty omits the busted quantity until a fill or the answer to an OrderStatusRequest has CumQty. A venue that still counts it rejects the replace or shrinks the order. | `ReplaceAfterBustTest.replaceKeepsItsQuantityAtAVenueThatCountsABustWithoutCumQty` |
 | At a FIX venue, a crossing post-only order gets `VENUE_REJECTED` instead of `VENUE_POST_ONLY`. | `OrderStateDecodingTest.rejectOfAPostOnlyOrderHasItsOwnReason` |
 | During an upgrade from 0.2.0, a retry of a denied short sale can get `ID_CONFLICT`. On the day of one from 0.1.0, a conflict can pass for a retry. | `OpenCommandIssuesTest.deniedShortSaleHasTheFingerprintThatRelease2Expects`, `Version1FingerprintTest.symbolWithTheSameShortHashIsAConflict` |
 
@@ -73,7 +72,7 @@ and [missed targets](missed-targets.md) has the speed targets.
 | With FIX venues at 200,000 requests/s on one host, the engine has no spare capacity. Waits reach 1.1 s without a fault, and 2.7 s in a takeover. | None, since it depends on the host. [The benchmark](bugs/fix-peak-saturates-engine.md) shows it. |
 | A frozen or lost host stops its FIX sessions for 3 to 5 s, cancels and kills included. | `FixScenarioTest.sessionResumesWithinOneSecondOfAHostsFreeze` |
 | If every replica's disk is slow, the requests behind the retry of an old cancel-all, or behind a run of shed orders, wait without a limit for its ID lookup. | `RetryFilterTest.orderOvertakesASlowCancelAllBeforeItsClientLogsOnAgain`, `RetryFilterTest.cancelAllWaitsUnderOneSecondForTheLookupOfAShedRun` |
-| While 4,096 FIX executions await a search of the history, their session is down, and sends no cancel if its connection ends. | `HeldExecutionOverflowTest.pausedSessionLogsOnForItsCancels` |
+| While 4,096 FIX executions await a search of the history, their session is down unless it has a spare, and its other reports wait. | `HeldExecutionOverflowTest.pausedSessionWithoutASpareAcksOrders` |
 | A path that accepts TCP connections and carries nothing keeps a FIX session down for 11 s, and its orders wait 3 s for their denial. | `FixAdapterTest.pathThatCarriesNothingCausesAHandoverWithinOneSecond` |
 | With TLS, a gateway whose clock is beyond the expiry of a peer's certificate, but not of its own, cannot connect to that peer. | `TlsCertificateTest.nodeWhoseClockIsBeyondOnlyItsPeersCertificateAcceptsIt` |
 | With one host down, a reboot of a second stops the group until the first returns or an operator runs `force-join`. | `RebootOutageScenarioTest.twoReplicasTradeAfterOneRebootsWhileTheThirdIsDown` |
@@ -92,8 +91,6 @@ and [missed targets](missed-targets.md) has the speed targets.
 These are from reading, or were seen once.
 
 - The requests that a full queue of ID lookups leaves in the socket, a cancel-all included, wait for the disk or the handover.
-- While a FIX session waits for searches of the history, its orders were denied for 21 s beside an idle spare, and `status` listed no problem with about 3,600 busts unbooked.
-- After a FIX bust, a cancel's OrderQty can differ from that of the preceding replace.
 
 ## Waits over one second that are not reproduced
 

@@ -10,9 +10,6 @@
 
 **Remaining:** A bust that crosses a replace in flight is unknown at its encoding. The confirmation's LeavesQty is then a [contradiction](reported-quantities-ignored.md), which reserves the quantity and cancels the order.
 
-**Regression:** Independent testing of the fix found that a TradeCaptureReport has no CumQty, so the replace was too low at a venue that counts busted fills. The order's next fill now decides it.
-Before that fill, the lower OrderQty is sent, since the higher one can exceed a limit. That is a known issue. An OrderStatusRequest could decide it earlier, and was not tried.
-
-**Open sibling:** The same testing found that OrderQty does not rise with an upward correction, so each replace shrinks the order. No fix was tried.
+**Regression:** Independent testing of the fix found that a TradeCaptureReport has no CumQty, so the replace was too low at a venue that counts busted fills. [A later fix](order-quantity-after-correction.md) covers that, upward corrections and cancels.
 
 **Cost:** One lookup for each FIX replace and fill. Needs version 4. **Test:** `ReplaceAfterBustTest`.

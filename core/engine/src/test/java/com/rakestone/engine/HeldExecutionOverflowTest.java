@@ -21,7 +21,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class HeldExecutionOverflowTest {
     private static final int FILL_COUNT = HeldExecutionTable.MAX_ROW_COUNT + 1;
 
-    private final EngineFixture fixture = new DayScenario(Versions.V3).fixture;
+    private final EngineFixture fixture = new EngineFixture(SpareSessionTest.createTopology(), Versions.V3);
 
     private final SequencedLink link = new SequencedLink(fixture);
 
@@ -71,15 +71,78 @@ class HeldExecutionOverflowTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a recovery must read the executions that precede its end",
-            withExceptions = AssertionError.class)
     void pausedSessionLogsOnForItsCancels() {
         LongStream.rangeClosed(1, HeldExecutionTable.MAX_ROW_COUNT / 2).forEach(this::receiveFill);
 
         link.applyControl(SessionControlType.DISCONNECT);
 
         assertThat(link.queue.mayConnect()).isTrue();
+    }
+
+    @Test
+    void pausedSessionSendsACancelBeforeItsRecoveryEnds() {
+        fixture.submitOrder(TestOrder.buy(2, 1, 20));
+        link.receive(InboundType.ACCEPTED, 2);
+        LongStream.rangeClosed(1, HeldExecutionTable.MAX_ROW_COUNT / 2).forEach(this::receiveFill);
+        link.applyControl(SessionControlType.DISCONNECT);
+        link.fireTimer(200);
+        fixture.cancelOrder(3, 2);
+
+        link.connect();
+        link.nextInboundNumber += 100;
+        link.receive(InboundType.LOGON, 0);
+        link.fireTimer(1000);
+
+        assertThat(link.takeMessages())
+                .containsSubsequence("5 LOGON", "7 CANCEL 3 of 2")
+                .filteredOn(message -> message.contains("RESEND_REQUEST"))
+                .hasSize(1);
+    }
+
+    @Test
+    void spareTakesTheOrdersOfAPausedSession() {
+        SequencedLink spare = new SequencedLink(fixture, SpareSessionTest.SPARE_ID);
+        spare.mainSessionId = link.sessionId;
+        spare.logOn();
+        spare.fireTimer(200);
+        spare.applyControl(SessionControlType.DISCONNECT);
+        LongStream.rangeClosed(1, HeldExecutionTable.MAX_ROW_COUNT / 2).forEach(this::receiveFill);
+        link.fireTimer(200);
+        assertThat(spare.queue.mayConnect()).isTrue();
+        spare.logOn();
+
+        // The searches end the pause for a moment at a time.
+        fixture.submitOrder(TestOrder.buy(2, 1, 20));
+        applyLookupResult();
+        link.fireTimer(200);
+        spare.fireTimer(0);
+        fixture.submitOrder(TestOrder.buy(3, 1, 20));
+
+        assertThat(spare.takeMessages())
+                .filteredOn(message -> message.contains("NEW_ORDER"))
+                .hasSize(2);
+    }
+
+    @Test
+    void backlogBelowThePauseHasAnAlarmUntilItIsBooked() {
+        LongStream.rangeClosed(1, 100).forEach(this::receiveFill);
+        assertThat(fixture.getActiveAlarms()).containsExactly(Alarm.Kind.RECONCILIATION_NEEDED);
+
+        applyLookupResults();
+        assertThat(fixture.getActiveAlarms()).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a paused session would not read a new order's answer",
+            withExceptions = AssertionError.class)
+    void pausedSessionWithoutASpareAcksOrders() {
+        LongStream.rangeClosed(1, HeldExecutionTable.MAX_ROW_COUNT / 2).forEach(this::receiveFill);
+        link.fireTimer(200);
+
+        fixture.submitOrder(TestOrder.buy(2, 1, 20));
+
+        assertThat(link.takeMessages()).anyMatch(message -> message.endsWith("NEW_ORDER 2"));
     }
 
     private void receiveFill(long executionId) {

@@ -8,6 +8,7 @@ import com.rakestone.protocol.RequestRecord;
 import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.VenueOrderStatus;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -47,17 +48,17 @@ class ReplaceAfterBustTest {
 
     @Test
     @ExpectedToFail(
-            value = "until a report has CumQty, a replace's OrderQty omits a bust that the venue still counts",
+            value = "if no report has CumQty, a replace's OrderQty omits a bust that the venue still counts",
             withExceptions = AssertionError.class)
     void replaceKeepsItsQuantityAtAVenueThatCountsABustWithoutCumQty() {
-        assertThat(replaceOrder(createVenueAfterBustWithoutCumQty(), 100)).isEqualTo(100);
+        ReportingVenue venue = createVenueAfterBustWithoutCumQty();
+        venue.link.confirmSlots();
+
+        assertThat(replaceOrder(venue, 100)).isEqualTo(100);
     }
 
     /** The correction restates the order to 90, of which 60 are open. */
     @Test
-    @ExpectedToFail(
-            value = "a replace's OrderQty omits what a correction has added to CumQty",
-            withExceptions = AssertionError.class)
     void replaceKeepsTheOpenQuantityAfterAnUpwardCorrection() {
         ReportingVenue venue = new ReportingVenue(Versions.V4);
         venue.openOrder(1, 100);
@@ -83,6 +84,57 @@ class ReplaceAfterBustTest {
                 .isEqualTo(expectedQuantity);
     }
 
+    @ParameterizedTest
+    @CsvSource({"60, 100", "0, 40"})
+    void replaceAwaitsTheStatusAfterABustWithoutCumQty(long cumulativeQuantity, long expectedQuantity) {
+        ReportingVenue venue = createVenueAfterBustWithoutCumQty();
+        venue.fixture.replaceOrder(TestOrder.buy(2, 100, 19), 1);
+        assertThat(venue.link.takeMessages()).containsExactly("4 STATUS_REQUEST 1", "5 TEST_REQUEST");
+
+        venue.sendReport(InboundType.STATUS, 1, VenueOrderStatus.WORKING, cumulativeQuantity, 40);
+
+        assertThat(takeQuantity(venue, OutboundMessage.Type.REPLACE)).isEqualTo(expectedQuantity);
+    }
+
+    @Test
+    void rejectOfTheStatusRequestKeepsTheOrderAndSendsTheLowerQuantity() {
+        ReportingVenue venue = createVenueAfterBustWithoutCumQty();
+        venue.fixture.replaceOrder(TestOrder.buy(2, 100, 19), 1);
+
+        assertThat(venue.sendReport(InboundType.REJECTED, 1, VenueOrderStatus.REJECTED, 0, 0))
+                .isEmpty();
+        venue.link.confirmSlots();
+
+        assertThat(takeQuantity(venue, OutboundMessage.Type.REPLACE)).isEqualTo(40);
+        assertThat(venue.getWorkingNotional()).isEqualTo(40 * 20);
+    }
+
+    @Test
+    void cancelHasTheOrderQuantityOfThePrecedingReplace() {
+        ReportingVenue venue = new ReportingVenue(Versions.V4);
+        venue.openOrder(1, 100);
+        venue.sendFill(1, 71, 60, 60, 40);
+        venue.sendReport(InboundType.BUSTED, 1, VenueOrderStatus.WORKING, 0, 40, venue.setTerms(72, 71, 60));
+        assertThat(replaceOrder(venue, 90)).isEqualTo(30);
+        venue.sendReport(InboundType.REPLACED, 2, VenueOrderStatus.WORKING, 0, 30);
+
+        venue.fixture.cancelOrder(3, 2);
+
+        assertThat(takeQuantity(venue, OutboundMessage.Type.CANCEL)).isEqualTo(30);
+    }
+
+    @Test
+    void cancelKeepsTheOrderQuantityAfterAnUpwardCorrection() {
+        ReportingVenue venue = new ReportingVenue(Versions.V4);
+        venue.openOrder(1, 100);
+        venue.sendFill(1, 71, 30, 30, 70);
+        venue.sendReport(InboundType.CORRECTED, 1, VenueOrderStatus.WORKING, 40, 60, venue.setTerms(72, 71, 40));
+
+        venue.fixture.cancelOrder(2, 1);
+
+        assertThat(takeQuantity(venue, OutboundMessage.Type.CANCEL)).isEqualTo(100);
+    }
+
     private static ReportingVenue createVenueAfterBustWithoutCumQty() {
         ReportingVenue venue = new ReportingVenue(Versions.V4);
         venue.openOrder(1, 100);
@@ -100,7 +152,15 @@ class ReplaceAfterBustTest {
     /** Returns the replace's OrderQty. */
     private static long replaceOrder(ReportingVenue venue, long quantity) {
         venue.fixture.replaceOrder(TestOrder.buy(2, quantity, 19), 1);
-        OutboundMessage replace = venue.link.takeOutput().get(0);
-        return RequestRecord.getQuantity(replace.getWords(), replace.getOffset());
+        return takeQuantity(venue, OutboundMessage.Type.REPLACE);
+    }
+
+    private static long takeQuantity(ReportingVenue venue, OutboundMessage.Type type) {
+        List<OutboundMessage> requests = venue.link.takeOutput().stream()
+                .filter(message -> message.getType() == type)
+                .toList();
+        assertThat(requests).hasSize(1);
+        return RequestRecord.getQuantity(
+                requests.get(0).getWords(), requests.get(0).getOffset());
     }
 }

@@ -201,6 +201,15 @@ public enum Rule {
     /** A connection ends if its venue sends Heartbeats, and confirms nothing of a resend for 5 s. */
     STALLED_RESEND_TIMEOUT(Versions.V4),
 
+    /** A session whose recoveries have not ended within 5 s is down. */
+    STALLED_RECOVERY_TIMEOUT(Versions.V4),
+
+    /** A Logout that refuses a logon consumes no inbound number. */
+    UNCONSUMED_REFUSAL_NUMBER(Versions.V4),
+
+    /** The orders that wait for a slot of a disconnected spare return to its main session. */
+    RETURN_FROM_SPARE(Versions.V4),
+
     /** A request that a halt or the setting "gap-fill" may have withheld counts as gap-filled if a recovery leaves it unanswered. */
     POSSIBLE_GAP_FILL_RECORD(Versions.V4),
 

@@ -10,6 +10,7 @@ import com.rakestone.engine.api.OutboundQueue;
 import com.rakestone.gateway.adapters.fix.CodecFixture;
 import com.rakestone.gateway.adapters.fix.FixProtocol;
 import com.rakestone.gateway.pipeline.PipelineFixture;
+import com.rakestone.protocol.OutboundMessage;
 import com.rakestone.protocol.sbe.InboundMessageEntryDecoder;
 import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.SessionControlEntryDecoder;
@@ -146,15 +147,32 @@ class FixAdapterTest {
     void pausedInputStaysInTheSocketAndIsNoSilence() throws IOException {
         connectWithExpectedNumber(1);
         channel.isInputPaused = true;
-        writeMessages("A|34=1");
+        String fill = "|150=F|11=#1|17=E1|32=1|31=1";
+        writeMessages("A|34=1", "8|34=2" + fill, "0|34=3");
         runCycles(adapter, 4_000);
-        assertThat(listMessages()).isEmpty();
+        assertThat(listMessages()).containsExactly("1 LOGON");
 
         channel.isInputPaused = false;
         runCycles(adapter, 10);
 
-        assertThat(listMessages()).containsExactly("1 LOGON");
+        assertThat(listMessages()).containsExactly("1 LOGON", "3 HEARTBEAT");
         assertThat(venueSockets).hasSize(1);
+    }
+
+    @Test
+    void pausedSessionReplacesAClosedConnectionOnlyForACancel() throws IOException {
+        connectWithExpectedNumber(1);
+        channel.isInputPaused = true;
+        writeMessages("A|34=1", "8|34=2|150=F|11=#1|17=E1|32=1|31=1", "0|34=3");
+        environment.network.resetConnections("host", "host");
+        startRecovery(1, 2);
+        runCycles(adapter, 500);
+        assertThat(venueSockets).hasSize(1);
+
+        channel.hasUnansweredCancel = true;
+        runCycles(adapter, 500);
+
+        assertThat(venueSockets).hasSize(2);
     }
 
     @Test
@@ -275,6 +293,11 @@ class FixAdapterTest {
     }
 
     private void startRecovery(long number) {
+        startRecovery(number, 0);
+    }
+
+    /** Each slot below {@code nextSlot} is a Heartbeat. */
+    private void startRecovery(long number, long nextSlot) {
         Map<String, Object> results = Map.of(
                 "isLatestConnection",
                 true,
@@ -282,12 +305,17 @@ class FixAdapterTest {
                 OutboundQueue.Phase.RECOVERING,
                 "getNextInboundNumber",
                 number,
+                "getNextSlot",
+                nextSlot,
                 "getNumberingDay",
                 0);
         channel.outboundStream.fillFrom((OutboundQueue) Proxy.newProxyInstance(
-                getClass().getClassLoader(),
-                new Class<?>[] {OutboundQueue.class},
-                (proxy, method, arguments) -> results.getOrDefault(method.getName(), 0L)));
+                getClass().getClassLoader(), new Class<?>[] {OutboundQueue.class}, (proxy, method, arguments) -> {
+                    if (method.getName().equals("copySlot")) {
+                        ((OutboundMessage) arguments[2]).reset(OutboundMessage.Type.HEARTBEAT, 1, 0, 0, false);
+                    }
+                    return results.getOrDefault(method.getName(), 0L);
+                }));
     }
 
     /** Each body starts with the value of MsgType. */

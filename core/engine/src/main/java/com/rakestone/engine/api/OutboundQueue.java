@@ -10,8 +10,10 @@ public interface OutboundQueue {
     /** Is false after a numbering break, while the session stands by, and while its input is paused. */
     boolean mayConnect();
 
-    /** Returns whether so many executions await a search of the event history that the adapter must read no input. */
+    /** Returns whether so many executions await a search of the event history that the adapter must read nothing after a connection's first execution. */
     boolean isInputPaused();
+
+    boolean hasUnansweredCancel();
 
     /** Returns whether this is a spare session that is not needed now. */
     boolean isStandingBy();

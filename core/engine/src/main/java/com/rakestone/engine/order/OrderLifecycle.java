@@ -147,20 +147,25 @@ public final class OrderLifecycle {
         queueRequest(order, RequestTable.CANCEL, clientOrderId);
     }
 
-    /** Moves an unsent request to the end of a spare session's queue. A NEW request takes its order with it. */
-    public void moveRequest(int request, int sessionId, int spareId) {
+    /** Moves an unsent request to the end of the queue of its session's spare or main session. A NEW request takes its order with it. */
+    public void moveRequest(int request, int sessionId, int targetId) {
         int order = requests.getInt(request, RequestTable.ORDER);
         int kind = requests.getInt(request, RequestTable.KIND);
         long argument = requests.get(request, RequestTable.ARGUMENT);
         if (kind == RequestTable.NEW) {
-            orders.set(order, OrderTable.SESSION_ID, spareId);
-            state.sessions.add(spareId, SessionTable.SPARE_ORDER_COUNT, orders.get(order, OrderTable.IS_OPEN));
+            orders.set(order, OrderTable.SESSION_ID, targetId);
+            long openCount = orders.get(order, OrderTable.IS_OPEN);
+            boolean isReturning = state.sessions.isSet(sessionId, SessionTable.MAIN_SESSION_ID);
+            state.sessions.add(
+                    isReturning ? sessionId : targetId,
+                    SessionTable.SPARE_ORDER_COUNT,
+                    isReturning ? -openCount : openCount);
         } else if (kind == RequestTable.CANCEL) {
             state.sessions.add(sessionId, SessionTable.UNANSWERED_CANCEL_COUNT, -1);
-            state.sessions.add(spareId, SessionTable.UNANSWERED_CANCEL_COUNT, 1);
+            state.sessions.add(targetId, SessionTable.UNANSWERED_CANCEL_COUNT, 1);
         }
         requests.removeRequest(request);
-        requests.enqueueRequest(spareId, kind, order, argument);
+        requests.enqueueRequest(targetId, kind, order, argument);
     }
 
     /** Returns the cancels that kills have queued in this process. It is not replicated state. */

@@ -13,6 +13,11 @@ import java.util.stream.IntStream;
 
 /** Raises the alarms that wait for an operator, and words those that end with their cause. */
 public final class Alarms {
+    /** About a second of searches. */
+    private static final int MIN_ALARMED_SEARCH_COUNT = 32;
+
+    private static final String SEARCH_CONDITION =
+            " has executions that the positions lack until the event history is searched";
     private static final Alarm LOW_DISK_SPACE =
             new Alarm(Alarm.Kind.LOW_DISK_SPACE, "free disk space is low; new orders are denied");
 
@@ -174,6 +179,9 @@ public final class Alarms {
                 .streamIds()
                 .filter(sessionId -> state.sessions.isSet(sessionId, SessionTable.IS_DOWN))
                 .forEach(sessionId -> alarms.add(createSessionDownAlarm(sessionId)));
+        state.sessions
+                .streamIds()
+                .forEach(sessionId -> findSearchAlarm(sessionId).ifPresent(alarms::add));
         streamOverLimitAccounts().forEach(accountId -> alarms.add(createOverLimitAlarm(accountId)));
         if (state.group.isSet(GroupTable.IS_FIRM_OVER_LIMIT)) {
             alarms.add(FIRM_OVER_LIMIT);
@@ -237,6 +245,19 @@ public final class Alarms {
         return new Alarm(Alarm.Kind.OVER_LIMIT, "account " + state.accounts.getName(accountId) + " exceeds a limit");
     }
 
+    /** A session that the searches have paused has that alarm instead. */
+    private Optional<Alarm> findSearchAlarm(int sessionId) {
+        if (!state.sessions.isSequenced(sessionId)
+                || state.sequencedSessions.isSet(sessionId, SequencedSessionTable.HAS_SEARCH_BACKLOG)
+                || state.sequencedSessions.get(sessionId, SequencedSessionTable.HELD_EXECUTION_COUNT)
+                        < MIN_ALARMED_SEARCH_COUNT) {
+            return Optional.empty();
+        }
+        return Optional.of(new Alarm(
+                Alarm.Kind.RECONCILIATION_NEEDED,
+                state.sessions.describeSession(sessionId) + SEARCH_CONDITION + "; this alarm ends with the searches"));
+    }
+
     private Alarm createSessionDownAlarm(int sessionId) {
         if (state.sessions.isRetired(sessionId)) {
             String command =
@@ -250,6 +271,10 @@ public final class Alarms {
         String condition = state.sessions.isSet(sessionId, SessionTable.IS_DETACHED)
                 ? " is detached; its exposure stays reserved until the venue answers"
                 : " is down";
+        if (state.sessions.isSequenced(sessionId)
+                && state.sequencedSessions.isSet(sessionId, SequencedSessionTable.HAS_SEARCH_BACKLOG)) {
+            condition += ", and" + SEARCH_CONDITION;
+        }
         return new Alarm(Alarm.Kind.SESSION_DOWN, state.sessions.describeSession(sessionId) + condition);
     }
 }

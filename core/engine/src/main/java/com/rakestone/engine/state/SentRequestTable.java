@@ -1,5 +1,6 @@
 package com.rakestone.engine.state;
 
+import com.rakestone.engine.risk.Amounts;
 import com.rakestone.engine.table.Column;
 import com.rakestone.engine.table.KeyedTable;
 import com.rakestone.engine.table.RowLayout;
@@ -21,6 +22,9 @@ public final class SentRequestTable extends KeyedTable {
 
     /** The kind of the row that has, as its PREVIOUS_ID, the CumQty of a final report that awaits a held execution. */
     private static final int DEFERRED_END = 7;
+
+    /** The kind of the row that has, as its PREVIOUS_ID, the OrderQty at the venue of an order with a bust or a correction. */
+    private static final int VENUE_QUANTITY = 8;
 
     static final int MAX_SIZE_FOR_ABSENT_ORDERS = 1 << 17;
 
@@ -57,6 +61,13 @@ public final class SentRequestTable extends KeyedTable {
     private static final Column COUNTED_ADJUSTMENT = FIRST_SLOT;
     /** In a {@link #FILL_ADJUSTMENT} row: the net change at the latest {@link #recordCumulativeQuantity}. */
     private static final Column COMPARED_ADJUSTMENT = LAST_SLOT;
+
+    /** In a {@link #FILL_ADJUSTMENT} row: the lowest value that the venue's CumQty minus the order's fills may have. */
+    private static final Column CUMULATIVE_OFFSET = REQUEST_NUMBER;
+    /** In a {@link #FILL_ADJUSTMENT} row: no CumQty has followed a bust or a correction without one. */
+    private static final Column IS_OFFSET_UNKNOWN = HAS_REPORT;
+    /** In a {@link #FILL_ADJUSTMENT} row: an OrderStatusRequest has followed the latest such report. */
+    private static final Column HAS_STATUS_REQUEST = IS_REFUSED;
 
     private final GroupTable group;
     private final OrderTable orders;
@@ -150,36 +161,74 @@ public final class SentRequestTable extends KeyedTable {
      * @param isReplaceable false if the report shows an end that no replace can reverse, so that no OrderQty needs a change
      */
     public void recordCumulativeQuantity(int order, long cumulativeQuantity, boolean isReplaceable) {
-        int row = findRow(getOwner(order, FILL_ADJUSTMENT), getOrderId(order));
+        int row = findAdjustment(order);
         if (row == NO_ROW) {
             return;
         }
-        setFlag(row, HAS_REPORT, !isReplaceable || cumulativeQuantity == orders.getFilledQuantity(order));
         long latestAdjustment = get(row, PREVIOUS_ID) - get(row, COMPARED_ADJUSTMENT);
         if (cumulativeQuantity >= 0 && cumulativeQuantity == getExpectedCumulativeQuantity(order) + latestAdjustment) {
             add(row, COUNTED_ADJUSTMENT, latestAdjustment);
         }
         set(row, COMPARED_ADJUSTMENT, get(row, PREVIOUS_ID));
+        add(row, CUMULATIVE_OFFSET, Math.min(0, latestAdjustment));
+        if (cumulativeQuantity < 0) {
+            setFlag(row, IS_OFFSET_UNKNOWN, true);
+            setFlag(row, HAS_STATUS_REQUEST, false);
+        }
+        recordCumulativeOffset(order, isReplaceable ? cumulativeQuantity : orders.getFilledQuantity(order));
     }
 
-    /** A later fill shows that the venue's CumQty counts the busted fills, if their own report had none. */
-    public void recordFill(int order, long cumulativeQuantity) {
-        int row = findRow(getOwner(order, FILL_ADJUSTMENT), getOrderId(order));
-        if (row != NO_ROW && cumulativeQuantity == orders.getFilledQuantity(order)) {
-            setFlag(row, HAS_REPORT, true);
+    /** Takes a report's CumQty, which is negative if absent. One that the booked executions do not explain shows nothing. */
+    public void recordCumulativeOffset(int order, long cumulativeQuantity) {
+        int row = findAdjustment(order);
+        long offset = cumulativeQuantity - orders.getFilledQuantity(order);
+        if (row != NO_ROW
+                && cumulativeQuantity >= 0
+                && (offset == 0 || offset == get(row, PREVIOUS_ID) || offset == get(row, COUNTED_ADJUSTMENT))) {
+            set(row, CUMULATIVE_OFFSET, offset);
+            setFlag(row, IS_OFFSET_UNKNOWN, false);
         }
+    }
+
+    public boolean isCumulativeOffsetUnknown(int order) {
+        return orders.getFilledQuantity(order) > 0 && isSet(findAdjustment(order), IS_OFFSET_UNKNOWN);
+    }
+
+    public boolean hasStatusRequest(int order) {
+        return isSet(findAdjustment(order), HAS_STATUS_REQUEST);
+    }
+
+    /** {@link #isCumulativeOffsetUnknown} must be true. */
+    public void recordStatusRequest(int order) {
+        setFlag(findAdjustment(order), HAS_STATUS_REQUEST, true);
+    }
+
+    /** Does nothing for an order without a bust or a correction, whose quantity is its OrderQty. */
+    public void recordVenueQuantity(int order, long orderQuantity) {
+        if (findAdjustment(order) != NO_ROW && size() < MAX_SIZE_FOR_ABSENT_ORDERS) {
+            set(findOrInsertRow(getOwner(order, VENUE_QUANTITY), getOrderId(order)), PREVIOUS_ID, orderQuantity);
+        }
+    }
+
+    /** Returns the OrderQty of the order's confirmed version. */
+    public long getVenueQuantity(int order) {
+        int row = orders.getFilledQuantity(order) == 0
+                ? NO_ROW
+                : findRow(getOwner(order, VENUE_QUANTITY), getOrderId(order));
+        return row == NO_ROW ? orders.get(order, OrderTable.QUANTITY) : get(row, PREVIOUS_ID);
     }
 
     /** Returns the sum of the order's fills, changed by only those busts and corrections that have changed its CumQty. */
     public long getExpectedCumulativeQuantity(int order) {
-        return orders.getFilledQuantity(order)
-                + get(findRow(getOwner(order, FILL_ADJUSTMENT), getOrderId(order)), COUNTED_ADJUSTMENT);
+        return orders.getFilledQuantity(order) + get(findAdjustment(order), COUNTED_ADJUSTMENT);
     }
 
-    /** Returns the part of the order's fills that the venue's CumQty may omit. */
-    public long getUncountedQuantity(int order) {
-        int row = findRow(getOwner(order, FILL_ADJUSTMENT), getOrderId(order));
-        return isSet(row, HAS_REPORT) ? 0 : Math.max(0, -get(row, PREVIOUS_ID));
+    /** An order's {@code quantity} counts its fills as they were first reported, but the venue works OrderQty minus its CumQty. */
+    public long computeOrderQuantity(int order, long quantity) {
+        int row = findAdjustment(order);
+        long uncomparedAdjustment = get(row, PREVIOUS_ID) - get(row, COMPARED_ADJUSTMENT);
+        return Math.max(
+                1, Amounts.addSaturated(quantity, get(row, CUMULATIVE_OFFSET) + Math.min(0, uncomparedAdjustment)));
     }
 
     /** Returns false if the table is full. The row has {@link #HAS_REPORT} if the report answers the order's cancel. */
@@ -262,6 +311,10 @@ public final class SentRequestTable extends KeyedTable {
                 + FIRST_SLOT.set(words, offset, 0)
                 + LAST_SLOT.set(words, offset, 0)
                 + PREVIOUS_ID.set(words, offset, 0);
+    }
+
+    private int findAdjustment(int order) {
+        return findRow(getOwner(order, FILL_ADJUSTMENT), getOrderId(order));
     }
 
     private int findByKey(int order, int kind, long key) {

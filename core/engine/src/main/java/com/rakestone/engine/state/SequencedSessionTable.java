@@ -61,7 +61,7 @@ public final class SequencedSessionTable extends SmallTable {
     /** A day's first request has had its slot under version 4, so {@link SessionAccountTable} has every order since. */
     public static final Column RECORDS_ACCOUNTS = LAYOUT.addFlag("records_accounts");
 
-    /** The waiting requests up to this number have been considered for the spare session. */
+    /** The waiting requests up to this number have been considered for the other session of a pair. */
     public static final Column LAST_MOVE_CHECK_NUMBER = LAYOUT.addLong("last_move_check_number");
     /** From version 4, in a spare session: the trading day on which it last got an execution. */
     public static final Column LAST_EXECUTION_DAY = LAYOUT.addBits("last_execution_day", Integer.SIZE);
@@ -151,6 +151,24 @@ public final class SequencedSessionTable extends SmallTable {
 
     /** From version 4: the session's rows in {@link HeldExecutionTable}. */
     public static final Column HELD_EXECUTION_COUNT = LAYOUT.addBits("held_execution_count", Integer.SIZE);
+
+    /** From version 4: those rows pause the input, or have just done so. The session is down meanwhile. */
+    public static final Column HAS_SEARCH_BACKLOG = LAYOUT.addFlag("has_search_backlog");
+
+    /** From version 4: when the session is down unless a recovery has opened it; 0 before this epoch's first Logon reply of an outage. */
+    public static final Column RECOVERY_DEADLINE_NS = LAYOUT.addLong("recovery_deadline_ns");
+
+    /** From version 4: the refusals of logons that have continued the numbers from NEXT_INBOUND_NUMBER on. */
+    public static final Column REFUSAL_COUNT = LAYOUT.addLong("refusal_count");
+
+    /** From version 4: the TestRequest after the latest status request of an open order. */
+    public static final Column STATUS_END_SLOT = LAYOUT.addLong("status_end_slot");
+
+    /** From version 4: the latest trading day on which a connection has ended before that slot's confirmation. */
+    public static final Column STATUS_FAILURE_DAY = LAYOUT.addBits("status_failure_day", Integer.SIZE);
+
+    /** From version 4: the connections in a row that have ended with a detached order's status request unanswered. */
+    public static final Column STATUS_FAILURE_COUNT = LAYOUT.addBits("status_failure_count", Byte.SIZE);
 
     SequencedSessionTable() {
         super(LAYOUT, 0);

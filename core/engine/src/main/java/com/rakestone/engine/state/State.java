@@ -285,6 +285,7 @@ public final class State {
     public boolean isDivertedToSpare(int sessionId) {
         return hasOpenSpare(sessionId)
                 && (sequencedSessions.getPhase(sessionId) != OutboundQueue.Phase.OPEN
+                        || sequencedSessions.isSet(sessionId, SequencedSessionTable.HAS_SEARCH_BACKLOG)
                         || sessions.isSet(sessionId, SessionTable.IS_DETACHED));
     }
 

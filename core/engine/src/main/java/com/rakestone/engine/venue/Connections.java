@@ -4,6 +4,7 @@ import static com.rakestone.engine.state.SequencedSessionTable.HAS_NUMBERING_BRE
 import static com.rakestone.engine.state.SequencedSessionTable.IS_RESET_PENDING;
 import static com.rakestone.engine.state.SequencedSessionTable.LOGON_SLOT;
 import static com.rakestone.engine.state.SequencedSessionTable.NEXT_INBOUND_NUMBER;
+import static com.rakestone.engine.state.SequencedSessionTable.RECOVERY_DEADLINE_NS;
 
 import com.rakestone.engine.api.OutboundQueue.Phase;
 import com.rakestone.engine.order.EngineServices;
@@ -21,6 +22,8 @@ import java.util.concurrent.TimeUnit;
 final class Connections {
     /** A venue that is still running answers a Logon sooner after a lost connection. */
     private static final long MIN_RESTART_DURATION_NS = TimeUnit.SECONDS.toNanos(1);
+
+    private static final long RECOVERY_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
 
     private final EngineServices services;
     private final EntryContext context;
@@ -106,6 +109,10 @@ final class Connections {
                 >= MIN_RESTART_DURATION_NS) {
             recordUnansweredLogon(sessionId);
         }
+        if (!layers.isSet(sessionId, RECOVERY_DEADLINE_NS) && group.isActive(Rule.STALLED_RECOVERY_TIMEOUT)) {
+            layers.set(sessionId, RECOVERY_DEADLINE_NS, context.journalTimeNs + RECOVERY_TIMEOUT_NS);
+        }
+        layers.set(sessionId, SequencedSessionTable.REFUSAL_COUNT, 0);
         layers.setPhase(sessionId, Phase.RECOVERING);
         layers.setFlag(sessionId, IS_RESET_PENDING, false);
         startRetryInterval(sessionId);
@@ -139,11 +146,14 @@ final class Connections {
             }
             layers.setFlag(sessionId, SequencedSessionTable.MAY_HAVE_CRASHED, false);
             layers.set(sessionId, SequencedSessionTable.DISCONNECTION_EPOCH, 0);
+            layers.set(sessionId, RECOVERY_DEADLINE_NS, 0);
             startReportTimeout(sessionId);
             restore.checkSession(sessionId, 0);
             lostRequests.applyUnjournaledGapFills(sessionId);
             detachedOrders.repeatCancels(sessionId);
-            sessionHandler.markSessionUp(sessionId);
+            if (!layers.isSet(sessionId, SequencedSessionTable.HAS_SEARCH_BACKLOG)) {
+                sessionHandler.markSessionUp(sessionId);
+            }
             sessionHandler.announceSpare(sessionId);
         }
     }
@@ -250,6 +260,7 @@ final class Connections {
     private void recordEndOfOpenPhase(int sessionId) {
         if (layers.getPhase(sessionId) == Phase.OPEN) {
             layers.set(sessionId, SequencedSessionTable.LAST_OPEN_TIME_NS, context.journalTimeNs);
+            new OrderStatusRequests(services, slots).recordEndOfConnection(sessionId);
         }
     }
 }

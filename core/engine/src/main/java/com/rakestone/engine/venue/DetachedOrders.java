@@ -6,6 +6,7 @@ import static com.rakestone.engine.state.DetachedOrderTable.REFUSED_SLOT;
 import static com.rakestone.engine.state.DetachedOrderTable.REQUESTS_STATUS;
 import static com.rakestone.engine.state.DetachedOrderTable.SLOT;
 import static com.rakestone.engine.state.DetachedOrderTable.TRADING_DAY;
+import static com.rakestone.engine.state.SequencedSessionTable.STATUS_FAILURE_COUNT;
 import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
 import com.rakestone.engine.api.VenueQueue;
@@ -39,6 +40,9 @@ import java.util.stream.Collectors;
 final class DetachedOrders {
     /** The OrdRejReason "Unknown order". */
     private static final int UNKNOWN_ORDER = 5;
+
+    /** A venue that ends this many connections at a status request gets no further one. */
+    private static final int MAX_STATUS_FAILURE_COUNT = 3;
 
     private final EngineServices services;
     private final State state;
@@ -96,6 +100,7 @@ final class DetachedOrders {
     private int recordVersion(int order, long clientOrderId) {
         int row = rows.addOrder(state.orders, order, state.group.getTradingDay(), clientOrderId);
         if (state.group.isActive(Rule.ORDER_STATE_CHECKS)) {
+            rows.set(row, DetachedOrderTable.QUANTITY, state.sentRequests.getVenueQuantity(order));
             rows.set(row, DetachedOrderTable.LEAVES_QUANTITY, state.orders.get(order, OrderTable.RESERVED_QUANTITY));
         }
         if (state.orders.getPendingReplaceCount(order) > 0 && state.group.isActive(Rule.UNCONFIRMED_ORDER_VERSIONS)) {
@@ -117,6 +122,12 @@ final class DetachedOrders {
                 .toArray();
         for (int row : dueRows) {
             rows.set(row, SLOT, state.sequencedSessions.get(sessionId, SequencedSessionTable.NEXT_SLOT));
+            if (rows.isSet(row, REQUESTS_STATUS)
+                    && state.sequencedSessions.get(sessionId, STATUS_FAILURE_COUNT) == MAX_STATUS_FAILURE_COUNT) {
+                // The row expires as if the venue had ignored the request.
+                slots.assignSlot(sessionId, OutboundMessage.Type.HEARTBEAT, 0);
+                continue;
+            }
             int slotRow = slots.assignSlot(
                     sessionId,
                     rows.isSet(row, REQUESTS_STATUS)
@@ -174,6 +185,7 @@ final class DetachedOrders {
                 endVersion(row, message);
             }
         } else if (isStatusRequested && (message.type == InboundType.STATUS || message.type == InboundType.REJECTED)) {
+            state.sequencedSessions.set(sessionId, STATUS_FAILURE_COUNT, 0);
             applyStatus(row, message);
         }
     }
@@ -184,7 +196,9 @@ final class DetachedOrders {
             return false;
         }
         int row = state.outboundSlots.getInt(slotRow, OutboundSlotTable.DETACHED_ORDER);
-        if (rows.hasSlot(row, sessionId, slot) && rows.isSet(row, HAS_END_PROOF)) {
+        if (!state.outboundSlots.isSet(slotRow, OutboundSlotTable.NAMES_OPEN_ORDER)
+                && rows.hasSlot(row, sessionId, slot)
+                && rows.isSet(row, HAS_END_PROOF)) {
             rows.deleteRow(row);
         }
         return true;
@@ -299,6 +313,14 @@ final class DetachedOrders {
 
     /** Makes every unanswered cancel due again, because the numbering may have restarted since its slot. */
     void repeatCancels(int sessionId) {
+        SequencedSessionTable layers = state.sequencedSessions;
+        if (!hasOrders(sessionId)) {
+            layers.set(sessionId, STATUS_FAILURE_COUNT, 0);
+        } else if (layers.get(sessionId, STATUS_FAILURE_COUNT) < MAX_STATUS_FAILURE_COUNT
+                && rows.streamSessionRows(sessionId)
+                        .anyMatch(row -> rows.isSet(row, REQUESTS_STATUS) && rows.isSet(row, SLOT))) {
+            layers.add(sessionId, STATUS_FAILURE_COUNT, 1);
+        }
         rows.streamSessionRows(sessionId).forEach(row -> {
             rows.set(row, SLOT, 0);
             rows.set(row, REFUSED_SLOT, 0);

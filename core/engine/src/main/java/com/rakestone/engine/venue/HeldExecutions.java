@@ -1,5 +1,6 @@
 package com.rakestone.engine.venue;
 
+import static com.rakestone.engine.state.SequencedSessionTable.HAS_SEARCH_BACKLOG;
 import static com.rakestone.engine.state.SequencedSessionTable.HELD_EXECUTION_COUNT;
 import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
@@ -7,6 +8,7 @@ import com.rakestone.engine.api.ExecutionLookup;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.HeldExecutionTable;
 import com.rakestone.engine.state.OrderIdentityTable;
+import com.rakestone.engine.state.SequencedSessionTable;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.state.StrategyTable;
@@ -24,6 +26,9 @@ import java.util.TreeMap;
 public final class HeldExecutions {
     /** The rest of the queue is for the executions that the adapters have read before they learn of the pause. */
     private static final int PAUSE_ROW_COUNT = HeldExecutionTable.MAX_ROW_COUNT / 2;
+
+    /** The adapter refills the queue after each search, so a backlog ends only this far below the pause. */
+    private static final int BACKLOG_MARGIN_ROW_COUNT = 64;
 
     private final State state;
     private final HeldExecutionTable queue;
@@ -66,9 +71,19 @@ public final class HeldExecutions {
                 || ExecutedOrders.isUsedId(state, message.strategyId, message.clientOrderId);
     }
 
-    /** Returns whether the session's adapter must read no input, and open no connection, until searches have completed. */
+    /** Returns whether the session's adapter must read nothing after a connection's first execution until searches have completed. */
     boolean isInputPaused(int sessionId) {
         return queue.size() >= PAUSE_ROW_COUNT && state.sequencedSessions.isSet(sessionId, HELD_EXECUTION_COUNT);
+    }
+
+    /** Sets and returns the session's {@code HAS_SEARCH_BACKLOG}. */
+    boolean updateBacklog(int sessionId) {
+        SequencedSessionTable layers = state.sequencedSessions;
+        int marginRowCount = layers.isSet(sessionId, HAS_SEARCH_BACKLOG) ? BACKLOG_MARGIN_ROW_COUNT : 0;
+        boolean hasBacklog =
+                queue.size() >= PAUSE_ROW_COUNT - marginRowCount && layers.isSet(sessionId, HELD_EXECUTION_COUNT);
+        layers.setFlag(sessionId, HAS_SEARCH_BACKLOG, hasBacklog);
+        return hasBacklog;
     }
 
     /** Returns whether the session's next execution must stay unconsumed, because it may need a row. */

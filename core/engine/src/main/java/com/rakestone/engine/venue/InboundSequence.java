@@ -304,7 +304,12 @@ final class InboundSequence {
 
     private void applyLogout(int sessionId, boolean refusesLogon) {
         long expectedNumber = layers.get(sessionId, NEXT_INBOUND_NUMBER);
-        if (message.sequenceNumber == expectedNumber) {
+        if (refusesLogon && state.group.isActive(Rule.UNCONSUMED_REFUSAL_NUMBER)) {
+            // The venue may give this number to a report too. Otherwise it fills the gap after the next Logon.
+            if (message.sequenceNumber == expectedNumber + layers.get(sessionId, SequencedSessionTable.REFUSAL_COUNT)) {
+                layers.add(sessionId, SequencedSessionTable.REFUSAL_COUNT, 1);
+            }
+        } else if (message.sequenceNumber == expectedNumber) {
             layers.add(sessionId, NEXT_INBOUND_NUMBER, 1);
         }
         if (!refusesLogon) {

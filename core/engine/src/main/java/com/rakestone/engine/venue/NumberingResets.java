@@ -224,7 +224,10 @@ final class NumberingResets {
      * no more than the end of the last connection, unless an operator has accepted the journal.
      */
     private boolean mayResetAfterColdStart(int sessionId, long expectedNumber) {
-        long unreadCount = message.sequenceNumber - (message.sequenceNumber < expectedNumber ? 1 : expectedNumber);
+        long unreadCount = message.sequenceNumber
+                - (message.sequenceNumber < expectedNumber
+                        ? 1
+                        : expectedNumber + layers.get(sessionId, SequencedSessionTable.REFUSAL_COUNT));
         return state.group.isActive(Rule.RESET_AFTER_REFUSED_LOGON)
                 && !sessions.isSet(sessionId, SessionTable.HAS_BREAK)
                 && (unreadCount < MAX_INITIAL_NUMBER || !state.group.isSet(GroupTable.IS_AWAITING_VENUES));

@@ -30,6 +30,7 @@ final class OrderStateChecks {
     private final OrderLifecycle lifecycle;
     private final InboundMessage message;
     private final ReportBooking booking;
+    private final OrderStatusRequests statusRequests;
 
     OrderStateChecks(EngineServices services, InboundMessage message, ReportBooking booking) {
         this.message = message;
@@ -38,15 +39,13 @@ final class OrderStateChecks {
         sentRequests = services.state().sentRequests;
         heldExecutions = services.state().heldExecutions;
         lifecycle = services.lifecycle();
+        statusRequests = new OrderStatusRequests(services, new Slots(services));
     }
 
     /** Follows the booking of a report that is no repetition. {@code order} may have ended, or be {@code NO_ROW}. */
     void checkOrder(int order) {
-        if (order != NO_ROW && message.changesEarlierFill()) {
-            boolean isReplaceable = !message.hasFinishedStatus() || message.orderStatus == VenueOrderStatus.FILLED;
-            sentRequests.recordCumulativeQuantity(order, message.cumulativeQuantity, isReplaceable);
-        } else if (order != NO_ROW && message.type == InboundType.FILLED) {
-            sentRequests.recordFill(order, message.cumulativeQuantity);
+        if (order != NO_ROW && orders.getFilledQuantity(order) > 0) {
+            recordVenueQuantities(order);
         }
         if (!orders.isSet(order, OrderTable.IS_OPEN)
                 || tryApplyDeferredEnd(order)
@@ -75,6 +74,30 @@ final class OrderStateChecks {
         }
     }
 
+    /** After a bust or a correction, the venue's CumQty and OrderQty can differ from the order's quantities. */
+    private void recordVenueQuantities(int order) {
+        if (message.changesEarlierFill()) {
+            boolean isReplaceable = !message.hasFinishedStatus() || message.orderStatus == VenueOrderStatus.FILLED;
+            sentRequests.recordCumulativeQuantity(order, message.cumulativeQuantity, isReplaceable);
+            boolean hasOrderQuantity = message.orderQuantity > 0 && namesCurrentVersion(order);
+            sentRequests.recordVenueQuantity(
+                    order, hasOrderQuantity ? message.orderQuantity : sentRequests.getVenueQuantity(order));
+            statusRequests.requestStatus(order);
+        } else if (message.type == InboundType.FILLED
+                || (message.type == InboundType.STATUS && message.hasOpenStatus())) {
+            sentRequests.recordCumulativeOffset(order, message.cumulativeQuantity);
+        } else if ((message.type == InboundType.REPLACED
+                        || message.type == InboundType.RESTATED
+                        || message.type == InboundType.CANCELED)
+                && namesCurrentVersion(order)) {
+            sentRequests.recordVenueQuantity(
+                    order,
+                    message.orderQuantity > 0
+                            ? message.orderQuantity
+                            : sentRequests.computeOrderQuantity(order, orders.get(order, OrderTable.QUANTITY)));
+        }
+    }
+
     /** Returns whether a report of a cancel or an expiry ends its open order. If not, it has been applied. */
     boolean checkCancel(int order, boolean answersCancel) {
         if (message.hasWorkingQuantity()) {
@@ -86,6 +109,10 @@ final class OrderStateChecks {
 
     /** As {@link #checkCancel}, for a reject. One with an open status refuses a second copy of the order. */
     boolean checkReject(int order) {
+        if (sentRequests.hasStatusRequest(order)) {
+            // It may refuse only the status request.
+            return false;
+        }
         if (message.hasOpenStatus()) {
             lifecycle.tryCancelOrder(order, Reason.UNANSWERED_REQUEST);
             return false;

@@ -5,6 +5,7 @@ import static com.rakestone.engine.table.SlotTable.NO_ROW;
 import com.rakestone.engine.api.OutboundQueue;
 import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.state.GroupTable;
+import com.rakestone.engine.state.OrderTable;
 import com.rakestone.engine.state.OutboundSlotTable;
 import com.rakestone.engine.state.RequestTable;
 import com.rakestone.engine.state.SequencedSessionTable;
@@ -37,13 +38,18 @@ public final class SequencedQueue implements OutboundQueue {
         return state.sessions.isSequenced(sessionId)
                 ? !layers.isSet(sessionId, SequencedSessionTable.HAS_NUMBERING_BREAK)
                         && !isStandingBy()
-                        && !isInputPaused()
+                        && !heldExecutions.isFull(sessionId)
                 : state.sessions.mayBecomeSequenced(sessionId);
     }
 
     @Override
     public boolean isInputPaused() {
         return state.sessions.isSequenced(sessionId) && heldExecutions.isInputPaused(sessionId);
+    }
+
+    @Override
+    public boolean hasUnansweredCancel() {
+        return state.sessions.isSet(sessionId, SessionTable.UNANSWERED_CANCEL_COUNT);
     }
 
     @Override
@@ -125,7 +131,7 @@ public final class SequencedQueue implements OutboundQueue {
         int detachedOrder = slots.getInt(row, OutboundSlotTable.DETACHED_ORDER);
         boolean isSkipped = detachedOrder == NO_ROW
                 ? request == NO_ROW && (isResent || number != 0)
-                : !state.detachedOrders.hasSlot(detachedOrder, sessionId, slot);
+                : !isCurrentOrderSlot(row, slot);
         target.reset(
                 isSkipped ? OutboundMessage.Type.GAP_FILL : slots.getType(row),
                 slot,
@@ -134,17 +140,22 @@ public final class SequencedQueue implements OutboundQueue {
                 isResent);
         target.setResetCount(layers.get(sessionId, SequencedSessionTable.INTRADAY_RESET_COUNT));
         if (detachedOrder != NO_ROW && !isSkipped) {
-            state.detachedOrders.copyCancel(detachedOrder, target.getWords(), target.getOffset());
+            if (slots.isSet(row, OutboundSlotTable.NAMES_OPEN_ORDER)) {
+                copyStatusRequest(detachedOrder, target.getWords(), target.getOffset());
+            } else {
+                state.detachedOrders.copyCancel(detachedOrder, target.getWords(), target.getOffset());
+            }
         }
         if (request == NO_ROW) {
             return;
         }
         requests.copyRequest(number, target.getWords(), target.getOffset());
         if (target.getType() == OutboundMessage.Type.REPLACE || target.getType() == OutboundMessage.Type.CANCEL) {
-            copyInstructions(request, target.getWords(), target.getOffset());
-        }
-        if (target.getType() == OutboundMessage.Type.REPLACE) {
-            omitBustedQuantity(request, target.getWords(), target.getOffset());
+            int order = state.requests.getInt(request, RequestTable.ORDER);
+            copyInstructions(order, target.getWords(), target.getOffset());
+            if (state.orders.getFilledQuantity(order) > 0) {
+                putOrderQuantity(order, target);
+            }
         }
         if (slots.isSet(row, OutboundSlotTable.IS_RETRY)) {
             RequestRecord.clearClientOrderId(target.getWords(), target.getOffset());
@@ -155,25 +166,57 @@ public final class SequencedQueue implements OutboundQueue {
     }
 
     /** A replace restates the whole order, so the venue would drop an instruction that it omits. A cancel has the order's header tags. */
-    private void copyInstructions(int request, long[] words, int offset) {
+    private void copyInstructions(int order, long[] words, int offset) {
         if (OrderTerms.hasInstructions(RequestRecord.getAttributes(words, offset))) {
             state.orders.instructions.copyInstructions(
-                    state.requests.getInt(request, RequestTable.ORDER),
-                    words,
-                    RequestRecord.getInstructionsOffset(words, offset));
+                    order, words, RequestRecord.getInstructionsOffset(words, offset));
         }
     }
 
-    /** An order's quantity counts its busted fills, but the venue works OrderQty minus a CumQty that may omit them. */
-    private void omitBustedQuantity(int request, long[] words, int offset) {
-        long bustedQuantity =
-                state.sentRequests.getUncountedQuantity(state.requests.getInt(request, RequestTable.ORDER));
+    /** After a bust or a correction, OrderQty differs from the strategy's quantity. */
+    private void putOrderQuantity(int order, OutboundMessage target) {
+        long[] words = target.getWords();
+        int offset = target.getOffset();
+        long quantity = target.getType() == OutboundMessage.Type.CANCEL
+                ? state.sentRequests.getVenueQuantity(order)
+                : state.sentRequests.computeOrderQuantity(order, RequestRecord.getQuantity(words, offset));
         RequestRecord.putTerms(
                 words,
                 offset,
-                Math.max(1, RequestRecord.getQuantity(words, offset) - bustedQuantity),
+                quantity,
                 RequestRecord.getPrice(words, offset),
                 RequestRecord.getAttributes(words, offset));
+    }
+
+    /** For a row with DETACHED_ORDER. The venue may have ended an earlier connection because of its status request. */
+    private boolean isCurrentOrderSlot(int row, long slot) {
+        int order = slots.getInt(row, OutboundSlotTable.DETACHED_ORDER);
+        if (slots.getType(row) == OutboundMessage.Type.STATUS_REQUEST && slot < getLogonSlot()) {
+            return false;
+        }
+        if (!slots.isSet(row, OutboundSlotTable.NAMES_OPEN_ORDER)) {
+            return state.detachedOrders.hasSlot(order, sessionId, slot);
+        }
+        return state.orders.isSet(order, OrderTable.IS_OPEN)
+                && state.orders.getInt(order, OrderTable.SESSION_ID) == sessionId
+                && state.orders.getCurrentId(order) == slots.get(row, OutboundSlotTable.ARGUMENT)
+                && state.sentRequests.hasStatusRequest(order);
+    }
+
+    private void copyStatusRequest(int order, long[] words, int offset) {
+        OrderTable orders = state.orders;
+        RequestRecord.putHeader(
+                words, offset, 0, RequestRecord.CANCEL, orders.getInt(order, OrderTable.STRATEGY_ID), NO_ROW);
+        RequestRecord.putIds(
+                words,
+                offset,
+                orders.getCurrentId(order),
+                0,
+                orders.getInt(order, OrderTable.ACCOUNT_ID),
+                state.group.getTradingDay());
+        RequestRecord.putTerms(words, offset, 0, 0, orders.getAttributes(order));
+        RequestRecord.putSendDeadline(words, offset, 0);
+        copyInstructions(order, words, offset);
     }
 
     private boolean mayResend(int request, long slot, OutboundMessage.Type type) {

@@ -113,6 +113,7 @@ public final class SequencedSessions {
         for (int sessionId = 1; sessionId < layers.getRowLimit(); sessionId++) {
             if (sessions.isSet(sessionId, SessionTable.IS_SEQUENCED)) {
                 connections.abandonConnection(sessionId);
+                layers.set(sessionId, SequencedSessionTable.RECOVERY_DEADLINE_NS, 0);
                 spares.announceAvailability(sessionId);
             }
         }
@@ -127,6 +128,10 @@ public final class SequencedSessions {
     }
 
     private void sendWaitingRequests(int sessionId) {
+        if (layers.isSet(sessionId, SequencedSessionTable.HAS_SEARCH_BACKLOG)) {
+            // The session still assigns slots, so its spare must take the new orders first.
+            spares.moveWaitingOrders(sessionId);
+        }
         slots.assignRequestSlots(sessionId);
         spares.moveWaitingOrders(sessionId);
         spares.announceAvailability(sessionId);

@@ -57,9 +57,9 @@ final class SequencedTimers {
 
     void applyTimer(int sessionId) {
         slots.dropStaleRequests(sessionId);
-        boolean isInputPaused = new HeldExecutions(state).isInputPaused(sessionId);
-        if (isInputPaused) {
-            // No answer to a new order would be read.
+        boolean hasBacklog = new HeldExecutions(state).updateBacklog(sessionId);
+        if (hasBacklog || isRecoveryOverdue(sessionId)) {
+            // A new order would not be sent, or its answer not read.
             sessionHandler.applyDown(sessionId);
         }
         if (connections.mayStartReset(sessionId)) {
@@ -77,7 +77,7 @@ final class SequencedTimers {
         }
         if (layers.getPhase(sessionId) == Phase.OPEN) {
             // A SessionDownEntry can follow the entry that opened the session.
-            if (!isInputPaused) {
+            if (!hasBacklog) {
                 sessionHandler.markSessionUp(sessionId);
             }
             expireRequests(sessionId);
@@ -92,10 +92,19 @@ final class SequencedTimers {
         }
     }
 
+    private boolean isRecoveryOverdue(int sessionId) {
+        return layers.getPhase(sessionId) == Phase.RECOVERING
+                && layers.isSet(sessionId, SequencedSessionTable.RECOVERY_DEADLINE_NS)
+                && hasElapsed(sessionId, SequencedSessionTable.RECOVERY_DEADLINE_NS, 0);
+    }
+
     private void sendSessionMessages(int sessionId) {
         if (hasElapsed(sessionId, SequencedSessionTable.RETRY_TIME_NS, RETRY_INTERVAL_MS)) {
             if (layers.isSet(sessionId, GAP_END_NUMBER) && !connections.hasInboundProgress(sessionId)) {
-                connections.requestResend(sessionId);
+                // A paused input already has the previous request's messages.
+                if (!new HeldExecutions(state).isInputPaused(sessionId)) {
+                    connections.requestResend(sessionId);
+                }
                 new Resends(services).startDeferredResend(sessionId);
             }
             if (layers.getPhase(sessionId) == Phase.RECOVERING

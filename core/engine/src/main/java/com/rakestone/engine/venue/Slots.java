@@ -44,6 +44,7 @@ final class Slots {
     private final OutboundSlotTable rows;
     private final SentRequestTable sentRequests;
     private final UnsentRequests unsentRequests;
+    private final OrderStatusRequests statusRequests;
 
     Slots(EngineServices services) {
         state = services.state();
@@ -52,6 +53,7 @@ final class Slots {
         rows = state.outboundSlots;
         sentRequests = state.sentRequests;
         unsentRequests = new UnsentRequests(services);
+        statusRequests = new OrderStatusRequests(services, this);
     }
 
     /** Returns the slot's row. */
@@ -80,7 +82,7 @@ final class Slots {
     /** Gives slots to the waiting requests, in order, while the session is open and the window has room. */
     void assignRequestSlots(int sessionId) {
         // With a spare, a detached session can have requests, which move to the spare.
-        if (layers.getPhase(sessionId) != Phase.OPEN
+        if ((layers.getPhase(sessionId) != Phase.OPEN && !isRecoveryPaused(sessionId))
                 || isDailyResetDue(sessionId)
                 || state.sessions.isSet(sessionId, SessionTable.IS_DETACHED)) {
             return;
@@ -89,9 +91,23 @@ final class Slots {
         for (long number = state.requests.findNextNumber(sessionId, layers.get(sessionId, LAST_ASSIGNED_NUMBER));
                 number != VenueQueue.NO_REQUEST && layers.get(sessionId, NEXT_SLOT) <= endSlot;
                 number = state.requests.findNextNumber(sessionId, number)) {
+            int request = state.requests.findRow(sessionId, number);
+            int kind = state.requests.getInt(request, RequestTable.KIND);
+            if (kind == RequestTable.REPLACE
+                    && statusRequests.pollPendingStatus(
+                            sessionId, state.requests.getInt(request, RequestTable.ORDER))) {
+                return;
+            }
             layers.set(sessionId, LAST_ASSIGNED_NUMBER, number);
-            assignRequestSlot(sessionId, number);
+            assignRequestSlot(sessionId, number, kind);
         }
+    }
+
+    /** Such a recovery ends only after the searches of its executions, for which no cancel can wait. */
+    private boolean isRecoveryPaused(int sessionId) {
+        return layers.isSet(sessionId, SequencedSessionTable.HAS_SEARCH_BACKLOG)
+                && layers.getPhase(sessionId) == Phase.RECOVERING
+                && isSlotHistoryComplete(sessionId);
     }
 
     /** Gives a sent cancel a further slot, which names the order's latest ID. */
@@ -220,6 +236,7 @@ final class Slots {
 
     void restartInboundNumbering(int sessionId) {
         layers.set(sessionId, SequencedSessionTable.NEXT_INBOUND_NUMBER, 1);
+        layers.set(sessionId, SequencedSessionTable.REFUSAL_COUNT, 0);
         layers.set(sessionId, SequencedSessionTable.REPLAY_END_NUMBER, 0);
         layers.set(sessionId, SequencedSessionTable.GARBLED_NUMBER, 0);
         if (state.group.isActive(Rule.REPLAY_NUMBERING_CHECK)) {
@@ -254,8 +271,7 @@ final class Slots {
         }
     }
 
-    private void assignRequestSlot(int sessionId, long number) {
-        int kind = state.requests.getInt(state.requests.findRow(sessionId, number), RequestTable.KIND);
+    private void assignRequestSlot(int sessionId, long number, int kind) {
         if (kind == RequestTable.END_OF_DAY
                 || (isSlotHistoryComplete(sessionId) && unsentRequests.tryDropRequest(sessionId, number))) {
             return;

@@ -102,23 +102,44 @@ final class SpareSessions {
         }
     }
 
-    /** Moves the waiting orders of the pair that {@code sessionId} belongs to, if only its spare can send. */
+    /** Moves the waiting orders of the pair that {@code sessionId} belongs to, if only the other session can send. */
     void moveWaitingOrders(int sessionId) {
         int spareId = getSpareId(sessionId);
         int mainId = sessions.getInt(spareId, SessionTable.MAIN_SESSION_ID);
-        if (!state.isDivertedToSpare(mainId) || sessions.isSet(mainId, SessionTable.IS_DETACHING)) {
+        if (state.isDivertedToSpare(mainId)) {
+            moveOrders(mainId, spareId);
+        } else if (sessions.isSet(spareId, SessionTable.SPARE_ORDER_COUNT) && mayReturnOrders(spareId, mainId)) {
+            moveOrders(spareId, mainId);
+        }
+    }
+
+    private boolean mayReturnOrders(int spareId, int mainId) {
+        return layers.getPhase(spareId) != Phase.OPEN
+                && sessions.isSequenced(mainId)
+                && layers.getPhase(mainId) == Phase.OPEN
+                && !sessions.isSet(mainId, SessionTable.IS_DOWN)
+                && !sessions.isSet(mainId, SessionTable.IS_DETACHED)
+                && !sessions.isRetired(mainId)
+                && slots.isSlotHistoryComplete(mainId)
+                && state.group.isSet(GroupTable.IS_DAY_OPEN)
+                && state.group.isActive(Rule.RETURN_FROM_SPARE);
+    }
+
+    private void moveOrders(int sourceId, int targetId) {
+        if (sessions.isSet(sourceId, SessionTable.IS_DETACHING)) {
             return;
         }
-        long lastNumber = Math.max(layers.get(mainId, LAST_MOVE_CHECK_NUMBER), slots.getLastPossiblySentNumber(mainId));
-        for (long number = state.requests.findNextNumber(mainId, lastNumber);
+        long lastNumber =
+                Math.max(layers.get(sourceId, LAST_MOVE_CHECK_NUMBER), slots.getLastPossiblySentNumber(sourceId));
+        for (long number = state.requests.findNextNumber(sourceId, lastNumber);
                 number != VenueQueue.NO_REQUEST;
-                number = state.requests.findNextNumber(mainId, number)) {
-            layers.set(mainId, LAST_MOVE_CHECK_NUMBER, number);
-            int request = state.requests.findRow(mainId, number);
+                number = state.requests.findNextNumber(sourceId, number)) {
+            layers.set(sourceId, LAST_MOVE_CHECK_NUMBER, number);
+            int request = state.requests.findRow(sourceId, number);
             int order = state.requests.getInt(request, RequestTable.ORDER);
             if (state.requests.getInt(request, RequestTable.KIND) == RequestTable.NEW
-                    || state.orders.getInt(order, OrderTable.SESSION_ID) == spareId) {
-                services.lifecycle().moveRequest(request, mainId, spareId);
+                    || state.orders.getInt(order, OrderTable.SESSION_ID) == targetId) {
+                services.lifecycle().moveRequest(request, sourceId, targetId);
             }
         }
     }
@@ -167,7 +188,9 @@ final class SpareSessions {
 
     private boolean isBlocked(int mainId) {
         return sessions.isSequenced(mainId)
-                && layers.getPhase(mainId) != Phase.OPEN
-                && services.context().journalTimeNs - layers.get(mainId, LAST_OPEN_TIME_NS) >= BLOCKED_TIMEOUT_NS;
+                && (layers.isSet(mainId, SequencedSessionTable.HAS_SEARCH_BACKLOG)
+                        || (layers.getPhase(mainId) != Phase.OPEN
+                                && services.context().journalTimeNs - layers.get(mainId, LAST_OPEN_TIME_NS)
+                                        >= BLOCKED_TIMEOUT_NS));
     }
 }

@@ -29,6 +29,7 @@ public final class SequencedSession {
     private long servingEpoch;
     private boolean hasLogonReply;
     private boolean hasRefusal;
+    private boolean hasReadExecution;
     private @Nullable OutboundStream stream;
 
     public SequencedSession(SessionContext context, SessionJournal journal, SequencedSessionSettings settings) {
@@ -63,6 +64,7 @@ public final class SequencedSession {
         long logonNumber = journal.allocateLogonNumber();
         stream = journal.openOutboundStream(servingEpoch, logonNumber);
         hasLogonReply = false;
+        hasReadExecution = false;
         hasRefusal = false;
         reorderBuffer.restartAt(0);
         appendControl(SessionControlType.CONNECT, logonNumber);
@@ -142,9 +144,14 @@ public final class SequencedSession {
         stream.consumeMessage();
     }
 
-    /** The adapter reads no message while this is false. */
+    /** The adapter reads no message while this is false. A pause starts after the connection's first execution, so that a logon can complete. */
     public boolean hasCapacity() {
-        return journal.hasCapacity() && !journal.isInputPaused();
+        return journal.hasCapacity() && !(hasReadExecution && journal.isInputPaused());
+    }
+
+    /** Returns whether a cancel must not wait until the paused input has been read up to the connection's end. */
+    public boolean hasCancelDuringPause() {
+        return journal.isInputPaused() && journal.hasUnansweredCancel();
     }
 
     /** Takes every message of the connection in arrival order, whatever its number. */
@@ -156,6 +163,7 @@ public final class SequencedSession {
                 reorderBuffer.restartAt(hasLogonReply ? restartNumber : stream.getFirstInboundNumber());
                 hasLogonReply = true;
             }
+            hasReadExecution |= message.isExecution();
             // The buffer reveals a skipped number itself, and only once.
             boolean isDeferred = reorderBuffer.recordMessage(message)
                     && message.isPossibleDuplicate

@@ -14,6 +14,9 @@ final class SessionChannel {
     volatile boolean isStandingBy;
     volatile boolean isInputPaused;
 
+    /** Is current only while {@link #isInputPaused}. */
+    volatile boolean hasUnansweredCancel;
+
     /** Unlike the other values, it is also current on a standby. */
     volatile boolean isDownDuringDay;
 

@@ -81,6 +81,9 @@ final class SessionFeed {
             channel.isStandingBy = outboundQueue.isStandingBy();
             venueWakeup.run();
         }
+        if (outboundQueue.isInputPaused()) {
+            channel.hasUnansweredCancel = outboundQueue.hasUnansweredCancel();
+        }
         if (channel.isInputPaused != outboundQueue.isInputPaused()) {
             channel.isInputPaused = outboundQueue.isInputPaused();
             venueWakeup.run();

@@ -167,6 +167,10 @@ public final class SessionJournal {
         return channel.isInputPaused;
     }
 
+    boolean hasUnansweredCancel() {
+        return channel.hasUnansweredCancel;
+    }
+
     boolean mayConnect() {
         return channel.mayConnect;
     }

@@ -53,6 +53,7 @@ public final class PipelineFixture {
 
     public final StageChannels channels = StageChannels.create(1, 4096, 4096, (stage, instanceIndex) -> () -> {});
     public final TransportContext transport;
+    public final MemoryNetwork network;
 
     private long timeNs;
 
@@ -61,7 +62,8 @@ public final class PipelineFixture {
     }
 
     public PipelineFixture(int socketCapacity) {
-        transport = new MemoryNetwork(this::getTimeNs, socketCapacity).createContext("host", new Random(2));
+        network = new MemoryNetwork(this::getTimeNs, socketCapacity);
+        transport = network.createContext("host", new Random(2));
     }
 
     /** Consumes the entries of {@code queue}, as the sequencer does. */

@@ -209,6 +209,8 @@ final class FixAdapter implements VenueAdapter {
         if (session.mustDisconnect()) {
             buffers.flushTo(current);
             disconnect("the gateway ended the logon");
+        } else if (buffers.hasWriteFailed() && session.hasCancelDuringPause()) {
+            disconnect("a write failed while the input was paused");
         } else if (silenceTimer.pollTick(nowNs) && ++silentTickCount > timeoutTickCount) {
             silentRecoveryCount = Math.min(MAX_TIMEOUT_DOUBLING_COUNT, silentRecoveryCount + (isRecovering ? 1 : 0));
             disconnectAtEndOfInput("the venue sent no message for " + timeoutTickCount / TICKS_PER_SECOND + " s");

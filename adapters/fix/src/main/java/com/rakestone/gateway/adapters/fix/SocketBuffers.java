@@ -43,6 +43,10 @@ final class SocketBuffers {
         return output;
     }
 
+    boolean hasWriteFailed() {
+        return hasWriteFailed;
+    }
+
     boolean hasOutputSpace() {
         return output.position() < MAX_WRITE_LENGTH;
     }
