@@ -21,7 +21,7 @@ and [missed targets](missed-targets.md) has the speed targets.
 
 | Fault | Test |
 |---|---|
-| After a restore, a repeated `day open --correct-date` can add the filled notional of the day before the wrong date, unless every session had orders on the wrong date. | `OpenProcedureIssuesScenarioTest.repeatedCorrectionOfAnIdleDateAddsNoFilledNotional` |
+| After a restore, a repeated `day open --correct-date` can add the filled notional of the day before the wrong date, if the wrong date had no orders. It then denies orders that fit. | `OpenProcedureIssuesScenarioTest.repeatedCorrectionOfAnIdleDateAddsNoFilledNotional` |
 | A restore of an account's former group, from before the move, does not transfer the busts that it recovers. `confirm-restore` waits for the operator's correction. | `OpenProcedureIssuesScenarioTest.restoredFormerGroupTransfersABustThatFollowedTheMove` |
 | A restore silently lacks an account's fills in a group that was both added and removed since the backup. | `AccountHolderScenarioTest.restoreFromBeforeARoundTripThroughATemporaryGroupIsRefused` |
 | A FIX restore recovers no fill from before the venue's last sequence reset. | `LostFixOrderTest.fillBeforeTheVenuesLastResetIsRecovered` |

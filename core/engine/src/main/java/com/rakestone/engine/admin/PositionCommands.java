@@ -68,6 +68,7 @@ final class PositionCommands implements RowHandler {
         }
         Column loadedColumn = isClosingPosition ? PositionTable.NET_QUANTITY : PositionTable.OPENING_QUANTITY;
         int rowCount = staging.size();
+        RepeatedLoads.reportReplacedExecutions(state, alarms, STAGED_QUANTITY, loadedColumn);
         if (state.group.isActive(Rule.LOAD_INCLUDES_LATE_EXECUTIONS)) {
             recordChanges(loadedColumn, state.group.getTradingDay() - (isClosingPosition ? 0 : 1));
         }

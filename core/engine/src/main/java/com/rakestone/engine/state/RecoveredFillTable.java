@@ -17,6 +17,9 @@ public final class RecoveredFillTable extends KeyedTable {
     /** The position's change by busts, which may have followed a lost move of the account. */
     public static final Column BUST_CHANGE = LAYOUT.addLong("bust_change");
 
+    /** A load has changed the position since, and may have erased these executions. */
+    public static final Column IS_POSITION_REPLACED = LAYOUT.addFlag("is_position_replaced");
+
     RecoveredFillTable() {
         super(LAYOUT, 0);
     }

@@ -61,9 +61,14 @@ public final class RestoreStatus {
     }
 
     private static Optional<String> findDoubtfulPosition(State state) {
+        RecoveredFillTable fills = state.recoveredFills;
         return state.alarms.listAlarms().stream()
                 .map(Alarm::kind)
-                .filter(kind -> kind == Alarm.Kind.MALFORMED_ENTRY || kind == Alarm.Kind.MOVED_ACCOUNT_EXECUTION)
+                .filter(kind -> kind == Alarm.Kind.MALFORMED_ENTRY
+                        || kind == Alarm.Kind.MOVED_ACCOUNT_EXECUTION
+                        || (kind == Alarm.Kind.RECONCILIATION_NEEDED
+                                && fills.streamRows()
+                                        .anyMatch(row -> fills.isSet(row, RecoveredFillTable.IS_POSITION_REPLACED))))
                 .map(kind -> "may lack the execution of the alarm " + kind
                         + "; correct the positions with 'positions set', then run 'clear-breaks'")
                 .findFirst();

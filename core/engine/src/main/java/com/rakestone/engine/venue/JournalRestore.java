@@ -153,6 +153,7 @@ public final class JournalRestore {
         } else if (isUnknownDay) {
             // Sessions replay at their own pace, so one may reach a day that another has passed.
             state.usedDays.addId(report.tradingDay);
+            lostDays.recordPassedDay(report.tradingDay);
         }
         if (report.tradingDay == group.getTradingDay() && ordersDaysByReports()) {
             sessions.set(report.sessionId, SessionTable.REPLAYED_DAY, report.tradingDay);

@@ -49,6 +49,21 @@ public final class LostDays {
         notionals.deleteAllRows();
     }
 
+    /** A slower session shows a day that the faster one has passed without an order, so a correction continues that one. */
+    void recordPassedDay(int passedDay) {
+        int currentDay = state.group.getTradingDay();
+        int firstRow = notionals.findRow(0, currentDay);
+        if (firstRow == FormerNotionalTable.NO_ROW
+                || passedDay >= currentDay
+                || passedDay <= notionals.getInt(firstRow, FormerNotionalTable.FORMER_DAY)) {
+            return;
+        }
+        notionals.streamRows().forEach(row -> {
+            notionals.set(row, FormerNotionalTable.FORMER_DAY, passedDay);
+            notionals.set(row, NOTIONAL, 0);
+        });
+    }
+
     /** Returns whether {@code tradingDay} is open, and now continues the former day. {@link RecoveredFills} adds the rest. */
     public boolean tryRepeatCorrection(int tradingDay) {
         int firstRow = notionals.findRow(0, tradingDay);

@@ -1,0 +1,12 @@
+# A repeated position load erased the executions that a restore had recovered
+
+**Found by.** Independent testing of restores. The morning's load was repeated after a restore had recovered a later bust, and the position was 135 instead of 35.
+
+**Cause.** A load replaces the earlier days' executions, and `positions set` all of them. Only the lost journal showed which had preceded the command.
+
+**Fix.** A load that changes a position with recovered executions raises `RECONCILIATION_NEEDED` with its name, and `confirm-restore` is refused until `clear-breaks`.
+Keeping the executions instead would count those twice that the file includes.
+
+**Cost.** The operator also confirms a load that erased nothing, because the state machine cannot tell `positions load` from `positions set`. It needs version 4 in the backup.
+
+**Test.** `RepeatedCommandsTest.loadThatReplacesRecoveredExecutionsBlocksTheConfirmation`.
