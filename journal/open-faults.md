@@ -68,7 +68,6 @@ and [missed targets](missed-targets.md) has the speed targets.
 
 | Fault | Test |
 |---|---|
-| While the primary's acceptor thread is stalled, a strategy that loses its connection waits for the stall to end. | `StalledAcceptorScenarioTest.strategyThatMissesThePrimaryIsServedWithinOneSecond` |
 | With FIX venues at 200,000 requests/s on one host, the engine has no spare capacity. Waits reach 1.1 s without a fault, and 2.7 s in a takeover. | None, since it depends on the host. [The benchmark](bugs/fix-peak-saturates-engine.md) shows it. |
 | A frozen or lost host stops its FIX sessions for 3 to 5 s, cancels and kills included. | `FixScenarioTest.sessionResumesWithinOneSecondOfAHostsFreeze` |
 | If every replica's disk is slow, the requests behind the retry of an old cancel-all, or behind a run of shed orders, wait without a limit for its ID lookup. | `RetryFilterTest.orderOvertakesASlowCancelAllBeforeItsClientLogsOnAgain`, `RetryFilterTest.cancelAllWaitsUnderOneSecondForTheLookupOfAShedRun` |

@@ -16,6 +16,9 @@ final class StageFaults {
     /** The admin stage reads a new group's files in one duty cycle. A command's default timeout is twice as long. */
     private static final long STALL_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
 
+    /** A strategy that must connect waits for this timeout and for the handover. */
+    private static final long ACCEPTOR_STALL_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(400);
+
     private static final Logger LOG = LoggerFactory.getLogger(StageFaults.class);
 
     /** What a fault means for a primary, the most severe first. */
@@ -29,13 +32,13 @@ final class StageFaults {
     record Fault(String description, Effect effect, BooleanSupplier condition) {}
 
     private final SequencerChannel sequencer;
-    private final long stallTickCount;
+    private final long tickIntervalNs;
     private final Fault[] faults;
     private int activeMask;
 
     StageFaults(StageChannels channels, long tickIntervalNs) {
         sequencer = channels.sequencer();
-        stallTickCount = STALL_TIMEOUT_NS / tickIntervalNs;
+        this.tickIntervalNs = tickIntervalNs;
         AdminStageChannel admin = channels.admin();
         faults = new Fault[] {
             new Fault("the admin thread is stalled", Effect.BLOCKS_COMMANDS, new Stall(admin.progress)),
@@ -47,7 +50,7 @@ final class StageFaults {
                     "clients refuse the TLS certificate",
                     Effect.BLOCKS_COMMANDS,
                     () -> admin.isCertificateRefused.getAsBoolean()),
-            new Fault("the acceptor thread is stalled", Effect.IMPAIRS, new Stall(admin.acceptorProgress)),
+            new Fault("the acceptor thread is stalled", Effect.IMPAIRS, new Stall(admin.acceptorProgress, ACCEPTOR_STALL_TIMEOUT_NS)),
             new Fault(
                     "the strategy port cannot accept connections; check the limit on open files",
                     Effect.IMPAIRS,
@@ -88,9 +91,15 @@ final class StageFaults {
     /** Counts ticks instead of time, so that a pause of the whole process is no stall. */
     private final class Stall implements BooleanSupplier {
         private final ProgressFlag progress;
+        private final long stallTickCount;
         private long idleTickCount;
 
         Stall(ProgressFlag progress) {
+            this(progress, STALL_TIMEOUT_NS);
+        }
+
+        Stall(ProgressFlag progress, long timeoutNs) {
+            stallTickCount = timeoutNs / tickIntervalNs;
             this.progress = progress;
         }
 

@@ -8,13 +8,9 @@ import com.rakestone.protocol.sbe.EventType;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class StalledAcceptorScenarioTest extends ClusterScenario {
     @Test
-    @ExpectedToFail(
-            value = "a primary whose acceptor thread is stalled keeps its role, and serves no relayed strategy",
-            withExceptions = AssertionError.class)
     void strategyThatMissesThePrimaryIsServedWithinOneSecond() {
         startCluster();
         primary.setStageStalled(Stage.ACCEPTOR, true);
