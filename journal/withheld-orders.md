@@ -51,7 +51,7 @@ With wall clocks alone, a new primary whose clock was ahead ended orders in doub
 | Journal time | Rejected by reasoning: it omits the outage if the new primary has restarted, or read the last batch after a pause. A stale order would trade. |
 | **Each standby measures its offset from the primary's heartbeats, and journals it with `EpochStarted`** | One column shifts every deadline. Tested with 60 s in both directions, and with paused standbys. |
 
-A new primary that has not followed the last one for a second has no measurement, and uses its own clock. After a restart of the whole group nothing
+A new primary that has not followed the last one for a second has no measurement, and [takes its voter's](bugs/restarted-successor-ends-deadlines.md). Without that it uses its own clock. After a restart of the whole group nothing
 else can show the elapsed time. A step of a standby's clock within 2 s of its takeover still shifts the queued requests.
 
 A primary compares its wall clock with its monotonic clock in each duty cycle, and journals a backward step with the same entry. A forward step is left

@@ -99,6 +99,13 @@
     <field name="epoch" id="1" type="int64"/>
   </sbe:message>
 
+  <!-- From protocol version 4: precedes a VoteGrant, if the voter knows the clock of the primary of its last batch. -->
+  <sbe:message name="PrimaryClockReport" id="21">
+    <field name="epoch" id="1" type="int64" description="Of the vote"/>
+    <field name="primaryEpoch" id="2" type="int64"/>
+    <field name="wallClockTimeNs" id="3" type="int64" description="The current time on that primary's wall clock"/>
+  </sbe:message>
+
   <sbe:message name="VoteRefusal" id="9">
     <field name="epoch" id="1" type="int64"/>
   </sbe:message>

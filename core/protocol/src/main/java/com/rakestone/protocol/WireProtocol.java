@@ -10,7 +10,7 @@ import java.util.Locale;
 public enum WireProtocol {
     STRATEGY(1, 4),
     VENUE(2, 3),
-    REPLICATION(2, 3),
+    REPLICATION(2, 4),
     GROUP(2, 3),
     ADMIN(1, 4);
 

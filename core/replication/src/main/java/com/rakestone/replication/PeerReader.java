@@ -1,5 +1,6 @@
 package com.rakestone.replication;
 
+import com.rakestone.protocol.sbe.PrimaryClockReportDecoder;
 import com.rakestone.protocol.VersionRange;
 import com.rakestone.protocol.sbe.HandoverRequestDecoder;
 import com.rakestone.protocol.sbe.MemberReportDecoder;
@@ -133,6 +134,7 @@ final class PeerReader implements FrameHandler {
             case PositionReplyDecoder.TEMPLATE_ID -> role.onPositionReply(peer, (PositionReplyDecoder) message);
             case PreVoteRequestDecoder.TEMPLATE_ID -> role.onPreVoteRequest(peer, (PreVoteRequestDecoder) message);
             case PreVoteGrantDecoder.TEMPLATE_ID -> role.onPreVoteGrant((PreVoteGrantDecoder) message);
+            case PrimaryClockReportDecoder.TEMPLATE_ID -> role.onPrimaryClockReport((PrimaryClockReportDecoder) message);
             case VoteGrantDecoder.TEMPLATE_ID -> role.onVoteGrant((VoteGrantDecoder) message);
             case VoteRefusalDecoder.TEMPLATE_ID -> role.onVoteRefusal((VoteRefusalDecoder) message);
             case HandoverRequestDecoder.TEMPLATE_ID -> role.onHandoverRequest(peer, (HandoverRequestDecoder) message);

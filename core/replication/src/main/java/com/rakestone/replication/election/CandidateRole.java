@@ -1,5 +1,6 @@
 package com.rakestone.replication.election;
 
+import com.rakestone.protocol.sbe.PrimaryClockReportDecoder;
 import com.rakestone.protocol.sbe.ReplicaRole;
 import com.rakestone.protocol.sbe.VoteGrantDecoder;
 import com.rakestone.protocol.sbe.VoteRefusalDecoder;
@@ -48,6 +49,7 @@ final class CandidateRole extends VotingRole {
         }
         if (!hasRequestedVotes) {
             hasRequestedVotes = true;
+            roles.clockOffset.beginElection();
             electionDeadline.restart();
         }
         boolean hearsPeer = peers.getFirst().isResponsive() || peers.getSecond().isResponsive();
@@ -55,6 +57,13 @@ final class CandidateRole extends VotingRole {
             roles.becomeStandby("no peer voted in epoch " + epoch);
         } else if (nextRequest.restartIfExpired()) {
             requestVotes();
+        }
+    }
+
+    @Override
+    public void onPrimaryClockReport(PrimaryClockReportDecoder report) {
+        if (hasRequestedVotes && report.epoch() == epoch && report.primaryEpoch() == log.journal.getLastEpoch()) {
+            roles.clockOffset.addVoterReport(report.wallClockTimeNs());
         }
     }
 

@@ -1,5 +1,6 @@
 package com.rakestone.replication.election;
 
+import java.util.OptionalLong;
 import com.rakestone.replication.log.JournalEditor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
@@ -32,6 +33,8 @@ final class ClockOffsetMeter {
     private long localBaseNs = UNKNOWN;
 
     private long localBaseTimeNs;
+    private long electionStartNs;
+    private long reportedOffsetNs;
 
     ClockOffsetMeter(JournalEditor journalEditor, EpochNanoClock wallClock) {
         this(journalEditor::getAppendedEpoch, journalEditor::getWallClockBaseNs, wallClock);
@@ -61,19 +64,44 @@ final class ClockOffsetMeter {
         }
     }
 
+    /** Must precede the first vote request. */
+    void beginElection() {
+        electionStartNs = wallClock.nanoTime();
+        reportedOffsetNs = 0;
+    }
+
     /**
-     * Returns the offset to the primary of the last batch, or 0 if it is unknown or insignificant. A single window may
-     * hold only a backlog of old heartbeats, so a short epoch uses the measurement of the one before.
+     * A voter has read {@code primaryTimeNs} at an unknown moment of the election. The lowest offset that this permits
+     * extends no deadline, unless the two clocks may agree.
      */
+    void addVoterReport(long primaryTimeNs) {
+        long maxOffsetNs = wallClock.nanoTime() - primaryTimeNs;
+        long minOffsetNs = Math.min(maxOffsetNs, electionStartNs - primaryTimeNs);
+        reportedOffsetNs = minOffsetNs >= MIN_OFFSET_NS || maxOffsetNs <= -MIN_OFFSET_NS ? minOffsetNs : 0;
+    }
+
+    /** Returns the offset to the primary of the last batch, as measured or else reported; 0 if unknown or insignificant. */
     long getOffsetNs() {
-        long offsetNs = Math.min(minimumNs, previousMinimumNs);
-        boolean isKnown = sampledEpoch == appendedEpoch.getAsLong() && previousMinimumNs != Long.MAX_VALUE;
-        if (!isKnown
-                && localBaseNs != UNKNOWN
-                && Math.abs(wallClock.nanoTime() - localBaseTimeNs) <= MAX_CARRIED_AGE_NS) {
+        long offsetNs = getMeasuredOffsetNs();
+        return offsetNs == UNKNOWN ? reportedOffsetNs : offsetNs;
+    }
+
+    /** Returns the current time on that primary's wall clock, or empty without a measurement. */
+    OptionalLong estimatePrimaryClock() {
+        long offsetNs = getMeasuredOffsetNs();
+        return offsetNs == UNKNOWN ? OptionalLong.empty() : OptionalLong.of(wallClock.nanoTime() - offsetNs);
+    }
+
+    /** A single window may hold only a backlog of old heartbeats, so a short epoch uses the measurement of the one before. */
+    private long getMeasuredOffsetNs() {
+        long offsetNs;
+        if (sampledEpoch != 0 && sampledEpoch == appendedEpoch.getAsLong() && previousMinimumNs != UNKNOWN) {
+            offsetNs = Math.min(minimumNs, previousMinimumNs);
+        } else if (localBaseNs != UNKNOWN && Math.abs(wallClock.nanoTime() - localBaseTimeNs) <= MAX_CARRIED_AGE_NS) {
             offsetNs = localBaseNs - wallClockBaseNs.getAsLong();
-            isKnown = true;
+        } else {
+            return UNKNOWN;
         }
-        return isKnown && Math.abs(offsetNs) >= MIN_OFFSET_NS ? offsetNs : 0;
+        return Math.abs(offsetNs) >= MIN_OFFSET_NS ? offsetNs : 0;
     }
 }

@@ -1,5 +1,6 @@
 package com.rakestone.replication.election;
 
+import com.rakestone.protocol.sbe.PrimaryClockReportDecoder;
 import com.rakestone.protocol.sbe.HandoverRequestDecoder;
 import com.rakestone.protocol.sbe.PositionReplyDecoder;
 import com.rakestone.protocol.sbe.PreVoteGrantDecoder;
@@ -60,6 +61,8 @@ public abstract class RoleState {
     public void onPreVoteGrant(PreVoteGrantDecoder grant) {}
 
     public void onVoteRequest(Peer peer, long epoch, LogPosition candidatePosition) {}
+
+    public void onPrimaryClockReport(PrimaryClockReportDecoder report) {}
 
     public void onVoteGrant(VoteGrantDecoder grant) {}
 

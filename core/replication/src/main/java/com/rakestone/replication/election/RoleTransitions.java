@@ -1,5 +1,7 @@
 package com.rakestone.replication.election;
 
+import com.rakestone.replication.log.JournalEditor;
+import java.util.OptionalLong;
 import com.rakestone.protocol.sbe.ReplicaRole;
 import com.rakestone.replication.Application;
 import com.rakestone.replication.Detection;
@@ -48,6 +50,9 @@ public final class RoleTransitions {
     private final Function<String, RoleState> recoveryFactory;
     private final Deadline shutdownDeadline;
     private RoleState current;
+
+    /** The last epoch that this process has led, or 0. */
+    private long ledEpoch;
 
     /** {@code recoveryFactory} creates the recovering role from the reason for the recovery. */
     public RoleTransitions(
@@ -142,7 +147,19 @@ public final class RoleTransitions {
         transitionTo(new CandidateRole(context, this, epoch, detection), detection.reason());
     }
 
+    /** Returns the current time on the wall clock of the last batch's primary, if this process knows that clock. */
+    OptionalLong estimatePrimaryClock() {
+        JournalEditor editor = log.journalEditor;
+        if (ledEpoch == 0 || ledEpoch != editor.getAppendedEpoch()) {
+            return clockOffset.estimatePrimaryClock();
+        }
+        // The monotonic clock omits a suspension, and the wall clock may have stepped back since the last batch.
+        long journalTimeNs = editor.computeJournalTimeNs(context.clock().readMonotonicNs());
+        return OptionalLong.of(Math.max(wallClock.nanoTime(), editor.getWallClockBaseNs() + journalTimeNs));
+    }
+
     void becomePrimary(Takeover takeover) {
+        ledEpoch = takeover.epoch();
         PrimaryRole primary = new PrimaryRole(context, this, application, wallClock, takeover);
         transitionTo(primary, "a peer granted its vote");
         primary.startServingIfConfirmed();

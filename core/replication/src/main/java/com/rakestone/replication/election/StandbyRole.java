@@ -191,6 +191,8 @@ final class StandbyRole extends VotingRole {
     private void followOwner(Peer peer) {
         if (isVotePending && log.durableState.isPromiseSynced()) {
             isVotePending = false;
+            roles.estimatePrimaryClock()
+                    .ifPresent(timeNs -> peer.writer.sendPrimaryClockReport(epoch, log.journalEditor.getAppendedEpoch(), timeNs));
             peer.writer.sendVoteGrant(epoch);
         }
         if ((receiver == null || receiver.hasEnded())

@@ -1,5 +1,6 @@
 package com.rakestone.replication.peer;
 
+import com.rakestone.protocol.sbe.PrimaryClockReportDecoder;
 import com.rakestone.protocol.sbe.HandoverRequestDecoder;
 import com.rakestone.protocol.sbe.MemberReportDecoder;
 import com.rakestone.protocol.sbe.PeerHeartbeatDecoder;
@@ -47,6 +48,7 @@ public final class FrameDecoders {
                         new PreVoteGrantDecoder(),
                         new VoteRequestDecoder(),
                         new VoteGrantDecoder(),
+new PrimaryClockReportDecoder(),
                         new VoteRefusalDecoder(),
                         new HandoverRequestDecoder(),
                         new StreamRequestDecoder(),

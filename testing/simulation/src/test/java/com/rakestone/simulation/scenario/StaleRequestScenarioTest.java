@@ -134,6 +134,58 @@ class StaleRequestScenarioTest extends ClusterScenario {
         assertThat(listEventTypes(order)).contains(expectedType);
     }
 
+    /** The voter has measured the offset, or was the primary itself. */
+    @ParameterizedTest
+    @CsvSource({"-60, 100, FILLED", "60, 100, FILLED", "-60, 3500, CANCELED", "60, 3500, CANCELED"})
+    void clockOffsetOfARestartedSuccessorDoesNotChangeADeadline(int offsetSeconds, int outageMs, EventType expectedType) {
+        startCluster();
+        GatewayNode successor = group.listPeers(primary).get(0);
+        GatewayNode voter = group.listPeers(primary).get(1);
+        successor.setWallClockOffset(Duration.ofSeconds(offsetSeconds));
+        cluster.runFor(Duration.ofMillis(2500));
+        long startTimeNs = cluster.getTimeNs();
+        venue.kill();
+        TraceRow order = sendOrder(strategy, venue, CROSSING_PRICE);
+        awaitEvent(order, EventType.ACKED);
+
+        // The voter misses an entry, so only the successor can win.
+        cluster.setPartitioned(primary, List.of(voter), true);
+        awaitEvent(sendOrder(otherStrategy, venue, RESTING_PRICE), EventType.ACKED);
+        primary.kill();
+        successor.kill();
+        cluster.runFor(Duration.ofMillis(outageMs));
+        successor.start();
+        cluster.runUntil(() -> successor.getPrimaryEpoch() != 0);
+        venue.start();
+        cluster.setPartitioned(primary, List.of(voter), false);
+
+        settleAfterOutage(startTimeNs);
+        assertThat(listEventTypes(order)).contains(expectedType);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"-60", "60"})
+    void handoverToARestartedReplicaWithAClockOffsetEndsNoRequest(int offsetSeconds) {
+        startCluster();
+        GatewayNode successor = group.listPeers(primary).get(0);
+        group.listPeers(primary).get(1).kill();
+        long startTimeNs = cluster.getTimeNs();
+        venue.kill();
+        TraceRow order = sendOrder(strategy, venue, CROSSING_PRICE);
+        awaitEvent(order, EventType.ACKED);
+
+        successor.kill();
+        successor.setWallClockOffset(Duration.ofSeconds(offsetSeconds));
+        successor.start();
+        cluster.runFor(Duration.ofMillis(300));
+        cluster.getOperator().getClient().transferPrimary(group.id(), group.replicas().indexOf(successor), Duration.ofSeconds(1));
+        cluster.runUntil(() -> successor.getPrimaryEpoch() != 0);
+        venue.start();
+
+        settleAfterOutage(startTimeNs);
+        assertThat(listEventTypes(order)).contains(EventType.FILLED);
+    }
+
     @ParameterizedTest
     @CsvSource({"500, FILLED", "3500, CANCELED"})
     void backwardStepOfThePrimaryClockDoesNotChangeADeadline(int outageMs, EventType expectedType) {
@@ -163,6 +215,24 @@ class StaleRequestScenarioTest extends ClusterScenario {
             withExceptions = AssertionError.class)
     void clockOffsetWithinTheOutageDoesNotChangeADeadline() {
         assertNoOrderIsSentAfterRestart(Duration.ofSeconds(-9));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "no replica knows the previous primary's clock after a restart of the group",
+            withExceptions = AssertionError.class)
+    void clockOffsetAfterAShortRestartOfTheGroupEndsNoRequest() {
+        startUncheckedCluster();
+        venue.kill();
+        awaitEvent(sendOrder(strategy, venue, CROSSING_PRICE), EventType.ACKED);
+
+        group.replicas().forEach(GatewayNode::kill);
+        group.replicas().forEach(replica -> replica.setWallClockOffset(Duration.ofMinutes(-1)));
+        venue.start();
+        group.replicas().forEach(GatewayNode::start);
+        cluster.runFor(Duration.ofSeconds(2));
+
+        assertThat(listLedgerIds(LedgerRowType.NEW)).as("the orders at the venue").hasSize(1);
     }
 
     private void assertNoOrderIsSentAfterRestart(Duration clockOffset) {
