@@ -23,6 +23,8 @@ final class ClockOffset {
     /** Leaves room for the downlink's delay and the client's poll interval, which lower the bound. */
     static final long MAX_TRANSIT_TIME_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
+    private static final long TWO_HEARTBEAT_INTERVALS_NS = TimeUnit.MILLISECONDS.toNanos(100);
+
     private final boolean detectsSuspensions;
     private boolean hasSample;
     private boolean hasDrainedSinceSample;
@@ -35,6 +37,14 @@ final class ClockOffset {
     private long lowerBoundNs;
 
     private boolean hasLowerBound;
+
+    /** The lowest bound that a reply would have given if its client had not paused. It replaces a lower {@link #lowerBoundNs}. */
+    private long promptBoundNs;
+
+    // The send times of the last two heartbeats.
+    private long lastSendTimeNs;
+    private long previousSendTimeNs;
+    private boolean hasPreviousSample;
 
     // The unconfirmed step.
     private boolean hasStep;
@@ -56,12 +66,22 @@ final class ClockOffset {
     }
 
     long convertToLocalTime(long clientTimeNs) {
-        long excessDelayNs = hasLowerBound ? Math.max(0, offsetNs - lowerBoundNs - MAX_TRANSIT_TIME_NS) : 0;
+        long maxTransitTimeNs = Math.min(offsetNs - lowerBoundNs, offsetNs - promptBoundNs);
+        long excessDelayNs = hasLowerBound ? Math.max(0, maxTransitTimeNs - MAX_TRANSIT_TIME_NS) : 0;
         return clientTimeNs + offsetNs - excessDelayNs - (clientTimeNs - resumeSendTimeNs < 0 ? suspensionNs : 0);
     }
 
-    /** {@code boundNs} is a probe's send time minus its receive time. */
-    void addLowerBound(long boundNs) {
+    /**
+     * A probe waits in the socket of a client that is not polled, which shows as a gap between its heartbeats. The last
+     * one may be from the poll that has read the probe, so a reply is ignored until two have arrived.
+     */
+    void addReply(long probeTimeNs, long receiveTimeNs) {
+        if (!hasPreviousSample) {
+            return;
+        }
+        long boundNs = probeTimeNs - receiveTimeNs;
+        long pauseNs = Math.max(0, receiveTimeNs - previousSendTimeNs - TWO_HEARTBEAT_INTERVALS_NS);
+        promptBoundNs = hasLowerBound && boundNs + pauseNs - promptBoundNs > 0 ? promptBoundNs : boundNs + pauseNs;
         lowerBoundNs = hasLowerBound && lowerBoundNs - boundNs > 0 ? lowerBoundNs : boundNs;
         hasLowerBound = true;
     }
@@ -85,6 +105,10 @@ final class ClockOffset {
         windowOffsetNs += Math.min(0, sampleNs - windowOffsetNs);
         offsetNs += Math.min(0, sampleNs - offsetNs);
         lowerBoundNs += Math.min(0, sampleNs - lowerBoundNs);
+        promptBoundNs += Math.min(0, sampleNs - promptBoundNs);
+        previousSendTimeNs = lastSendTimeNs;
+        lastSendTimeNs = sendTimeNs;
+        hasPreviousSample = hasSample;
         hasSample = true;
         hasDrainedSinceSample = false;
     }

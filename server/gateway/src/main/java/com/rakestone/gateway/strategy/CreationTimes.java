@@ -60,7 +60,7 @@ final class CreationTimes {
     void onClockFrame(int type, DirectBuffer buffer, int offset, int length) {
         if (type == ClockReplyDecoder.TEMPLATE_ID) {
             reply.wrap(buffer, offset, length, 0);
-            clockOffset.addLowerBound(reply.gatewayTimeNs() - reply.receiveTimeNs());
+            clockOffset.addReply(reply.gatewayTimeNs(), reply.receiveTimeNs());
         } else if (length >= StrategyHeartbeatDecoder.BLOCK_LENGTH
                 && heartbeat.wrap(buffer, offset, length, 0).sendTimeNs() != 0) {
             // A time from before the socket read would make later requests appear older than they are.

@@ -1,5 +1,7 @@
 package com.rakestone.gateway.strategy;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.concurrent.TimeUnit;
@@ -36,12 +38,29 @@ class ClockProbeTest {
         assertThat(measureAge(DELAY_NS, 0)).isEqualTo(DELAY_NS - ClockOffset.MAX_TRANSIT_TIME_NS);
     }
 
+    /** The client has sent {@code heartbeatCount} heartbeats before its pause, and sends one before the reply. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void pauseOfTheClientBeforeItsFirstReplyDoesNotCountAsAge(int heartbeatCount) {
+        for (int count = 0; count < heartbeatCount; count++) {
+            clockOffset.addSample(clientTimeNs, gatewayTimeNs);
+        }
+        long probeTimeNs = gatewayTimeNs;
+        clientTimeNs += DELAY_NS;
+        gatewayTimeNs += DELAY_NS;
+
+        clockOffset.addSample(clientTimeNs, gatewayTimeNs);
+        clockOffset.addReply(probeTimeNs, clientTimeNs);
+
+        assertThat(clockOffset.convertToLocalTime(clientTimeNs)).isEqualTo(gatewayTimeNs);
+    }
+
     /** Exchanges heartbeats and probes for 10 s, and returns the age of an order that arrives with the last heartbeat. */
     private long measureAge(long uplinkDelayNs, long downlinkDelayNs) {
         for (int count = 0; count < 200; count++) {
             clientTimeNs += INTERVAL_NS;
             gatewayTimeNs += INTERVAL_NS;
-            clockOffset.addLowerBound(gatewayTimeNs - downlinkDelayNs - clientTimeNs);
+            clockOffset.addReply(gatewayTimeNs - downlinkDelayNs - uplinkDelayNs, clientTimeNs - uplinkDelayNs);
             clockOffset.addSample(clientTimeNs - uplinkDelayNs, gatewayTimeNs);
             clockOffset.onDrained();
         }
