@@ -34,7 +34,7 @@ class GroupSession:
         trusted_certificates: TrustedCertificates | None,
     ) -> None:
         self.group_id = group_id
-        self.stream = EventStream(group_id, secrets.randbits(62) + 1, options)
+        self.stream = EventStream(group_id, secrets.randbits(62) + 1, options, configuration.addresses)
         if configuration.key.is_read_only:
             self.stream.observed = ObservedOrders(configuration.get_venue_names(group_id))
         self.pending = PendingRequests()
@@ -205,13 +205,14 @@ class GroupSession:
     def _handle_logout(self, connection: ReplicaConnection, body: bytes) -> None:
         epoch, reason, _ = _wire.LOGOUT.unpack_from(body)
         if reason != _wire.LOGOUT_NOT_PRIMARY:
-            error = ClientTerminatedError(TerminationReason(reason), _wire.decode_detail(_wire.LOGOUT, body))
+            detail = _wire.decode_detail(_wire.LOGOUT, body)
+            error = ClientTerminatedError(TerminationReason(reason), detail)
             if error.reason is not TerminationReason.WRONG_TRADING_DAY:
                 raise error
             # The events of an abandoned logon were dropped, so only the current one can end the trading day.
             is_current = connection is self._logon_connection and epoch == self._epochs[connection]
             if is_current and not self.stream.handle_day_end(self._is_logon_accepted):
-                self.day_end = error
+                self.day_end = ClientTerminatedError(error.reason, detail + self.stream.day_source_note)
         if epoch == self._epochs[connection]:
             self._update_epoch(connection, 0)
 

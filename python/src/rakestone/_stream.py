@@ -1,5 +1,7 @@
 """The event sequence of one group, which continues across logons."""
 
+from collections.abc import Collection
+
 from . import _wire
 from ._cached_orders import ImageReplace
 from ._group_cache import GroupCache
@@ -12,13 +14,22 @@ from .options import ClientOptions, ResumePoint
 
 
 class EventStream:
-    def __init__(self, group_id: int, instance_id: int, options: ClientOptions) -> None:
-        resume_point = (options.resume_points or {}).get(group_id, ResumePoint())
+    def __init__(self, group_id: int, instance_id: int, options: ClientOptions, group_ids: Collection[int]) -> None:
+        resume_points = options.resume_points or {}
+        resume_point = resume_points.get(group_id, ResumePoint())
         self.trading_day, self.last_sequence = resume_point
-        if not (self.trading_day or options.is_observer):
+        self.day_source_note = ""
+        """Names the former group whose resume point has set `trading_day`, for the message of WRONG_TRADING_DAY."""
+        days_by_group = {point_id: point.trading_day for point_id, point in resume_points.items() if point.trading_day}
+        if days_by_group and not (self.trading_day or options.is_observer):
             # A retry would trade again in a group that is on a later day than the other resume points.
-            resumed_days = (point.trading_day for point in (options.resume_points or {}).values())
-            self.trading_day = min(filter(None, resumed_days), default=0)
+            source_id = min(days_by_group.keys() & group_ids or days_by_group, key=days_by_group.__getitem__)
+            self.trading_day = days_by_group[source_id]
+            if source_id not in group_ids:
+                self.day_source_note = (
+                    f"; the day is that of resume_points[{source_id}], whose group the strategy has left, "
+                    "so remove that entry to trade on the current day"
+                )
         self.journal_generation = resume_point.journal_generation
         self._announced_generation = 0
         self.state_image: StateImage | None = None
