@@ -71,7 +71,7 @@ and [missed targets](missed-targets.md) has the speed targets.
 |---|---|
 | With FIX venues at 200,000 requests/s on one host, the engine has no spare capacity. Waits reach 1.1 s without a fault, and 2.7 s in a takeover. | None, since it depends on the host. [The benchmark](bugs/fix-peak-saturates-engine.md) shows it. |
 | A frozen or lost host stops its FIX sessions for 3 to 5 s, cancels and kills included. | `FixScenarioTest.sessionResumesWithinOneSecondOfAHostsFreeze` |
-| If every replica's disk is slow, the requests behind the retry of an old cancel-all, or behind a run of shed orders, wait without a limit for its ID lookup. | `RetryFilterTest.orderOvertakesASlowCancelAllBeforeItsClientLogsOnAgain`, `RetryFilterTest.cancelAllWaitsUnderOneSecondForTheLookupOfAShedRun` |
+| If every replica's disk is slow, the requests behind a full queue of ID lookups, up to 65,536 old retries, wait without a limit. A cancel with a new ID passes them, unless it follows an old cancel's retry. | `RetryFilterTest.cancelAllWaitsUnderOneSecondBehindAFullQueueOfSlowRetries` |
 | While 4,096 FIX executions await a search of the history, their session is down unless it has a spare, and its other reports wait. | `HeldExecutionOverflowTest.pausedSessionWithoutASpareAcksOrders` |
 | A path that accepts TCP connections and carries nothing keeps a FIX session down for 11 s, and its orders wait 3 s for their denial. | `FixAdapterTest.pathThatCarriesNothingCausesAHandoverWithinOneSecond` |
 | With TLS, a gateway whose clock is beyond the expiry of a peer's certificate, but not of its own, cannot connect to that peer. | `TlsCertificateTest.nodeWhoseClockIsBeyondOnlyItsPeersCertificateAcceptsIt` |
@@ -90,7 +90,6 @@ and [missed targets](missed-targets.md) has the speed targets.
 
 These are from reading, or were seen once.
 
-- The requests that a full queue of ID lookups leaves in the socket, a cancel-all included, wait for the disk or the handover.
 
 ## Waits over one second that are not reproduced
 

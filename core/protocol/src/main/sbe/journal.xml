@@ -287,12 +287,20 @@
     <field name="maxAgeMs" id="8" type="int32"/>
   </sbe:message>
 
-  <!-- From version 4: later requests overtake this one, whose ID may be used. If it is journaled later, it is denied. -->
+  <!-- From version 4: later requests overtake this one, whose ID may be used. If it is journaled later, it is denied, unless it is a cancel. -->
   <sbe:message name="OvertakenRequestEntry" id="244">
     <field name="clientOrderId" id="1" type="int64"/>
     <field name="strategyId" id="2" type="uint16"/>
     <field name="logonNumber" id="3" type="uint16"/>
-    <field name="origClientOrderId" id="4" type="int64" description="The target of a replace; otherwise 0"/>
+    <field name="origClientOrderId" id="4" type="int64" description="The target of a replace, until a second entry reports its ID as used; otherwise 0"/>
+  </sbe:message>
+
+  <!-- From version 4: later requests overtake a ShedRun, whose last ID may be used. Its unused IDs are denied from now on. -->
+  <sbe:message name="OvertakenShedRunEntry" id="245">
+    <field name="clientOrderId" id="1" type="int64"/>
+    <field name="strategyId" id="2" type="uint16"/>
+    <field name="logonNumber" id="3" type="uint16"/>
+    <field name="firstClientOrderId" id="4" type="int64"/>
   </sbe:message>
 
   <!-- Counts the requests with a used ID that the primary has answered since the logon's previous such entry. -->

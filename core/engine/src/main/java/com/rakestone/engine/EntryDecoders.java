@@ -1,5 +1,6 @@
 package com.rakestone.engine;
 
+import com.rakestone.protocol.sbe.OvertakenShedRunEntryDecoder;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import com.rakestone.engine.state.StagedLimitsLayout;
@@ -123,6 +124,7 @@ final class EntryDecoders {
                         new ReplaceEntryDecoder(),
                         new CancelAllEntryDecoder(),
                         new ShedRunEntryDecoder(),
+                        new OvertakenShedRunEntryDecoder(),
                         new OrderReportEntryDecoder(),
                         new ReportRunEntryDecoder(),
                         new InboundMessageEntryDecoder(),

@@ -1,5 +1,6 @@
 package com.rakestone.engine;
 
+import com.rakestone.protocol.sbe.OvertakenShedRunEntryDecoder;
 import com.rakestone.engine.admin.CommandHandler;
 import com.rakestone.engine.admin.Staging;
 import com.rakestone.engine.admin.VersionActivation;
@@ -254,6 +255,8 @@ final class EntryDispatcher implements RequestProcessor {
                 requests.applyShedRun(
                         request.decodeCancel(bytes, offset),
                         bytes[offset + ShedRunEntryDecoder.endsWithOrderEncodingOffset()] != 0);
+            case OvertakenShedRunEntryDecoder.TEMPLATE_ID ->
+                requests.applyOvertakenShedRun(request.decodeCancel(bytes, offset));
             case OrderReportEntryDecoder.TEMPLATE_ID -> reports.applyOrderReport(bytes, offset);
             default -> {
                 return false;
@@ -383,7 +386,8 @@ final class EntryDispatcher implements RequestProcessor {
     private static boolean isRequest(int type) {
         return (type >= NewOrderEntryDecoder.TEMPLATE_ID && type <= CancelAllEntryDecoder.TEMPLATE_ID)
                 || type == ExpiredReplaceEntryDecoder.TEMPLATE_ID
-                || type == ShedRunEntryDecoder.TEMPLATE_ID;
+                || type == ShedRunEntryDecoder.TEMPLATE_ID
+ || type == OvertakenShedRunEntryDecoder.TEMPLATE_ID;
     }
 
     private void continueBulkCancels() {

@@ -1,5 +1,6 @@
 package com.rakestone.engine;
 
+import com.rakestone.protocol.sbe.OvertakenShedRunEntryEncoder;
 import static com.rakestone.engine.TestOrder.buy;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -43,6 +44,61 @@ class OvertakenRequestTest {
 
         assertThat(fixture.cancelAll(1, 5).reason).isEqualTo(Reason.ORDER_TOO_OLD);
         assertThat(fixture.cancelOrder(11, 10).type).isEqualTo(EventType.ACKED);
+    }
+
+    @Test
+    void unansweredReplaceIsNoTargetUnderTheNextLogon() {
+        fixture.openOrder(buy(10, 10, 20));
+        recordOvertaking(5, 10);
+        fixture.applyEntry(fixture.prepareLogon(1).instanceId(9));
+
+        assertThat(fixture.cancelOrder(11, 5).reason).isEqualTo(Reason.UNKNOWN_ORDER);
+    }
+
+    @Test
+    void deniedReplaceStaysATargetUnderTheNextLogon() {
+        fixture.openOrder(buy(10, 10, 20));
+        recordOvertaking(5, 10);
+        fixture.replaceOrder(buy(5, 9, 20), 10);
+        fixture.applyEntry(fixture.prepareLogon(1).instanceId(9));
+
+        assertThat(fixture.cancelOrder(11, 5).type).isEqualTo(EventType.ACKED);
+    }
+
+    @Test
+    void replaceWithAUsedIdIsNoTarget() {
+        fixture.openOrder(buy(10, 10, 20));
+        recordOvertaking(5, 10);
+        recordOvertaking(5, 0);
+
+        assertThat(fixture.cancelOrder(11, 5).reason).isEqualTo(Reason.UNKNOWN_ORDER);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, NONE", "4, ORDER_TOO_OLD"})
+    void overtakenShedRunDeniesItsIdsBeforeItsOwnEntry(int version, Reason expectedReason) {
+        fixture = new EngineFixture(EngineFixture.createTopology(Capacities.DEFAULTS), version);
+        recordOvertakenShedRun(5, 8);
+
+        assertThat(fixture.submitOrder(buy(6, 10, 20)).reason).isEqualTo(expectedReason);
+    }
+
+    @Test
+    void cancelThatAShedRunHasOvertakenIsApplied() {
+        fixture.openOrder(buy(1, 10, 20));
+        recordOvertaking(6, 0);
+        recordOvertakenShedRun(5, 8);
+
+        assertThat(fixture.cancelOrder(6, 1).type).isEqualTo(EventType.ACKED);
+    }
+
+    private void recordOvertakenShedRun(long firstId, long lastId) {
+        fixture.applyEntry(new OvertakenShedRunEntryEncoder()
+                .wrap(new ExpandableArrayBuffer(), 0)
+                .clientOrderId(lastId)
+                .strategyId(1)
+                .logonNumber(fixture.getLogonNumber(1))
+                .firstClientOrderId(firstId));
     }
 
     private void recordOvertaking(long clientOrderId, long targetId) {

@@ -1,5 +1,6 @@
 package com.rakestone.engine.allocation;
 
+import com.rakestone.protocol.sbe.OvertakenShedRunEntryDecoder;
 import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
 import com.rakestone.engine.table.KeyedTable;
@@ -68,7 +69,8 @@ final class RequestDependencies {
     }
 
     private boolean isBarrier() {
-        return type == CancelAllEntryDecoder.TEMPLATE_ID || type == ShedRunEntryDecoder.TEMPLATE_ID;
+        return type == CancelAllEntryDecoder.TEMPLATE_ID || type == ShedRunEntryDecoder.TEMPLATE_ID
+ || type == OvertakenShedRunEntryDecoder.TEMPLATE_ID;
     }
 
     private boolean hasTarget() {

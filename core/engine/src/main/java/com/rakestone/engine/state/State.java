@@ -83,7 +83,7 @@ public final class State {
     public final SentRequestTable sentRequests;
     public final HeldRequestTable heldRequests;
     public final ShedRangeTable shedRanges;
-    public final OvertakenRequestTable overtakenRequests = new OvertakenRequestTable(group);
+    public final OvertakenRequestTable overtakenRequests;
     public final RateWindowTable rateWindow;
     public final Limits limits;
     public final OwnBooks ownBooks;
@@ -106,6 +106,7 @@ public final class State {
         sentRequests = new SentRequestTable(orders, requests, replaceChains, group);
         heldRequests = new HeldRequestTable(strategies);
         shedRanges = new ShedRangeTable(strategies);
+        overtakenRequests = new OvertakenRequestTable(group, strategies);
         rateWindow = new RateWindowTable(preallocation.maxOrdersPerSecond(), group, accounts, strategies);
         limits = new Limits(this, HeapEstimate.countFileRows(preallocation));
         ownBooks = new OwnBooks(this, preallocation.maxOpenOrders());

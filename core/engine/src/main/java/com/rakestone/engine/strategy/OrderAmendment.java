@@ -61,6 +61,16 @@ final class OrderAmendment {
         }
     }
 
+    /** The replace's ID stays a valid target, like that of any denied one. */
+    void denyOvertakenReplace(RequestEntry entry) {
+        state.overtakenRequests.clearTarget(entry.strategyId, entry.clientOrderId);
+        int order = findOrder(entry.strategyId, entry.origClientOrderId);
+        if (orders.isSet(order, OrderTable.IS_OPEN)) {
+            lifecycle.recordDeniedReplace(order, entry.clientOrderId);
+        }
+        outcome.deny(Reason.ORDER_TOO_OLD);
+    }
+
     boolean hasTarget(RequestEntry entry) {
         return findOrder(entry.strategyId, entry.origClientOrderId) != NO_ROW;
     }
@@ -115,7 +125,7 @@ final class OrderAmendment {
                 Reason.REPLACE_CAPACITY, capacity, state.replaceChains.size(), orders.get(order, OrderTable.ORDER_ID));
     }
 
-    /** The ID of an overtaken replace stays a valid target, like that of any denied one. */
+    /** The ID of an overtaken replace is a valid target until its answer. */
     private int findOrder(int strategyId, long targetId) {
         int order = findOrderInChains(strategyId, targetId);
         return order == NO_ROW && state.overtakenRequests.containsId(strategyId, targetId)

@@ -81,7 +81,7 @@ public final class RequestHandler {
         long hash = Fingerprints.hashReplace(entry.origClientOrderId, entry.quantity, entry.price);
         if (beginRequest(entry, hash, isIdKnownUnused) && !answerShedAmendment(entry)) {
             if (isOvertaken(entry)) {
-                outcome.deny(Reason.ORDER_TOO_OLD);
+                amendment.denyOvertakenReplace(entry);
             } else {
                 amendment.replaceOrder(entry);
             }
@@ -103,19 +103,29 @@ public final class RequestHandler {
     /** The run's first ID is in {@code entry.origClientOrderId}. */
     public void applyShedRun(RequestEntry entry, boolean endsWithOrder) {
         if (beginRequest(entry, Fingerprints.SHED_REQUEST, false)) {
-            state.shedRanges.addRange(
-                    entry.strategyId,
-                    Math.max(1, Math.min(entry.origClientOrderId, entry.clientOrderId)),
-                    entry.clientOrderId,
-                    state.group.isActive(Rule.SHARED_SHED_RANGE_BOUND));
+            addShedRange(entry);
             outcome.deny(endsWithOrder ? Reason.ORDER_TOO_OLD : Reason.UNKNOWN_ORDER);
             publishOutcome(entry);
         }
     }
 
+    /** As {@link #applyShedRun}, but without an answer, because the run's last ID may be used. */
+    public void applyOvertakenShedRun(RequestEntry entry) {
+        if (state.group.isActive(Rule.OVERTAKEN_REQUEST_DENIAL)
+                && strategies.isCurrentLogon(entry.strategyId, entry.logonNumber)
+                && entry.clientOrderId > 0) {
+            long highestId = strategies.get(entry.strategyId, HIGHEST_CLIENT_ORDER_ID);
+            strategies.set(entry.strategyId, HIGHEST_CLIENT_ORDER_ID, Math.max(highestId, entry.clientOrderId));
+            addShedRange(entry);
+        }
+    }
+
+    /** An ID in a shed range needs no row, because it cannot trade. */
     public void applyOvertakenRequest(OvertakenRequestEntryDecoder entry) {
         if (state.group.isActive(Rule.OVERTAKEN_REQUEST_DENIAL)
-                && strategies.isCurrentLogon(entry.strategyId(), entry.logonNumber())) {
+                && strategies.isCurrentLogon(entry.strategyId(), entry.logonNumber())
+                && (state.overtakenRequests.containsId(entry.strategyId(), entry.clientOrderId())
+                        || !state.shedRanges.containsId(entry.strategyId(), entry.clientOrderId()))) {
             state.overtakenRequests.addRequest(entry.strategyId(), entry.clientOrderId(), entry.origClientOrderId());
         }
     }
@@ -204,8 +214,17 @@ public final class RequestHandler {
         return isBelowHighestId && state.overtakenRequests.containsId(entry.strategyId, entry.clientOrderId);
     }
 
+    private void addShedRange(RequestEntry entry) {
+        state.shedRanges.addRange(
+                entry.strategyId,
+                Math.max(1, Math.min(entry.origClientOrderId, entry.clientOrderId)),
+                entry.clientOrderId,
+                state.group.isActive(Rule.SHARED_SHED_RANGE_BOUND));
+    }
+
+    /** A request that the run has overtaken was sent, so it is not shed. */
     private boolean isInShedRange(RequestEntry entry) {
-        return isBelowHighestId && state.shedRanges.containsId(entry.strategyId, entry.clientOrderId);
+        return isBelowHighestId && state.shedRanges.containsId(entry.strategyId, entry.clientOrderId) && !isOvertaken(entry);
     }
 
     private boolean repeatShedDenial(RequestEntry entry, Reason reason) {

@@ -1,7 +1,6 @@
 package com.rakestone.gateway.strategy;
 
 import com.rakestone.protocol.sbe.CancelAllDecoder;
-import com.rakestone.protocol.sbe.ReplaceOrderDecoder;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.TimeUnit;
@@ -50,7 +49,7 @@ final class DeferredRequests {
             requests.addLast(request);
             dependentCount += request.isDependent ? 1 : 0;
             deferredIds.add(request.getClientOrderId());
-            if (isReplace(request)) {
+            if (request.isReplace()) {
                 replaceCount++;
                 if (independentIds.contains(request.getTargetId())) {
                     clearIndependentIds();
@@ -71,7 +70,7 @@ final class DeferredRequests {
         if (independentIds.size() == MAX_INDEPENDENT_ID_COUNT) {
             clearIndependentIds();
         }
-        if (!request.hasTarget() || (isReplace(request) && independentIds.contains(request.getTargetId()))) {
+        if (!request.hasTarget() || (request.isReplace() && independentIds.contains(request.getTargetId()))) {
             independentIds.add(request.getClientOrderId());
         }
         return true;
@@ -86,7 +85,7 @@ final class DeferredRequests {
         QueuedRequest oldest = requests.removeFirst();
         deferredIds.remove(oldest.getClientOrderId());
         dependentCount -= oldest.isDependent ? 1 : 0;
-        replaceCount -= isReplace(oldest) ? 1 : 0;
+        replaceCount -= oldest.isReplace() ? 1 : 0;
         if (requests.isEmpty()) {
             clearIndependentIds();
         }
@@ -98,7 +97,7 @@ final class DeferredRequests {
 
     private boolean mayActOnDeferredRequest(Request request) {
         return (request.hasTarget() && deferredIds.contains(request.getTargetId()))
-                || (isReplace(request) && replaceCount > 0 && !independentIds.contains(request.getTargetId()));
+                || (request.isReplace() && replaceCount > 0 && !independentIds.contains(request.getTargetId()));
     }
 
     /** A cleared set would keep its capacity, and each later call would take time in proportion to that. */
@@ -111,9 +110,5 @@ final class DeferredRequests {
     /** Either may act on any earlier request. */
     static boolean isBarrier(Request request) {
         return request.type == CancelAllDecoder.TEMPLATE_ID || request.isShedRun();
-    }
-
-    private static boolean isReplace(Request request) {
-        return request.type == ReplaceOrderDecoder.TEMPLATE_ID;
     }
 }

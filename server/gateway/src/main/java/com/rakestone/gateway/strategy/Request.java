@@ -75,12 +75,16 @@ class Request {
         return type == CancelOrderDecoder.TEMPLATE_ID;
     }
 
+    final boolean isReplace() {
+        return type == ReplaceOrderDecoder.TEMPLATE_ID;
+    }
+
     final boolean isShedRun() {
         return type == ShedRunDecoder.TEMPLATE_ID;
     }
 
     final boolean hasTarget() {
-        return isCancel() || type == ReplaceOrderDecoder.TEMPLATE_ID;
+        return isCancel() || isReplace();
     }
 
     /** A cancel and a replace have their target at the same offset. */

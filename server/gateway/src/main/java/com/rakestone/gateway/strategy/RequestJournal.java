@@ -1,5 +1,6 @@
 package com.rakestone.gateway.strategy;
 
+import com.rakestone.protocol.sbe.OvertakenShedRunEntryEncoder;
 import static com.rakestone.protocol.LittleEndian.getInt;
 import static com.rakestone.protocol.LittleEndian.putInt;
 import static com.rakestone.protocol.LittleEndian.putLong;
@@ -89,11 +90,28 @@ final class RequestJournal {
     }
 
     void appendOvertakenRequest(LogonScope scope, Request request) {
+        if (request.isShedRun()) {
+            entries.claimMessage(new OvertakenShedRunEntryEncoder())
+                    .clientOrderId(request.getClientOrderId())
+                    .strategyId(scope.strategyId())
+                    .logonNumber(scope.logonNumber())
+                    .firstClientOrderId(request.getLong(ShedRunDecoder.firstClientOrderIdEncodingOffset()));
+        } else {
+            appendOvertakenId(scope, request, request.isReplace() ? request.getTargetId() : 0);
+        }
+    }
+
+    /** The ID of the overtaken {@code replace} has an earlier use, so it no longer stands for the replace's target. */
+    void appendTargetWithdrawal(LogonScope scope, Request replace) {
+        appendOvertakenId(scope, replace, 0);
+    }
+
+    private void appendOvertakenId(LogonScope scope, Request request, long targetId) {
         entries.claimMessage(new OvertakenRequestEntryEncoder())
                 .clientOrderId(request.getClientOrderId())
                 .strategyId(scope.strategyId())
                 .logonNumber(scope.logonNumber())
-                .origClientOrderId(request.hasTarget() ? request.getTargetId() : 0);
+                .origClientOrderId(targetId);
     }
 
     void appendDisconnect(LogonScope scope) {

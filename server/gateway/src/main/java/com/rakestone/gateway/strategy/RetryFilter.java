@@ -27,6 +27,9 @@ final class RetryFilter {
     /** A client logs on again after 300 ms without an answer, so the time before this logon counts beyond this wait. */
     private static final long MIN_BLOCKING_TIME_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
+    /** A cancel-all has no creation time, so its wait must end before that next logon, and after a handover's delay. */
+    private static final long CANCEL_ALL_BLOCKING_TIME_NS = TimeUnit.MILLISECONDS.toNanos(250);
+
     /** Receives the requests whose ID is unused. */
     interface Journal {
         boolean hasCapacity(Request request);
@@ -107,7 +110,7 @@ final class RetryFilter {
         if (!journal.hasCapacity(cancel)) {
             return false;
         }
-        if (orderedRequests.isEmpty()
+        if ((orderedRequests.isEmpty() && !isFull())
                 || pendingIds.containsId(cancel.getTargetId())
                 || needsLookup(cancel)
                 || !deferredRequests.tryOvertake(cancel)
@@ -126,7 +129,11 @@ final class RetryFilter {
     private int pollQueues() {
         int initialCount = queuedCount;
         while (!overtakenRequests.isEmpty() && isDispatchable(overtakenRequests.element())) {
-            dispatchRequest(overtakenRequests.remove());
+            QueuedRequest request = overtakenRequests.remove();
+            if (request.isReplace() && request.isIdUsed()) {
+                stage.journal.appendTargetWithdrawal(scope, request);
+            }
+            dispatchRequest(request);
         }
         while (!deferredRequests.isEmpty()) {
             QueuedRequest request = deferredRequests.getOldest();
@@ -188,22 +195,23 @@ final class RetryFilter {
     }
 
     private boolean hasBlockedTooLong(QueuedRequest request) {
-        long startTimeNs = request.canExpire() ? request.creationTimeNs : request.enqueueTimeNs;
-        return stage.cycleTimeNs - request.enqueueTimeNs >= MIN_BLOCKING_TIME_NS
-                && (request.isCancel() || stage.cycleTimeNs - startTimeNs >= MAX_BLOCKING_TIME_NS);
+        long waitNs = stage.cycleTimeNs - request.enqueueTimeNs;
+        if (request.canExpire()) {
+            return waitNs >= MIN_BLOCKING_TIME_NS && stage.cycleTimeNs - request.creationTimeNs >= MAX_BLOCKING_TIME_NS;
+        }
+        // Overtaking does not change the outcome of a cancel or a shed run.
+        return waitNs >= (request.isCancel() || request.isShedRun() ? MIN_BLOCKING_TIME_NS : CANCEL_ALL_BLOCKING_TIME_NS);
     }
 
-    /** A shed run must still deny its IDs, so it is never overtaken. A cancel is harmless at any later time. */
+    /** A shed run takes effect with its record, so that must follow the deferred requests, whose IDs its range covers. */
     private boolean tryMarkOvertaken(QueuedRequest request) {
         if (!request.isLookupPending()
                 || !hasBlockedTooLong(request)
-                || request.isShedRun()
+                || (request.isShedRun() && !deferredRequests.isEmpty())
                 || !stage.supportsOvertakenRequests()) {
             return false;
         }
-        if (!request.isCancel()) {
-            stage.journal.appendOvertakenRequest(scope, request);
-        }
+        stage.journal.appendOvertakenRequest(scope, request);
         overtakenRequests.add(request);
         return true;
     }

@@ -1,5 +1,7 @@
 package com.rakestone.gateway.strategy;
 
+import com.rakestone.protocol.sbe.CancelAllEntryDecoder;
+import com.rakestone.protocol.sbe.OvertakenShedRunEntryDecoder;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.engine.strategy.Fingerprints;
@@ -167,9 +169,42 @@ class RetryFilterTest {
                 .endsWith(true, false, false);
     }
 
+    @Test
+    void overtakenReplaceThatProvesAConflictWithdrawsItsTarget() {
+        fixture.areDiskLookupsStalled = true;
+        fixture.sendReplace(1, 2_000);
+        fixture.sendCancelAlls(8_000);
+
+        completeLookupsAfter(700);
+
+        assertThat(listAnswers()).containsExactly("ID_CONFLICT 1 #0");
+        assertThat(fixture.entries)
+                .filteredOn(entry -> entry.type() == OvertakenRequestEntryDecoder.TEMPLATE_ID)
+                .map(entry -> entry.decodeWith(new OvertakenRequestEntryDecoder()).origClientOrderId())
+                .containsExactly(2_000L, 0L);
+    }
+
+    @Test
+    void cancelOvertakesAFullQueueOfSlowRetries() {
+        fillLookupQueue();
+        fixture.sendCancel(8_000, 2_000);
+        fixture.runCycles(100);
+
+        assertThat(fixture.listJournaledIds()).containsExactly(8_000L);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a full queue of lookups stops the later requests", withExceptions = AssertionError.class)
+    void cancelAllWaitsUnderOneSecondBehindAFullQueueOfSlowRetries() {
+        fillLookupQueue();
+        fixture.sendCancelAlls(8_000);
+        fixture.runCycles(1_000);
+
+        assertThat(fixture.listJournaledIds()).containsExactly(8_000L);
+    }
+
     /** A client logs on again after 300 ms without an answer, which restarts the wait. */
     @Test
-    @ExpectedToFail(value = "a cancel-all has no creation time", withExceptions = AssertionError.class)
     void orderOvertakesASlowCancelAllBeforeItsClientLogsOnAgain() {
         fixture.areDiskLookupsStalled = true;
         fixture.sendCancelAlls(1);
@@ -325,9 +360,6 @@ class RetryFilterTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a cancel-all waits without a limit for the lookup of a ShedRun",
-            withExceptions = AssertionError.class)
     void cancelAllWaitsUnderOneSecondForTheLookupOfAShedRun() {
         stallLookupsOfUnusedIds();
         fixture.client.claimMessage(new ShedRunEncoder()).clientOrderId(3_500).firstClientOrderId(3_499);
@@ -335,6 +367,30 @@ class RetryFilterTest {
         fixture.runCycles(1_000);
 
         assertThat(fixture.listJournaledIds()).contains(8_000L);
+    }
+
+    @Test
+    void recordOfAnOvertakenShedRunFollowsThatOfADeferredOrder() {
+        stallLookupsOfUnusedIds();
+        fixture.sendOrder(3_400);
+        fixture.client.claimMessage(new ShedRunEncoder()).clientOrderId(3_500).firstClientOrderId(3_300);
+        fixture.sendCancelAlls(8_000);
+        fixture.runCycles(700);
+
+        assertThat(fixture.entries)
+                .map(entry -> entry.type())
+                .endsWith(
+                        OvertakenRequestEntryDecoder.TEMPLATE_ID,
+                        OvertakenShedRunEntryDecoder.TEMPLATE_ID,
+                        CancelAllEntryDecoder.TEMPLATE_ID);
+    }
+
+    private void fillLookupQueue() {
+        fixture.areDiskLookupsStalled = true;
+        for (int id = 1; id <= 2 * RetryFilter.RESERVED_QUEUE_CAPACITY; id++) {
+            fixture.sendOrder(id);
+            fixture.runCycles(1);
+        }
     }
 
     /** Leaves the outcome of ID 3,200 unsent. */
