@@ -5,8 +5,8 @@
 **Cause.** The cache knew only the IDs of pending replaces, and compared the fills with the confirmed quantity. The gateway compares them with the largest acked one.
 
 **Fix.** Both caches record the quantity of each replace, and `ImageReplace` carries it to a new instance. The order ends at `REPLACE_REJECTED` if nothing else can fill.
-An observer's `order` still follows the confirmed terms, because the stored ack of a replace has no quantity.
+For an observer, the stored ack of a replace has its quantity (`Rule.REPLACE_QUANTITY_IN_ACKS`), and protocol 4 sends it in the `NamedAckEvent`. The clients keep it out of the event's `quantity`, so that a sum over the acks counts each order once.
 
-**Cost.** 8 bytes in each `ImageReplace`, and a map entry for each pending request. Not measured.
+**Cost.** 8 bytes in each `ImageReplace`, a map entry for each pending request, and a varint in each stored ack of a replace. Not measured.
 
-**Test.** `PendingReplaceTest`, `CacheRestartScenarioTest.newCacheKeepsAFilledOrderOpenUntilItsLargerReplaceIsRejected`, and python/tests/test_cache.py.
+**Test.** `PendingReplaceTest`, `ObservedReplaceTest`, python/tests/test_observed_replace.py, `CacheRestartScenarioTest.newCacheKeepsAFilledOrderOpenUntilItsLargerReplaceIsRejected`, and python/tests/test_cache.py.

@@ -5,7 +5,7 @@ from collections.abc import Mapping, Sequence
 from . import _wire
 from ._cached_orders import CachedOrders, ImageReplace
 from ._wall_clock import WallClockOffsets
-from .messages import Event, Order, Side, StateImage, TimeInForce
+from .messages import Event, EventType, Order, Side, StateImage, TimeInForce
 
 
 class ObservedOrders:
@@ -21,7 +21,7 @@ class ObservedOrders:
         """Must precede `apply_event` for `ack`, whose `NamedAckEvent` is `body`."""
         request_id = ack.client_order_id
         if ack.order_id:
-            self._orders.add_amendment(request_id, ack.order_id)
+            self._orders.add_amendment(request_id, ack.order_id, ack.quantity)
         elif ack.quantity:
             account, symbol, side, time_in_force = _wire.NAMED_ACK_TERMS.unpack(body)
             venue = self._venue_names.get(ack.venue_id, f"venue {ack.venue_id}")
@@ -32,5 +32,8 @@ class ObservedOrders:
 
     def apply_event(self, event: Event) -> Event:
         """Return the event with its order and wall-clock time."""
+        if event.type is EventType.ACKED and event.order_id:
+            # Only `add_request` takes a replace's quantity, so that a sum over the acks counts each order once.
+            event = event._replace(quantity=0)
         wall_clock_ns = self.offsets.convert_time(event.journal_time_ns)
         return event._replace(order=self._orders.apply_event(event), wall_clock_ns=wall_clock_ns)

@@ -21,7 +21,7 @@ final class ObservedOrders {
     /** Must precede {@link #applyEvent} for the same {@code event}. */
     void addRequest(NamedAckEventDecoder ack, Event event) {
         if (event.orderId != 0) {
-            orders.addAmendment(event.clientOrderId, event.orderId, 0);
+            orders.addAmendment(event.clientOrderId, event.orderId, event.replaceQuantity);
         } else if (event.quantity != 0) {
             orders.addOrder(new OrderState(
                     event.clientOrderId,

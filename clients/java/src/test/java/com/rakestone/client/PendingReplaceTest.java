@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.sbe.EventType;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PendingReplaceTest {
     private final CachedOrders orders = new CachedOrders();
@@ -22,20 +21,6 @@ class PendingReplaceTest {
         assertThat(orders.streamOpenOrders()).hasSize(1);
         applyEvent(EventType.REPLACE_REJECTED, 2, 0);
         assertThat(orders.streamOpenOrders()).isEmpty();
-    }
-
-    /** An observer records a replace with the quantity 0. */
-    @Test
-    @ExpectedToFail(value = "the stored ack of a replace has no quantity", withExceptions = AssertionError.class)
-    void observedOrderStaysOpenWhileALargerReplaceIsPending() {
-        orders.addOrder(ClientFixture.createOrder().setClientOrderId(1).toPendingState());
-        applyEvent(EventType.ACKED, 1, 0);
-        orders.addAmendment(2, 1, 0);
-        applyEvent(EventType.ACKED, 2, 0);
-
-        applyEvent(EventType.FILLED, 1, 1);
-
-        assertThat(orders.streamOpenOrders()).hasSize(1);
     }
 
     private void applyEvent(EventType type, long clientOrderId, long quantity) {

@@ -35,6 +35,9 @@ public final class Event {
     /** REPLACED, and with an observer key the ACKED of a cancel or replace: the client order ID of the order's NEW request. */
     public long orderId;
 
+    /** With an observer key, the ACKED of a replace: its total quantity. 0 before version 4. */
+    public long replaceQuantity;
+
     /** DENIED: the limit that the request would have exceeded. */
     public long limitAmount;
 
@@ -115,6 +118,7 @@ public final class Event {
         price = 0;
         executionId = 0;
         orderId = 0;
+        replaceQuantity = 0;
         limitAmount = 0;
         usedAmount = 0;
         requestedAmount = 0;
@@ -148,6 +152,7 @@ public final class Event {
         price = source.price;
         executionId = source.executionId;
         orderId = source.orderId;
+        replaceQuantity = source.replaceQuantity;
         limitAmount = source.limitAmount;
         usedAmount = source.usedAmount;
         requestedAmount = source.requestedAmount;

@@ -84,8 +84,8 @@ public final class EventCodec {
         int offset = Frame.putHeader(
                 bytes, frameOffset, NamedAckEventEncoder.TEMPLATE_ID, NamedAckEventEncoder.BLOCK_LENGTH);
         putLong(bytes, offset + NamedAckEventEncoder.orderIdEncodingOffset(), event.orderId);
+        putLong(bytes, offset + EventFieldsEncoder.quantityEncodingOffset(), order == null ? event.replaceQuantity : event.quantity);
         if (order != null) {
-            putLong(bytes, offset + EventFieldsEncoder.quantityEncodingOffset(), event.quantity);
             putLong(bytes, offset + EventFieldsEncoder.priceEncodingOffset(), event.price);
             putShort(bytes, offset + EventFieldsEncoder.venueIdEncodingOffset(), event.venueId);
             Names.putName(bytes, offset + NamedAckEventEncoder.accountEncodingOffset(), order.account());
@@ -213,6 +213,10 @@ public final class EventCodec {
             event.executedOrder = new Event.ExecutedOrder(named.account(), named.symbol(), named.side());
         } else if (frameType == NamedAckEventEncoder.TEMPLATE_ID) {
             event.orderId = getLong(body, NamedAckEventEncoder.orderIdEncodingOffset());
+            if (event.orderId != 0) {
+                event.replaceQuantity = event.quantity;
+                event.quantity = 0;
+            }
         }
         if (length == bodyLength) {
             return true;

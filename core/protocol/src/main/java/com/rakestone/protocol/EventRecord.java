@@ -12,7 +12,7 @@ import com.rakestone.protocol.sbe.Reason;
  * values       DENIED: limitAmount, usedAmount, requestedAmount
  *              REPLACED: quantity, price, orderId
  *              ACKED of a new order: quantity, price, its {@link OrderKeys key}
- *              ACKED of a cancel or replace: 0, 0, clientOrderId - orderId, whose varint is short
+ *              ACKED of a cancel or replace: 0, replaceQuantity, clientOrderId - orderId, whose varint is short
  *              other types: quantity, price, executionId
  * </pre>
  */
@@ -104,7 +104,10 @@ public final class EventRecord {
     }
 
     public static long getSecondValue(Event event) {
-        return event.type == EventType.DENIED ? event.usedAmount : event.price;
+        if (event.type == EventType.DENIED) {
+            return event.usedAmount;
+        }
+        return event.replaceQuantity != 0 ? event.replaceQuantity : event.price;
     }
 
     public static long getThirdValue(Event event) {
@@ -117,15 +120,18 @@ public final class EventRecord {
         return event.type == EventType.REPLACED ? event.orderId : event.executionId;
     }
 
-    /** Reverses {@link #getThirdValue} for an event other than a denial, whose other fields are set. */
+    /** Reverses {@link #getThirdValue} for an event other than a denial, whose price holds the second value. */
     public static void setThirdValue(Event event, long value) {
         boolean isAck = event.type == EventType.ACKED;
         event.orderId = event.type == EventType.REPLACED ? value : 0;
+        event.replaceQuantity = 0;
         event.executionId = event.type == EventType.REPLACED || isAck ? 0 : value;
         if (isAck && event.quantity != 0) {
             event.setOrderKey(value);
         } else if (isAck && value != 0) {
             event.orderId = event.clientOrderId - value;
+            event.replaceQuantity = event.price;
+            event.price = 0;
         }
     }
 

@@ -341,6 +341,10 @@ public enum Rule {
     REMOVED_STRATEGY_OBSERVERS(Versions.V4),
     /** A yielding logon is refused while the strategy's own instance is logged on, or may be reconnecting after a takeover. */
     YIELDING_LOGON(Versions.V4),
+    /** A removed strategy's late execution has an event, if its account has stayed in the group. */
+    REMOVED_STRATEGY_EXECUTIONS(Versions.V4),
+    /** The stored ack of a replace has its total quantity. */
+    REPLACE_QUANTITY_IN_ACKS(Versions.V4),
 
     // Version 4: executions.
     /** A FIX execution is booked to the order behind any of its ClOrdIDs, after a search of the history if necessary. */

@@ -65,7 +65,7 @@ public final class RequestHandler {
             } else {
                 admission.admitNewOrder(entry);
             }
-            publishOutcome(entry, true);
+            publishOutcome(entry, true, 0);
         }
     }
 
@@ -85,7 +85,7 @@ public final class RequestHandler {
             } else {
                 amendment.replaceOrder(entry);
             }
-            publishOutcome(entry);
+            publishOutcome(entry, false, state.group.isActive(Rule.REPLACE_QUANTITY_IN_ACKS) ? entry.quantity : 0);
         }
     }
 
@@ -250,10 +250,10 @@ public final class RequestHandler {
     }
 
     private void publishOutcome(RequestEntry entry) {
-        publishOutcome(entry, false);
+        publishOutcome(entry, false, 0);
     }
 
-    private void publishOutcome(RequestEntry entry, boolean isNewOrder) {
+    private void publishOutcome(RequestEntry entry, boolean isNewOrder, long replaceQuantity) {
         if (outcome.isDeferred()) {
             return;
         }
@@ -271,7 +271,7 @@ public final class RequestHandler {
                 EventRecord.createAckHeader(entry.strategyId, hasTerms ? OrderTerms.getVenueId(entry.attributes) : 0),
                 entry.clientOrderId,
                 hasTerms ? entry.quantity : 0,
-                hasTerms ? entry.price : 0,
+                hasTerms ? entry.price : replaceQuantity,
                 hasTerms ? OrderKeys.packAckKey(entry.accountId, entry.attributes) : orderIdDelta,
                 fingerprint);
     }

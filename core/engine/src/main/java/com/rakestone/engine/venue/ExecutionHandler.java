@@ -227,8 +227,16 @@ public final class ExecutionHandler {
                 && state.group.isActive(Rule.RECOVERED_FILL_EVENTS);
     }
 
+    /** The account's drop copy and audit trail need the event. That of a moved account is in its new group. */
+    private boolean isOfRemovedStrategy(VenueReport report) {
+        return report.strategyId > 0
+                && state.group.isActive(Rule.REMOVED_STRATEGY_EXECUTIONS)
+                && (state.isEndedDay(report.tradingDay) || ExecutedOrders.isUsedId(state, report.strategyId, report.orderId))
+                && state.hasRoute(report.accountId);
+    }
+
     private void publishExecution(VenueReport report, Reason reason) {
-        if (state.strategies.isConfigured(report.strategyId) || isOfLostStrategy(report)) {
+        if (state.strategies.isConfigured(report.strategyId) || isOfLostStrategy(report) || isOfRemovedStrategy(report)) {
             state.strategies.ensureRow(report.strategyId);
             // Client order IDs restart each day and are positive, so no order of the current day has the negated one.
             boolean isNegated = reason != Reason.NONE && state.group.isActive(Rule.NEGATED_PREVIOUS_DAY_ID);

@@ -262,6 +262,42 @@ class DropCopyTest {
         assertThat(fixture.listOrderEvents()).containsExactly("BUSTED 7");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void followerPrintsALateBustOfAStrategyThatHasLeftTheGroup(boolean opensNextDay) {
+        DropCopyFixture fixture = copyDayOfRemovedStrategy();
+
+        bustFirstFill(fixture, opensNextDay);
+
+        assertThat(fixture.listOrderEvents()).containsExactly("ACKED 7", "ACCEPTED 0", "FILLED 7", "BUSTED 7");
+        assertThat(fixture.printer.listOmissions()).isEmpty();
+    }
+
+    /** The copy starts on the day of the bust. */
+    @ParameterizedTest
+    @CsvSource({"3, false", "4, true"})
+    void lateBustOfAStrategyWithARevokedKeyFailsTheCopy(int version, boolean expectsGap) {
+        options.versions = new VersionRange(Versions.V1, version);
+        DropCopyFixture fixture = removeStrategyAfterItsFill();
+        fixture.cluster.getOperator().executeCommand(1, new Command.RevokeKeys(Role.STRATEGY, 2, 2));
+        bustFirstFill(fixture, true);
+
+        fixture.startDropCopy();
+
+        assertThat(fixture.printer.hasGap()).isEqualTo(expectsGap);
+    }
+
+    private static void bustFirstFill(DropCopyFixture fixture, boolean opensNextDay) {
+        VenueNode venue = fixture.cluster.getVenues().get(0);
+        LedgerRow fill = venue.listRows(LedgerRowType.FILLED).get(0);
+        if (opensNextDay) {
+            fixture.openDay(fixture.tradingDay + 1);
+            fixture.cluster.runFor(Duration.ofSeconds(1));
+        }
+        venue.bustFill(fill);
+        fixture.cluster.runFor(Duration.ofSeconds(1));
+    }
+
     @Test
     void removedStrategyWithARevokedKeyFailsTheCopy() {
         assertThat(copyDayOfRevokedStrategy().printer.listOmissions())

@@ -39,6 +39,7 @@ final class EventStream {
     private final Supplier<ReferenceSnapshot> referenceData;
     private final boolean supportsNamedExecutions;
     private final boolean supportsVenueDetails;
+    private final boolean supportsReplaceQuantities;
     private final LogonScope scope;
     private final FrameOutbox outbox;
     private final DiskRead diskRead;
@@ -69,6 +70,7 @@ final class EventStream {
         this.history = history;
         this.referenceData = referenceData;
         supportsNamedExecutions = outbox.getProtocolVersion() >= EventCodec.NAMED_EXECUTION_VERSION;
+        supportsReplaceQuantities = outbox.getProtocolVersion() >= FrameOutbox.VERSION_4;
         supportsVenueDetails = outbox.getProtocolVersion() >= EventCodec.VENUE_DETAILS_VERSION;
         this.scope = scope;
         this.outbox = outbox;
@@ -177,6 +179,7 @@ final class EventStream {
         byte[] bytes = readFrames.byteArray();
         boolean hasKey = supportsNamedExecutions && event.getOrderKey() != OrderKeys.NONE;
         if (event.type == EventType.ACKED) {
+            event.replaceQuantity = supportsReplaceQuantities ? event.replaceQuantity : 0;
             readLength += namesEveryAck
                     ? EventCodec.encodeNamedAck(event, hasKey ? resolveNames(event) : null, bytes, readLength)
                     : EventCodec.encodeFrame(event, bytes, readLength);
