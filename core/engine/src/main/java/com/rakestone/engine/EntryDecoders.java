@@ -1,6 +1,5 @@
 package com.rakestone.engine;
 
-import com.rakestone.protocol.sbe.OvertakenShedRunEntryDecoder;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import com.rakestone.engine.state.StagedLimitsLayout;
@@ -30,6 +29,7 @@ import com.rakestone.protocol.sbe.NewOrderEntryDecoder;
 import com.rakestone.protocol.sbe.OrderReportEntryDecoder;
 import com.rakestone.protocol.sbe.OrderWithheldEntryDecoder;
 import com.rakestone.protocol.sbe.OvertakenRequestEntryDecoder;
+import com.rakestone.protocol.sbe.OvertakenShedRunEntryDecoder;
 import com.rakestone.protocol.sbe.PeerGenerationEntryDecoder;
 import com.rakestone.protocol.sbe.ReplaceEntryDecoder;
 import com.rakestone.protocol.sbe.ReportRunEntryDecoder;

@@ -1,6 +1,5 @@
 package com.rakestone.engine;
 
-import com.rakestone.protocol.sbe.OvertakenShedRunEntryDecoder;
 import com.rakestone.engine.admin.CommandHandler;
 import com.rakestone.engine.admin.Staging;
 import com.rakestone.engine.admin.VersionActivation;
@@ -49,6 +48,7 @@ import com.rakestone.protocol.sbe.NewOrderEntryDecoder;
 import com.rakestone.protocol.sbe.OrderReportEntryDecoder;
 import com.rakestone.protocol.sbe.OrderWithheldEntryDecoder;
 import com.rakestone.protocol.sbe.OvertakenRequestEntryDecoder;
+import com.rakestone.protocol.sbe.OvertakenShedRunEntryDecoder;
 import com.rakestone.protocol.sbe.PeerGenerationEntryDecoder;
 import com.rakestone.protocol.sbe.ReplaceEntryDecoder;
 import com.rakestone.protocol.sbe.ReportRunEntryDecoder;
@@ -387,7 +387,7 @@ final class EntryDispatcher implements RequestProcessor {
         return (type >= NewOrderEntryDecoder.TEMPLATE_ID && type <= CancelAllEntryDecoder.TEMPLATE_ID)
                 || type == ExpiredReplaceEntryDecoder.TEMPLATE_ID
                 || type == ShedRunEntryDecoder.TEMPLATE_ID
- || type == OvertakenShedRunEntryDecoder.TEMPLATE_ID;
+                || type == OvertakenShedRunEntryDecoder.TEMPLATE_ID;
     }
 
     private void continueBulkCancels() {

@@ -1,12 +1,12 @@
 package com.rakestone.engine;
 
-import com.rakestone.protocol.sbe.OvertakenShedRunEntryEncoder;
 import static com.rakestone.engine.TestOrder.buy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.engine.api.Capacities;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.OvertakenRequestEntryEncoder;
+import com.rakestone.protocol.sbe.OvertakenShedRunEntryEncoder;
 import com.rakestone.protocol.sbe.Reason;
 import org.agrona.ExpandableArrayBuffer;
 import org.junit.jupiter.api.Test;

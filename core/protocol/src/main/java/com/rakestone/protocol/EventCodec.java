@@ -84,7 +84,10 @@ public final class EventCodec {
         int offset = Frame.putHeader(
                 bytes, frameOffset, NamedAckEventEncoder.TEMPLATE_ID, NamedAckEventEncoder.BLOCK_LENGTH);
         putLong(bytes, offset + NamedAckEventEncoder.orderIdEncodingOffset(), event.orderId);
-        putLong(bytes, offset + EventFieldsEncoder.quantityEncodingOffset(), order == null ? event.replaceQuantity : event.quantity);
+        putLong(
+                bytes,
+                offset + EventFieldsEncoder.quantityEncodingOffset(),
+                order == null ? event.replaceQuantity : event.quantity);
         if (order != null) {
             putLong(bytes, offset + EventFieldsEncoder.priceEncodingOffset(), event.price);
             putShort(bytes, offset + EventFieldsEncoder.venueIdEncodingOffset(), event.venueId);

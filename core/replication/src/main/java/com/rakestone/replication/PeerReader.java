@@ -1,6 +1,5 @@
 package com.rakestone.replication;
 
-import com.rakestone.protocol.sbe.PrimaryClockReportDecoder;
 import com.rakestone.protocol.VersionRange;
 import com.rakestone.protocol.sbe.HandoverRequestDecoder;
 import com.rakestone.protocol.sbe.MemberReportDecoder;
@@ -12,6 +11,7 @@ import com.rakestone.protocol.sbe.PositionReplyDecoder;
 import com.rakestone.protocol.sbe.PositionRequestDecoder;
 import com.rakestone.protocol.sbe.PreVoteGrantDecoder;
 import com.rakestone.protocol.sbe.PreVoteRequestDecoder;
+import com.rakestone.protocol.sbe.PrimaryClockReportDecoder;
 import com.rakestone.protocol.sbe.RefusalReason;
 import com.rakestone.protocol.sbe.SnapshotCancelDecoder;
 import com.rakestone.protocol.sbe.SnapshotChunkDecoder;
@@ -134,7 +134,8 @@ final class PeerReader implements FrameHandler {
             case PositionReplyDecoder.TEMPLATE_ID -> role.onPositionReply(peer, (PositionReplyDecoder) message);
             case PreVoteRequestDecoder.TEMPLATE_ID -> role.onPreVoteRequest(peer, (PreVoteRequestDecoder) message);
             case PreVoteGrantDecoder.TEMPLATE_ID -> role.onPreVoteGrant((PreVoteGrantDecoder) message);
-            case PrimaryClockReportDecoder.TEMPLATE_ID -> role.onPrimaryClockReport((PrimaryClockReportDecoder) message);
+            case PrimaryClockReportDecoder.TEMPLATE_ID ->
+                role.onPrimaryClockReport((PrimaryClockReportDecoder) message);
             case VoteGrantDecoder.TEMPLATE_ID -> role.onVoteGrant((VoteGrantDecoder) message);
             case VoteRefusalDecoder.TEMPLATE_ID -> role.onVoteRefusal((VoteRefusalDecoder) message);
             case HandoverRequestDecoder.TEMPLATE_ID -> role.onHandoverRequest(peer, (HandoverRequestDecoder) message);

@@ -1,6 +1,5 @@
 package com.rakestone.engine.allocation;
 
-import com.rakestone.protocol.sbe.OvertakenShedRunEntryDecoder;
 import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
 import com.rakestone.engine.table.KeyedTable;
@@ -8,6 +7,7 @@ import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.sbe.CancelAllEntryDecoder;
 import com.rakestone.protocol.sbe.CancelEntryDecoder;
 import com.rakestone.protocol.sbe.ExpiredReplaceEntryDecoder;
+import com.rakestone.protocol.sbe.OvertakenShedRunEntryDecoder;
 import com.rakestone.protocol.sbe.ReplaceEntryDecoder;
 import com.rakestone.protocol.sbe.ShedRunEntryDecoder;
 import org.agrona.DirectBuffer;
@@ -69,8 +69,9 @@ final class RequestDependencies {
     }
 
     private boolean isBarrier() {
-        return type == CancelAllEntryDecoder.TEMPLATE_ID || type == ShedRunEntryDecoder.TEMPLATE_ID
- || type == OvertakenShedRunEntryDecoder.TEMPLATE_ID;
+        return type == CancelAllEntryDecoder.TEMPLATE_ID
+                || type == ShedRunEntryDecoder.TEMPLATE_ID
+                || type == OvertakenShedRunEntryDecoder.TEMPLATE_ID;
     }
 
     private boolean hasTarget() {

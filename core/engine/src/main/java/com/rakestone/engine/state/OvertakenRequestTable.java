@@ -50,7 +50,9 @@ public final class OvertakenRequestTable extends EvictingTable {
     /** Returns {@code targetId}, or the target of the current logon's unanswered replace with that ID. */
     public long resolveTarget(int strategyId, long targetId) {
         int row = findCurrentRow(strategyId, targetId);
-        return isSet(row, TARGET_ID) && strategies.isCurrentLogon(strategyId, getInt(row, LOGON_NUMBER)) ? get(row, TARGET_ID) : targetId;
+        return isSet(row, TARGET_ID) && strategies.isCurrentLogon(strategyId, getInt(row, LOGON_NUMBER))
+                ? get(row, TARGET_ID)
+                : targetId;
     }
 
     private int findCurrentRow(int strategyId, long clientOrderId) {

@@ -224,7 +224,9 @@ public final class RequestHandler {
 
     /** A request that the run has overtaken was sent, so it is not shed. */
     private boolean isInShedRange(RequestEntry entry) {
-        return isBelowHighestId && state.shedRanges.containsId(entry.strategyId, entry.clientOrderId) && !isOvertaken(entry);
+        return isBelowHighestId
+                && state.shedRanges.containsId(entry.strategyId, entry.clientOrderId)
+                && !isOvertaken(entry);
     }
 
     private boolean repeatShedDenial(RequestEntry entry, Reason reason) {

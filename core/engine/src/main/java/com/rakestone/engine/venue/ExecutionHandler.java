@@ -231,12 +231,15 @@ public final class ExecutionHandler {
     private boolean isOfRemovedStrategy(VenueReport report) {
         return report.strategyId > 0
                 && state.group.isActive(Rule.REMOVED_STRATEGY_EXECUTIONS)
-                && (state.isEndedDay(report.tradingDay) || ExecutedOrders.isUsedId(state, report.strategyId, report.orderId))
+                && (state.isEndedDay(report.tradingDay)
+                        || ExecutedOrders.isUsedId(state, report.strategyId, report.orderId))
                 && state.hasRoute(report.accountId);
     }
 
     private void publishExecution(VenueReport report, Reason reason) {
-        if (state.strategies.isConfigured(report.strategyId) || isOfLostStrategy(report) || isOfRemovedStrategy(report)) {
+        if (state.strategies.isConfigured(report.strategyId)
+                || isOfLostStrategy(report)
+                || isOfRemovedStrategy(report)) {
             state.strategies.ensureRow(report.strategyId);
             // Client order IDs restart each day and are positive, so no order of the current day has the negated one.
             boolean isNegated = reason != Reason.NONE && state.group.isActive(Rule.NEGATED_PREVIOUS_DAY_ID);

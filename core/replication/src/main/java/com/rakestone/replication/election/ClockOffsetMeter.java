@@ -1,7 +1,7 @@
 package com.rakestone.replication.election;
 
-import java.util.OptionalLong;
 import com.rakestone.replication.log.JournalEditor;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.agrona.concurrent.EpochNanoClock;

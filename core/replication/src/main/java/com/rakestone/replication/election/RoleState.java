@@ -1,10 +1,10 @@
 package com.rakestone.replication.election;
 
-import com.rakestone.protocol.sbe.PrimaryClockReportDecoder;
 import com.rakestone.protocol.sbe.HandoverRequestDecoder;
 import com.rakestone.protocol.sbe.PositionReplyDecoder;
 import com.rakestone.protocol.sbe.PreVoteGrantDecoder;
 import com.rakestone.protocol.sbe.PreVoteRequestDecoder;
+import com.rakestone.protocol.sbe.PrimaryClockReportDecoder;
 import com.rakestone.protocol.sbe.ReplicaRole;
 import com.rakestone.protocol.sbe.VoteGrantDecoder;
 import com.rakestone.protocol.sbe.VoteRefusalDecoder;

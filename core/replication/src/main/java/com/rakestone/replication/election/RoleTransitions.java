@@ -1,13 +1,12 @@
 package com.rakestone.replication.election;
 
-import com.rakestone.replication.log.JournalEditor;
-import java.util.OptionalLong;
 import com.rakestone.protocol.sbe.ReplicaRole;
 import com.rakestone.replication.Application;
 import com.rakestone.replication.Detection;
 import com.rakestone.replication.Membership;
 import com.rakestone.replication.Replica;
 import com.rakestone.replication.Takeover;
+import com.rakestone.replication.log.JournalEditor;
 import com.rakestone.replication.log.JournalReceiver;
 import com.rakestone.replication.log.ReplicatedLog;
 import com.rakestone.replication.peer.Deadline;
@@ -15,6 +14,7 @@ import com.rakestone.replication.peer.Peer;
 import com.rakestone.replication.peer.Peers;
 import com.rakestone.storage.journal.JournalDamage;
 import com.rakestone.storage.metadata.Exclusion;
+import java.util.OptionalLong;
 import java.util.function.Function;
 import org.agrona.concurrent.EpochNanoClock;
 import org.jspecify.annotations.Nullable;

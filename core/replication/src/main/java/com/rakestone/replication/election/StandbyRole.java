@@ -192,7 +192,8 @@ final class StandbyRole extends VotingRole {
         if (isVotePending && log.durableState.isPromiseSynced()) {
             isVotePending = false;
             roles.estimatePrimaryClock()
-                    .ifPresent(timeNs -> peer.writer.sendPrimaryClockReport(epoch, log.journalEditor.getAppendedEpoch(), timeNs));
+                    .ifPresent(timeNs ->
+                            peer.writer.sendPrimaryClockReport(epoch, log.journalEditor.getAppendedEpoch(), timeNs));
             peer.writer.sendVoteGrant(epoch);
         }
         if ((receiver == null || receiver.hasEnded())

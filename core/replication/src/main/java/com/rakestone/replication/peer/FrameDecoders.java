@@ -1,6 +1,5 @@
 package com.rakestone.replication.peer;
 
-import com.rakestone.protocol.sbe.PrimaryClockReportDecoder;
 import com.rakestone.protocol.sbe.HandoverRequestDecoder;
 import com.rakestone.protocol.sbe.MemberReportDecoder;
 import com.rakestone.protocol.sbe.PeerHeartbeatDecoder;
@@ -9,6 +8,7 @@ import com.rakestone.protocol.sbe.PositionReplyDecoder;
 import com.rakestone.protocol.sbe.PositionRequestDecoder;
 import com.rakestone.protocol.sbe.PreVoteGrantDecoder;
 import com.rakestone.protocol.sbe.PreVoteRequestDecoder;
+import com.rakestone.protocol.sbe.PrimaryClockReportDecoder;
 import com.rakestone.protocol.sbe.SnapshotCancelDecoder;
 import com.rakestone.protocol.sbe.SnapshotChunkDecoder;
 import com.rakestone.protocol.sbe.SnapshotChunkRequestDecoder;
@@ -48,7 +48,7 @@ public final class FrameDecoders {
                         new PreVoteGrantDecoder(),
                         new VoteRequestDecoder(),
                         new VoteGrantDecoder(),
-new PrimaryClockReportDecoder(),
+                        new PrimaryClockReportDecoder(),
                         new VoteRefusalDecoder(),
                         new HandoverRequestDecoder(),
                         new StreamRequestDecoder(),

@@ -1,6 +1,5 @@
 package com.rakestone.replication.peer;
 
-import com.rakestone.protocol.sbe.PrimaryClockReportEncoder;
 import com.rakestone.protocol.sbe.HandoverRequestEncoder;
 import com.rakestone.protocol.sbe.MemberReportEncoder;
 import com.rakestone.protocol.sbe.MemberReportExtensionEncoder;
@@ -8,6 +7,7 @@ import com.rakestone.protocol.sbe.PeerHeartbeatEncoder;
 import com.rakestone.protocol.sbe.PositionRequestEncoder;
 import com.rakestone.protocol.sbe.PreVoteGrantEncoder;
 import com.rakestone.protocol.sbe.PreVoteRequestEncoder;
+import com.rakestone.protocol.sbe.PrimaryClockReportEncoder;
 import com.rakestone.protocol.sbe.SnapshotCancelEncoder;
 import com.rakestone.protocol.sbe.SnapshotChunkEncoder;
 import com.rakestone.protocol.sbe.SnapshotChunkRequestEncoder;

@@ -4,12 +4,13 @@ import static com.rakestone.cli.strategy.DropCopyFixture.ACCOUNT;
 import static com.rakestone.cli.strategy.DropCopyFixture.CROSSING_PRICE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.rakestone.config.StrategyClients;
-import com.rakestone.protocol.VersionRange; import com.rakestone.protocol.sbe.Role; 
 import com.rakestone.client.GatewayClient;
+import com.rakestone.config.StrategyClients;
 import com.rakestone.protocol.Event;
+import com.rakestone.protocol.VersionRange;
 import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.EventType;
+import com.rakestone.protocol.sbe.Role;
 import com.rakestone.simulation.cluster.ClusterOptions;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,8 +38,8 @@ class ObservedReplaceTest {
             client.submitOrder(DropCopyFixture.createOrder(id, ACCOUNT, 7, CROSSING_PRICE));
             client.replaceOrder("ALPHA", id + 1, id, 20, CROSSING_PRICE);
         });
-        fixture.cluster.runUntil(() -> observer.poll() == 0
-                && events.stream().anyMatch(event -> event.type == EventType.REPLACE_REJECTED));
+        fixture.cluster.runUntil(() ->
+                observer.poll() == 0 && events.stream().anyMatch(event -> event.type == EventType.REPLACE_REJECTED));
 
         assertThat(events)
                 .filteredOn(event -> event.type == EventType.FILLED || event.type == EventType.REPLACE_REJECTED)

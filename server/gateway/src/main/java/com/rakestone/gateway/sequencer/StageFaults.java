@@ -50,7 +50,10 @@ final class StageFaults {
                     "clients refuse the TLS certificate",
                     Effect.BLOCKS_COMMANDS,
                     () -> admin.isCertificateRefused.getAsBoolean()),
-            new Fault("the acceptor thread is stalled", Effect.IMPAIRS, new Stall(admin.acceptorProgress, ACCEPTOR_STALL_TIMEOUT_NS)),
+            new Fault(
+                    "the acceptor thread is stalled",
+                    Effect.IMPAIRS,
+                    new Stall(admin.acceptorProgress, ACCEPTOR_STALL_TIMEOUT_NS)),
             new Fault(
                     "the strategy port cannot accept connections; check the limit on open files",
                     Effect.IMPAIRS,

@@ -1,6 +1,5 @@
 package com.rakestone.gateway.strategy;
 
-import com.rakestone.protocol.sbe.OvertakenShedRunEntryEncoder;
 import static com.rakestone.protocol.LittleEndian.getInt;
 import static com.rakestone.protocol.LittleEndian.putInt;
 import static com.rakestone.protocol.LittleEndian.putLong;
@@ -25,6 +24,7 @@ import com.rakestone.protocol.sbe.LogonEntryEncoder;
 import com.rakestone.protocol.sbe.NewOrderDecoder;
 import com.rakestone.protocol.sbe.NewOrderEntryEncoder;
 import com.rakestone.protocol.sbe.OvertakenRequestEntryEncoder;
+import com.rakestone.protocol.sbe.OvertakenShedRunEntryEncoder;
 import com.rakestone.protocol.sbe.ReplaceEntryEncoder;
 import com.rakestone.protocol.sbe.ReplaceOrderDecoder;
 import com.rakestone.protocol.sbe.RetryCountsEntryEncoder;

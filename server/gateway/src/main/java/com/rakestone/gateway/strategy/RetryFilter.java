@@ -200,7 +200,8 @@ final class RetryFilter {
             return waitNs >= MIN_BLOCKING_TIME_NS && stage.cycleTimeNs - request.creationTimeNs >= MAX_BLOCKING_TIME_NS;
         }
         // Overtaking does not change the outcome of a cancel or a shed run.
-        return waitNs >= (request.isCancel() || request.isShedRun() ? MIN_BLOCKING_TIME_NS : CANCEL_ALL_BLOCKING_TIME_NS);
+        return waitNs
+                >= (request.isCancel() || request.isShedRun() ? MIN_BLOCKING_TIME_NS : CANCEL_ALL_BLOCKING_TIME_NS);
     }
 
     /** A shed run takes effect with its record, so that must follow the deferred requests, whose IDs its range covers. */

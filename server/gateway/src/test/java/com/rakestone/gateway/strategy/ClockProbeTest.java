@@ -1,11 +1,11 @@
 package com.rakestone.gateway.strategy;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ClockProbeTest {
     private static final long INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(50);

@@ -1,15 +1,15 @@
 package com.rakestone.gateway.strategy;
 
-import com.rakestone.protocol.sbe.CancelAllEntryDecoder;
-import com.rakestone.protocol.sbe.OvertakenShedRunEntryDecoder;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.engine.strategy.Fingerprints;
 import com.rakestone.protocol.NameTable;
 import com.rakestone.protocol.Names;
+import com.rakestone.protocol.sbe.CancelAllEntryDecoder;
 import com.rakestone.protocol.sbe.DisconnectEntryDecoder;
 import com.rakestone.protocol.sbe.NewOrderEncoder;
 import com.rakestone.protocol.sbe.OvertakenRequestEntryDecoder;
+import com.rakestone.protocol.sbe.OvertakenShedRunEntryDecoder;
 import com.rakestone.protocol.sbe.ReplaceOrderEncoder;
 import com.rakestone.protocol.sbe.ShedRunEncoder;
 import com.rakestone.protocol.sbe.Side;
@@ -180,7 +180,8 @@ class RetryFilterTest {
         assertThat(listAnswers()).containsExactly("ID_CONFLICT 1 #0");
         assertThat(fixture.entries)
                 .filteredOn(entry -> entry.type() == OvertakenRequestEntryDecoder.TEMPLATE_ID)
-                .map(entry -> entry.decodeWith(new OvertakenRequestEntryDecoder()).origClientOrderId())
+                .map(entry ->
+                        entry.decodeWith(new OvertakenRequestEntryDecoder()).origClientOrderId())
                 .containsExactly(2_000L, 0L);
     }
 

@@ -137,7 +137,8 @@ class StaleRequestScenarioTest extends ClusterScenario {
     /** The voter has measured the offset, or was the primary itself. */
     @ParameterizedTest
     @CsvSource({"-60, 100, FILLED", "60, 100, FILLED", "-60, 3500, CANCELED", "60, 3500, CANCELED"})
-    void clockOffsetOfARestartedSuccessorDoesNotChangeADeadline(int offsetSeconds, int outageMs, EventType expectedType) {
+    void clockOffsetOfARestartedSuccessorDoesNotChangeADeadline(
+            int offsetSeconds, int outageMs, EventType expectedType) {
         startCluster();
         GatewayNode successor = group.listPeers(primary).get(0);
         GatewayNode voter = group.listPeers(primary).get(1);
@@ -178,7 +179,9 @@ class StaleRequestScenarioTest extends ClusterScenario {
         successor.setWallClockOffset(Duration.ofSeconds(offsetSeconds));
         successor.start();
         cluster.runFor(Duration.ofMillis(300));
-        cluster.getOperator().getClient().transferPrimary(group.id(), group.replicas().indexOf(successor), Duration.ofSeconds(1));
+        cluster.getOperator()
+                .getClient()
+                .transferPrimary(group.id(), group.replicas().indexOf(successor), Duration.ofSeconds(1));
         cluster.runUntil(() -> successor.getPrimaryEpoch() != 0);
         venue.start();
 
@@ -232,7 +235,9 @@ class StaleRequestScenarioTest extends ClusterScenario {
         group.replicas().forEach(GatewayNode::start);
         cluster.runFor(Duration.ofSeconds(2));
 
-        assertThat(listLedgerIds(LedgerRowType.NEW)).as("the orders at the venue").hasSize(1);
+        assertThat(listLedgerIds(LedgerRowType.NEW))
+                .as("the orders at the venue")
+                .hasSize(1);
     }
 
     private void assertNoOrderIsSentAfterRestart(Duration clockOffset) {
