@@ -51,7 +51,7 @@ also among the README's known issues. Not every limit is inherent: a row says so
 | Two hosts run one replica under one address: a virtual machine is cloned with its memory, or a replica that is forced to join takes the address of a host that still runs | A clone has the original's keys, disk, sync marker and open epoch, so no message tells the two apart. A peer admits one process for each ID, but each copy can reach another peer. It takes an operator's action, and is outside the fault model. | No |
 | A flood that sends bytes from the operator's own address evicts some handshakes of a `kill` | Nothing tells them apart before the authentication. The choice is random, so the client's retries get through. | That a kill overtakes handshakes |
 | `keys retire-ca` checks only its own directory | It edits one local file, on a host that may be offline, and tells the operator when to copy it. A gateway that gets the file too early raises an alarm, hands over, and keeps its connections. | No |
-| A simulated venue's certificate expires without a warning, and its connections outlive a retired CA | It is a test double, with no status or metrics. `keys issue` lists and renews its certificate. The warning is documented for gateways. | No |
+| A simulated venue's certificate expires without a warning | It is a test double, with no status or metrics. `keys issue` lists and renews its certificate. The warning is documented for gateways. | No |
 | After a restore, an ID whose denial was lost can trade | The restored group and its venues are exactly as if the order had never arrived, in which case it must be acked. Only the client knows, and its resume point is refused. | 5, outside the fault model |
 | A FIX restore recovers no fill from before the venue's last sequence reset | See [the argument](bugs/restore-before-sequence-reset.md). | 1 and 3, outside the fault model |
 | A restore cannot assign a fill without Account, or a bust around a lost move | See [doubtful positions](bugs/restore-doubtful-positions.md). `confirm-restore` is refused until the operator has corrected them. | No order trades on them |

@@ -83,7 +83,6 @@ and [missed targets](missed-targets.md) has the speed targets.
 | Fault | Test |
 |---|---|
 | A flood that sends bytes from the operator's own address can evict the handshake of a `kill`, which then needs further attempts. | `AcceptorTest.handshakeOutlastsAFloodThatSendsBytes` |
-| A connection outlives the retirement of its CA until its server has the new `ca.crt` and a new certificate, or, at a simulated venue, restarts. | `TlsCertificateTest.clientEndsAConnectionWhoseCaIsRetired` |
 
 ## Without a test yet
 

@@ -80,6 +80,18 @@ class TlsClusterTest(ClusterTestCase):
         wait_for_event(client, EventType.ACCEPTED)
         self.assert_status(dataclasses.replace(client.configuration, ca_path=old_ca_path), "failed verification")
 
+    def test_client_ends_a_connection_whose_ca_has_left_its_file(self) -> None:
+        configuration = ClientConfiguration.read(self.cluster.configuration_path, 4)
+        key_directory = self.cluster.directory / "keys"
+        ca_path = key_directory / "client-ca.crt"
+        ca_path.write_bytes((key_directory / "ca.crt").read_bytes())
+        with GatewayClient(dataclasses.replace(configuration, ca_path=ca_path)) as client:
+            poll_until(client, lambda _: client.is_ready)
+
+            ca_path.write_bytes((key_directory / "venue-1.crt").read_bytes())
+
+            poll_until(client, lambda _: not client.is_ready and "failed verification" in client.describe_status())
+
     def test_asyncio_client_trades(self) -> None:
         async def submit_order() -> EventType:
             async with await AsyncGatewayClient.connect(self.cluster.configuration_path, 3, None, TIMEOUT_S) as client:

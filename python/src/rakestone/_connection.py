@@ -68,6 +68,7 @@ class ReplicaConnection:
         self._selector = selector
         self._listener = listener
         self._socket: FrameSocket | None = None
+        self._tls: TlsStream | None = None
         self._handshake: Handshake | None = None
         self._is_authenticated = False
         self._is_send_suspended = False
@@ -112,6 +113,8 @@ class ReplicaConnection:
             delay_s = min(self._backoff_s, MAX_URGENT_BACKOFF_S) if is_urgent else self._backoff_s
             if is_dial_allowed and now_s - self._dial_time_s >= delay_s:
                 self._connect(now_s)
+        elif self._tls and self._trusted_certificates and self._trusted_certificates.is_retired(self._tls, now_s):
+            self.disconnect("the CA of this connection's certificate is retired")
         elif now_s - self._receive_time_s > SILENCE_TIMEOUT_S:
             self.disconnect(f"no data for {SILENCE_TIMEOUT_S} s")
         elif self._is_authenticated and now_s - self._heartbeat_time_s >= HEARTBEAT_INTERVAL_S:
@@ -158,8 +161,8 @@ class ReplicaConnection:
         try:
             family, ip_address = self._resolver.select_address()
             trusted = self._trusted_certificates
-            tls = TlsStream(trusted.load_context(), self._host.partition("%")[0]) if trusted else None
-            self._socket = FrameSocket(socket.socket(family), self._selector, self, tls)
+            self._tls = TlsStream(trusted.load_context(), self._host.partition("%")[0]) if trusted else None
+            self._socket = FrameSocket(socket.socket(family), self._selector, self, self._tls)
             self._socket.set_write_interest(True)
             self._socket.connect((ip_address, self._port))
         except OSError as error:

@@ -1,5 +1,6 @@
 """TLS 1.3 between memory buffers, so that one system call moves many records and the selector sees all unread data."""
 
+import math
 import ssl
 from contextlib import suppress
 from pathlib import Path
@@ -8,6 +9,7 @@ from .configuration import ClientConfiguration
 from .errors import ConfigurationError
 
 MAX_RECORD_LENGTH = 16 * 1024
+CA_CHECK_INTERVAL_S = 1.0
 
 
 class TrustedCertificates:
@@ -15,6 +17,7 @@ class TrustedCertificates:
 
     def __init__(self, path: Path) -> None:
         self._path = path
+        self._check_time_s = -math.inf
         try:
             self._contents = path.read_bytes()
             self._context = _create_context(path)
@@ -28,6 +31,13 @@ class TrustedCertificates:
                 self._context = _create_context(self._path)
                 self._contents = contents
         return self._context
+
+    def is_retired(self, stream: "TlsStream", now_s: float) -> bool:
+        """Return whether the CA that may have verified the server of `stream` has left the file."""
+        if now_s - self._check_time_s >= CA_CHECK_INTERVAL_S:
+            self._check_time_s = now_s
+            self.load_context()
+        return not stream.accept_context(self._context)
 
 
 def load_trusted_certificates(configuration: ClientConfiguration) -> TrustedCertificates | None:
@@ -50,6 +60,19 @@ class TlsStream:
         self._outgoing = ssl.MemoryBIO()
         self._tls = context.wrap_bio(self._incoming, self._outgoing, server_host is None, server_host)
         self._is_established = False
+        self._context = context
+
+    def accept_context(self, context: ssl.SSLContext) -> bool:
+        """Return False if `context` lacks a CA that may have verified the server. Python exposes only its issuer."""
+        if context is self._context or not self._is_established:
+            return True
+        authorities = list(zip(self._context.get_ca_certs(), self._context.get_ca_certs(binary_form=True), strict=True))
+        issuer = (self._tls.getpeercert() or {}).get("issuer")
+        issuers = {encoded for fields, encoded in authorities if fields["subject"] == issuer}
+        if not (issuers or {encoded for _, encoded in authorities}) <= set(context.get_ca_certs(binary_form=True)):
+            return False
+        self._context = context
+        return True
 
     def encrypt(self, plaintext: bytearray) -> bytes:
         """Return the records to send. Empties `plaintext` unless the handshake is still in progress."""

@@ -351,18 +351,40 @@ rA==
         assertThat(TlsMode.OFF.isEnabledFor(host)).isFalse();
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "only a server with a new certificate closes the connection",
-            withExceptions = AssertionError.class)
-    void clientEndsAConnectionWhoseCaIsRetired() {
+    @ParameterizedTest
+    @MethodSource(PROVIDERS)
+    void clientEndsAConnectionWhoseCaIsRetired(TlsProvider provider) {
         fixture.listen(BoringSsl.PROVIDER);
-        Dialer dialer = fixture.createDialer(fixture.createClient(BoringSsl.PROVIDER), fixture.address);
+        Dialer dialer = fixture.createDialer(fixture.createClient(provider), fixture.address);
         Connection connection = fixture.connect(dialer).initiated();
 
         writeFile(fixture.caFile, OTHER_AUTHORITY.formatPem().certificate());
-        connection.poll((type, buffer, offset, length) -> true);
+        fixture.pollUntil(() -> !pollAndCheckOpen(connection));
 
         assertThat(dialer.poll(System.nanoTime())).isNull();
+        assertThat(dialer.getLastFailure()).contains("is retired");
+    }
+
+    /** One thread runs the checks in the order of the connections, so the last one's end follows the others' checks. */
+    @Test
+    void connectionOutlivesAnotherCaAndAFileThatLacksTheNodesOwn() {
+        fixture.listen(BoringSsl.PROVIDER);
+        Path bothFile = writeFile(
+                fixture.caFile.resolveSibling("both.crt"),
+                AUTHORITY.formatPem().certificate()
+                        + OTHER_AUTHORITY.formatPem().certificate());
+        TrustedAuthorities node = TrustedAuthorities.createForNode(fixture.caFile, fixture.warnings::add);
+        var unused = TlsCertificate.loadForServer(
+                fixture.certificateFile, fixture.keyFile, List.of(HOST), node, fixture.warnings::add);
+        Pair trustedPair = fixture.connect(TlsClient.create(TlsMode.ON, bothFile));
+        Pair nodePair = fixture.connect(new TlsClient(TlsMode.ON, node, BoringSsl.PROVIDER));
+        Pair retiredPair = fixture.connect(fixture.createClient(BoringSsl.PROVIDER));
+
+        writeFile(bothFile, AUTHORITY.formatPem().certificate());
+        writeFile(fixture.caFile, OTHER_AUTHORITY.formatPem().certificate());
+        fixture.pollUntil(() -> !pollAndCheckOpen(retiredPair.initiated()));
+
+        assertThat(pollAndCheckOpen(trustedPair.initiated())).isTrue();
+        assertThat(pollAndCheckOpen(nodePair.initiated())).isTrue();
     }
 }

@@ -5,6 +5,7 @@ import com.rakestone.transport.TransportContext;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.Collection;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import javax.net.ssl.SSLEngine;
@@ -87,9 +88,18 @@ public final class TlsClient {
     }
 
     Socket wrapSocket(Socket socket, String host) {
-        return mode.isEnabledFor(host)
-                ? new TlsSocket(socket, TlsSocket.Role.CLIENT, () -> createEngine(host), provider, new AtomicBoolean())
-                : socket;
+        if (!mode.isEnabledFor(host)) {
+            return socket;
+        }
+        AtomicBoolean isRetired = new AtomicBoolean();
+        return new TlsSocket(
+                socket, TlsSocket.Role.CLIENT, () -> createWatchedEngine(host, isRetired), provider, isRetired);
+    }
+
+    private SSLEngine createWatchedEngine(String host, AtomicBoolean isRetired) {
+        SSLEngine engine = createEngine(host);
+        Objects.requireNonNull(authorities).watchServer(engine, isRetired);
+        return engine;
     }
 
     private SSLEngine createEngine(String host) {

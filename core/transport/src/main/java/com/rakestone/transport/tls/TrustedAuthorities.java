@@ -13,6 +13,7 @@ import java.util.Comparator;
 import java.util.Date;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import javax.net.ssl.CertPathTrustManagerParameters;
 import javax.net.ssl.SSLContext;
@@ -41,6 +42,9 @@ public final class TrustedAuthorities extends X509ExtendedTrustManager {
 
     /** Of the certificate with which this node serves. */
     private volatile Instant ownExpiryTime = Instant.MAX;
+
+    private volatile List<X509Certificate> ownChain = List.of();
+    private final VerifiedServers verifiedServers = new VerifiedServers(this);
 
     /** It reads {@code file} at the first use. {@code warningHandler} is told of a bad change. */
     public TrustedAuthorities(Path file, Consumer<String> warningHandler) {
@@ -92,7 +96,9 @@ public final class TrustedAuthorities extends X509ExtendedTrustManager {
     public void checkServerTrusted(X509Certificate[] chain, String authenticationType, SSLEngine engine)
             throws CertificateException {
         try {
+            List<X509Certificate> trustedCertificates = loadCertificates();
             selectDelegate(List.of(chain)).checkServerTrusted(chain, AUTHENTICATION_TYPE, engine);
+            verifiedServers.addServer(engine, List.of(chain), trustedCertificates);
         } catch (CertificateException cause) {
             throw explainRejection(chain, engine.getPeerHost(), cause);
         }
@@ -134,6 +140,18 @@ public final class TrustedAuthorities extends X509ExtendedTrustManager {
 
     void setOwnChain(List<X509Certificate> chain) {
         ownExpiryTime = getExpiryTime(chain);
+        ownChain = chain;
+    }
+
+    /** A node keeps its connections while this is false: it has got the file too early, or a wrong one. */
+    boolean hasIssuerOfOwnChain() {
+        List<X509Certificate> chain = ownChain;
+        return chain.isEmpty() || hasIssuerOf(chain);
+    }
+
+    /** Sets {@code isRetired} within a second once the CA of the server of {@code engine} has left the file. */
+    void watchServer(SSLEngine engine, AtomicBoolean isRetired) {
+        verifiedServers.addHandshake(engine, isRetired);
     }
 
     Instant selectValidationTime(List<X509Certificate> chain) {
