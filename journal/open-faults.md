@@ -13,7 +13,7 @@ and [missed targets](missed-targets.md) has the speed targets.
 | A FIX venue that loses both an executed order's number and its report in a crash gets that order again, with PossDupFlag, if it is back within a second or the primary fails too. | `HiddenVenueCrashTest.orderIsNotResentAfterACrashThatLeavesNoEvidence` |
 | A FIX execution without Account, of an order from before the previous trading day, is a venue break and is not booked if its strategy traded several accounts on that session and day, or before version 4 or a restore. | `EarlierOrderReportTest.fillWithoutAccountOfAnOldOrderIsBookedIfItsStrategyTradedSeveral`, `ExecutionByOrderTest.fillWithoutAccountOfAnOrderThatTheHistoryLacksIsBooked` |
 | A removed FIX session gets no busts, with an alarm, while no replica that can be primary has its saved settings, as after disk replacements or a removal before 0.4.0. | `FixAdapterTest.removedSessionConnectsFromAReplicaWithANewDisk` |
-| A late fill or bust that a `positions load` includes is counted twice if the load has also changed that position for another reason, or if it reaches another `per-venue` group. One that equals an unrelated change is skipped. Both raise an alarm. | `LateExecutionTest.bustThatALoadIncludesBesideAnotherChangeIsCountedOnce`, `LateExecutionTest.bustThatEqualsAnUnrelatedChangeIsAdded`, `LateExecutionTest.bustInAMemberGroupThatALoadIncludesIsCountedOnce` |
+| After a `positions load`, the position that is shown can count a late fill or bust twice, or omit it, with an alarm. The limits count both cases. | `LateExecutionTest.bustThatALoadIncludesBesideAnotherChangeIsCountedOnce`, `LateExecutionTest.bustThatEqualsAnUnrelatedChangeIsAdded`, `LateExecutionTest.bustInAMemberGroupThatALoadIncludesIsCountedOnce` |
 | A new client instance without a resume point that retries after the day has rolled trades again, as does an ID that is reused in another group. | `OpenDeliveryIssuesScenarioTest.newInstancesRetryAfterADayRollDoesNotReachTheVenue`, `OpenLimitIssuesTest.idThatAnotherGroupHasAckedIsNotAckedAgain` |
 | With `durability = "memory"`, two overlapping crashes stop the group until `force-join`, which can lose acked orders. | `OpenDeliveryIssuesScenarioTest.ackedOrderIsServedAfterTwoCrashesWithMemoryDurability` |
 

@@ -6,16 +6,27 @@
 
 **Cause.** A file does not say which executions it includes, and every execution was added to the position.
 
-**Fix.** From version 4, a group records the change that the latest load has made to each position. When the late executions of the days that the file
-covers sum to exactly that change, they explain it, and the change is reverted. `PREVIOUS_DAY_EXECUTION` says so. A load that changes nothing includes no
-unreported execution, so a late one is added as before. If the account has moved since the load, the former group transfers the reversal together with the execution,
-which the first version omitted, as independent testing showed.
+**No exact rule exists.** A file of 6 and a bust of 4 are the same inputs if the file has the bust, which makes the position 6, and if it has a
+sale of 4 outside the gateway, which makes it 2.
 
-**What remains.** No rule can be exact. A file of 6 and a bust of 4 are the same inputs if the file has the bust, which makes the position 6, and if it has a
-sale of 4 outside the gateway, which makes it 2. The rule selects the first, and is wrong in the second, which was right before. It does not find a bust
-beside another change, or one that reaches a `per-venue` member, whose home group has booked the load. A group records 16,384 changes.
+**Fix.** From version 4, the limits hold for both. A group records the last day that any load has covered. Each later execution of such a day, also a
+transferred one, is reserved as a working quantity, so that the range of the position covers the file plus every subset of those executions. The position
+limits, the open notional, reduce-only mode and the allocations already count working quantities, so the order path is unchanged. The rule does not depend on what
+the load changed: a bust and its replacement outside the gateway change nothing, and a `per-venue` member does not see its home group's rows.
+
+The position that is shown must be one number. It adds the late executions, unless they sum to exactly the change of the latest loads. A move is
+refused while its account has a position in doubt, because it copies only that number.
+
+**Failed attempts.** The first fix had only that choice of a number, and the limits trusted it. It skipped a bust that equalled an unrelated change, and an
+order could then exceed a limit that 0.3.0 had enforced. Independent testing also showed that it lost the reversal when the account moved, and that a morning's load
+replaced the change of the evening's.
+
+**Cost.** Until `clear-breaks` or the next load, a late bust frees no headroom. A transferred execution has no date, so it is in doubt if its holder has
+ever had a load, or was added later. The table takes about 1 MB of heap.
+
+**What remains.** The number that is shown can be wrong until the operator has answered the alarm.
 
 **Rejected, on reading.** Absorbing every execution up to the size of the change skips busts at a firm whose files always differ. Refusing a load while a
 session is down leaves the other venues trading on old positions. The execution's time does not show whether the file's author knew of it.
 
-**Test.** `LateExecutionTest`.
+**Test.** `DoubtfulPositionTest` for the limits, and `LateExecutionTest` for the number.

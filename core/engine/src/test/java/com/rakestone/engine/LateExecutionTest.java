@@ -99,6 +99,18 @@ class LateExecutionTest {
                 .containsExactly(-4L, 4L);
     }
 
+    @Test
+    void eveningAndMorningLoadsEachIncludeABust() {
+        loadClosingPosition(6);
+        scenario.fixture.applyCommand(new Command.OpenDay(FIRST_DAY + 3));
+        scenario.fixture.applyCommand(new Command.LoadPositions(List.of(new OpeningPosition("MAIN", "XYZ", 5))));
+
+        bustFill(4);
+        bustFill(1);
+
+        assertThat(getPosition()).isEqualTo(5);
+    }
+
     /** The file has the bust of 4, and a buy of 100 that did not pass the gateway. */
     @Test
     @ExpectedToFail(value = "a file does not say which executions it includes", withExceptions = AssertionError.class)

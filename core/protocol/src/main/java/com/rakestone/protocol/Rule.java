@@ -272,7 +272,7 @@ public enum Rule {
     /** A symbol's row without a valuation is refused if the symbol has a multiplier or a currency. */
     EXPLICIT_VALUATION_END(Versions.V4),
 
-    /** Late executions whose sum equals the change that a position load has made are not added to that position. */
+    /** The limits count a late execution both as included in a loaded position and as additional to it. */
     LOAD_INCLUDES_LATE_EXECUTIONS(Versions.V4),
 
     /** The ID of a command whose result has been evicted is refused, instead of being applied again. */

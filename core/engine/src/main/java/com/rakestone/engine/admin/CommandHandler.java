@@ -1,5 +1,6 @@
 package com.rakestone.engine.admin;
 
+import com.rakestone.engine.order.DoubtfulPositions;
 import com.rakestone.engine.api.Attribution;
 import com.rakestone.engine.api.CommandResult;
 import com.rakestone.engine.api.CommandResult.Status;
@@ -75,7 +76,7 @@ public final class CommandHandler {
         symbols = new SymbolCommands(services, revaluation, positionRevaluation);
         limits = new LimitCommands(
                 services.state(), notifier, services.exposure().getOpenNotionals());
-        positions = new PositionCommands(services.state(), services.exposure().getOpenNotionals(), services.alarms());
+        positions = new PositionCommands(services);
         transfers = new TransferHandler(services, positions, appliedCommands);
         staging = new Staging(
                 services,
@@ -261,6 +262,7 @@ public final class CommandHandler {
             case DETACH_SESSIONS -> CommandEffect.ofCount(sessions.detachSessions(entry.targetId()));
             case CLEAR_BREAKS -> {
                 sessions.releaseUnreconciledExposure();
+                new DoubtfulPositions(services).releaseAllPositions();
                 yield CommandEffect.ofCount(services.alarms().clearAlarms()
                         + (long) new SessionRetirement(services).removeFailedSessions());
             }

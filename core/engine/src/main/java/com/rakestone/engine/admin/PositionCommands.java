@@ -2,10 +2,12 @@ package com.rakestone.engine.admin;
 
 import static com.rakestone.engine.risk.Amounts.addSaturated;
 
+import com.rakestone.engine.state.GroupTable;
+import com.rakestone.engine.order.EngineServices;
+import com.rakestone.engine.order.DoubtfulPositions;
 import com.rakestone.engine.api.EngineSummary;
 import com.rakestone.engine.risk.OpenNotionals;
 import com.rakestone.engine.state.AccountTable;
-import com.rakestone.engine.state.Alarms;
 import com.rakestone.engine.state.LoadChangeTable;
 import com.rakestone.engine.state.PositionTable;
 import com.rakestone.engine.state.StagingStatusTable;
@@ -30,13 +32,13 @@ final class PositionCommands implements RowHandler {
     private final State state;
     private final StagingTable staging;
     private final OpenNotionals openNotionals;
-    private final Alarms alarms;
+    private final DoubtfulPositions doubtfulPositions;
     private final StagedPositionDecoder decoder = new StagedPositionDecoder();
 
-    PositionCommands(State state, OpenNotionals openNotionals, Alarms alarms) {
-        this.alarms = alarms;
-        this.openNotionals = openNotionals;
-        this.state = state;
+    PositionCommands(EngineServices services) {
+        state = services.state();
+        openNotionals = services.exposure().getOpenNotionals();
+        doubtfulPositions = new DoubtfulPositions(services);
         staging = state.staging;
     }
 
@@ -70,10 +72,13 @@ final class PositionCommands implements RowHandler {
         int rowCount = staging.size();
         RepeatedLoads.reportReplacedExecutions(state, alarms, STAGED_QUANTITY, loadedColumn);
         if (state.group.isActive(Rule.LOAD_INCLUDES_LATE_EXECUTIONS)) {
-            recordChanges(loadedColumn, state.group.getTradingDay() - (isClosingPosition ? 0 : 1));
+            recordLoad(loadedColumn, isClosingPosition, !entry.targetName().isEmpty());
         }
         for (int row = 1; row <= rowCount; row++) {
             loadPosition(row, loadedColumn, 1);
+        }
+        for (int row = 1; row <= rowCount && state.doubtfulPositions.size() > 0; row++) {
+            doubtfulPositions.releasePosition(staging.getInt(row, StagingTable.TARGET));
         }
         for (int accountId = 0; accountId < state.accounts.size(); accountId++) {
             if (state.accounts.isSet(accountId, AccountTable.HAS_STAGED_CHANGE)) {
@@ -108,26 +113,39 @@ final class PositionCommands implements RowHandler {
         int accountId = state.positions.getInt(position, PositionTable.ACCOUNT_ID);
         int symbolId = state.positions.getInt(position, PositionTable.SYMBOL_ID);
         long includedQuantity = state.loadChanges.addLateExecution(accountId, symbolId, 0, change);
+        doubtfulPositions.reserveLateExecution(position, 0, change, includedQuantity);
         changePosition(position, change - includedQuantity);
-        if (includedQuantity != 0) {
-            alarms.raiseIncludedExecutions(accountId, symbolId, includedQuantity);
-        }
         state.scheduleReview(accountId, AccountTable.HAS_NEW_POSITIONS);
     }
 
-    /** Skips the accounts without a route, whose loads are the steps of a move. */
-    private void recordChanges(Column loadedColumn, int lastIncludedDay) {
+    /**
+     * The load of an account without a route is a step of its move. It counts only in an added group, which has missed
+     * the loads that the copied position may have had.
+     *
+     * @param isFirmWide whether the operator's command sent this load to every group, even one without a row
+     */
+    private void recordLoad(Column loadedColumn, boolean isClosingPosition, boolean isFirmWide) {
+        int currentDay = state.group.getTradingDay();
+        int lastIncludedDay = Math.max(1, currentDay - (isClosingPosition ? 0 : 1));
+        int lastTradedDay = isClosingPosition ? currentDay : state.group.getInt(GroupTable.PREVIOUS_TRADING_DAY);
         BitSet routedAccountIds = state.routes.findRoutedAccountIds();
+        boolean mayIncludeExecutions = isFirmWide || currentDay == 0;
         int changeCount = 0;
         for (int row = 1; row <= staging.size() && changeCount < LoadChangeTable.MAX_ROW_COUNT; row++) {
             int position = staging.getInt(row, StagingTable.TARGET);
             int accountId = state.positions.getInt(position, PositionTable.ACCOUNT_ID);
             long change = addSaturated(staging.get(row, STAGED_QUANTITY), -state.positions.get(position, loadedColumn));
+            mayIncludeExecutions |= routedAccountIds.get(accountId);
             if (change != 0 && routedAccountIds.get(accountId)) {
                 int symbolId = state.positions.getInt(position, PositionTable.SYMBOL_ID);
-                state.loadChanges.recordChange(accountId, symbolId, Math.max(0, lastIncludedDay), change);
+                state.loadChanges.recordChange(accountId, symbolId, lastTradedDay, lastIncludedDay, change);
                 changeCount++;
             }
+        }
+        if (mayIncludeExecutions) {
+            // A corrected date can precede the day of an earlier load.
+            int earlierDay = Math.min(currentDay, state.group.getInt(GroupTable.LAST_LOADED_DAY));
+            state.group.set(GroupTable.LAST_LOADED_DAY, Math.max(earlierDay, lastIncludedDay));
         }
     }
 

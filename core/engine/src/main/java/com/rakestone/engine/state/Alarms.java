@@ -132,12 +132,12 @@ public final class Alarms {
     }
 
     /** A load may have made the same change for another reason, so the operator must check the position. */
-    public void raiseIncludedExecutions(int accountId, int symbolId, long quantity) {
+    public void raiseDoubtfulPosition(int accountId, int symbolId, long reservedBuys, long reservedSells) {
         raiseAlarm(
                 Alarm.Kind.PREVIOUS_DAY_EXECUTION,
-                "late executions of " + quantity + " in " + state.symbols.getName(symbolId) + " for account "
-                        + state.accounts.getName(accountId)
-                        + " equal the change of the last position load, and count as included in it");
+                "a load may include a late execution: the position of account " + state.accounts.getName(accountId)
+                        + " in " + state.symbols.getName(symbolId) + " may be " + reservedBuys + " higher or "
+                        + reservedSells + " lower until 'clear-breaks'");
     }
 
     public void raiseOverLimit(int accountId) {

@@ -5,8 +5,8 @@ import com.rakestone.engine.table.EvictingTable;
 import com.rakestone.engine.table.RowLayout;
 
 /**
- * The latest change that a load has made to each position, keyed by (account ID, symbol ID). A file does not say which
- * executions it includes. See journal/bugs/late-execution-after-load.md.
+ * The change that the latest loads have made to each position, keyed by (account ID, symbol ID). It selects the quantity
+ * that is shown for a position in doubt; no limit depends on it. See journal/bugs/late-execution-after-load.md.
  */
 public final class LoadChangeTable extends EvictingTable {
     public static final int MAX_ROW_COUNT = 16_384;
@@ -19,20 +19,24 @@ public final class LoadChangeTable extends EvictingTable {
     /** 0 once executions have explained it. */
     private static final Column LOAD_CHANGE = LAYOUT.addLong("load_change");
 
-    /** The sum of the executions of those days that have arrived since the load. */
+    /** The sum of the executions of those days that have arrived since the latest load. */
     private static final Column LATE_QUANTITY = LAYOUT.addLong("late_quantity");
 
     LoadChangeTable(GroupTable group) {
         super(LAYOUT, MAX_ROW_COUNT, group, GroupTable.LAST_EVICTED_LOAD_CHANGE);
     }
 
-    public void recordChange(int accountId, int symbolId, int lastIncludedDay, long change) {
-        int row = putRow(accountId, symbolId);
+    /** Adds {@code change} to that of an earlier load that included {@code lastTradedDay}, unless executions followed it. */
+    public void recordChange(int accountId, int symbolId, int lastTradedDay, int lastIncludedDay, long change) {
+        int row = findRow(accountId, symbolId);
+        boolean isContinued = getInt(row, LAST_INCLUDED_DAY) >= lastTradedDay && !isSet(row, LATE_QUANTITY);
+        long earlierChange = isContinued ? get(row, LOAD_CHANGE) : 0;
+        row = putRow(accountId, symbolId);
         set(row, LAST_INCLUDED_DAY, lastIncludedDay);
-        set(row, LOAD_CHANGE, change);
+        set(row, LOAD_CHANGE, earlierChange + change);
     }
 
-    /** Returns the load's change if the late executions now sum to it, and otherwise 0. */
+    /** Returns the loads' change if the late executions now sum to it, and otherwise 0. */
     public long addLateExecution(int accountId, int symbolId, int tradingDay, long positionChange) {
         int row = findRow(accountId, symbolId);
         long loadChange = get(row, LOAD_CHANGE);

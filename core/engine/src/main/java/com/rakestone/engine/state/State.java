@@ -62,6 +62,7 @@ public final class State {
     public final MovedExecutionTable movedExecutions = new MovedExecutionTable();
 
     public final LoadChangeTable loadChanges = new LoadChangeTable(group);
+    public final DoubtfulPositionTable doubtfulPositions = new DoubtfulPositionTable();
     public final AlarmTable alarms = new AlarmTable();
     public final ChangedRowTable changedRows = new ChangedRowTable();
     public final ReviewTable review = new ReviewTable();
@@ -136,6 +137,7 @@ public final class State {
                 .addTable("reserved_sessions", reservedSessions)
                 .addTable("moved_executions", movedExecutions)
                 .addTable("load_changes", loadChanges)
+                .addTable("doubtful_positions", doubtfulPositions)
                 .addTable("alarms", alarms)
                 .addTable("staging", staging)
                 .addTable("staging_status", staging.status)

@@ -2,6 +2,7 @@ package com.rakestone.engine.venue;
 
 import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
+import com.rakestone.engine.order.DoubtfulPositions;
 import com.rakestone.engine.api.Alarm;
 import com.rakestone.engine.api.EngineSummary;
 import com.rakestone.engine.order.EngineServices;
@@ -81,7 +82,7 @@ public final class ExecutionHandler {
         boolean isTransferred = tryKeepForTransfer(report, sign * quantity);
         long positionChange = isTransferred ? 0 : sign * quantity;
         if (!isPartOfCurrentDay || state.getDayState() == EngineSummary.DayState.CLOSED) {
-            revertIncludedExecutions(report, position, sign * quantity);
+            applyLateExecution(report, position, sign * quantity, isTransferred);
         }
         services.exposure().bookExecution(position, positionChange, sign * notional);
         if (!isPartOfCurrentDay
@@ -137,20 +138,21 @@ public final class ExecutionHandler {
                 && !state.hasRoute(accountId);
     }
 
-    /** Reverts the change of a position load that already includes the late executions. */
-    private void revertIncludedExecutions(VenueReport report, int position, long positionChange) {
+    /** Reverts the change of a position load that equals the late executions, and reserves what remains in doubt. */
+    private void applyLateExecution(VenueReport report, int position, long positionChange, boolean isTransferred) {
         long includedQuantity = state.loadChanges.addLateExecution(
                 report.accountId, report.symbolId, report.tradingDay, positionChange);
-        if (includedQuantity == 0) {
-            return;
+        if (!isTransferred && !state.accounts.hasLeftGroup(report.accountId)) {
+            new DoubtfulPositions(services)
+                    .reserveLateExecution(position, report.tradingDay, positionChange, includedQuantity);
         }
         // A move has copied the loaded position, so the reversal follows the account like the execution.
-        if (!state.accounts.hasLeftGroup(report.accountId)
-                || !state.movedExecutions.tryAddExecution(report, -includedQuantity, true)) {
+        if (includedQuantity != 0
+                && (!state.accounts.hasLeftGroup(report.accountId)
+                        || !state.movedExecutions.tryAddExecution(report, -includedQuantity, true))) {
             state.positions.add(position, PositionTable.OPENING_QUANTITY, -includedQuantity);
             services.exposure().bookExecution(position, -includedQuantity, 0);
         }
-        services.alarms().raiseIncludedExecutions(report.accountId, report.symbolId, includedQuantity);
     }
 
     private boolean hasKnownNames(VenueReport report) {
