@@ -76,12 +76,15 @@ final class VenueOperations {
         }
     }
 
-    /** A FIX venue that has reset its numbers and calls a detached order unknown leaves its exposure to the operator. */
+    /**
+     * A FIX venue that has reset its numbers and calls a detached order unknown leaves its exposure to the operator. So
+     * does a late execution after a position load.
+     */
     void releaseUnreconciledExposure() {
         if (cluster.getGroups().stream()
                 .flatMap(group -> group.findPrimary().stream())
                 .flatMap(primary -> primary.getEngine().getSummary().alarms().stream())
-                .anyMatch(alarm -> alarm.kind() == Alarm.Kind.RECONCILIATION_NEEDED)) {
+                .anyMatch(alarm -> alarm.kind() == Alarm.Kind.RECONCILIATION_NEEDED || alarm.kind() == Alarm.Kind.PREVIOUS_DAY_EXECUTION)) {
             invariants.checkAlarms();
             operator.executeInEveryGroup(new Command.ClearBreaks());
         }

@@ -166,6 +166,10 @@ final class Reconciler {
             operator.executeCommand(group.id(), new Command.ClearBreaks());
             return true;
         }
+        if (kinds.equals(List.of(Alarm.Kind.PREVIOUS_DAY_EXECUTION))) {
+            operator.executeCommand(group.id(), new Command.ClearBreaks());
+            return true;
+        }
         return false;
     }
 
