@@ -12,7 +12,6 @@ also among the README's known issues. Not every limit is inherent: a row says so
 | A partitioned `per-venue` group keeps its allocation after a limit cut | The group cannot learn of the cut. An expiring allocation would end that, but would stop the group's trading in every partition, against promise 5. The command reports `PENDING`. | 3, for the new limit |
 | Another group acks an order just after a bust | See [allocations](allocations.md#a-bust-in-another-group). | 3 |
 | After a delay, a venue receives more than the rate limit in one second | Acked orders would have to wait or be canceled. Pacing them is possible, and is not built. | The rate limit, at the venue |
-| A `limits set --command-id` that changes the weights of a rate, or one that misses a group, lets each group apply its larger share for a second or until it is repeated | A retry may follow a later change, so it does not [lower the falling shares first](bugs/rate-shares-overlap.md). A missed group is reported as `UNKNOWN`. | None of the five; a strategy's or the firm's rate limit |
 | A group denies by its fixed share of a strategy's or the firm's limit while another has headroom, and the breaker halts a strategy in one group | A documented choice: `per-account` groups exchange nothing on the order path, and the shares never exceed the limit. `--weights` moves them. | No |
 | A member group with an unanswered overdraft denies reducing orders while it cannot reach the home group | The member holds only a part of the position, so it [cannot tell](open-notional.md#a-bust-in-a-member-group) that an order reduces it. Admitting it could break promise 3. It is the partition case of `ALLOCATION_UNAVAILABLE`. | That a reducing order passes the open notional limit |
 | A group that is formatted under a removed group's ID, while no other group answers, starts with the file's routes | The manual requires an unused ID. On that host, the command and the files equal those of a new cluster's first group, which has no other group to ask. See [the reused ID](bugs/reused-group-id.md). | No; `format` of an existing group is outside the fault model |

@@ -40,7 +40,6 @@ and [missed targets](missed-targets.md) has the speed targets.
 | An idle FIX spare whose logon takes over 8 ms fetches its busts only after 100 times that duration, or a minute, so the position is wrong meanwhile. | `SpareSessionTest.spareOfADistantVenueFetchesItsBustsWithinASecond` |
 | `session resync` releases an earlier day's detached FIX order without proof of its end, if the venue answers neither its cancel nor its status request with one. | `DetachedOutcomeTest.resyncKeepsTheExposureOfAnOrderWithoutAFinalReport` |
 | After a failover or an outage, a venue can receive more than the rate limit in one second. | `OpenLimitIssuesTest.backlogForAVenueStaysWithinTheRateLimit` |
-| A `limits set` that changes a rate's weights, with `--command-id` or while it misses a group, lets each group apply its larger share. | `PartialCommandScenarioTest.rateSharesStayWithinTheLimitBetweenTwoGroupsChanges` |
 | After a restart of the whole group, a clock that has gone back by less than the outage extends a send deadline by as much. | `StaleRequestScenarioTest.clockOffsetWithinTheOutageDoesNotChangeADeadline` |
 | A `--command-id` retry after 528,384 further commands is applied again, so a late `resume` can end a later kill. | `FormerCommandTableTest.commandIdIsRetainedBeyondTheCapacity` |
 

@@ -6,8 +6,12 @@
 
 **Cause.** The rising share applied while the other group's window still held the orders of its old share.
 
-**Fix.** If `limits set` lowers one group's share of a rate and raises another's, it first applies the falling shares, and waits for one second.
+**Fix.** `limits set` reads the shares, sends its command to the groups whose share does not rise, waits for one second, and then sends it to the others.
+They get nothing if one of the first has failed, or if a group that cannot be read may hold a share that they would take.
 
-**Cost.** That second, a query of each group, and a further row in `limits history`. A command with `--command-id` omits the step.
+**Failed attempt.** The first fix lowered the falling shares with commands of their own. A retry could then undo a later change, so `--command-id` skipped that
+step, and a group that was down did not stop the rise.
 
-**Test.** `PartialCommandScenarioTest.fallingRateShareIsAppliedBeforeARisingOne` covers the first step, not the wait.
+**Cost.** That second, and a query of each group. A group that is left out also misses the command's other limits until it is repeated.
+
+**Test.** `LimitShareScenarioTest`.

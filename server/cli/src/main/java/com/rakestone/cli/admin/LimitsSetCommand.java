@@ -1,5 +1,7 @@
 package com.rakestone.cli.admin;
 
+import com.rakestone.admin.change.RateShareChange;
+import com.rakestone.admin.CommandOrigin;
 import com.rakestone.admin.change.LimitShares;
 import com.rakestone.cli.Converters;
 import com.rakestone.cli.Report;
@@ -12,7 +14,6 @@ import com.rakestone.engine.api.LimitValues;
 import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.reference.ScopeLimitType;
 import com.rakestone.supervisor.Polling;
-import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -122,12 +123,11 @@ final class LimitsSetCommand extends ChangeCommand {
         if (weightsByGroupId.isEmpty()) {
             command.shares().forEach(this::requirePositiveShares);
         }
-        // A retry may follow a later change, whose shares it must not lower.
-        if (commandId == null
-                && LimitShares.lowerFallingRateShares(session.createRequests(generateOrigin()), command)) {
-            Polling.pollUntil(() -> false, Duration.ofSeconds(1));
-        }
-        GroupResults results = session.execute(target, createOrigin(report), command);
+        CommandOrigin origin = createOrigin(report);
+        GroupResults results = new GroupResults(new RateShareChange(session.createRequests(origin), command, origin)
+                .applyChange(
+                        duration -> Polling.pollUntil(() -> false, duration),
+                        () -> session.execute(target, origin, command).results()));
         LimitTables.addScopeLimits(results, report);
         return limits.containsKey(ScopeLimitType.MAX_OPEN_NOTIONAL)
                 ? AllocationTables.awaitCut(session, results, report)

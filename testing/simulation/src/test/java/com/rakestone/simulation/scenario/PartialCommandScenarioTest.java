@@ -142,49 +142,4 @@ class PartialCommandScenarioTest extends GroupChangeScenario {
         return new Command.SetLimits(
                 LimitValues.of("ACCOUNT1", LimitValues.ALL_SYMBOLS, other -> other == type ? 1 : LimitValues.UNSET));
     }
-
-    @Test
-    void fallingRateShareIsAppliedBeforeARisingOne() {
-        options.builder.layout(Layout.PER_VENUE);
-        startUncheckedCluster();
-        cluster.getOperator().executeInEveryGroup(createRateShares(Map.of(1, 3L)));
-
-        assertThat(LimitShares.lowerFallingRateShares(createRequests(), createRateShares(Map.of(1, 3L))))
-                .isFalse();
-        assertThat(LimitShares.lowerFallingRateShares(createRequests(), createRateShares(Map.of(2, 3L))))
-                .isTrue();
-
-        assertThat(List.of(queryState(1), queryState(2)))
-                .extracting(state -> state.scopeLimits().get(0).shares().get(ScopeLimitType.MAX_ORDERS_PER_SECOND))
-                .containsExactly(25L, 25L);
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "with --command-id, a rising share can precede a falling one",
-            withExceptions = AssertionError.class)
-    void rateSharesStayWithinTheLimitBetweenTwoGroupsChanges() {
-        options.builder.layout(Layout.PER_VENUE);
-        startUncheckedCluster();
-        cluster.getOperator().executeInEveryGroup(createRateShares(Map.of(1, 3L)));
-
-        cluster.getOperator().executeCommand(2, createRateShares(Map.of(2, 3L)));
-
-        assertThat(Stream.of(queryState(1), queryState(2))
-                        .mapToLong(state -> state.scopeLimits()
-                                .get(0)
-                                .shares()
-                                .getOrDefault(ScopeLimitType.MAX_ORDERS_PER_SECOND, 0L))
-                        .sum())
-                .as("the sum of the shares")
-                .isLessThanOrEqualTo(100);
-    }
-
-    private Command.SetScopeLimits createRateShares(Map<Integer, Long> weightsByGroupId) {
-        return LimitShares.createCommand(
-                cluster.getConfiguration(),
-                HaltTarget.ofStrategy(1),
-                Map.of(ScopeLimitType.MAX_ORDERS_PER_SECOND, 100L),
-                weightsByGroupId);
-    }
 }

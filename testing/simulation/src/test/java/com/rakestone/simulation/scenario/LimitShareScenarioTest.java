@@ -1,0 +1,107 @@
+package com.rakestone.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.rakestone.admin.CommandOrigin;
+import com.rakestone.admin.GroupRequests;
+import com.rakestone.admin.GroupResult;
+import com.rakestone.admin.Outcome;
+import com.rakestone.admin.change.LimitShares;
+import com.rakestone.admin.change.RateShareChange;
+import com.rakestone.config.Layout;
+import com.rakestone.engine.api.Command;
+import com.rakestone.engine.api.HaltTarget;
+import com.rakestone.protocol.reference.ScopeLimitType;
+import com.rakestone.simulation.cluster.GatewayNode;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Groups 1 and 2 have the shares 75 and 25 of the firm's order rate. */
+class LimitShareScenarioTest extends GroupChangeScenario {
+    private static final ScopeLimitType TYPE = ScopeLimitType.MAX_ORDERS_PER_SECOND;
+
+    private final List<List<Long>> sharesDuringWaits = new ArrayList<>();
+
+    @BeforeEach
+    void setShares() {
+        options.builder.layout(Layout.PER_ACCOUNT);
+        startUncheckedCluster();
+        cluster.getOperator().executeInEveryGroup(createCommand(100, Map.of(1, 3L)));
+    }
+
+    @Test
+    void fallingShareIsAppliedOneSecondBeforeARisingOne() {
+        applyChange(createCommand(100, Map.of(2, 3L)), createOrigin()).forEach(GroupResult::requireDone);
+
+        assertThat(sharesDuringWaits).containsExactly(List.of(25L, 25L));
+        assertThat(queryShares()).containsExactly(25L, 75L);
+    }
+
+    @Test
+    void shareRisesOnlyInTheRetryThatReachesTheFallingOne() {
+        Command.SetScopeLimits command = createCommand(100, Map.of(2, 3L));
+        CommandOrigin origin = createOrigin();
+        cluster.getGroup(1).replicas().forEach(GatewayNode::kill);
+
+        assertThat(applyChange(command, origin))
+                .extracting(GroupResult::outcome)
+                .containsExactly(Outcome.UNKNOWN, Outcome.UNKNOWN);
+        assertThat(queryShare(2)).isEqualTo(25);
+
+        cluster.getGroup(1).replicas().forEach(GatewayNode::start);
+        cluster.runUntil(() -> cluster.getGroup(1).findPrimary().isPresent());
+        applyChange(command, origin).forEach(GroupResult::requireDone);
+
+        assertThat(sharesDuringWaits).containsExactly(List.of(25L, 25L));
+        assertThat(queryShares()).containsExactly(25L, 75L);
+    }
+
+    @Test
+    void higherLimitAppliesWhileAGroupIsDown() {
+        cluster.getGroup(1).replicas().forEach(GatewayNode::kill);
+
+        applyChange(createCommand(200, Map.of(1, 3L)), createOrigin());
+
+        assertThat(queryShare(2)).isEqualTo(50);
+    }
+
+    @Test
+    void retryKeepsTheSharesOfALaterChange() {
+        Command.SetScopeLimits command = createCommand(100, Map.of(2, 3L));
+        CommandOrigin origin = createOrigin();
+        applyChange(command, origin);
+        applyChange(createCommand(100, Map.of(1, 4L)), createOrigin());
+
+        assertThat(applyChange(command, origin)).allMatch(GroupResult::isRetry);
+
+        assertThat(queryShares()).containsExactly(80L, 20L);
+    }
+
+    private List<GroupResult> applyChange(Command.SetScopeLimits command, CommandOrigin origin) {
+        GroupRequests requests = createRequests().limitTimeout(Duration.ofSeconds(3));
+        return new RateShareChange(requests, command, origin)
+                .applyChange(
+                        duration -> {
+                            assertThat(duration).isEqualTo(Duration.ofSeconds(1));
+                            sharesDuringWaits.add(queryShares());
+                        },
+                        () -> requests.executeInGroups(List.of(1, 2), origin, groupId -> command));
+    }
+
+    private Command.SetScopeLimits createCommand(long limit, Map<Integer, Long> weightsByGroupId) {
+        return LimitShares.createCommand(
+                cluster.getConfiguration(), HaltTarget.FIRM, Map.of(TYPE, limit), weightsByGroupId);
+    }
+
+    private List<Long> queryShares() {
+        return List.of(queryShare(1), queryShare(2));
+    }
+
+    private long queryShare(int groupId) {
+        return queryState(groupId).scopeLimits().get(0).shares().getOrDefault(TYPE, 0L);
+    }
+}
