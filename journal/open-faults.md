@@ -57,7 +57,6 @@ and [missed targets](missed-targets.md) has the speed targets.
 | In `per-venue`, a slow transfer denies an order that fits, and the breaker can halt a strategy whose identical orders alternate between venues. | `OpenAdmissionIssuesTest.orderWithinTheSharedLimitIsAckedAfterASlowTransfer`, `OpenCommandIssuesTest.ordersThatAlternateBetweenGroupsAreNotIdentical` |
 | In `per-venue`, a member group that cannot reach the home group after a bust denies reducing orders too. | `OverdraftTest.isolatedMemberAcksAReducingOrder` |
 | Sells are valued too high after a band rise that is not retried, or after a rate has fallen and risen. | `OpenCommandIssuesTest.abandonedBandRiseChangesNoValuation`, `OpenCommandIssuesTest.sellCountsAtItsOwnHighestBandTop` |
-| In `per-venue`, a demand recalls only about 8,192 unused allocations of other accounts. The rest count as open notional, and can deny an order that fits the firm's limit. | `UnusedAllocationTest.orderThatFitsRecallsEveryUnusedAllocation` |
 | After all three replicas were down, earlier orders count against the rate limit for up to a second. | `CommitTest.rateWindowOfOneSecondEndsDuringAnOutage` |
 | After a FIX bust without CumQty, a replace's OrderQty omits the busted quantity until a fill or the answer to an OrderStatusRequest has CumQty. A venue that still counts it rejects the replace or shrinks the order. | `ReplaceAfterBustTest.replaceKeepsItsQuantityAtAVenueThatCountsABustWithoutCumQty` |
 | At a FIX venue, a crossing post-only order gets `VENUE_REJECTED` instead of `VENUE_POST_ONLY`. | `OrderStateDecodingTest.rejectOfAPostOnlyOrderHasItsOwnReason` |

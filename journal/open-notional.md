@@ -33,8 +33,8 @@ its **cap**: the largest position that the headroom allows. Over the limit every
 
 - **Base rows hold nothing**, because a grant for every symbol has no notional. A new limit recalls them, and until every member has answered, only reducing orders pass.
   So the first order of a symbol in a member group waits for a transfer.
-- **Unused allocations count.** When a demand does not fit, the recall also takes back those of the account's other symbols, or for the firm's limit of up to 8,192
-  more allocations. One pass serves all such recalls, and passes are spaced by 1 µs for each allocation that they visit.
+- **Unused allocations count.** When a demand does not fit, the recall also takes back those of the account's other symbols, or for the firm's limit of every account, in passes of about 8,192
+  allocations. One pass, or one cycle of them, serves all such recalls, and passes are spaced by 1 µs for each allocation that they visit.
 - **A surplus is small.** Half of the unused amount, as for other limits, would give the whole headroom to the first 20 symbols.
 - **A denied demand gets no remainder**, because that would be the headroom of every symbol. The orders that fit ask again.
 

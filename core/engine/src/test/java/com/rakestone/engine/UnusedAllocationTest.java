@@ -5,6 +5,7 @@ import static com.rakestone.engine.GroupsFixture.HOME;
 import static com.rakestone.engine.TestOrder.buy;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.engine.api.LimitValues;
@@ -17,16 +18,14 @@ import com.rakestone.protocol.sbe.Reason;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A member holds unused allocations of two accounts, which count as the firm's open notional until they are recalled. */
 class UnusedAllocationTest {
     private static final long BAND_TOP = 30;
 
-    private final GroupsFixture groups = new GroupsFixture(Versions.V4, List.of("MAIN", "OTHER"));
+    private GroupsFixture groups = new GroupsFixture(Versions.V4, List.of("MAIN", "OTHER"));
 
     @ParameterizedTest
     @ValueSource(ints = {HOME, 3})
@@ -34,14 +33,14 @@ class UnusedAllocationTest {
         assertThat(submitOrderForWholeLimit(10, groupId).reason).isEqualTo(Reason.NONE);
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "a demand recalls at most 8,192 allocations of other accounts",
-            withExceptions = AssertionError.class)
-    void orderThatFitsRecallsEveryUnusedAllocation() {
+    @ParameterizedTest
+    @CsvSource({"3, FIRM_LIMIT", "4, NONE"})
+    void orderThatFitsRecallsEveryUnusedAllocation(int version, Reason expectedReason) {
+        groups = new GroupsFixture(version, List.of("MAIN", "OTHER"));
+
         assertThat(submitOrderForWholeLimit(8200, HOME).reason)
                 .as("the order's reason")
-                .isEqualTo(Reason.NONE);
+                .isEqualTo(expectedReason);
     }
 
     private Event submitOrderForWholeLimit(int symbolCount, int groupId) {

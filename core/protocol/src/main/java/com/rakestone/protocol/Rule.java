@@ -290,6 +290,9 @@ public enum Rule {
     /** The earlier send deadlines end if a new primary's clock is behind the journal's, and it has measured no offset. */
     DEADLINE_END_AT_CLOCK_SETBACK(Versions.V4),
 
+    /** A member answers a recall for the firm's open notional only after it has visited every account. */
+    COMPLETE_FIRM_RECALL(Versions.V4),
+
     // Version 4: trading days and restores.
     /** A report of a mistyped date is one of an ended day, and its execution counts in the corrected day's notional. */
     CORRECTED_DATE_RECORD(Versions.V4),

@@ -2,6 +2,7 @@ package com.rakestone.engine.allocation;
 
 import static com.rakestone.engine.state.AllocationTable.NO_SYMBOL;
 
+import com.rakestone.protocol.Rule;
 import com.rakestone.engine.state.AccountGroupTable;
 import com.rakestone.engine.state.AccountTable;
 import com.rakestone.engine.state.AllocationTable;
@@ -25,6 +26,9 @@ final class WideRecalls {
 
     /** A pass for the firm's limit continues with further accounts until it has visited this many allocations. */
     private static final int MAX_VISITS_FOR_FIRM = 8192;
+
+    /** Replaces the scope of a recall for the firm's limit that the current cycle over the accounts serves. */
+    private static final int AWAITING_CYCLE_END = RecallScope.FIRM + 1;
 
     /** Each visit beyond {@link #UNDELAYED_VISIT_COUNT} delays the next pass by several times its cost. */
     private static final long DELAY_PER_VISIT_NS = TimeUnit.MICROSECONDS.toNanos(1);
@@ -56,18 +60,36 @@ final class WideRecalls {
         if (recalls.size() == 0 || nowNs < state.review.get(ReviewTable.NEXT_WIDE_RECALL_NS)) {
             return;
         }
+        boolean isCycleRunning = state.review.isSet(ReviewTable.UNRECALLED_ACCOUNT_COUNT);
         BitSet accountIds = new BitSet();
         boolean includesFirm = false;
         for (int recall : recalls.streamRows().toArray()) {
             int row = recalls.getInt(recall, KeyedTable.KEY);
+            boolean isFirm = recalls.getInt(recall, KeyedTable.OWNER) != RecallScope.ACCOUNT;
+            // A running cycle has passed some accounts, so a new recall for the firm waits for the next one.
+            if (isFirm && isCycleRunning) {
+                continue;
+            }
             accountIds.set(allocations.getAccountId(row));
-            includesFirm |= recalls.getInt(recall, KeyedTable.OWNER) == RecallScope.FIRM;
-            shared.tables().postponedRecalls.findOrInsertRow(1, row);
-            recalls.deleteRow(recall);
+            includesFirm |= isFirm;
+            if (isFirm && state.group.isActive(Rule.COMPLETE_FIRM_RECALL)) {
+                recalls.deleteRow(recall);
+                recalls.findOrInsertRow(AWAITING_CYCLE_END, row);
+                state.review.set(ReviewTable.UNRECALLED_ACCOUNT_COUNT, state.accounts.size());
+            } else {
+                postponeRecall(recall);
+            }
         }
         int visitCount = accountIds.stream().map(this::releaseAccount).sum();
-        if (includesFirm) {
+        if (includesFirm || isCycleRunning) {
             visitCount += releaseOtherAccounts(accountIds);
+        }
+        if (!state.review.isSet(ReviewTable.UNRECALLED_ACCOUNT_COUNT)) {
+            for (int recall : recalls.streamRows().toArray()) {
+                if (recalls.getInt(recall, KeyedTable.OWNER) == AWAITING_CYCLE_END) {
+                    postponeRecall(recall);
+                }
+            }
         }
         long delayNs = Math.max(0, visitCount - UNDELAYED_VISIT_COUNT) * DELAY_PER_VISIT_NS;
         state.review.set(
@@ -75,11 +97,18 @@ final class WideRecalls {
                 nowNs + Math.min(delayNs, state.group.getMaxAllocationWaitNs() / MIN_PASSES_PER_WAIT));
     }
 
+    private void postponeRecall(int recall) {
+        shared.tables().postponedRecalls.findOrInsertRow(1, recalls.getInt(recall, KeyedTable.KEY));
+        recalls.deleteRow(recall);
+    }
+
     /** Takes the accounts round-robin, and returns the number of visits. */
     private int releaseOtherAccounts(BitSet releasedAccountIds) {
         int accountId = state.review.getInt(ReviewTable.WIDE_RECALL_ACCOUNT_ID);
         int visitCount = 0;
-        for (int count = 0; count < state.accounts.size() && visitCount < MAX_VISITS_FOR_FIRM; count++) {
+        int cycleCount = state.review.getInt(ReviewTable.UNRECALLED_ACCOUNT_COUNT);
+        int remainingCount = cycleCount == 0 ? state.accounts.size() : cycleCount;
+        for (; remainingCount > 0 && visitCount < MAX_VISITS_FOR_FIRM; remainingCount--) {
             accountId = BitUtil.next(accountId, state.accounts.size());
             if (!releasedAccountIds.get(accountId)
                     && state.accounts.isSet(accountId, AccountTable.IS_SHARED)
@@ -88,6 +117,7 @@ final class WideRecalls {
             }
         }
         state.review.set(ReviewTable.WIDE_RECALL_ACCOUNT_ID, accountId);
+        state.review.set(ReviewTable.UNRECALLED_ACCOUNT_COUNT, Math.min(cycleCount, remainingCount));
         return visitCount;
     }
 

@@ -27,6 +27,9 @@ public final class ReviewTable extends ScalarTable {
 
     public static final Column WIDE_RECALL_ACCOUNT_ID = LAYOUT.addRowNumber("wide_recall_account_id");
 
+    /** The accounts that the current cycle of passes for the firm's limit has yet to visit; 0 between two cycles. */
+    public static final Column UNRECALLED_ACCOUNT_COUNT = LAYOUT.addRowNumber("unrecalled_account_count");
+
     /** As {@link AccountTable#SURPLUS_PAUSE_END_NS}, for every account. */
     public static final Column SURPLUS_PAUSE_END_NS = LAYOUT.addLong("surplus_pause_end_ns");
 
