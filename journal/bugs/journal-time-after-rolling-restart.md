@@ -11,6 +11,6 @@ takeover.
 
 **Rejected:** Crediting a whole group's outage by the wall clock: a clock jump would then admit more than the rate limit.
 
-**Cost:** None. After an outage of all three processes, the old orders still count for up to a second.
+**Cost:** None. [An outage of all three processes](rate-window-outlasts-outage.md) has its own fix.
 
 **Test:** `CommitTest.journalTimeFollowsElapsedTimeAcrossARollingRestart`.

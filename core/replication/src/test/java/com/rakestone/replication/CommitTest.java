@@ -2,6 +2,8 @@ package com.rakestone.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -104,9 +106,6 @@ class CommitTest extends GroupFixture {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "After an outage of all replicas, earlier orders still count against the rate limit",
-            withExceptions = AssertionError.class)
     void rateWindowOfOneSecondEndsDuringAnOutage() {
         long firstTimeNs = group.history.getEntry(group.commitEntry()).journalTimeNs();
         group.nodes.forEach(TestNode::kill);
@@ -117,15 +116,33 @@ class CommitTest extends GroupFixture {
                 .isGreaterThan(TimeUnit.SECONDS.toNanos(1));
     }
 
-    @Test
-    void journalTimeAdvancesByOneNanosecondWhileAllReplicasAreDown() {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 500, 5000})
+    void journalTimeCountsAnOutageUpToItsDurationAndItsBound(int outageMs) {
+        long startTimeNs = group.timeNs;
         long index = group.commitEntry();
         group.nodes.forEach(TestNode::kill);
-        group.runFor(500);
+        group.runFor(outageMs);
         group.nodes.forEach(TestNode::start);
         group.awaitConvergence();
 
-        assertThat(group.history.getEntry(index + 1).journalTimeNs())
-                .isEqualTo(group.history.getEntry(index).journalTimeNs() + 1);
+        assertThat(group.history.getEntry(index + 1).journalTimeNs()
+                        - group.history.getEntry(index).journalTimeNs())
+                .isBetween(
+                        TimeUnit.MILLISECONDS.toNanos(Math.min(outageMs, 1100)),
+                        Math.min(group.timeNs - startTimeNs, TimeUnit.MILLISECONDS.toNanos(1100)));
+    }
+
+    @Test
+    @ExpectedToFail(value = "no monotonic clock spans a reboot", withExceptions = AssertionError.class)
+    void rateWindowOfOneSecondEndsDuringARebootOfEveryHost() {
+        long firstTimeNs = group.history.getEntry(group.commitEntry()).journalTimeNs();
+        group.nodes.forEach(TestNode::kill);
+        group.nodes.forEach(node -> node.syncMarker.delete());
+        group.runFor(2000);
+        group.nodes.forEach(TestNode::start);
+
+        assertThat(group.history.getEntry(group.commitEntry()).journalTimeNs() - firstTimeNs)
+                .isGreaterThan(TimeUnit.SECONDS.toNanos(1));
     }
 }

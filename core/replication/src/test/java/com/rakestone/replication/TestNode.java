@@ -42,6 +42,7 @@ final class TestNode {
     private final TestGroup group;
     private final ReplicaIdentity identity;
     private List<Agent> backgroundAgents;
+    private long clockOriginNs;
 
     TestNode(TestGroup group, int id, InetSocketAddress address) {
         this.group = group;
@@ -58,9 +59,11 @@ final class TestNode {
                 TestGroup.SECRET, groupId, replicaId, TestGroup.ADDRESSES.get(replicaId), TestGroup.ADDRESSES);
     }
 
-    /** Every start has another clock origin, as hosts do. */
+    /** A start has another clock origin, unless the sync marker has a time of the same boot. */
     void start() {
-        long clockOffsetNs = group.random.nextLong(-1L << 40, 1L << 40);
+        long newOffsetNs = group.random.nextLong(-1L << 40, 1L << 40);
+        long clockOffsetNs = syncMarker.findAppendTimeNs(0).isPresent() ? clockOriginNs : newOffsetNs;
+        clockOriginNs = clockOffsetNs;
         NanoClock clock = () -> group.timeNs + clockOffsetNs;
         Network network = group.network.getHost(host);
         TransportContext transport = new TransportContext(network, network.createPoller(), clock, group.random);

@@ -1,5 +1,8 @@
 package com.rakestone.replication.log;
 
+import com.rakestone.replication.peer.TimeoutClock;
+import com.rakestone.storage.metadata.SyncMarker;
+import java.util.concurrent.TimeUnit;
 import com.rakestone.storage.LogPosition;
 import com.rakestone.storage.journal.Batch;
 import com.rakestone.storage.journal.Journal;
@@ -11,13 +14,21 @@ import org.slf4j.LoggerFactory;
 public final class JournalEditor {
     private static final Logger LOG = LoggerFactory.getLogger(JournalEditor.class);
 
+    /** Ends the rate windows. A longer outage would also expire timeouts that no peer had a chance to meet. */
+    private static final long MAX_COUNTED_OUTAGE_NS = TimeUnit.MILLISECONDS.toNanos(1100);
+
     private final int replicaId;
     private final Journal journal;
     private final DurableState durableState;
     private final Applier applier;
     private final Runnable removalListener;
+    private final SyncMarker syncMarker;
+    private final TimeoutClock clock;
     private boolean hasReceiveTime;
+
+    /** Without {@link #hasReceiveTime}, a time by which the last entry existed. */
     private long receiveTimeNs;
+
     /** The primary's journal time minus the local monotonic time, by its last heartbeat. */
     private long primaryTimeBaseNs;
 
@@ -26,7 +37,16 @@ public final class JournalEditor {
     private long wallClockBaseNs;
 
     JournalEditor(
-            int replicaId, Journal journal, DurableState durableState, Applier applier, Runnable removalListener) {
+            int replicaId,
+            Journal journal,
+            DurableState durableState,
+            Applier applier,
+            SyncMarker syncMarker,
+            TimeoutClock clock,
+            Runnable removalListener) {
+        this.syncMarker = syncMarker;
+        this.clock = clock;
+        receiveTimeNs = syncMarker.findAppendTimeNs(journal.getLastJournalTimeNs()).orElseGet(clock::readMonotonicNs);
         this.replicaId = replicaId;
         this.journal = journal;
         this.durableState = durableState;
@@ -35,14 +55,17 @@ public final class JournalEditor {
     }
 
     /**
-     * Returns the last entry's time plus the time since it was received. After a restart, only a primary knows that. It is
-     * then at least 1 ns, so that journal time still separates the entries before an outage from those after it.
+     * Returns the last entry's time plus the time since it was received. After a restart, a primary's heartbeat has that.
+     * Without one, the outage counts as far as this host's monotonic clock proves it, and as at least 1 ns, so that journal
+     * time still separates the entries before it from those after it.
      */
     public long computeJournalTimeNs(long monotonicNs) {
         if (!hasReceiveTime && hasPrimaryTime) {
             return Math.max(journal.getLastJournalTimeNs() + 1, primaryTimeBaseNs + monotonicNs);
         }
-        return journal.getLastJournalTimeNs() + (hasReceiveTime ? monotonicNs - receiveTimeNs : 1);
+        long elapsedNs = monotonicNs - receiveTimeNs;
+        return journal.getLastJournalTimeNs()
+                + (hasReceiveTime ? elapsedNs : Math.max(1, Math.min(elapsedNs, MAX_COUNTED_OUTAGE_NS)));
     }
 
     /** Records the journal time in a heartbeat of this replica's primary. Its delay only makes the result earlier. */
@@ -68,6 +91,7 @@ public final class JournalEditor {
         }
         hasReceiveTime = true;
         receiveTimeNs = monotonicNs;
+        syncMarker.recordAppend(batch.getJournalTimeNs(), monotonicNs);
         appendedEpoch = batch.getEpoch();
         wallClockBaseNs = batch.getWallClockTimeNs() - batch.getJournalTimeNs();
         durableState.promiseEpoch(batch.getEpoch());
@@ -123,6 +147,7 @@ public final class JournalEditor {
     private void onEntriesRemoved() {
         hasReceiveTime = false;
         hasPrimaryTime = false;
+        receiveTimeNs = clock.readMonotonicNs();
         durableState.poll();
         removalListener.run();
     }

@@ -1,5 +1,6 @@
 package com.rakestone.storage.metadata;
 
+import java.util.OptionalLong;
 import com.rakestone.storage.LogPosition;
 import com.rakestone.storage.ReplicaIdentity;
 import com.rakestone.storage.disk.Disk;
@@ -30,6 +31,7 @@ import org.slf4j.LoggerFactory;
  * bytes  8-43   format version, cluster ID, group ID, replica ID, boot ID
  * bytes 48-95   two slots: promised epoch, synced epoch, synced index
  * bytes 96-103  revision of the member table
+ * bytes 104-119 monotonic time and journal time of the last append; releases before 0.4.0 do not write them
  * </pre>
  */
 public final class SyncMarker implements AutoCloseable {
@@ -41,7 +43,9 @@ public final class SyncMarker implements AutoCloseable {
     private static final int FIRST_SLOT_OFFSET = 48;
     private static final int SECOND_SLOT_OFFSET = 72;
     private static final int REVISION_OFFSET = 96;
-    private static final int LENGTH = 104;
+    private static final int APPEND_TIME_OFFSET = 104;
+    private static final int APPENDED_JOURNAL_TIME_OFFSET = 112;
+    private static final int LENGTH = 120;
     private static final int LOCK_ATTEMPT_COUNT = 100;
     private static final long LOCK_RETRY_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(10);
 
@@ -172,8 +176,23 @@ public final class SyncMarker implements AutoCloseable {
         buffer.putLongVolatile(REVISION_OFFSET, revision);
     }
 
+    /** A process that is killed between the two writes leaves too late a time, which is safe. */
+    public void recordAppend(long journalTimeNs, long monotonicNs) {
+        buffer.putLong(APPEND_TIME_OFFSET, monotonicNs);
+        buffer.putLongRelease(APPENDED_JOURNAL_TIME_OFFSET, journalTimeNs);
+    }
+
+    /** Returns a monotonic time of this boot by which the entry with {@code journalTimeNs} existed, if one is recorded. */
+    public OptionalLong findAppendTimeNs(long journalTimeNs) {
+        long appendedTimeNs = buffer.getLong(APPENDED_JOURNAL_TIME_OFFSET);
+        return appendedTimeNs != 0 && appendedTimeNs >= journalTimeNs
+                ? OptionalLong.of(buffer.getLong(APPEND_TIME_OFFSET))
+                : OptionalLong.empty();
+    }
+
     /** Makes the sync marker invalid until the next update. */
     public void delete() {
+        buffer.putLong(APPENDED_JOURNAL_TIME_OFFSET, 0);
         buffer.putLongVolatile(0, 0);
     }
 

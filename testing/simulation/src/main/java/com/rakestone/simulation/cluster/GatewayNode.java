@@ -44,6 +44,7 @@ public final class GatewayNode extends Node {
 
     private final GatewayDisk disk;
     private final SyncMarker syncMarker;
+    private long clockOriginNs;
     private final Set<Stage> stalledStages = EnumSet.noneOf(Stage.class);
     private GatewayIdentity identity;
     private boolean isReplaced;
@@ -249,9 +250,11 @@ public final class GatewayNode extends Node {
         restartTimeNs = cluster.getTimeNs() + RESTART_DELAY_NS;
     }
 
-    /** Every start has another origin of the monotonic clock, as hosts and boots do. */
+    /** A start has another origin of the monotonic clock, unless the sync marker has a time of the same boot. */
     private GatewayEnvironment createEnvironment() {
-        long originNs = cluster.getRandom().nextLong(-MAX_CLOCK_ORIGIN_NS, MAX_CLOCK_ORIGIN_NS);
+        long newOriginNs = cluster.getRandom().nextLong(-MAX_CLOCK_ORIGIN_NS, MAX_CLOCK_ORIGIN_NS);
+        long originNs = syncMarker.findAppendTimeNs(0).isPresent() ? clockOriginNs : newOriginNs;
+        clockOriginNs = originNs;
         TransportContext common = createTransport();
         TransportContext transport = new TransportContext(
                 common.network(), common.poller(), () -> cluster.getTimeNs() + originNs, common.random());
