@@ -164,6 +164,11 @@ public final class ConfigurationChange {
     }
 
     private void unregisterEmptyGroups(GroupStates states) {
+        if (!states.streamStates()
+                .flatMap(state -> state.registeredGroupIds().stream())
+                .allMatch(this::hasPlannedRoute)) {
+            new StrategyLimitTransfers(requests, states).reassignFreeShares();
+        }
         states.statesByGroupId()
                 .forEach((groupId, state) -> state.registeredGroupIds().stream()
                         .filter(otherId -> !hasPlannedRoute(otherId))

@@ -1,5 +1,7 @@
 package com.rakestone.admin.change;
 
+import java.util.function.ToLongBiFunction;
+import java.util.TreeMap;
 import com.rakestone.admin.GroupRequests;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.HaltTarget;
@@ -19,7 +21,7 @@ import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
-/** Moves the limits of strategies between groups. */
+/** Moves the limits of strategies between groups, and the shares of the firm's. */
 record StrategyLimitTransfers(GroupRequests requests, GroupStates states) {
     /**
      * Divides the limits of each strategy that a group gains among its planned groups. The lowest limits of any group
@@ -85,8 +87,50 @@ record StrategyLimitTransfers(GroupRequests requests, GroupStates states) {
         streamStrategyLimits(groupId)
                 .map(ResultData.ScopeLimits::target)
                 .filter(movedTargets::contains)
-                .forEach(target ->
-                        requests.executeStep(groupId, new Command.SetScopeLimits(target, createDisabledLimits())));
+                .forEach(target -> {
+                    reassignFreeShares(target);
+                    requests.executeStep(groupId, new Command.SetScopeLimits(target, createDisabledLimits()));
+                });
+    }
+
+    /** Gives the shares of the groups that have lost all of their accounts to the others. */
+    void reassignFreeShares() {
+        states.streamStates()
+                .flatMap(state -> state.scopeLimits().stream())
+                .map(ResultData.ScopeLimits::target)
+                .distinct()
+                .forEach(this::reassignFreeShares);
+    }
+
+    /** The planned groups keep their proportions. Does nothing unless each of them has the limits of {@code target}. */
+    private void reassignFreeShares(HaltTarget target) {
+        boolean isFirm = target.equals(HaltTarget.FIRM);
+        List<Integer> groupIds = isFirm
+                ? List.copyOf(states.getGroupIds())
+                : LimitShares.listServingGroupIds(requests.configuration(), target);
+        Map<Integer, ResultData.ScopeLimits> rowsByGroupId = new TreeMap<>();
+        groupIds.forEach(groupId -> states.getState(groupId).scopeLimits().stream()
+                .filter(row -> row.target().equals(target))
+                .forEach(row -> rowsByGroupId.put(groupId, row)));
+        Map<ScopeLimitType, Long> limits = new EnumMap<>(ScopeLimitType.class);
+        rowsByGroupId.values().forEach(row -> row.limits().forEach((type, limit) -> limits.merge(type, limit, Math::min)));
+        ToLongBiFunction<ScopeLimitType, Integer> getShare = (type, groupId) -> Optional.ofNullable(rowsByGroupId.get(groupId))
+                .map(row -> row.shares().getOrDefault(type, 0L))
+                .orElse(0L);
+        Command.SetScopeLimits command = LimitShares.createCommand(
+                requests.configuration(), target, limits, (type, groupId) -> Math.max(1, getShare.applyAsLong(type, groupId)));
+        boolean isComplete = command.shares().values().stream()
+                .allMatch(shares -> !shares.isEmpty() && rowsByGroupId.keySet().containsAll(shares.keySet()));
+        boolean hasRise = command.shares().entrySet().stream()
+                .anyMatch(shares -> shares.getValue().entrySet().stream()
+                        .anyMatch(share -> share.getValue() > getShare.applyAsLong(shares.getKey(), share.getKey())));
+        // Before the planned topologies are in force, another group may still serve the strategy.
+        boolean isServedElsewhere = states.getGroupIds().stream()
+                .anyMatch(groupId -> !groupIds.contains(groupId)
+                        && TopologyChange.findTradableTargets(states.getState(groupId).topology()).contains(target));
+        if (isComplete && hasRise && !isServedElsewhere) {
+            rowsByGroupId.keySet().forEach(groupId -> requests.executeStep(groupId, command));
+        }
     }
 
     private Stream<ResultData.ScopeLimits> streamStrategyLimits(int groupId) {

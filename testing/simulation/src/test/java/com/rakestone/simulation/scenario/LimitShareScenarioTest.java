@@ -2,6 +2,11 @@ package com.rakestone.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.rakestone.engine.api.Topology;
+import com.rakestone.config.SessionConfiguration;
+import com.rakestone.config.ClusterConfiguration;
+import com.rakestone.admin.change.ConfigurationChange;
+import java.util.Set;
 import com.rakestone.admin.CommandOrigin;
 import com.rakestone.admin.GroupRequests;
 import com.rakestone.admin.GroupResult;
@@ -79,6 +84,71 @@ class LimitShareScenarioTest extends GroupChangeScenario {
         assertThat(applyChange(command, origin)).allMatch(GroupResult::isRetry);
 
         assertThat(queryShares()).containsExactly(80L, 20L);
+    }
+
+    @Test
+    void remainingGroupGetsTheShareOfAnAbandonedOne() {
+        closeDay();
+        ClusterConfiguration base = cluster.getConfiguration();
+        List<SessionConfiguration> sessions = base.getSessionsOfGroup(1).stream()
+                .map(session -> new SessionConfiguration(session.id(), session.venue(), 1, List.of()))
+                .toList();
+
+        new ConfigurationChange(
+                        createRequests(buildConfiguration(List.of(base.getGroup(1)), sessions), this::createOrigin),
+                        Set.of(2))
+                .applyChange(createOrigin());
+
+        assertThat(queryShare(1)).isEqualTo(100);
+    }
+
+    @Test
+    void remainingGroupGetsTheShareOfAnEmptiedOne() {
+        closeDay();
+        ClusterConfiguration base = cluster.getConfiguration();
+        List<SessionConfiguration> sessions = base.sessions().stream()
+                .map(session -> new SessionConfiguration(
+                        session.id(),
+                        session.venue(),
+                        session.group(),
+                        session.group() == 1 ? List.of("ACCOUNT1", "ACCOUNT2") : List.of()))
+                .toList();
+
+        new ConfigurationChange(
+                        createRequests(buildConfiguration(base.groups(), sessions), this::createOrigin), Set.of())
+                .applyChange(createOrigin());
+
+        assertThat(queryShares()).containsExactly(100L, 0L);
+    }
+
+    @Test
+    void strategyKeepsItsWholeLimitWhenItLeavesOneOfItsGroups() {
+        closeDay();
+        strategy.kill();
+        HaltTarget target = HaltTarget.ofStrategy(1);
+        Topology topology = queryState(2).topology();
+        List<Topology.Strategy> strategies = new ArrayList<>(topology.strategies());
+        strategies.add(new Topology.Strategy(target.id(), List.of("ACCOUNT2")));
+        createRequests()
+                .executeStep(
+                        2,
+                        new Command.ApplyTopology(new Topology(
+                                topology.rulesVersion(),
+                                topology.capacities(),
+                                topology.sessions(),
+                                topology.routes(),
+                                strategies,
+                                topology.sharing())));
+        cluster.getOperator()
+                .executeInEveryGroup(
+                        new Command.SetScopeLimits(target, Map.of(TYPE, 40L), Map.of(TYPE, Map.of(1, 20L, 2, 20L))));
+
+        new ConfigurationChange(createRequests(), Set.of()).applyChange(createOrigin());
+
+        assertThat(queryState(1).scopeLimits())
+                .filteredOn(row -> row.target().equals(target))
+                .extracting(row -> row.shares().get(TYPE))
+                .containsExactly(40L);
     }
 
     private List<GroupResult> applyChange(Command.SetScopeLimits command, CommandOrigin origin) {
