@@ -41,7 +41,8 @@ public final class SymbolsFile {
                     .findFirst()
                     .map(column -> "the file has no " + column + " for symbol '" + symbol.symbol()
                             + "', for which it is " + customValues.get(column)
-                            + "; write that value to keep it, or another one to replace it");
+                            + "; write that value to keep it, or another one to replace it"
+                            + (column.equals("currency") ? "; an exchange_rate of 1 alone removes it" : ""));
         }
     }
 
@@ -63,9 +64,13 @@ public final class SymbolsFile {
                                 reader.getLong("lot_size", 1, Integer.MAX_VALUE),
                                 readPriceBand(reader))
                         .withValuation(readValuation(reader, ratesByCurrency));
+                // A rate without a currency can only be 1, and states that the symbol has none.
                 Row row = new Row(
                         symbol,
-                        COLUMNS.optional().stream().filter(reader::isEmpty).toList());
+                        COLUMNS.optional().stream()
+                                .filter(column -> reader.isEmpty(column)
+                                        && (!column.equals("currency") || reader.isEmpty("exchange_rate")))
+                                .toList());
                 if (symbols.put(symbol.symbol(), row) != null) {
                     throw reader.createError("symbol", "appears twice");
                 }

@@ -52,7 +52,7 @@ public final class SymbolLoad {
     private static Command buildCommand(List<SymbolsFile.Row> rows, GroupState state) {
         return new Command.ApplySymbols(rows.stream()
                 .map(row -> state.isActive(Rule.EXPLICIT_VALUATION_END)
-                                && !row.emptyColumns().contains("multiplier")
+                                && !row.emptyColumns().containsAll(List.of("multiplier", "currency"))
                         ? row.symbol().withExplicitValuation()
                         : row.symbol())
                 .toList());
