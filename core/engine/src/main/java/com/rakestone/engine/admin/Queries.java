@@ -38,6 +38,7 @@ public final class Queries {
     private final Limits limits;
     private final LimitsHashes limitsHashes;
     private final Alarms alarms;
+    private final DateValidator dates;
     private final AllocationQueries allocations;
 
     public Queries(EngineServices services) {
@@ -45,6 +46,7 @@ public final class Queries {
         limits = state.limits;
         limitsHashes = new LimitsHashes(state);
         alarms = services.alarms();
+        dates = new DateValidator(state, services.context());
         allocations = services.allocations().createQueries();
     }
 
@@ -155,7 +157,16 @@ public final class Queries {
                         .filter(accountId -> accounts.isSet(accountId, AccountTable.MOVE_COUNT))
                         .mapToObj(accountId -> new Command.RecordMoveCount(
                                 accounts.getName(accountId), accounts.getInt(accountId, AccountTable.MOVE_COUNT)))
-                        .toList());
+                        .toList(),
+                findCorrectionDay());
+    }
+
+    private int findCorrectionDay() {
+        if (state.group.isSet(GroupTable.IS_DAY_OPEN)) {
+            return state.dates.continuesMistypedDay() ? state.group.getTradingDay() : 0;
+        }
+        int lateOpeningDate = state.group.getInt(GroupTable.LATE_OPENING_DATE);
+        return dates.isToday(lateOpeningDate) ? lateOpeningDate : 0;
     }
 
     ResultData.Transfers getTransfers(int holderId) {

@@ -88,6 +88,7 @@ public sealed interface ResultData {
      * @param activeVersion 0 in the answer of a release before 0.4.0, which also has none of the later components
      * @param movedExecutions at most {@link MovedExecution#MAX_LISTED_COUNT} of them
      * @param moveCounts those that are not 0
+     * @param correctionDay a date that has corrected the group's previous one, or whose opening now would; 0 for none
      */
     record GroupState(
             int tradingDay,
@@ -109,7 +110,8 @@ public sealed interface ResultData {
             boolean isRestoreUnconfirmed,
             List<Command.ReserveSession> reservedSessions,
             List<MovedExecution> movedExecutions,
-            List<Command.RecordMoveCount> moveCounts)
+            List<Command.RecordMoveCount> moveCounts,
+            int correctionDay)
             implements ResultData {
         public boolean isDayOpen() {
             return dayState == EngineSummary.DayState.OPEN;

@@ -58,6 +58,10 @@ public final class DateTable extends KeyedTable {
         return tradingDay == group.getTradingDay() || getValue(tradingDay, CORRECTED_DAY) == group.getTradingDay();
     }
 
+    public boolean continuesMistypedDay() {
+        return streamRows().anyMatch(row -> getInt(row, CORRECTED_DAY) == group.getTradingDay());
+    }
+
     /** Returns whether only the unconfirmed restore has opened {@code tradingDay}, and so has all of its IDs and fills. */
     public boolean isLostDay(int tradingDay) {
         return group.isSet(GroupTable.IS_RESTORE_UNCONFIRMED)

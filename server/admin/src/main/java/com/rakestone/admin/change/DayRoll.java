@@ -7,7 +7,6 @@ import com.rakestone.admin.GroupResult;
 import com.rakestone.admin.Outcome;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.ResultData.GroupState;
-import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.TradingDays;
 import java.time.LocalDate;
 import java.util.List;
@@ -106,11 +105,7 @@ public final class DayRoll {
         if (isClosedOn(state, tradingDay)) {
             return new Command.ReopenDay(tradingDay);
         }
-        // An added group has no date from which it could tell a correction.
-        boolean isCorrection = state.tradingDay() == 0
-                && state.isActive(Rule.MOVED_FILLED_NOTIONAL)
-                && tradingDay < findLatestDay(other -> !other.isDayOpen());
-        return isCorrection ? new Command.CorrectDay(tradingDay, true) : open;
+        return states.selectOpening(state, tradingDay, open);
     }
 
     /** Reverts the close of the current day. */

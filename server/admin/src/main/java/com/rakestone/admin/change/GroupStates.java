@@ -1,5 +1,6 @@
 package com.rakestone.admin.change;
 
+import com.rakestone.protocol.Rule;
 import com.rakestone.admin.AdminException;
 import com.rakestone.admin.GroupRequests;
 import com.rakestone.admin.GroupResult;
@@ -87,6 +88,16 @@ record GroupStates(Set<Integer> configuredIds, Map<Integer, GroupState> statesBy
                 > 1) {
             throw createDayRefusal(action + " needs every group on the same trading day, in the same state");
         }
+    }
+
+    /** An added group has no date from which it could tell a correction, so it follows the other groups. */
+    Command selectOpening(GroupState state, int tradingDay, Command open) {
+        boolean isCorrection = state.tradingDay() == 0
+                && state.isActive(Rule.MOVED_FILLED_NOTIONAL)
+                && streamStates()
+                        .anyMatch(other -> other.correctionDay() == tradingDay
+                                || (!other.isDayOpen() && tradingDay < other.tradingDay()));
+        return isCorrection ? new Command.CorrectDay(tradingDay, true) : open;
     }
 
     AdminException createDayRefusal(String requirement) {
