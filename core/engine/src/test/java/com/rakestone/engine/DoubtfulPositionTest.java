@@ -134,8 +134,8 @@ class DoubtfulPositionTest {
                 .toList();
         fixture.applyCommand(new Command.ApplySymbols(symbols));
         loadPosition(6);
-        symbols.forEach(symbol ->
-                scenario.reportExecution(buy(1, 1, 20).withNames("MAIN", symbol.symbol()), FIRST_DAY, EventType.BUSTED));
+        symbols.forEach(symbol -> scenario.reportExecution(
+                buy(1, 1, 20).withNames("MAIN", symbol.symbol()), FIRST_DAY, EventType.BUSTED));
         assertThat(fixture.submitOrder(buy(1, 1, 20)).reason).isEqualTo(Reason.NONE);
 
         bustFill(4);
@@ -162,7 +162,10 @@ class DoubtfulPositionTest {
                 .applyCommand(new Command.LoadPositions(List.of(new OpeningPosition("MAIN", "XYZ", -4))));
         member.applyCommand(new Command.DerivedLoad(new Command.LoadPositions(List.of()), 1));
 
-        member.applyEntry(member.getVenue(1).prepareFill(order, 4, 20).type(EventType.BUSTED).tradingDay(FIRST_DAY));
+        member.applyEntry(member.getVenue(1)
+                .prepareFill(order, 4, 20)
+                .type(EventType.BUSTED)
+                .tradingDay(FIRST_DAY));
         groups.exchangeMessages();
 
         assertThat(groups.submitOrder(GroupsFixture.HOME, buy(1, LIMIT - 5, 20)).reason)

@@ -1,12 +1,12 @@
 package com.rakestone.engine.admin;
 
-import com.rakestone.engine.order.DoubtfulPositions;
 import com.rakestone.engine.api.Attribution;
 import com.rakestone.engine.api.CommandResult;
 import com.rakestone.engine.api.CommandResult.Status;
 import com.rakestone.engine.api.KeyIdentity;
 import com.rakestone.engine.api.ResultData;
 import com.rakestone.engine.api.UnsupportedJournalException;
+import com.rakestone.engine.order.DoubtfulPositions;
 import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.order.RiskNotifier;
 import com.rakestone.engine.state.EntryContext;

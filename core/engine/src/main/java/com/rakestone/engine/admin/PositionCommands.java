@@ -2,12 +2,13 @@ package com.rakestone.engine.admin;
 
 import static com.rakestone.engine.risk.Amounts.addSaturated;
 
-import com.rakestone.engine.state.GroupTable;
-import com.rakestone.engine.order.EngineServices;
-import com.rakestone.engine.order.DoubtfulPositions;
 import com.rakestone.engine.api.EngineSummary;
+import com.rakestone.engine.order.DoubtfulPositions;
+import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.risk.OpenNotionals;
 import com.rakestone.engine.state.AccountTable;
+import com.rakestone.engine.state.Alarms;
+import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.LoadChangeTable;
 import com.rakestone.engine.state.PositionTable;
 import com.rakestone.engine.state.StagingStatusTable;
@@ -32,11 +33,13 @@ final class PositionCommands implements RowHandler {
     private final State state;
     private final StagingTable staging;
     private final OpenNotionals openNotionals;
+    private final Alarms alarms;
     private final DoubtfulPositions doubtfulPositions;
     private final StagedPositionDecoder decoder = new StagedPositionDecoder();
 
     PositionCommands(EngineServices services) {
         state = services.state();
+        alarms = services.alarms();
         openNotionals = services.exposure().getOpenNotionals();
         doubtfulPositions = new DoubtfulPositions(services);
         staging = state.staging;

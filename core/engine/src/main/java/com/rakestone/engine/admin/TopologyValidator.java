@@ -1,8 +1,8 @@
 package com.rakestone.engine.admin;
 
-import com.rakestone.engine.state.DoubtfulPositionTable;
 import com.rakestone.engine.api.EngineSummary;
 import com.rakestone.engine.api.Topology;
+import com.rakestone.engine.state.DoubtfulPositionTable;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.protocol.Rule;
@@ -71,10 +71,14 @@ final class TopologyValidator {
                 .mapToObj(row -> state.accounts.getName(rows.getInt(row, DoubtfulPositionTable.ACCOUNT_ID)))
                 .collect(Collectors.toCollection(LinkedHashSet::new));
         topology.routes().forEach(route -> accounts.remove(route.account()));
-        accounts.stream().filter(account -> state.hasRoute(state.accounts.findId(account))).findFirst().ifPresent(account -> {
-            throw new CommandRefusal("account '" + account
-                    + "' has a position that is in doubt after a late execution; correct it, or run 'clear-breaks', before the account leaves");
-        });
+        accounts.stream()
+                .filter(account -> state.hasRoute(state.accounts.findId(account)))
+                .findFirst()
+                .ifPresent(account -> {
+                    throw new CommandRefusal(
+                            "account '" + account
+                                    + "' has a position that is in doubt after a late execution; correct it, or run 'clear-breaks', before the account leaves");
+                });
     }
 
     /** A venue confirms its identity at logon, so another address or key leaves the session's history intact. */

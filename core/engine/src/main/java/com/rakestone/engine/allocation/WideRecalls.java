@@ -2,13 +2,13 @@ package com.rakestone.engine.allocation;
 
 import static com.rakestone.engine.state.AllocationTable.NO_SYMBOL;
 
-import com.rakestone.protocol.Rule;
 import com.rakestone.engine.state.AccountGroupTable;
 import com.rakestone.engine.state.AccountTable;
 import com.rakestone.engine.state.AllocationTable;
 import com.rakestone.engine.state.ReviewTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.table.KeyedTable;
+import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.sbe.AllocationKind;
 import java.util.BitSet;

@@ -121,7 +121,8 @@ public final class HeapEstimate {
             ReleasedAccountTable.MAX_ROW_COUNT * SAMPLE.releasedAccounts.getBytesPerRow(),
             capacities.maxAccounts() * SAMPLE.formerNotionals.getBytesPerRow(),
             Math.min(capacities.maxPositions(), LoadChangeTable.MAX_ROW_COUNT) * SAMPLE.loadChanges.getBytesPerRow(),
-            Math.min(capacities.maxPositions(), DoubtfulPositionTable.MAX_ROW_COUNT) * SAMPLE.doubtfulPositions.getBytesPerRow(),
+            Math.min(capacities.maxPositions(), DoubtfulPositionTable.MAX_ROW_COUNT)
+                    * SAMPLE.doubtfulPositions.getBytesPerRow(),
             FormerCommandTable.CAPACITY * SAMPLE.formerCommands.getBytesPerRow(),
             capacities.maxAccounts() * (SAMPLE.accounts.getBytesPerRow() + BYTES_PER_NAME),
             capacities.maxSymbols() * (SAMPLE.symbols.getBytesPerRow() + BYTES_PER_NAME),

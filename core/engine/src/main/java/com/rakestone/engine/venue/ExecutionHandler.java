@@ -2,9 +2,9 @@ package com.rakestone.engine.venue;
 
 import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
-import com.rakestone.engine.order.DoubtfulPositions;
 import com.rakestone.engine.api.Alarm;
 import com.rakestone.engine.api.EngineSummary;
+import com.rakestone.engine.order.DoubtfulPositions;
 import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.order.FormerAccounts;
 import com.rakestone.engine.risk.Amounts;

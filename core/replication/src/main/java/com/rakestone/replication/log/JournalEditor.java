@@ -1,12 +1,12 @@
 package com.rakestone.replication.log;
 
 import com.rakestone.replication.peer.TimeoutClock;
-import com.rakestone.storage.metadata.SyncMarker;
-import java.util.concurrent.TimeUnit;
 import com.rakestone.storage.LogPosition;
 import com.rakestone.storage.journal.Batch;
 import com.rakestone.storage.journal.Journal;
+import com.rakestone.storage.metadata.SyncMarker;
 import com.rakestone.storage.snapshot.Snapshot;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,7 +46,8 @@ public final class JournalEditor {
             Runnable removalListener) {
         this.syncMarker = syncMarker;
         this.clock = clock;
-        receiveTimeNs = syncMarker.findAppendTimeNs(journal.getLastJournalTimeNs()).orElseGet(clock::readMonotonicNs);
+        receiveTimeNs =
+                syncMarker.findAppendTimeNs(journal.getLastJournalTimeNs()).orElseGet(clock::readMonotonicNs);
         this.replicaId = replicaId;
         this.journal = journal;
         this.durableState = durableState;

@@ -57,7 +57,8 @@ public final class ReplicatedLog {
         batchBuilder = new BatchBuilder(maxBatchLength);
         durableState = new DurableState(context.storage(), context.syncMarker(), options.memoryDurability());
         applier = new Applier(journal, application, restoredIndex);
-        journalEditor = new JournalEditor(peers.getLocalId(), journal, durableState, applier, context.syncMarker(), clock, this::endStreams);
+        journalEditor = new JournalEditor(
+                peers.getLocalId(), journal, durableState, applier, context.syncMarker(), clock, this::endStreams);
         lag = new LagMeter(options, clock, peers, localRole, application, this);
         congestion = new CommitCongestion(options.maxUnappliedEntries());
         digests = new DigestExchange(peers.getLocalId(), peers, localRole, snapshots);

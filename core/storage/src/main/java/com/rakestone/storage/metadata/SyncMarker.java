@@ -1,6 +1,5 @@
 package com.rakestone.storage.metadata;
 
-import java.util.OptionalLong;
 import com.rakestone.storage.LogPosition;
 import com.rakestone.storage.ReplicaIdentity;
 import com.rakestone.storage.disk.Disk;
@@ -12,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;

@@ -184,7 +184,10 @@ public final class ConfigurationChange {
                 .orElse(0);
         states.getGroupIds().stream()
                 .filter(groupId -> openDay != 0 && states.getState(groupId).tradingDay() == 0)
-                .forEach(groupId -> requests.executeStep(groupId, states.selectOpening(states.getState(groupId), openDay, new Command.OpenConfirmedDay(openDay))));
+                .forEach(groupId -> requests.executeStep(
+                        groupId,
+                        states.selectOpening(
+                                states.getState(groupId), openDay, new Command.OpenConfirmedDay(openDay))));
     }
 
     private boolean hasPlannedRoute(int groupId) {

@@ -1,6 +1,5 @@
 package com.rakestone.admin.change;
 
-import com.rakestone.protocol.Rule;
 import com.rakestone.admin.AdminException;
 import com.rakestone.admin.GroupRequests;
 import com.rakestone.admin.GroupResult;
@@ -9,6 +8,7 @@ import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.config.GroupConfiguration;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.ResultData.GroupState;
+import com.rakestone.protocol.Rule;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;

@@ -1,7 +1,5 @@
 package com.rakestone.admin.change;
 
-import java.util.function.ToLongBiFunction;
-import java.util.TreeMap;
 import com.rakestone.admin.GroupRequests;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.HaltTarget;
@@ -17,6 +15,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.ToLongBiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -113,12 +113,18 @@ record StrategyLimitTransfers(GroupRequests requests, GroupStates states) {
                 .filter(row -> row.target().equals(target))
                 .forEach(row -> rowsByGroupId.put(groupId, row)));
         Map<ScopeLimitType, Long> limits = new EnumMap<>(ScopeLimitType.class);
-        rowsByGroupId.values().forEach(row -> row.limits().forEach((type, limit) -> limits.merge(type, limit, Math::min)));
-        ToLongBiFunction<ScopeLimitType, Integer> getShare = (type, groupId) -> Optional.ofNullable(rowsByGroupId.get(groupId))
-                .map(row -> row.shares().getOrDefault(type, 0L))
-                .orElse(0L);
+        rowsByGroupId
+                .values()
+                .forEach(row -> row.limits().forEach((type, limit) -> limits.merge(type, limit, Math::min)));
+        ToLongBiFunction<ScopeLimitType, Integer> getShare =
+                (type, groupId) -> Optional.ofNullable(rowsByGroupId.get(groupId))
+                        .map(row -> row.shares().getOrDefault(type, 0L))
+                        .orElse(0L);
         Command.SetScopeLimits command = LimitShares.createCommand(
-                requests.configuration(), target, limits, (type, groupId) -> Math.max(1, getShare.applyAsLong(type, groupId)));
+                requests.configuration(),
+                target,
+                limits,
+                (type, groupId) -> Math.max(1, getShare.applyAsLong(type, groupId)));
         boolean isComplete = command.shares().values().stream()
                 .allMatch(shares -> !shares.isEmpty() && rowsByGroupId.keySet().containsAll(shares.keySet()));
         boolean hasRise = command.shares().entrySet().stream()
@@ -127,7 +133,9 @@ record StrategyLimitTransfers(GroupRequests requests, GroupStates states) {
         // Before the planned topologies are in force, another group may still serve the strategy.
         boolean isServedElsewhere = states.getGroupIds().stream()
                 .anyMatch(groupId -> !groupIds.contains(groupId)
-                        && TopologyChange.findTradableTargets(states.getState(groupId).topology()).contains(target));
+                        && TopologyChange.findTradableTargets(
+                                        states.getState(groupId).topology())
+                                .contains(target));
         if (isComplete && hasRise && !isServedElsewhere) {
             rowsByGroupId.keySet().forEach(groupId -> requests.executeStep(groupId, command));
         }

@@ -1,8 +1,8 @@
 package com.rakestone.cli.admin;
 
-import com.rakestone.admin.change.RateShareChange;
 import com.rakestone.admin.CommandOrigin;
 import com.rakestone.admin.change.LimitShares;
+import com.rakestone.admin.change.RateShareChange;
 import com.rakestone.cli.Converters;
 import com.rakestone.cli.Report;
 import com.rakestone.config.AdminRole;

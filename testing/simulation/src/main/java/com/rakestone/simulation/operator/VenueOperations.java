@@ -84,7 +84,8 @@ final class VenueOperations {
         if (cluster.getGroups().stream()
                 .flatMap(group -> group.findPrimary().stream())
                 .flatMap(primary -> primary.getEngine().getSummary().alarms().stream())
-                .anyMatch(alarm -> alarm.kind() == Alarm.Kind.RECONCILIATION_NEEDED || alarm.kind() == Alarm.Kind.PREVIOUS_DAY_EXECUTION)) {
+                .anyMatch(alarm -> alarm.kind() == Alarm.Kind.RECONCILIATION_NEEDED
+                        || alarm.kind() == Alarm.Kind.PREVIOUS_DAY_EXECUTION)) {
             invariants.checkAlarms();
             operator.executeInEveryGroup(new Command.ClearBreaks());
         }

@@ -2,13 +2,13 @@ package com.rakestone.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.rakestone.protocol.Versions;
 import com.rakestone.admin.GroupResult;
 import com.rakestone.admin.change.DayRoll;
 import com.rakestone.config.Layout;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.ResultData;
 import com.rakestone.protocol.TradingDays;
+import com.rakestone.protocol.Versions;
 import com.rakestone.simulation.cluster.SimulatedCluster;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -30,8 +30,7 @@ class AddedGroupDateScenarioTest extends GroupChangeScenario {
         group = cluster.getGroup(1);
         LocalDate today = LocalDate.ofInstant(Instant.EPOCH.plusNanos(cluster.getWallClockTimeNs()), ZoneOffset.UTC);
         closeFirstGroup();
-        cluster.getOperator()
-                .executeCommand(1, new Command.OpenConfirmedDay(TradingDays.fromDate(today.minusDays(3))));
+        cluster.getOperator().executeCommand(1, new Command.OpenConfirmedDay(TradingDays.fromDate(today.minusDays(3))));
         closeFirstGroup();
         cluster.getOperator().executeCommand(2, new Command.ActivateVersion(Versions.V4));
         cluster.getOperator().executeCommand(2, new Command.BeginAccountImport("ACCOUNT1"));

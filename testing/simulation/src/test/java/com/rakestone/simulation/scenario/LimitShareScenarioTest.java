@@ -2,26 +2,26 @@ package com.rakestone.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.rakestone.engine.api.Topology;
-import com.rakestone.config.SessionConfiguration;
-import com.rakestone.config.ClusterConfiguration;
-import com.rakestone.admin.change.ConfigurationChange;
-import java.util.Set;
 import com.rakestone.admin.CommandOrigin;
 import com.rakestone.admin.GroupRequests;
 import com.rakestone.admin.GroupResult;
 import com.rakestone.admin.Outcome;
+import com.rakestone.admin.change.ConfigurationChange;
 import com.rakestone.admin.change.LimitShares;
 import com.rakestone.admin.change.RateShareChange;
+import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.config.Layout;
+import com.rakestone.config.SessionConfiguration;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.HaltTarget;
+import com.rakestone.engine.api.Topology;
 import com.rakestone.protocol.reference.ScopeLimitType;
 import com.rakestone.simulation.cluster.GatewayNode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 

@@ -31,9 +31,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A command reaches only some groups, or one of its steps fails. */
 class PartialCommandScenarioTest extends GroupChangeScenario {
