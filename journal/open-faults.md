@@ -9,7 +9,6 @@ and [missed targets](missed-targets.md) has the speed targets.
 |---|---|
 | A FIX venue's sequence reset discards a bust or correction that it made while disconnected. The position stays wrong, with an alarm. | `SequenceRecoveryTest.bustBetweenTheLogoutAndAScheduledResetIsBooked` |
 | After a reset, a FIX order ends without its discarded fills, with an alarm, if the venue does not answer its OrderStatusRequest with a CumQty. | `DetachedOutcomeTest.discardedFillOfAnOrderThatTheVenueCallsUnknownIsBooked` |
-| A FIX venue that resets its numbers within 2 minutes of a takeover, and still reads the deposed primary's socket, can execute an order that ended as unsent. | `SequenceRecoveryTest.scheduledResetDoesNotOpenTheNumberOfAnOrderThatEndedUnsent` |
 | A FIX venue that loses both an executed order's number and its report in a crash gets that order again, with PossDupFlag, if it is back within a second or the primary fails too. | `HiddenVenueCrashTest.orderIsNotResentAfterACrashThatLeavesNoEvidence` |
 | A FIX execution without Account, of an order from before the previous trading day, is a venue break and is not booked if its strategy traded several accounts on that session and day, or before version 4 or a restore. | `EarlierOrderReportTest.fillWithoutAccountOfAnOldOrderIsBookedIfItsStrategyTradedSeveral`, `ExecutionByOrderTest.fillWithoutAccountOfAnOrderThatTheHistoryLacksIsBooked` |
 | A removed FIX session gets no busts, with an alarm, while no replica that can be primary has its saved settings, as after disk replacements or a removal before 0.4.0. | `FixAdapterTest.removedSessionConnectsFromAReplicaWithANewDisk` |

@@ -25,9 +25,11 @@ import com.rakestone.protocol.sbe.SequenceResetPolicy;
 import com.rakestone.protocol.sbe.SessionControlType;
 import com.rakestone.protocol.sbe.VenueOrderStatus;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -417,9 +419,6 @@ class SequenceRecoveryTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a venue's own reset makes the number of an order in an old socket valid again",
-            withExceptions = AssertionError.class)
     void scheduledResetDoesNotOpenTheNumberOfAnOrderThatEndedUnsent() {
         startWithOrder(Versions.V4, InboundType.REJECTED);
         fixture.submitOrder(buy(2, 10, 20));
@@ -439,6 +438,31 @@ class SequenceRecoveryTest {
         assertThat(link.queue.getPhase() == Phase.OPEN && link.queue.getConfirmedSlot() < 4)
                 .as("the venue accepts the order with number 4")
                 .isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 0, 4", "4, 0, 6", "4, 181, 4"})
+    void newNumberingSkipsTheOrdersOfAnEarlierConnection(int version, long elapsedSeconds, long expectedNextNumber) {
+        startWithOrder(version, InboundType.REJECTED);
+        fixture.submitOrder(buy(2, 10, 20));
+        fixture.submitOrder(buy(3, 10, 20));
+        fixture.failOver();
+        answerLogon(LOGON, 20, 0);
+        link.receive(RESEND_REQUEST, 4);
+        link.confirmSlots();
+        link.receive(InboundType.REJECTED, 2);
+        link.receive(InboundType.REJECTED, 3);
+        openNextDay();
+        fixture.advanceTime(TimeUnit.SECONDS.toNanos(elapsedSeconds));
+
+        answerLogon(LOGON, 1, 0);
+        answerLogon(LOGON, 1, 0);
+        link.receive(InboundType.TEST_REQUEST, 0);
+
+        List<OutboundMessage> output = link.takeOutput();
+        assertThat(output.get(1).getSequenceNumber()).isEqualTo(3);
+        assertThat(output.get(1).getNextSequenceNumber()).isEqualTo(expectedNextNumber);
+        assertThat(output).extracting(OutboundMessage::getSequenceNumber).doesNotContain(4L, 5L);
     }
 
     @ParameterizedTest

@@ -10,6 +10,7 @@ public final class OutboundMessage {
     private long argument;
     private long resendEndNumber;
     private long resetCount;
+    private long nextSequenceNumber;
     private long originalSendingTimeNs;
     private boolean isResent;
 
@@ -22,12 +23,18 @@ public final class OutboundMessage {
         resetCount = 0;
         this.originalSendingTimeNs = originalSendingTimeNs;
         this.isResent = isResent;
+        nextSequenceNumber = type == Type.GAP_FILL ? Math.max(argument, sequenceNumber + 1) : sequenceNumber + 1;
         hasRequest =
                 type == Type.NEW_ORDER || type == Type.CANCEL || type == Type.REPLACE || type == Type.STATUS_REQUEST;
     }
 
     public Type getType() {
         return type;
+    }
+
+    /** Returns the next message's MsgSeqNum, which is the NewSeqNo of a gap fill. */
+    public long getNextSequenceNumber() {
+        return nextSequenceNumber;
     }
 
     /** Returns the MsgSeqNum. */
@@ -94,7 +101,7 @@ public final class OutboundMessage {
 
     /** Snapshots store the ordinals. */
     public enum Type {
-        /** Skips exactly its own number. */
+        /** Skips its own number, and any further ones below the argument. */
         GAP_FILL,
         /** The argument is 1 if the Logon has ResetSeqNumFlag. */
         LOGON,

@@ -210,6 +210,9 @@ public enum Rule {
     /** The orders that wait for a slot of a disconnected spare return to its main session. */
     RETURN_FROM_SPARE(Versions.V4),
 
+    /** For 3 minutes, a new numbering skips the numbers of the orders that an earlier connection may still deliver. */
+    STALE_NUMBER_SKIP(Versions.V4),
+
     /** A request that a halt or the setting "gap-fill" may have withheld counts as gap-filled if a recovery leaves it unanswered. */
     POSSIBLE_GAP_FILL_RECORD(Versions.V4),
 

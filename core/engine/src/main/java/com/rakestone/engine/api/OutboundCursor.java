@@ -42,9 +42,11 @@ public final class OutboundCursor {
     /** Must follow a true result of {@link #hasNextMessage}, with no entry applied since. */
     public void copyNextMessage(OutboundQueue queue, OutboundMessage target) {
         if (isResending(queue)) {
-            queue.copySlot(nextResentSlot++, true, target);
+            queue.copySlot(nextResentSlot, true, target);
+            nextResentSlot = target.getNextSequenceNumber();
         } else {
-            queue.copySlot(nextSlot++, false, target);
+            queue.copySlot(nextSlot, false, target);
+            nextSlot = target.getNextSequenceNumber();
         }
     }
 

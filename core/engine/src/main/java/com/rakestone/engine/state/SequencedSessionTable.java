@@ -136,6 +136,12 @@ public final class SequencedSessionTable extends SmallTable {
     /** Until then, an earlier connection may still deliver a message, whose number a reset would make valid again. */
     public static final Column EARLIEST_RESET_TIME_NS = LAYOUT.addLong("earliest_reset_time_ns");
 
+    /** From version 4: until the deadline, an earlier connection may deliver an order in a slot from the first to before the end. */
+    public static final Column STALE_FIRST_SLOT = LAYOUT.addLong("stale_first_slot");
+
+    public static final Column STALE_END_SLOT = LAYOUT.addLong("stale_end_slot");
+    public static final Column STALE_DEADLINE_NS = LAYOUT.addLong("stale_deadline_ns");
+
     public static final Column LAST_SLOT_TIME_NS = LAYOUT.addLong("last_slot_time_ns");
     public static final Column RETRY_TIME_NS = LAYOUT.addLong("retry_time_ns");
     /** NEXT_INBOUND_NUMBER at RETRY_TIME_NS. */

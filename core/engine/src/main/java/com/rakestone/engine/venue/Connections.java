@@ -115,6 +115,7 @@ final class Connections {
         layers.set(sessionId, SequencedSessionTable.REFUSAL_COUNT, 0);
         layers.setPhase(sessionId, Phase.RECOVERING);
         layers.setFlag(sessionId, IS_RESET_PENDING, false);
+        slots.skipStaleSlots(sessionId);
         startRetryInterval(sessionId);
     }
 

@@ -251,6 +251,7 @@ final class InboundSequence {
         }
         if (message.argument < layers.get(sessionId, LOGON_SLOT)) {
             slots.deferDailyReset(sessionId);
+            slots.recordStaleSlots(sessionId, message.argument, layers.get(sessionId, LOGON_SLOT));
         }
         resends.applyRequest(sessionId, message.argument);
         return true;

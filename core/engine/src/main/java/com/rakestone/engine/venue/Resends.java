@@ -11,10 +11,8 @@ import com.rakestone.engine.state.OutboundSlotTable;
 import com.rakestone.engine.state.SentRequestTable;
 import com.rakestone.engine.state.SequencedSessionTable;
 import com.rakestone.engine.state.State;
-import com.rakestone.protocol.OutboundMessage;
 import com.rakestone.protocol.Rule;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.LongStream;
 
 /**
  * Answers a venue's ResendRequests. A venue that crashes after executing a request, and before storing its number,
@@ -113,12 +111,6 @@ final class Resends {
 
     /** Only the slots of earlier connections count, because a venue's crash ends its connection. */
     private boolean hasOrderFrom(int sessionId, long beginSlot) {
-        OutboundSlotTable rows = state.outboundSlots;
-        long endSlot = Math.min(
-                layers.get(sessionId, SequencedSessionTable.LOGON_SLOT),
-                beginSlot + OutboundSlotTable.MAX_UNCONFIRMED_COUNT);
-        return LongStream.range(beginSlot, endSlot)
-                .mapToObj(slot -> rows.getType(rows.findRow(sessionId, slot)))
-                .anyMatch(type -> type == OutboundMessage.Type.NEW_ORDER || type == OutboundMessage.Type.REPLACE);
+        return slots.hasOrder(sessionId, beginSlot, layers.get(sessionId, SequencedSessionTable.LOGON_SLOT));
     }
 }

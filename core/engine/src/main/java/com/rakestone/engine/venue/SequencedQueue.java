@@ -135,7 +135,9 @@ public final class SequencedQueue implements OutboundQueue {
         target.reset(
                 isSkipped ? OutboundMessage.Type.GAP_FILL : slots.getType(row),
                 slot,
-                slots.get(row, OutboundSlotTable.ARGUMENT),
+                isSkipped && slots.getType(row) != OutboundMessage.Type.GAP_FILL
+                        ? 0
+                        : slots.get(row, OutboundSlotTable.ARGUMENT),
                 slots.get(row, OutboundSlotTable.WALL_CLOCK_NS),
                 isResent);
         target.setResetCount(layers.get(sessionId, SequencedSessionTable.INTRADAY_RESET_COUNT));

@@ -5,6 +5,9 @@ import static com.rakestone.engine.state.SequencedSessionTable.CONFIRMED_SLOT;
 import static com.rakestone.engine.state.SequencedSessionTable.LAST_ASSIGNED_NUMBER;
 import static com.rakestone.engine.state.SequencedSessionTable.LAST_REQUEST_DAY;
 import static com.rakestone.engine.state.SequencedSessionTable.NEXT_SLOT;
+import static com.rakestone.engine.state.SequencedSessionTable.STALE_DEADLINE_NS;
+import static com.rakestone.engine.state.SequencedSessionTable.STALE_END_SLOT;
+import static com.rakestone.engine.state.SequencedSessionTable.STALE_FIRST_SLOT;
 import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
 import com.rakestone.engine.api.OutboundQueue.Phase;
@@ -23,6 +26,7 @@ import com.rakestone.protocol.OutboundMessage;
 import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.sbe.SequenceResetPolicy;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
 
 /** Assigns, confirms and restarts the outbound numbers of the sequenced sessions. An order or replace gets one slot, ever. */
 final class Slots {
@@ -63,13 +67,57 @@ final class Slots {
         if (slot - SESSION_MESSAGE_WINDOW > layers.get(sessionId, CONFIRMED_SLOT)) {
             removeSessionMessage(sessionId, slot - SESSION_MESSAGE_WINDOW);
         }
-        return rows.addSlot(sessionId, slot, type, argument, context.wallClockNs);
+        int row = rows.addSlot(sessionId, slot, type, argument, context.wallClockNs);
+        if (type != OutboundMessage.Type.LOGOUT) {
+            skipStaleSlots(sessionId);
+        }
+        return row;
+    }
+
+    /** One gap fill starts just below those slots, so that the venue never expects one of their numbers. */
+    void skipStaleSlots(int sessionId) {
+        long nextSlot = layers.get(sessionId, NEXT_SLOT);
+        long endSlot = layers.get(sessionId, STALE_END_SLOT);
+        if (nextSlot < endSlot
+                && nextSlot >= layers.get(sessionId, STALE_FIRST_SLOT) - 1
+                && context.journalTimeNs < layers.get(sessionId, STALE_DEADLINE_NS)
+                && layers.isLoggedOn(sessionId)) {
+            rows.addSlot(sessionId, nextSlot, OutboundMessage.Type.GAP_FILL, endSlot, context.wallClockNs);
+            layers.set(sessionId, NEXT_SLOT, endSlot);
+            sendTestRequest(sessionId);
+        }
+    }
+
+    /** The venue may lack the slots from {@code firstSlot} to before {@code endSlot}, which earlier connections have written. */
+    void recordStaleSlots(int sessionId, long firstSlot, long endSlot) {
+        if (!state.group.isActive(Rule.STALE_NUMBER_SKIP) || !hasOrder(sessionId, firstSlot, endSlot)) {
+            return;
+        }
+        boolean hasRange = context.journalTimeNs < layers.get(sessionId, STALE_DEADLINE_NS);
+        layers.set(
+                sessionId,
+                STALE_FIRST_SLOT,
+                hasRange ? Math.min(firstSlot, layers.get(sessionId, STALE_FIRST_SLOT)) : firstSlot);
+        layers.set(
+                sessionId,
+                STALE_END_SLOT,
+                hasRange ? Math.max(endSlot, layers.get(sessionId, STALE_END_SLOT)) : endSlot);
+        layers.set(sessionId, STALE_DEADLINE_NS, context.journalTimeNs + MAX_MESSAGE_AGE_NS);
+    }
+
+    /** Returns whether a slot from {@code firstSlot} to before {@code endSlot} has a new order or a replace. */
+    boolean hasOrder(int sessionId, long firstSlot, long endSlot) {
+        return LongStream.range(firstSlot, Math.min(endSlot, firstSlot + MAX_UNCONFIRMED_COUNT))
+                .mapToObj(slot -> rows.getType(rows.findRow(sessionId, slot)))
+                .anyMatch(type -> type == OutboundMessage.Type.NEW_ORDER || type == OutboundMessage.Type.REPLACE);
     }
 
     /** The slot becomes a gap fill, as every session message does in a resend. */
     private void removeSessionMessage(int sessionId, long slot) {
         int row = rows.findRow(sessionId, slot);
-        if (!rows.isSet(row, OutboundSlotTable.REQUEST_NUMBER) && rows.getType(row) != OutboundMessage.Type.CANCEL) {
+        if (!rows.isSet(row, OutboundSlotTable.REQUEST_NUMBER)
+                && rows.getType(row) != OutboundMessage.Type.CANCEL
+                && rows.getType(row) != OutboundMessage.Type.GAP_FILL) {
             rows.removeSlot(sessionId, slot);
         }
     }
@@ -252,6 +300,9 @@ final class Slots {
                 && layers.get(sessionId, LAST_REQUEST_DAY) == state.group.getTradingDay()
                 && state.group.isActive(Rule.UNIQUE_CANCEL_IDS)) {
             layers.add(sessionId, SequencedSessionTable.INTRADAY_RESET_COUNT, 1);
+        }
+        if (nextSlot == 1) {
+            recordStaleSlots(sessionId, layers.get(sessionId, CONFIRMED_SLOT) + 1, layers.get(sessionId, NEXT_SLOT));
         }
         confirmSlot(sessionId, layers.get(sessionId, NEXT_SLOT) - 1);
         layers.set(sessionId, NEXT_SLOT, nextSlot);

@@ -87,6 +87,7 @@ final class MessageEncoder {
             message.convertToGapFill();
         }
         skipsWithHeartbeat = message.getType() == OutboundMessage.Type.GAP_FILL
+                && message.getNextSequenceNumber() == message.getSequenceNumber() + 1
                 && skipSelector.selectHeartbeat(message.getSequenceNumber(), wallClockNs);
         body.clear();
         putHeader(message, wallClockNs);
@@ -126,7 +127,7 @@ final class MessageEncoder {
             case GAP_FILL -> {
                 if (!skipsWithHeartbeat) {
                     fields.addField(FIX42Tags.GapFillFlag).setBoolean(true);
-                    fields.addField(FIX42Tags.NewSeqNo).setInt(message.getSequenceNumber() + 1);
+                    fields.addField(FIX42Tags.NewSeqNo).setInt(message.getNextSequenceNumber());
                 }
             }
             case CANCEL -> {

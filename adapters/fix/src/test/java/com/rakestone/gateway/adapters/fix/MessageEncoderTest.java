@@ -95,6 +95,14 @@ class MessageEncoderTest {
     }
 
     @Test
+    void gapFillOfARangeStatesItsEnd() {
+        OutboundMessage message = new OutboundMessage();
+        message.reset(OutboundMessage.Type.GAP_FILL, 9, 30, CodecFixture.WALL_CLOCK_NS, false);
+
+        assertThat(encodeMessage(message, "max_gap_fill_number=8")).contains("|35=4|", "|123=Y|36=30|");
+    }
+
+    @Test
     void statusRequestNamesTheOrderItsSymbolAndItsSide() {
         assertThat(encodeMessage(createRequest(OutboundMessage.Type.STATUS_REQUEST, 0, BUY_DAY, false)))
                 .contains("|35=H|", CodecFixture.expandIds("|11=#1|1="), "|55=", "|54=1|10=");
