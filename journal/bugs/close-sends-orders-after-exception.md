@@ -12,4 +12,5 @@
 
 A block that queues an order and ends, and one that queues it and throws, make the same two calls: `submitOrder` and `close`. The manual tells the first that its order is sent.
 Discarding in both cases would drop the last order of every such program, where sending delivers an order that the strategy did submit, after all risk checks.
+That was built: `DiscardTest.closeAfterAnExceptionSendsNoQueuedOrder` passed, and in `CloseTest` neither of two orders of a strategy that had continued normally was sent. It was reverted.
 Only the caller's bytecode differs between the two, and a library cannot rely on its layout.

@@ -6,12 +6,12 @@
 
 **Cause.** A restarted replica has measured no offset to the previous primary, so it compared the old deadlines with its own clock.
 
-**Fix.** From version 4, if an epoch starts at least 100 ms before the previous batch's wall-clock time and without a measured offset, the length of the
+**Fix.** From version 4, if an epoch starts at least 100 ms before the previous batch's wall-clock time and without a measured or [reported](restarted-successor-ends-deadlines.md) offset, the length of the
 outage is unknown. The deadlines then move back by the longest configurable one, so the unsent requests end with `SEND_DEADLINE`.
 
 **Cost.** Such a takeover also ends requests that were still within their deadline.
 
-**What remains.** A clock that has gone back by less than the outage shows a shorter outage, and no other clock spans it. Ending every deadline at each
-restart of the group would close that, and would cancel acked orders when no clock is wrong.
+**What remains.** A clock that has gone back by less than the outage shows a shorter outage, and no other clock spans it. A build that ended every deadline at a takeover
+without a known offset passed `clockOffsetWithinTheOutageDoesNotChangeADeadline`, but canceled an acked order in `failoverEndsNoRequestInDoubt`, where no clock is wrong. It was reverted.
 
 **Test.** `StaleRequestScenarioTest.clockOffsetAfterARestartOfTheGroupDoesNotChangeADeadline` and `Version4LimitRulesTest.clockThatIsBehindTheJournalEndsTheEarlierDeadlines`.

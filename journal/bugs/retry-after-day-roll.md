@@ -15,12 +15,12 @@ Take two programs that the manual permits. One numbers its orders from 1 each da
 crashes, and retries it on Tuesday. Both start from a state image, and call the client with the same arguments, so the client and the gateway see the same input.
 The first must trade and the second must not. Only the program knows the day of its ID, and a resume point is how it states that.
 
-Each of these trades one program's failure for the other's. None was built.
+Each of these trades one program's failure for the other's. Only the second was built.
 
 | Option | Assessment |
 |---|---|
 | Refuse an order whose ID and fields the retained day has | The first program's order is refused until another day has had trading. Each order of a strategy that restarts its IDs needs a disk read, and the retained day has no index of unordered IDs. |
-| Refuse every ID up to the retained day's highest | A strategy that restarts its IDs cannot trade. |
+| Refuse every ID up to the retained day's highest | The retry no longer reached the venue, but the next day's first order got `ID_CONFLICT` (`TradingDayTest`). A strategy that restarts its IDs cannot trade, so it was reverted. |
 | Put the day into each allocated ID | It covers only allocated IDs, makes them 18 digits long, and refuses a chosen ID that falls into an earlier day's range. |
 
 ## Why no rule covers another group
