@@ -6,7 +6,6 @@ Reviews of the journal and independent testing of the limits found them. Each wa
 |---|---|---|
 | A sell fills above its band | A sell has no highest price. | No finite reservation covers it, and a fill cannot be refused. |
 | A venue receives a backlog above the rate limit | The limit applies at admission. | A session sends in one order, so pacing one account would delay every other account's cancels. Counting an order until its answer would deny orders for over a second after a failover. |
-| A sell is valued too high after a rate has fallen and risen | An order stores its value, but not its highest band top. | A column for it would fix this, at 16 MB more heap by default. The error is a denial, until the order ends. |
 | A sell is valued too high after an abandoned band rise | The orders are revalued before the band is stored. | Reverting needs the same column. Repeating the command ends the error. |
 | The breaker halts a strategy that alternates between venues | A group sees only its own orders. | Taking a gap in the IDs for another group's order would disable the breaker for every strategy whose IDs are not consecutive. |
 | A slow transfer denies an order | An order waits at most 200 ms. | Admitting it can exceed the limit, and any longer wait has the same end. |

@@ -6,9 +6,13 @@
 
 **Cause.** The revaluation took the current band top at the new rate. The order stores only the converted value of its highest top.
 
-**Fix.** From version 4 a rise divides that value by the factor in force, which gives the top, and converts it again. After a fall of the rate that
-quotient is too high, so it is capped by the symbol's highest top of the day. Without the cap, an oscillating rate would raise the value without
-bound. The cost is that a sell from after a fall of the band can then count at the earlier top. A column with each order's own top would be exact, but
-needs 8 bytes for each order and a write at admission; it was not built.
+**Fix.** From version 4, a sell whose value differs from its highest band top also stores that top, and a rise of the factor converts it again. The activation derives it
+for the working sells.
 
-**Test.** `Version4CommandRulesTest.workingSellFollowsARateRiseAfterItsBandHasFallen` and `oscillatingRateDoesNotRaiseASellAboveTheHighestBandTop`.
+**Failed attempts.** The first fix divided the value by the factor in force. After a fall of the rate that quotient was too high, and a sell counted at a top from before
+its admission. A 64-bit column raised the heap estimate for 40 FIX sessions to 1,681 MiB, above the default of 1,664.
+
+**Cost.** No heap: the column has 44 bits, for which an order's bulk cancel number was narrowed to 38 bits, or 2.7e11 cancel-alls of one strategy. A top above 1.7e9
+falls back to the quotient. A sell of a symbol with a multiplier or a currency writes its extension row at admission.
+
+**Test.** `SellBandTopTest`, `Version4CommandRulesTest.workingSellFollowsARateRiseAfterItsBandHasFallen` and `oscillatingRateDoesNotRaiseASellAboveTheHighestBandTop`.

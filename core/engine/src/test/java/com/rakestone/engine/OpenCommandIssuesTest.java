@@ -10,11 +10,8 @@ import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.reference.ScopeLimitType;
-import com.rakestone.protocol.reference.SymbolDefinition;
-import com.rakestone.protocol.reference.Valuation;
 import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.protocol.sbe.Side;
-import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -70,23 +67,6 @@ class OpenCommandIssuesTest {
         assertThat(groups.submitOrder(1, buy(3, 1, 20)).reason)
                 .as("the order's reason")
                 .isEqualTo(Reason.NONE);
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "after a rate has fallen and risen, a sell can count at a band top from before its admission",
-            withExceptions = AssertionError.class)
-    void sellCountsAtItsOwnHighestBandTop() {
-        fixture.applyCommand(new Command.ApplySymbols(List.of(new SymbolDefinition("XYZ", 12, 1, 1, 5000)
-                .withValuation(new Valuation(Valuation.IDENTITY.multiplier(), "EUR", 2 * Valuation.UNIT)))));
-        fixture.openOrder(sell(1, 1, 15));
-
-        LongStream.of(1, 2)
-                .forEach(rate -> fixture.applyCommand(new Command.SetExchangeRate("EUR", rate * Valuation.UNIT)));
-
-        assertThat(fixture.getExposure().workingNotional())
-                .as("the working notional")
-                .isEqualTo(2 * 18);
     }
 
     /** A primary of release 0.2.0 hashes a retry's decoded side, which is SBE_UNKNOWN for a short sale. */

@@ -245,7 +245,6 @@ final class DayCommands {
         }
         for (int symbolId = 0; symbolId < state.symbols.size(); symbolId++) {
             state.symbols.set(symbolId, SymbolTable.BUST_FACTOR, state.symbols.get(symbolId, SymbolTable.FACTOR));
-            state.symbols.set(symbolId, SymbolTable.HIGHEST_FORMER_MAX_PRICE, 0);
         }
         state.positions.carryPositionsOver(state.limits.getActiveOverrides());
         // Prepared rows may refer to the positions that were just deleted.

@@ -14,7 +14,6 @@ import com.rakestone.engine.state.SymbolTable;
 import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.reference.Valuation;
 import com.rakestone.protocol.sbe.HaltScope;
-import java.math.BigInteger;
 import java.util.BitSet;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -40,8 +39,8 @@ final class OrderRevaluation {
         symbols = state.symbols;
     }
 
-    /** Takes the first step. The arrays have the new values of the two columns by symbol ID, and 0 where one does not rise. */
-    void startRevaluation(long[] sellPrices, long[] buyFactors) {
+    /** Takes the first step. The arrays have the new values of the columns by symbol ID, and 0 where one does not rise. */
+    void startRevaluation(long[] sellPrices, long[] buyFactors, long[] maxPrices) {
         if (mayOverflow(sellPrices, buyFactors)) {
             validateNotionals(sellPrices, buyFactors);
         }
@@ -51,6 +50,9 @@ final class OrderRevaluation {
         for (int symbolId = 0; symbolId < sellPrices.length; symbolId++) {
             if (sellPrices[symbolId] != 0) {
                 symbols.set(symbolId, SymbolTable.SELL_VALUATION_PRICE, sellPrices[symbolId]);
+            }
+            if (maxPrices[symbolId] != 0) {
+                symbols.set(symbolId, SymbolTable.RAISED_MAX_PRICE, maxPrices[symbolId]);
             }
             if (buyFactors[symbolId] != 0) {
                 symbols.setFactor(symbolId, SymbolTable.BUY_FACTOR, buyFactors[symbolId]);
@@ -92,6 +94,7 @@ final class OrderRevaluation {
                         symbols.get(symbolId, SymbolTable.SELL_VALUATION_PRICE),
                         scaleSellPrice(order, symbols.getFactor(symbolId, SymbolTable.BUY_FACTOR)))
                 : symbols.convertPrice(symbolId, SymbolTable.BUY_FACTOR, state.getHighestPrice(order));
+        long bandTop = orders.isSell(order) ? Math.max(orders.getHighestBandTop(order, symbols), symbols.getWorkingBandTop(symbolId)) : 0;
         long increase = getNotionalIncrease(order, price);
         if (increase > 0) {
             int accountId = orders.getInt(order, OrderTable.ACCOUNT_ID);
@@ -101,30 +104,18 @@ final class OrderRevaluation {
             state.accounts.add(accountId, AccountTable.WORKING_NOTIONAL, increase);
             services.lifecycle().revalueOrder(order, price);
         }
+        if (orders.isSell(order) && state.group.isActive(Rule.SELL_VALUATION_FOLLOWS_FACTOR)) {
+            orders.setHighestBandTop(order, bandTop);
+        }
         return true;
     }
 
-    /**
-     * Returns the value of a sell's highest band top at {@code newFactor}, or 0 if the factor does not rise. The order
-     * stores only that top's value at an earlier factor, so the result can be too high if the factor has since fallen.
-     */
+    /** Returns the value of a sell's highest band top at {@code newFactor}, or 0 if the factor does not rise. */
     private long scaleSellPrice(int order, long newFactor) {
-        int symbolId = state.getSymbolId(order);
-        long factor = symbols.getFactor(symbolId, SymbolTable.FACTOR);
-        if (newFactor <= factor || !state.group.isActive(Rule.SELL_VALUATION_FOLLOWS_FACTOR)) {
-            return 0;
-        }
-        long highestTop = Math.max(
-                Math.max(
-                        symbols.get(symbolId, SymbolTable.HIGHEST_FORMER_MAX_PRICE),
-                        symbols.get(symbolId, SymbolTable.MAX_PRICE)),
-                state.getHighestPrice(order));
-        long orderTop = BigInteger.valueOf(orders.get(order, OrderTable.VALUATION_PRICE))
-                .multiply(BigInteger.valueOf(Valuation.UNIT))
-                .divide(BigInteger.valueOf(factor))
-                .min(BigInteger.valueOf(highestTop))
-                .longValueExact();
-        return Valuation.convertPrice(orderTop, newFactor);
+        boolean isRise = newFactor > symbols.getFactor(state.getSymbolId(order), SymbolTable.FACTOR);
+        return isRise && state.group.isActive(Rule.SELL_VALUATION_FOLLOWS_FACTOR)
+                ? Valuation.convertPrice(orders.getHighestBandTop(order, symbols), newFactor)
+                : 0;
     }
 
     /** The command's retry then validates its bands again. */

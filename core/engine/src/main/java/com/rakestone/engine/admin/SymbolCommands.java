@@ -209,6 +209,8 @@ final class SymbolCommands implements RowHandler {
     private void revalueOrders(long[] maxPrices, Map<Integer, Valuation> valuations) {
         long[] raisedPrices = new long[maxPrices.length];
         long[] raisedFactors = new long[maxPrices.length];
+        long[] raisedTops = new long[maxPrices.length];
+        boolean tracksTops = services.state().group.isActive(Rule.SELL_VALUATION_FOLLOWS_FACTOR);
         boolean isRaised = false;
         for (int symbolId = 0; symbolId < maxPrices.length; symbolId++) {
             if (maxPrices[symbolId] != 0 && symbols.isSet(symbolId, SymbolTable.MAX_PRICE)) {
@@ -218,11 +220,13 @@ final class SymbolCommands implements RowHandler {
                 long price = Valuation.convertPrice(maxPrices[symbolId], factor);
                 raisedPrices[symbolId] = price > symbols.get(symbolId, SymbolTable.SELL_VALUATION_PRICE) ? price : 0;
                 raisedFactors[symbolId] = factor > symbols.getFactor(symbolId, SymbolTable.BUY_FACTOR) ? factor : 0;
-                isRaised |= (raisedPrices[symbolId] | raisedFactors[symbolId]) != 0;
+                raisedTops[symbolId] =
+                        tracksTops && maxPrices[symbolId] > symbols.getWorkingBandTop(symbolId) ? maxPrices[symbolId] : 0;
+                isRaised |= (raisedPrices[symbolId] | raisedFactors[symbolId] | raisedTops[symbolId]) != 0;
             }
         }
         if (isRaised) {
-            revaluation.startRevaluation(raisedPrices, raisedFactors);
+            revaluation.startRevaluation(raisedPrices, raisedFactors, raisedTops);
             positionRevaluation.startRevaluation(selectSymbols(symbolId -> raisedPrices[symbolId] != 0), true);
         }
         if (revaluation.isPending() || positionRevaluation.isRaising()) {
@@ -297,14 +301,6 @@ final class SymbolCommands implements RowHandler {
         if (services.state().group.isActive(Rule.REFERENCE_PRICE_UPDATES)) {
             symbols.set(symbolId, SymbolTable.REFERENCE_PRICE, price);
             symbols.set(symbolId, SymbolTable.BAND_BASIS_POINTS, getBasisPoints(row, symbolId));
-        }
-        if (services.state().group.isActive(Rule.SELL_VALUATION_FOLLOWS_FACTOR)) {
-            symbols.set(
-                    symbolId,
-                    SymbolTable.HIGHEST_FORMER_MAX_PRICE,
-                    Math.max(
-                            symbols.get(symbolId, SymbolTable.HIGHEST_FORMER_MAX_PRICE),
-                            symbols.get(symbolId, SymbolTable.MAX_PRICE)));
         }
         symbols.set(symbolId, SymbolTable.MIN_PRICE, Math.max(1, price - getBandDistance(row, symbolId)));
         symbols.set(symbolId, SymbolTable.MAX_PRICE, getMaxPrice(row, symbolId));

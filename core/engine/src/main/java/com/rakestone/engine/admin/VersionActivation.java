@@ -60,6 +60,9 @@ public final class VersionActivation {
         if (previousVersion < Versions.V4 && state.group.isActive(Rule.ORDER_STATE_CHECKS)) {
             lifecycle.markUntrackedFills();
         }
+        if (previousVersion < Versions.V4 && state.group.isActive(Rule.SELL_VALUATION_FOLLOWS_FACTOR)) {
+            lifecycle.deriveBandTops();
+        }
         if (state.group.isActive(Rule.WALL_CLOCK_OFFSETS)) {
             state.wallClockOffsets.appendOffset(context);
         }

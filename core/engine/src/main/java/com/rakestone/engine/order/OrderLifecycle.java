@@ -6,6 +6,8 @@ import static com.rakestone.engine.state.Strides.SESSIONS;
 import static com.rakestone.engine.state.Strides.STRATEGIES;
 import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
+import com.rakestone.protocol.sbe.HaltScope;
+import com.rakestone.protocol.OrderTerms;
 import com.rakestone.engine.risk.Amounts;
 import com.rakestone.engine.risk.Exposure;
 import com.rakestone.engine.state.Candidate;
@@ -50,6 +52,9 @@ public final class OrderLifecycle {
     /** Reserves the exposure of an admitted order, whose position must exist, and queues it. */
     public void openOrder(long orderId, Candidate candidate, long sendDeadlineNs) {
         int order = orders.insertOrder(orderId, candidate);
+        if (state.symbols.isBandTopScaled(OrderTerms.getSymbolId(candidate.attributes))) {
+            recordBandTop(order);
+        }
         state.indexOpenOrder(order);
         images.excludeOrder(order);
         excludeFromBulkCancel(candidate.strategyId, order);
@@ -119,6 +124,22 @@ public final class OrderLifecycle {
         }
         orders.setFilledQuantity(order, Amounts.addSaturated(orders.getFilledQuantity(order), quantity));
         refreshOrder(order);
+    }
+
+    /** Before version 4, a sell has only the value of its highest band top, at the factor in force or a higher one. */
+    public void deriveBandTops() {
+        state.orderScopes.findOpenOrders(HaltScope.FIRM, 0).stream()
+                .filter(orders::isSell)
+                .forEach(order -> orders.setHighestBandTop(
+                        order,
+                        state.symbols.findHighestPrice(
+                                state.getSymbolId(order), orders.get(order, OrderTable.VALUATION_PRICE))));
+    }
+
+    private void recordBandTop(int order) {
+        if (orders.isSell(order) && group.isActive(Rule.SELL_VALUATION_FOLLOWS_FACTOR)) {
+            orders.setHighestBandTop(order, state.symbols.getWorkingBandTop(state.getSymbolId(order)));
+        }
     }
 
     /** The caller adds the increase to the account's working notional. */

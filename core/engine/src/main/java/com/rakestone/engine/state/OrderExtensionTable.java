@@ -19,10 +19,11 @@ public final class OrderExtensionTable extends RowTable {
 
     public static final Column SETTLED_ALIASES = LAYOUT.addRowNumber("settled_aliases");
     public static final Column OLDER_PENDING_ALIASES = LAYOUT.addRowNumber("older_pending_aliases");
-    static final Column PENDING_REPLACE_COUNT = LAYOUT.addBits("pending_replace_count", Short.SIZE);
 
     /** The first of its strategy's bulk cancels that covers the order; 0 if all do. */
-    static final Column FIRST_BULK_CANCEL_NUMBER = LAYOUT.addLong("first_bulk_cancel_number");
+    static final Column FIRST_BULK_CANCEL_NUMBER = LAYOUT.addBits("first_bulk_cancel_number", 38);
+
+    static final Column PENDING_REPLACE_COUNT = LAYOUT.addBits("pending_replace_count", Short.SIZE);
 
     /** The reason of the gateway's cancel that follows if the venue refuses the strategy's pending one; otherwise 0. */
     public static final Column CANCEL_INTENT = LAYOUT.addBits("cancel_intent", Byte.SIZE);
@@ -32,6 +33,9 @@ public final class OrderExtensionTable extends RowTable {
 
     /** The order had fills before version 4, which first recorded how busts and corrections change their sum. */
     public static final Column HAS_UNTRACKED_FILLS = LAYOUT.addFlag("has_untracked_fills");
+
+    /** From version 4: the highest band top since a sell's admission; 0 while that equals its valuation price. A larger top saturates. */
+    static final Column HIGHEST_BAND_TOP = LAYOUT.addBits("highest_band_top", 44);
 
     /** Set only between the load of a format 8 snapshot and {@link OrderTable#migrateFormat8Order}. */
     static final Column IS_SELL = LAYOUT.addFlag("is_sell");
@@ -51,6 +55,7 @@ public final class OrderExtensionTable extends RowTable {
                 CURRENT_ID.set(words, offset, 0)
                         + FILLED_QUANTITY.set(words, offset, 0)
                         + FIRST_BULK_CANCEL_NUMBER.set(words, offset, 0)
+                        + HIGHEST_BAND_TOP.set(words, offset, 0)
                         + CANCEL_INTENT.set(words, offset, 0)
                         + IS_DISPUTED.set(words, offset, 0)
                         + HAS_UNTRACKED_FILLS.set(words, offset, 0)

@@ -158,6 +158,25 @@ public final class OrderTable extends KeyedTable {
         extensions.set(order, OrderExtensionTable.FILLED_QUANTITY, quantity);
     }
 
+    /** Derives an upper bound from the valuation price if the top exceeds its column. */
+    public long getHighestBandTop(int order, SymbolTable symbols) {
+        long bandTop = extensions.get(getExtension(order), OrderExtensionTable.HIGHEST_BAND_TOP);
+        if (bandTop == OrderExtensionTable.HIGHEST_BAND_TOP.mask()) {
+            return symbols.findHighestPrice(OrderTerms.getSymbolId(getAttributes(order)), get(order, VALUATION_PRICE));
+        }
+        return bandTop != 0 ? bandTop : get(order, VALUATION_PRICE);
+    }
+
+    /** Follows each change of a sell's valuation price. A symbol without a multiplier or a currency needs no extension. */
+    public void setHighestBandTop(int order, long bandTop) {
+        Column column = OrderExtensionTable.HIGHEST_BAND_TOP;
+        long value = bandTop == get(order, VALUATION_PRICE) ? 0 : Math.min(bandTop, column.mask());
+        if (value != extensions.get(getExtension(order), column)) {
+            addExtension(order);
+            extensions.set(order, column, value);
+        }
+    }
+
     public void setFirstBulkCancelNumber(int order, long number) {
         addExtension(order);
         extensions.set(order, OrderExtensionTable.FIRST_BULK_CANCEL_NUMBER, number);

@@ -1,5 +1,6 @@
 package com.rakestone.engine.state;
 
+import java.math.BigInteger;
 import com.rakestone.engine.table.BytesColumn;
 import com.rakestone.engine.table.Column;
 import com.rakestone.engine.table.RowLayout;
@@ -29,6 +30,9 @@ public final class SymbolTable extends NamedTable {
     /** The value of the top of the band, or the higher one to which a command is about to move it. */
     public static final Column SELL_VALUATION_PRICE = LAYOUT.addLong("sell_valuation_price");
 
+    /** From version 4: the higher top to which a command is about to move the band; otherwise 0. */
+    public static final Column RAISED_MAX_PRICE = LAYOUT.addLong("raised_max_price");
+
     /** 0, like the band's width, if the symbol was last applied before version 3. */
     public static final Column REFERENCE_PRICE = LAYOUT.addLong("reference_price");
 
@@ -36,9 +40,6 @@ public final class SymbolTable extends NamedTable {
 
     /** The lowest factor at which a fill of the day can have been booked. A bust releases no more than that. */
     public static final Column BUST_FACTOR = LAYOUT.addLong("bust_factor");
-
-    /** The highest band top that a command has replaced in this trading day. No working sell has seen a higher former one. */
-    public static final Column HIGHEST_FORMER_MAX_PRICE = LAYOUT.addLong("highest_former_max_price");
 
     /** The {@link Valuation}; all zero for the identity. */
     private static final Column MULTIPLIER = LAYOUT.addLong("multiplier");
@@ -70,6 +71,28 @@ public final class SymbolTable extends NamedTable {
         return storedFactor == 0 ? price : Valuation.convertPrice(price, storedFactor + Valuation.UNIT);
     }
 
+    /** Returns the band top whose value is {@link #SELL_VALUATION_PRICE}. */
+    public long getWorkingBandTop(int symbolId) {
+        long offset = getOffset(symbolId);
+        return Math.max(MAX_PRICE.get(getWords(), offset), RAISED_MAX_PRICE.get(getWords(), offset));
+    }
+
+    /** Returns whether a new sell's valuation price differs from the band top. */
+    public boolean isBandTopScaled(int symbolId) {
+        return SELL_VALUATION_PRICE.get(getWords(), getOffset(symbolId)) != getWorkingBandTop(symbolId);
+    }
+
+    /** Returns the highest price whose value, at the factor in force, is at most {@code value}. */
+    public long findHighestPrice(int symbolId, long value) {
+        return isSet(symbolId, FACTOR)
+                ? BigInteger.valueOf(value)
+                        .multiply(BigInteger.valueOf(Valuation.UNIT))
+                        .divide(BigInteger.valueOf(getFactor(symbolId, FACTOR)))
+                        .min(BigInteger.valueOf(Long.MAX_VALUE))
+                        .longValueExact()
+                : value;
+    }
+
     public long getBandTopValue(int symbolId) {
         return convertPrice(symbolId, FACTOR, get(symbolId, MAX_PRICE));
     }
@@ -86,6 +109,7 @@ public final class SymbolTable extends NamedTable {
     public void resetWorkingValuation(int symbolId) {
         set(symbolId, SELL_VALUATION_PRICE, getBandTopValue(symbolId));
         set(symbolId, BUY_FACTOR, get(symbolId, FACTOR));
+        set(symbolId, RAISED_MAX_PRICE, 0);
     }
 
     public Valuation getValuation(int symbolId) {
