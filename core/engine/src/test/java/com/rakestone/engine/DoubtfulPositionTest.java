@@ -85,6 +85,37 @@ class DoubtfulPositionTest {
         assertPositionRange(16, 16);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void bustOfAContinuedDayIsInDoubtAfterItsClosingLoad(boolean isCorrected) {
+        fixture.getVenue(1).fillOrder(fixture.openOrder(buy(1, 10, 20)), 10, 20);
+        scenario.closeDay();
+        fixture.applyCommand(
+                new Command.LoadClosingPositions(List.of(new OpeningPosition("MAIN", "XYZ", 16)), FIRST_DAY + 1));
+        fixture.applyCommand(
+                isCorrected ? new Command.CorrectDay(FIRST_DAY + 2, true) : new Command.ReopenDay(FIRST_DAY + 1));
+        fixture.logOnStrategies();
+
+        scenario.reportExecution(buy(1, 4, 20), FIRST_DAY + 1, EventType.BUSTED);
+
+        assertThat(fixture.getExposure().positions().get(0).position()).isEqualTo(16);
+        assertPositionRange(12, 16);
+    }
+
+    @Test
+    void bustOfACorrectedDayIsNotInDoubtAfterAnOpeningLoad() {
+        scenario.rollDay(FIRST_DAY + 3);
+        loadPosition(6);
+        scenario.closeDay();
+        fixture.applyCommand(new Command.CorrectDay(FIRST_DAY + 2, true));
+        fixture.logOnStrategies();
+        fixture.getVenue(1).fillOrder(fixture.openOrder(buy(1, 10, 20)), 10, 20);
+
+        scenario.reportExecution(buy(1, 4, 20), FIRST_DAY + 2, EventType.BUSTED);
+
+        assertPositionRange(12, 12);
+    }
+
     @Test
     void transferredBustIsInDoubt() {
         loadPosition(106);

@@ -149,6 +149,10 @@ final class DayCommands {
         while (state.replaceChainIndex.hasOrphans()) {
             state.replaceChainIndex.deleteOrphans();
         }
+        // A corrected day continues a closing load of the mistyped one, and follows every other load.
+        int loadedDay = state.group.getInt(GroupTable.LAST_LOADED_DAY);
+        boolean continuesLoad = isCorrection && loadedDay != 0 && loadedDay == state.group.getTradingDay();
+        state.group.set(GroupTable.LAST_LOADED_DAY, continuesLoad ? tradingDay : Math.min(loadedDay, tradingDay - 1));
         state.group.set(GroupTable.TRADING_DAY, tradingDay);
         state.group.set(GroupTable.LATE_OPENING_DATE, 0);
         state.group.setFlag(

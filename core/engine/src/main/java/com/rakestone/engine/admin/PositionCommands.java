@@ -116,7 +116,9 @@ final class PositionCommands implements RowHandler {
         int accountId = state.positions.getInt(position, PositionTable.ACCOUNT_ID);
         int symbolId = state.positions.getInt(position, PositionTable.SYMBOL_ID);
         long includedQuantity = state.loadChanges.addLateExecution(accountId, symbolId, 0, change);
-        doubtfulPositions.reserveLateExecution(position, 0, change, includedQuantity);
+        if (state.group.isSet(GroupTable.LAST_LOADED_DAY)) {
+            doubtfulPositions.reserveLateExecution(position, change, includedQuantity);
+        }
         changePosition(position, change - includedQuantity);
         state.scheduleReview(accountId, AccountTable.HAS_NEW_POSITIONS);
     }
@@ -146,8 +148,7 @@ final class PositionCommands implements RowHandler {
             }
         }
         if (mayIncludeExecutions) {
-            // A corrected date can precede the day of an earlier load.
-            int earlierDay = Math.min(currentDay, state.group.getInt(GroupTable.LAST_LOADED_DAY));
+            int earlierDay = state.group.getInt(GroupTable.LAST_LOADED_DAY);
             state.group.set(GroupTable.LAST_LOADED_DAY, Math.max(earlierDay, lastIncludedDay));
         }
     }

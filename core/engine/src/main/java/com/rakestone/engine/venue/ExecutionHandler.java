@@ -81,7 +81,8 @@ public final class ExecutionHandler {
         recoveredFills.recordExecution(report, sign, notional);
         boolean isTransferred = tryKeepForTransfer(report, sign * quantity);
         long positionChange = isTransferred ? 0 : sign * quantity;
-        if (!isPartOfCurrentDay || state.getDayState() == EngineSummary.DayState.CLOSED) {
+        // A reopened day can have had a closing load, which none of its new fills is in.
+        if (!isPartOfCurrentDay || !isFill || report.isCorrection || state.getDayState() == EngineSummary.DayState.CLOSED) {
             applyLateExecution(report, position, sign * quantity, isTransferred);
         }
         services.exposure().bookExecution(position, positionChange, sign * notional);
@@ -140,11 +141,16 @@ public final class ExecutionHandler {
 
     /** Reverts the change of a position load that equals the late executions, and reserves what remains in doubt. */
     private void applyLateExecution(VenueReport report, int position, long positionChange, boolean isTransferred) {
-        long includedQuantity = state.loadChanges.addLateExecution(
-                report.accountId, report.symbolId, report.tradingDay, positionChange);
+        int tradingDay =
+                state.dates.isPartOfCurrentDay(report.tradingDay) ? state.group.getTradingDay() : report.tradingDay;
+        if (tradingDay > state.group.getInt(GroupTable.LAST_LOADED_DAY)) {
+            return;
+        }
+        long includedQuantity =
+                state.loadChanges.addLateExecution(report.accountId, report.symbolId, report.tradingDay, positionChange);
         if (!isTransferred && !state.accounts.hasLeftGroup(report.accountId)) {
             new DoubtfulPositions(services)
-                    .reserveLateExecution(position, report.tradingDay, positionChange, includedQuantity);
+                    .reserveLateExecution(position, positionChange, includedQuantity);
         }
         // A move has copied the loaded position, so the reversal follows the account like the execution.
         if (includedQuantity != 0
