@@ -1,12 +1,12 @@
 # Faults of the limits that remain open
 
-Reviews of the journal and independent testing of the limits found them. Each was assessed by reading; no fix was built. [Open faults](../open-faults.md) names their tests.
+Reviews of the journal and independent testing of the limits found them. Unless a row says otherwise, it was assessed by reading; no fix was built. [Open faults](../open-faults.md) names their tests.
 
 | Fault | Cause | Why it remains |
 |---|---|---|
 | A sell fills above its band | A sell has no highest price. | No finite reservation covers it, and a fill cannot be refused. |
-| A venue receives a backlog above the rate limit | The limit applies at admission. | A session sends in one order, so pacing one account would delay every other account's cancels. Counting an order until its answer would deny orders for over a second after a failover. |
-| A sell is valued too high after an abandoned band rise | The orders are revalued before the band is stored. | Reverting needs the same column. Repeating the command ends the error. |
-| The breaker halts a strategy that alternates between venues | A group sees only its own orders. | Taking a gap in the IDs for another group's order would disable the breaker for every strategy whose IDs are not consecutive. |
+| A venue receives a backlog above the rate limit | The limit applies at admission. | Only a venue's answer bounds an arrival, so an exact rule keeps each order in the window until a second after its answer. Denying by that window refuses orders within the limit until a second after the recovery, which breaks the one-second limit. Holding them back does not, but a session sends in journal order, so it would delay every later cancel and kill, of any account, by the length of the outage. A fix needs a queue for each account before the requests are numbered, and is not built. |
+| A sell is valued too high after an abandoned band rise | With over 8,192 open orders, they are revalued in steps before the retry stores the band. | Reverting needs each order's earlier value, and a rule for when no retry will come. The command's outcome was `UNKNOWN`, and repeating it ends the error. |
+| The breaker halts a strategy that alternates between venues | A group sees only its own orders. | It gets the same messages from a strategy that alternates as from one that loops with IDs 1, 3, 5, which it must halt. Only the client can tell them apart, so a fix needs a field in the protocol and in both clients. |
 | A slow transfer denies an order | An order waits at most 200 ms. | Admitting it can exceed the limit, and any longer wait has the same end. |
-| Retries across the upgrades from 0.1.0 and 0.2.0 | A released build has stored or compares the fingerprint. | Version 1 did not store the missing bits, and a primary of 0.2.0 gives the answer. Neither sends an order twice. |
+| Retries across the upgrades from 0.1.0 and 0.2.0 | A released build has stored or compares the fingerprint. | Version 1 did not store the missing bits. The `ID_CONFLICT` is a defect of 0.2.0: in one run, three replicas of that release gave it for their own denial. Journaling the side as 0.2.0 decodes it would cover only the denials of a newer primary, and by reading would move the conflict to a primary of 0.3.0. Neither sends an order twice. |

@@ -94,7 +94,9 @@ final class OrderRevaluation {
                         symbols.get(symbolId, SymbolTable.SELL_VALUATION_PRICE),
                         scaleSellPrice(order, symbols.getFactor(symbolId, SymbolTable.BUY_FACTOR)))
                 : symbols.convertPrice(symbolId, SymbolTable.BUY_FACTOR, state.getHighestPrice(order));
-        long bandTop = orders.isSell(order) ? Math.max(orders.getHighestBandTop(order, symbols), symbols.getWorkingBandTop(symbolId)) : 0;
+        long bandTop = orders.isSell(order)
+                ? Math.max(orders.getHighestBandTop(order, symbols), symbols.getWorkingBandTop(symbolId))
+                : 0;
         long increase = getNotionalIncrease(order, price);
         if (increase > 0) {
             int accountId = orders.getInt(order, OrderTable.ACCOUNT_ID);

@@ -220,8 +220,9 @@ final class SymbolCommands implements RowHandler {
                 long price = Valuation.convertPrice(maxPrices[symbolId], factor);
                 raisedPrices[symbolId] = price > symbols.get(symbolId, SymbolTable.SELL_VALUATION_PRICE) ? price : 0;
                 raisedFactors[symbolId] = factor > symbols.getFactor(symbolId, SymbolTable.BUY_FACTOR) ? factor : 0;
-                raisedTops[symbolId] =
-                        tracksTops && maxPrices[symbolId] > symbols.getWorkingBandTop(symbolId) ? maxPrices[symbolId] : 0;
+                raisedTops[symbolId] = tracksTops && maxPrices[symbolId] > symbols.getWorkingBandTop(symbolId)
+                        ? maxPrices[symbolId]
+                        : 0;
                 isRaised |= (raisedPrices[symbolId] | raisedFactors[symbolId] | raisedTops[symbolId]) != 0;
             }
         }

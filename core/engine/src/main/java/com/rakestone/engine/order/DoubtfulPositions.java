@@ -5,9 +5,9 @@ import static com.rakestone.engine.state.DoubtfulPositionTable.RESERVED_BUYS;
 import static com.rakestone.engine.state.DoubtfulPositionTable.RESERVED_SELLS;
 import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
-import com.rakestone.engine.state.HaltTable;
 import com.rakestone.engine.api.Attribution;
 import com.rakestone.engine.state.DoubtfulPositionTable;
+import com.rakestone.engine.state.HaltTable;
 import com.rakestone.engine.state.PositionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.protocol.sbe.HaltScope;
@@ -39,8 +39,10 @@ public final class DoubtfulPositions {
     public void reserveLateExecution(int position, long change, long revertedChange) {
         int accountId = state.positions.getInt(position, PositionTable.ACCOUNT_ID);
         int row = rows.findRow(accountId, position);
-        long buys = Math.max(0, addSaturated(addSaturated(rows.get(row, RESERVED_BUYS), Math.max(0, -change)), revertedChange));
-        long sells = Math.max(0, addSaturated(addSaturated(rows.get(row, RESERVED_SELLS), Math.max(0, change)), -revertedChange));
+        long buys = Math.max(
+                0, addSaturated(addSaturated(rows.get(row, RESERVED_BUYS), Math.max(0, -change)), revertedChange));
+        long sells = Math.max(
+                0, addSaturated(addSaturated(rows.get(row, RESERVED_SELLS), Math.max(0, change)), -revertedChange));
         if ((row == NO_ROW && rows.size() == DoubtfulPositionTable.MAX_ROW_COUNT)
                 || Math.max(buys, sells) > MAX_RESERVED_QUANTITY) {
             haltAccount(accountId);

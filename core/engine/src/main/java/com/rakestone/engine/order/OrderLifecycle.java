@@ -6,8 +6,6 @@ import static com.rakestone.engine.state.Strides.SESSIONS;
 import static com.rakestone.engine.state.Strides.STRATEGIES;
 import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
-import com.rakestone.protocol.sbe.HaltScope;
-import com.rakestone.protocol.OrderTerms;
 import com.rakestone.engine.risk.Amounts;
 import com.rakestone.engine.risk.Exposure;
 import com.rakestone.engine.state.Candidate;
@@ -21,8 +19,10 @@ import com.rakestone.engine.state.StrategyTable;
 import com.rakestone.engine.state.SymbolTable;
 import com.rakestone.protocol.EventHistory;
 import com.rakestone.protocol.EventRecord;
+import com.rakestone.protocol.OrderTerms;
 import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.sbe.EventType;
+import com.rakestone.protocol.sbe.HaltScope;
 import com.rakestone.protocol.sbe.Reason;
 
 /** The transitions of an order, from its admission to its deletion. It is the only writer of the order table. */

@@ -1,11 +1,11 @@
 package com.rakestone.engine.state;
 
-import java.math.BigInteger;
 import com.rakestone.engine.table.BytesColumn;
 import com.rakestone.engine.table.Column;
 import com.rakestone.engine.table.RowLayout;
 import com.rakestone.protocol.Names;
 import com.rakestone.protocol.reference.Valuation;
+import java.math.BigInteger;
 
 /** Symbols, by the ID of their name. */
 public final class SymbolTable extends NamedTable {

@@ -82,7 +82,10 @@ public final class ExecutionHandler {
         boolean isTransferred = tryKeepForTransfer(report, sign * quantity);
         long positionChange = isTransferred ? 0 : sign * quantity;
         // A reopened day can have had a closing load, which none of its new fills is in.
-        if (!isPartOfCurrentDay || !isFill || report.isCorrection || state.getDayState() == EngineSummary.DayState.CLOSED) {
+        if (!isPartOfCurrentDay
+                || !isFill
+                || report.isCorrection
+                || state.getDayState() == EngineSummary.DayState.CLOSED) {
             applyLateExecution(report, position, sign * quantity, isTransferred);
         }
         services.exposure().bookExecution(position, positionChange, sign * notional);
@@ -146,11 +149,10 @@ public final class ExecutionHandler {
         if (tradingDay > state.group.getInt(GroupTable.LAST_LOADED_DAY)) {
             return;
         }
-        long includedQuantity =
-                state.loadChanges.addLateExecution(report.accountId, report.symbolId, report.tradingDay, positionChange);
+        long includedQuantity = state.loadChanges.addLateExecution(
+                report.accountId, report.symbolId, report.tradingDay, positionChange);
         if (!isTransferred && !state.accounts.hasLeftGroup(report.accountId)) {
-            new DoubtfulPositions(services)
-                    .reserveLateExecution(position, positionChange, includedQuantity);
+            new DoubtfulPositions(services).reserveLateExecution(position, positionChange, includedQuantity);
         }
         // A move has copied the loaded position, so the reversal follows the account like the execution.
         if (includedQuantity != 0
