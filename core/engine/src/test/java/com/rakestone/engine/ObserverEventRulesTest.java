@@ -42,9 +42,12 @@ class ObserverEventRulesTest {
                 topology.routes(),
                 topology.strategies().subList(1, 2),
                 topology.sharing())));
+        fixture.applyCommand(new Command.OpenDay(EngineFixture.FIRST_DAY + 1));
 
-        List<Event> events = fixture.applyEntry(
-                fixture.getVenue(1).prepareFill(order, 10, 20).type(EventType.BUSTED));
+        List<Event> events = fixture.applyEntry(fixture.getVenue(1)
+                .prepareFill(order, 10, 20)
+                .type(EventType.BUSTED)
+                .tradingDay(EngineFixture.FIRST_DAY));
 
         assertThat(events).filteredOn(event -> event.type == EventType.BUSTED).hasSize(expectedEventCount);
     }
