@@ -236,6 +236,17 @@ class FixAdapterTest {
         assertThat(adapter.isDirectlyReachable()).isFalse();
     }
 
+    /** For its first second, this history equals that of {@link #pathThatCarriesNothingCausesAHandoverWithinOneSecond}. */
+    @Test
+    void venueThatStallsForTwoSecondsCausesNoHandover() {
+        channel.isDownDuringDay = true;
+        adapter.setServingEpoch(EPOCH);
+
+        runCycles(adapter, 2_000);
+
+        assertThat(adapter.isDirectlyReachable()).isTrue();
+    }
+
     @Test
     void replicaWhoseLogonsFailLosesTheVenueUntilTheOutageEnds() {
         channel.isDownDuringDay = true;
