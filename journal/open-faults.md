@@ -25,7 +25,7 @@ and [missed targets](missed-targets.md) has the speed targets.
 | A restore silently lacks an account's fills in a group that was both added and removed since the backup. | `AccountHolderScenarioTest.restoreFromBeforeARoundTripThroughATemporaryGroupIsRefused` |
 | A FIX restore recovers no fill from before the venue's last sequence reset. | `LostFixOrderTest.fillBeforeTheVenuesLastResetIsRecovered` |
 | A FIX restore cannot book a lost order's fill if the venue does not echo Account and its strategy has several. `confirm-restore` waits for the operator's correction. | `LostFixOrderTest.fillWithoutAccountIsBookedIfItsStrategyHasSeveral` |
-| The cancel of a FIX order that only a restore or a search of the history has shown lacks its tags. A venue that requires them leaves it working. | `LostFixOrderTest.cancelOfALostOrderHasItsHeaderTags` |
+| The cancel of a FIX order lacks its tags if only a search of the history has shown it, or a restore without an acceptance that echoes them. A venue that requires them leaves it working. | `LostFixOrderTest.cancelOfALostOrderHasItsHeaderTags` |
 | After a restore, an ID whose denial was lost can trade. | `LostHistoryTest.retryOfLostDenialIsNotAcked` |
 | If the lost history corrected a wrong date that had orders, a restore can open the wrong one. `confirm-restore` waits for the operator to name the date. | `LostHistoryTest.correctDayOpensIfNoSessionHasOrdersOfBothDates` |
 

@@ -8,6 +8,9 @@
 
 **Fix:** A detached order's row keeps them, and so does the identity of each of the last 131,072 deleted orders, for one that works again after its end. Cancels and status requests carry them.
 
-**Remaining:** An order that only a restore's replay or a search of the history has shown has no known tags.
+A restore takes them from the order's resent acceptance, if the venue echoes them in the header, such as SenderSubID in TargetSubID
+(`LostFixOrderTest.cancelOfALostOrderHasTheTagsThatItsAcceptanceEchoes`). That adds a byte, and the tags, to the entry of a resent acceptance.
+
+**Remaining:** An order without such an acceptance, or that only a search of the history has shown, has no known tags.
 
 **Cost:** One row of instructions for each such order that has any; the heap estimate with FIX grows by about 11 MiB. Needs version 4. **Test:** `OrderInstructionsTest.cancelOfADeletedOrderHasItsInstructions`.

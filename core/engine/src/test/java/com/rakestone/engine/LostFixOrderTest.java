@@ -121,7 +121,26 @@ class LostFixOrderTest {
         assertThat(venue.fixture.getExposure().filledNotional()).isEqualTo(200);
     }
 
-    /** The lost order had a trader tag. */
+    @Test
+    void cancelOfALostOrderHasTheTagsThatItsAcceptanceEchoes() {
+        ReportingVenue venue = startReplay(Versions.V4);
+        OrderInstructions expected = OrderInstructions.NONE.withText(OrderInstructions.Field.TRADER_TAG, "ANA");
+        venue.sendReport(
+                InboundType.ACCEPTED, 1, WORKING, 0, 10, venue.setTerms(0, 0, 0).andThen(message -> {
+                    message.isPossibleDuplicate = true;
+                    message.hasInstructions = true;
+                    expected.copyTo(message.instructions, 0);
+                }));
+
+        finishReplay(venue);
+
+        OutboundMessage cancel = venue.cancels.get(0);
+        byte[] instructions = new byte[OrderInstructions.LENGTH];
+        RequestRecord.copyInstructions(cancel.getWords(), cancel.getOffset(), instructions, 0);
+        assertThat(OrderInstructions.copyOf(instructions, 0)).isEqualTo(expected);
+    }
+
+    /** The lost order had a trader tag, which the venue does not echo. */
     @Test
     @ExpectedToFail(
             value = "a replayed report does not restore its order's tags",

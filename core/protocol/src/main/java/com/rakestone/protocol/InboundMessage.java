@@ -61,6 +61,11 @@ public final class InboundMessage {
     /** The venue's Unix time; 0 if the message has none. */
     public long transactTimeNs;
 
+    /** Of a resent acceptance: whether {@link #instructions} has header tags of its order that the venue has echoed. */
+    public boolean hasInstructions;
+
+    public final byte[] instructions = new byte[OrderInstructions.LENGTH];
+
     public CharSequence venueOrderId = "";
     public CharSequence venueExecutionId = "";
     public CharSequence text = "";
@@ -169,6 +174,7 @@ public final class InboundMessage {
         accountId = UNKNOWN_ID;
         symbolId = UNKNOWN_ID;
         transactTimeNs = 0;
+        hasInstructions = false;
         hasOrderState = false;
         requestId.setId(0, 0, 0);
         originalId.setId(0, 0, 0);

@@ -55,7 +55,8 @@ public final class InboundMessageCodec {
                 + TEXT_COUNT * Short.BYTES
                 + Math.min(MAX_ID_LENGTH, message.venueOrderId.length())
                 + Math.min(MAX_ID_LENGTH, message.venueExecutionId.length())
-                + Math.min(MAX_TEXT_LENGTH, message.text.length())
+                + Math.min(getMaxTextLength(message), message.text.length())
+                + getSuffixLength(message)
                 + Math.min(Names.LENGTH, message.unknownAccount.length())
                 + Math.min(Names.LENGTH, message.unknownSymbol.length());
     }
@@ -78,6 +79,14 @@ public final class InboundMessageCodec {
                 return false;
             }
             end += Short.BYTES + getLength(buffer, offset + end);
+        }
+        boolean isResentAcceptance = entryType == InboundReportEntryDecoder.TEMPLATE_ID
+                && buffer.getByte(offset + InboundMessageEntryDecoder.typeEncodingOffset())
+                        == InboundType.ACCEPTED.value()
+                && buffer.getByte(offset + InboundMessageEntryDecoder.isPossibleDuplicateEncodingOffset()) != 0;
+        if (isResentAcceptance) {
+            return end < length
+                    && end + 1 + (buffer.getByte(offset + end) == 0 ? 0 : OrderInstructions.LENGTH) == length;
         }
         return end == length;
     }
@@ -114,9 +123,13 @@ public final class InboundMessageCodec {
         }
         int textOffset = putText(message.venueOrderId, MAX_ID_LENGTH, buffer, encoder.limit());
         textOffset = putText(message.venueExecutionId, MAX_ID_LENGTH, buffer, textOffset);
-        textOffset = putText(message.text, MAX_TEXT_LENGTH, buffer, textOffset);
+        textOffset = putText(message.text, getMaxTextLength(message), buffer, textOffset);
         textOffset = putText(message.unknownAccount, Names.LENGTH, buffer, textOffset);
-        putText(message.unknownSymbol, Names.LENGTH, buffer, textOffset);
+        textOffset = putText(message.unknownSymbol, Names.LENGTH, buffer, textOffset);
+        if (message.isResentAcceptance()) {
+            buffer.putByte(textOffset, (byte) (message.hasInstructions ? 1 : 0));
+            buffer.putBytes(textOffset + 1, message.instructions, 0, getSuffixLength(message) - 1);
+        }
     }
 
     /** Decodes a valid body, and returns its session ID. The texts of {@code message} are views of {@code buffer}. */
@@ -149,6 +162,10 @@ public final class InboundMessageCodec {
                 wrapText(text, buffer),
                 wrapText(unknownAccount, buffer),
                 wrapText(unknownSymbol, buffer));
+        if (message.isResentAcceptance() && buffer.getByte(decoder.limit()) != 0) {
+            message.hasInstructions = true;
+            buffer.getBytes(decoder.limit() + 1, message.instructions);
+        }
         return decoder.sessionId();
     }
 
@@ -202,6 +219,15 @@ public final class InboundMessageCodec {
         }
         decoder.limit(decoder.limit() + Short.BYTES + length);
         return view;
+    }
+
+    /** A resent acceptance ends with a flag and, if that is set, its order's instructions. */
+    private static int getSuffixLength(InboundMessage message) {
+        return message.isResentAcceptance() ? 1 + (message.hasInstructions ? OrderInstructions.LENGTH : 0) : 0;
+    }
+
+    private static int getMaxTextLength(InboundMessage message) {
+        return MAX_TEXT_LENGTH - getSuffixLength(message);
     }
 
     private static boolean hasTerms(InboundMessage message) {

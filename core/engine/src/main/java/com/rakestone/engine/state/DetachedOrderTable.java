@@ -88,6 +88,17 @@ public final class DetachedOrderTable extends KeyedTable {
         }
     }
 
+    public void copyInstructions(int row, int sourceRow) {
+        if (isSet(sourceRow, HAS_INSTRUCTIONS)) {
+            setInstructions(row, instructions, sourceRow);
+        }
+    }
+
+    public void setInstructions(int row, byte[] encodedInstructions) {
+        instructions.setInstructions(row, encodedInstructions);
+        markInstructions(row);
+    }
+
     public int findOrder(int strategyId, int tradingDay, long clientOrderId) {
         return findRow(strategyId, computeKey(tradingDay, clientOrderId));
     }
@@ -121,6 +132,10 @@ public final class DetachedOrderTable extends KeyedTable {
 
     private void setInstructions(int row, OrderInstructionTable source, int sourceRow) {
         instructions.copyRowFrom(source, sourceRow, row);
+        markInstructions(row);
+    }
+
+    private void markInstructions(int row) {
         setFlag(row, HAS_INSTRUCTIONS, true);
         set(row, ATTRIBUTES, OrderTerms.addInstructionsFlag(get(row, ATTRIBUTES)));
     }

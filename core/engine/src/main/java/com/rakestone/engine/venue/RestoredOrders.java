@@ -67,12 +67,13 @@ final class RestoredOrders {
             int originalRow = findRow(sessionId, message, message.originalId.getClientOrderId());
             if (row == NO_ROW && originalRow != NO_ROW) {
                 long quantity = message.orderQuantity > 0 ? message.orderQuantity : rows.get(originalRow, QUANTITY);
-                addRow(
+                int replacedRow = addRow(
                         sessionId,
                         message,
                         rows.getInt(originalRow, ACCOUNT_ID),
                         rows.get(originalRow, ATTRIBUTES),
                         quantity);
+                rows.copyInstructions(replacedRow, originalRow);
                 deleteRow(originalRow);
             }
         } else if (row == NO_ROW && isFirstReportOfWorkingOrder(message)) {
@@ -100,12 +101,15 @@ final class RestoredOrders {
             int venueId = state.sessions.getInt(sessionId, SessionTable.VENUE_ID);
             int accountId =
                     names.accountId >= 0 ? names.accountId : findOnlyAccount(state, sessionId, message.strategyId);
-            addRow(
+            int row = addRow(
                     sessionId,
                     message,
                     Math.max(0, accountId),
                     OrderTerms.createAttributes(names.symbolId, venueId, message.side, TimeInForce.DAY),
                     Math.max(message.orderQuantity, message.leavesQuantity));
+            if (message.hasInstructions) {
+                rows.setInstructions(row, message.instructions);
+            }
         }
     }
 
@@ -114,12 +118,13 @@ final class RestoredOrders {
         return reportedId >= 0 && reportedId < table.size() ? reportedId : table.findId(name);
     }
 
-    private void addRow(int sessionId, InboundMessage message, int accountId, long attributes, long quantity) {
+    private int addRow(int sessionId, InboundMessage message, int accountId, long attributes, long quantity) {
         int row = rows.addReopenedOrder(sessionId, message.strategyId, message.tradingDay, message.clientOrderId);
         rows.set(row, ACCOUNT_ID, accountId);
         rows.set(row, ATTRIBUTES, attributes);
         rows.set(row, QUANTITY, quantity);
         state.sequencedSessions.setFlag(sessionId, SequencedSessionTable.HAS_REOPENED_ORDERS, true);
+        return row;
     }
 
     private int findRow(int sessionId, InboundMessage message, long clientOrderId) {

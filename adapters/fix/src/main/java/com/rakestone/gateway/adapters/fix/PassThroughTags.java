@@ -3,18 +3,23 @@ package com.rakestone.gateway.adapters.fix;
 import com.paritytrading.philadelphia.FIXMessage;
 import com.rakestone.config.FixVenueSettings;
 import com.rakestone.protocol.OrderInstructions;
+import java.util.Arrays;
 import java.util.Comparator;
-import java.util.Set;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /** Copies an order's trader, algorithm and user tags to the FIX tags that the venue's configuration names. */
 final class PassThroughTags {
-    /** The free-text tags of the standard header. A venue rejects one that follows a field of the body. */
-    private static final Set<Integer> HEADER_TAGS = Set.of(50, 57, 115, 116, 128, 129, 142, 143, 144, 145);
+    /**
+     * The free-text tags of the standard header, each with that of the opposite direction, in which an answer echoes it.
+     * A venue rejects one that follows a field of the body.
+     */
+    private static final Map<Integer, Integer> ECHO_TAGS =
+            Map.of(50, 57, 57, 50, 115, 128, 128, 115, 116, 129, 129, 116, 142, 143, 143, 142, 144, 145, 145, 144);
 
     private record Mapping(int tag, OrderInstructions.Field field) {
         boolean isInHeader() {
-            return HEADER_TAGS.contains(tag);
+            return ECHO_TAGS.containsKey(tag);
         }
     }
 
@@ -40,5 +45,17 @@ final class PassThroughTags {
                 fields.addField(mapping.tag()).setString(text);
             }
         }
+    }
+
+    /** Replaces {@code instructions} with the header tags that a report echoes, and returns whether there is any. */
+    boolean decodeEchoedTags(ReceivedFields fields, byte[] instructions) {
+        Arrays.fill(instructions, (byte) 0);
+        for (Mapping mapping : mappings) {
+            Integer echoTag = ECHO_TAGS.get(mapping.tag());
+            if (echoTag != null && mapping.field().isValidText(fields.getText(echoTag))) {
+                mapping.field().putText(instructions, fields.getText(echoTag));
+            }
+        }
+        return !OrderInstructions.isDefault(instructions);
     }
 }

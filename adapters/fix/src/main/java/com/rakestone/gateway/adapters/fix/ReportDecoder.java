@@ -55,6 +55,7 @@ final class ReportDecoder {
     private final ReceivedFields fields;
     private final InboundMessage message;
     private final VenueNames names;
+    private final PassThroughTags passThroughTags;
     private final boolean hasConstantAccount;
     private final Set<String> configuredAccounts;
     private final FixOrderId id = new FixOrderId();
@@ -67,6 +68,7 @@ final class ReportDecoder {
         this.fields = fields;
         this.message = message;
         names = new VenueNames(settings.getVenueSymbols());
+        passThroughTags = new PassThroughTags(settings);
         hasConstantAccount = settings.hasOrderTag(FIX42Tags.Account);
     }
 
@@ -272,6 +274,7 @@ final class ReportDecoder {
     private InboundType decodeAcceptance(ReferenceSnapshot referenceData) throws InvalidFieldException {
         if (message.hasOrderState && fields.hasFlag(FIX42Tags.PossDupFlag)) {
             decodeOrderKey(referenceData);
+            message.hasInstructions = passThroughTags.decodeEchoedTags(fields, message.instructions);
         }
         return decodeId(InboundType.ACCEPTED, FIX42Tags.ClOrdID);
     }

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.engine.api.ReferenceSnapshot;
 import com.rakestone.protocol.InboundMessage;
+import com.rakestone.protocol.OrderInstructions;
 import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.Reason;
@@ -199,6 +200,19 @@ class MessageDecoderTest {
                 .decodeMessage(toBuffer(fill), restored);
 
         assertThat(message.unknownAccount).hasToString(expectedAccount);
+    }
+
+    @Test
+    void resentAcceptanceHasTheEchoedHeaderTags() {
+        MessageDecoder tagDecoder =
+                new MessageDecoder(CodecFixture.createProfile("trader_tag=50", "user_tag=58"), testRequestIds);
+        String acceptance = createInbound("8", "43=Y|57=ANA|150=0|11=#1|58=text|");
+
+        InboundMessage message = tagDecoder.decodeMessage(toBuffer(acceptance), REFERENCE_DATA);
+
+        assertThat(message.hasInstructions).isTrue();
+        assertThat(OrderInstructions.copyOf(message.instructions, 0)).hasToString("trader_tag=ANA");
+        assertThat(decodeMessage(acceptance).hasInstructions).isFalse();
     }
 
     @Test
