@@ -20,9 +20,10 @@ refused while its account has a position in doubt, because it copies only that n
 **Failed attempts.** The first fix had only that choice of a number, and the limits trusted it. It skipped a bust that equalled an unrelated change, and an
 order could then exceed a limit that 0.3.0 had enforced. Independent testing also showed that it lost the reversal when the account moved, and that a morning's load
 replaced the change of the evening's. It also ignored a bust in a day that was reopened after its closing load.
+The first version of the reservation missed a detached order's fill in such a day, and reserved both parts of a correction, so a corrected price blocked both sides.
 
 **Cost.** Until `clear-breaks` or the next load, a late bust frees no headroom. A transferred execution has no date, so it is in doubt if its holder has
-ever had a load, or was added later. The table takes about 1 MB of heap.
+ever had a load, or was added later. A transferred correction arrives as a bust and a fill, and both are reserved. The table takes about 1 MB of heap.
 
 **What remains.** The number that is shown can be wrong until the operator has answered the alarm.
 

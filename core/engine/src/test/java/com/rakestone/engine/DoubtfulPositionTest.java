@@ -7,6 +7,8 @@ import static com.rakestone.protocol.reference.LimitType.MAX_LONG_POSITION;
 import static com.rakestone.protocol.reference.LimitType.MAX_SHORT_POSITION;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.rakestone.protocol.sbe.InboundType;
+import org.junit.jupiter.params.provider.CsvSource;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.state.DoubtfulPositionTable;
 import com.rakestone.protocol.Versions;
@@ -114,6 +116,40 @@ class DoubtfulPositionTest {
         scenario.reportExecution(buy(1, 4, 20), FIRST_DAY + 2, EventType.BUSTED);
 
         assertPositionRange(12, 12);
+    }
+
+    @Test
+    void onlyTheFillOfAnOrderFromBeforeAClosingLoadIsInDoubtInTheReopenedDay() {
+        TestOrder order = fixture.openOrder(buy(1, 5, 20));
+        scenario.closeDay();
+        fixture.applyCommand(
+                new Command.LoadClosingPositions(List.of(new OpeningPosition("MAIN", "XYZ", 100)), FIRST_DAY + 1));
+        fixture.applyCommand(new Command.ReopenDay(FIRST_DAY + 1));
+        fixture.getVenue(1).fillOrder(fixture.openOrder(buy(2, 7, 20)), 7, 20);
+
+        scenario.reportExecution(order, FIRST_DAY + 1, EventType.FILLED);
+
+        assertPositionRange(107, 112);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"10, 0, 0", "7, 3, 0", "12, 0, 2"})
+    void correctionPutsOnlyItsDifferenceInDoubt(long quantity, long expectedBuys, long expectedSells) {
+        ReportingVenue venue = new ReportingVenue(Versions.V4);
+        venue.openOrder(1, 10);
+        venue.sendFill(1, 71, 10, 10, 0);
+        venue.fixture.applyCommand(new Command.CloseDay());
+        IntStream.rangeClosed(2, 4)
+                .forEach(venueId -> venue.fixture.getVenue(venueId).confirmRequests());
+        venue.link.fireTimer(0);
+        venue.fixture.applyCommand(new Command.OpenDay(FIRST_DAY + 1));
+        venue.fixture.applyCommand(new Command.LoadPositions(List.of(new OpeningPosition("MAIN", "XYZ", 10))));
+
+        venue.link.receiveExecution(InboundType.CORRECTED, 1, 72, 71, quantity);
+
+        assertThat(venue.fixture.getExposure().positions())
+                .extracting(row -> List.of(row.position(), row.workingBuyQuantity(), row.workingSellQuantity()))
+                .containsExactly(List.of(quantity, expectedBuys, expectedSells));
     }
 
     @Test

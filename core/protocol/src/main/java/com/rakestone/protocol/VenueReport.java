@@ -65,6 +65,9 @@ public final class VenueReport {
     /** A fill that replaces a busted one. It does not count toward its order again. */
     public boolean isCorrection;
 
+    /** In the bust and in the fill of a correction: the quantity of that bust. Otherwise 0. */
+    public long correctedQuantity;
+
     /** The message of a sequenced session that the report is made from, with the venue's IDs, time and text. */
     public @Nullable InboundMessage message;
 

@@ -3,7 +3,6 @@ package com.rakestone.engine.venue;
 import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
 import com.rakestone.engine.api.Alarm;
-import com.rakestone.engine.api.EngineSummary;
 import com.rakestone.engine.order.DoubtfulPositions;
 import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.order.FormerAccounts;
@@ -60,6 +59,7 @@ public final class ExecutionHandler {
         int position = state.positions.findOrAddPosition(report.accountId, report.symbolId);
         boolean isFill = report.getType() == EventType.FILLED;
         boolean isCurrentDay = report.tradingDay == state.group.getTradingDay();
+        boolean mayBeLoaded = mayBeInLoadedPosition(report);
         // The reservation is released first, so that the fill is never counted twice in the over-limit review.
         boolean isConsistent = !isFill || !isCurrentDay || report.isCorrection || fillOrder(report, position);
         if (isFill && !report.isCorrection && hasCarriedExposure(report)) {
@@ -81,12 +81,10 @@ public final class ExecutionHandler {
         recoveredFills.recordExecution(report, sign, notional);
         boolean isTransferred = tryKeepForTransfer(report, sign * quantity);
         long positionChange = isTransferred ? 0 : sign * quantity;
-        // A reopened day can have had a closing load, which none of its new fills is in.
-        if (!isPartOfCurrentDay
-                || !isFill
-                || report.isCorrection
-                || state.getDayState() == EngineSummary.DayState.CLOSED) {
-            applyLateExecution(report, position, sign * quantity, isTransferred);
+        long lateQuantity = mayBeLoaded ? computeLateQuantity(report) : 0;
+        if (lateQuantity != 0) {
+            applyLateExecution(
+                    report, position, report.getSide() == Side.BUY ? lateQuantity : -lateQuantity, isTransferred);
         }
         services.exposure().bookExecution(position, positionChange, sign * notional);
         if (!isPartOfCurrentDay
@@ -142,13 +140,29 @@ public final class ExecutionHandler {
                 && !state.hasRoute(accountId);
     }
 
+    /** A reopened day can have had a closing load. Its open orders are from after that. */
+    private boolean mayBeInLoadedPosition(VenueReport report) {
+        int loadedDay = state.group.getInt(GroupTable.LAST_LOADED_DAY);
+        if (!state.dates.isPartOfCurrentDay(report.tradingDay)) {
+            return report.tradingDay <= loadedDay;
+        }
+        return state.group.getTradingDay() <= loadedDay
+                && (report.getType() != EventType.FILLED
+                        || report.isCorrection
+                        || report.tradingDay != state.group.getTradingDay()
+                        || !orders.isSet(orders.findRow(report.strategyId, report.orderId), OrderTable.IS_OPEN));
+    }
+
+    /** A file has both parts of a correction or neither, so its fill counts for their difference. */
+    private static long computeLateQuantity(VenueReport report) {
+        if (report.getType() == EventType.FILLED) {
+            return report.quantity - report.correctedQuantity;
+        }
+        return report.correctedQuantity == 0 ? -report.quantity : 0;
+    }
+
     /** Reverts the change of a position load that equals the late executions, and reserves what remains in doubt. */
     private void applyLateExecution(VenueReport report, int position, long positionChange, boolean isTransferred) {
-        int tradingDay =
-                state.dates.isPartOfCurrentDay(report.tradingDay) ? state.group.getTradingDay() : report.tradingDay;
-        if (tradingDay > state.group.getInt(GroupTable.LAST_LOADED_DAY)) {
-            return;
-        }
         long includedQuantity = state.loadChanges.addLateExecution(
                 report.accountId, report.symbolId, report.tradingDay, positionChange);
         if (!isTransferred && !state.accounts.hasLeftGroup(report.accountId)) {

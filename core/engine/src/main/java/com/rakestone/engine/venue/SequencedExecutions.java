@@ -283,6 +283,7 @@ final class SequencedExecutions {
             return false;
         }
         executions.copyTerms(row, report);
+        report.correctedQuantity = report.quantity;
         executions.set(bookExecution(EventType.BUSTED), RecentExecutionTable.CORRECTION_ID, message.executionId);
         report.executionId = message.executionId;
         report.quantity = message.quantity;
@@ -380,6 +381,7 @@ final class SequencedExecutions {
         report.quantity = message.quantity;
         report.price = message.price;
         report.isCorrection = false;
+        report.correctedQuantity = 0;
         executedOrder.identifyOrder(message, state.group.isActive(Rule.EXECUTIONS_BY_ORDER) ? order : NO_ROW);
         if (executedOrder.isKnown()) {
             copyOrderFields(order != NO_ROW);
