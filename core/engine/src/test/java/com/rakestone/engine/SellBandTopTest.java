@@ -77,16 +77,29 @@ class SellBandTopTest {
     }
 
     @Test
-    void sellOfVersion3KeepsItsTop() {
+    void sellOfVersion3FollowsARiseFromAtLeastItsOwnPrice() {
         fixture = new DayScenario(Versions.V3).fixture;
         applySymbol(20, 2);
         fixture.openOrder(sell(1, 1, 20));
         applySymbol(12, 2);
         fixture.applyCommand(new Command.ActivateVersion(Versions.V4));
 
-        setRates(3);
+        setRates(4);
 
-        assertThat(fixture.getExposure().workingNotional()).isEqualTo(3 * 30);
+        assertThat(fixture.getExposure().workingNotional()).isEqualTo(4 * 20);
+    }
+
+    @Test
+    void sellOfVersion3KeepsItsValueIfAFallenRateReturns() {
+        fixture = new DayScenario(Versions.V3).fixture;
+        applySymbol(20, 2);
+        fixture.openOrder(sell(1, 1, 20));
+        setRates(1);
+        fixture.applyCommand(new Command.ActivateVersion(Versions.V4));
+
+        setRates(2);
+
+        assertThat(fixture.getExposure().workingNotional()).isEqualTo(2 * 30);
     }
 
     private void applySymbol(long referencePrice, long rate) {

@@ -126,14 +126,18 @@ public final class OrderLifecycle {
         refreshOrder(order);
     }
 
-    /** Before version 4, a sell has only the value of its highest band top, at the factor in force or a higher one. */
+    /**
+     * Before version 4, a sell has only the value of its highest band top, at an unknown factor. So it starts from the
+     * current top, or from its own price if that is higher.
+     */
     public void deriveBandTops() {
         state.orderScopes.findOpenOrders(HaltScope.FIRM, 0).stream()
                 .filter(orders::isSell)
                 .forEach(order -> orders.setHighestBandTop(
                         order,
-                        state.symbols.findHighestPrice(
-                                state.getSymbolId(order), orders.get(order, OrderTable.VALUATION_PRICE))));
+                        Math.max(
+                                state.symbols.getWorkingBandTop(state.getSymbolId(order)),
+                                state.getHighestPrice(order))));
     }
 
     private void recordBandTop(int order) {
