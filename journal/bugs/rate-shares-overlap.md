@@ -7,11 +7,12 @@
 **Cause.** The rising share applied while the other group's window still held the orders of its old share.
 
 **Fix.** `limits set` reads the shares, sends its command to the groups whose share does not rise, waits for one second, and then sends it to the others.
-They get nothing if one of the first has failed, or if a group that cannot be read may hold a share that they would take.
+They get nothing if one of the first has failed, if a group cannot be read, or if a later command has undone the cut that a retry repeats.
 
 **Failed attempt.** The first fix lowered the falling shares with commands of their own. A retry could then undo a later change, so `--command-id` skipped that
-step, and a group that was down did not stop the rise.
+step, and a group that was down did not stop the rise. The second allowed a rise that left room for an unread group under the others' old limit. Independent testing showed that
+this group may have missed an earlier cut, and that the answer to a retry does not prove the share.
 
-**Cost.** That second, and a query of each group. A group that is left out also misses the command's other limits until it is repeated.
+**Cost.** That second, and a query of each group. No rate can be raised while one of its groups is down. A group that is left out also misses the command's other limits until it is repeated.
 
 **Test.** `LimitShareScenarioTest`.

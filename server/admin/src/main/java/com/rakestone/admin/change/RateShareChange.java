@@ -5,7 +5,6 @@ import com.rakestone.admin.GroupRequests;
 import com.rakestone.admin.GroupResult;
 import com.rakestone.admin.Outcome;
 import com.rakestone.engine.api.Command;
-import com.rakestone.engine.api.ResultData;
 import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.reference.ScopeLimitType;
 import java.time.Duration;
@@ -13,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -63,17 +61,15 @@ public final class RateShareChange {
             states.readGroups(requests, newShares.keySet());
             sendCommand(listGroupIds(false));
         }
-        boolean mayRaise = results.values().stream().allMatch(result -> result.outcome() == Outcome.DONE)
-                && (states.failures().isEmpty() || leavesRoomForUnreadGroups());
-        if (mayRaise && !results.isEmpty() && !listGroupIds(true).isEmpty()) {
-            sleeper.accept(RATE_WINDOW);
-        }
-        if (!mayRaise) {
-            listGroupIds(true).forEach(groupId -> results.put(groupId, createWithheldResult(groupId)));
-        } else if (states.failures().isEmpty()) {
+        if (states.failures().isEmpty() && results.values().stream().allMatch(this::hasNewShare)) {
+            if (!results.isEmpty() && !listGroupIds(true).isEmpty()) {
+                sleeper.accept(RATE_WINDOW);
+            }
             broadcast.get().forEach(result -> results.putIfAbsent(result.groupId(), result));
         } else {
-            sendCommand(listGroupIds(true));
+            boolean isRefused = results.values().stream()
+                    .anyMatch(result -> result.outcome() != Outcome.UNKNOWN && !hasNewShare(result));
+            listGroupIds(true).forEach(groupId -> results.put(groupId, createWithheldResult(groupId, isRefused)));
         }
         return states.mergeFailures(List.copyOf(results.values()));
     }
@@ -82,32 +78,20 @@ public final class RateShareChange {
     private List<Integer> listGroupIds(boolean isRising) {
         return states.getGroupIds().stream()
                 .filter(groupId -> !results.containsKey(groupId)
-                        && isRising
-                                == (newShares.getOrDefault(groupId, 0L)
-                                        > getOldValue(groupId, ResultData.ScopeLimits::shares)))
+                        && isRising == (newShares.getOrDefault(groupId, 0L) > getOldShare(groupId)))
                 .toList();
     }
 
-    /** The groups that did not answer can hold whatever the others did not, under any limit that those had. */
-    private boolean leavesRoomForUnreadGroups() {
-        long oldLimit = states.getGroupIds().stream()
-                .mapToLong(groupId -> getOldValue(groupId, ResultData.ScopeLimits::limits))
-                .max()
-                .orElse(LimitType.NONE);
-        if (oldLimit == LimitType.NONE) {
-            return false;
-        }
-        long increase = states.getGroupIds().stream()
-                .mapToLong(groupId ->
-                        newShares.getOrDefault(groupId, 0L) - getOldValue(groupId, ResultData.ScopeLimits::shares))
-                .sum();
-        return increase <= command.limits().getOrDefault(TYPE, 0L) - oldLimit;
+    /** A retry changes nothing, so a later command may have raised the share again. */
+    private boolean hasNewShare(GroupResult result) {
+        return result.outcome() == Outcome.DONE
+                && (!result.isRetry() || getOldShare(result.groupId()) <= newShares.getOrDefault(result.groupId(), 0L));
     }
 
-    private long getOldValue(int groupId, Function<ResultData.ScopeLimits, Map<ScopeLimitType, Long>> selector) {
+    private long getOldShare(int groupId) {
         return states.getState(groupId).scopeLimits().stream()
                 .filter(row -> row.target().equals(command.target()))
-                .mapToLong(row -> selector.apply(row).getOrDefault(TYPE, LimitType.NONE))
+                .mapToLong(row -> row.shares().getOrDefault(TYPE, LimitType.NONE))
                 .findFirst()
                 .orElse(LimitType.NONE);
     }
@@ -117,12 +101,12 @@ public final class RateShareChange {
                 .forEach(result -> results.put(result.groupId(), result));
     }
 
-    private GroupResult createWithheldResult(int groupId) {
-        boolean isRefused = results.values().stream().anyMatch(result -> result.outcome() == Outcome.REFUSED);
+    private static GroupResult createWithheldResult(int groupId, boolean isRefused) {
         return GroupResult.ofMessage(
                 groupId,
                 isRefused ? Outcome.REFUSED : Outcome.UNKNOWN,
                 "NOT SENT: this group's share of " + TYPE.getColumnName()
-                        + " can rise only after every other group has applied the command");
+                        + " can rise only after every other group has its new share"
+                        + (isRefused ? "; one has refused it, or a later command has replaced it" : ""));
     }
 }

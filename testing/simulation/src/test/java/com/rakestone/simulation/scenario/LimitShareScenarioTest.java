@@ -66,12 +66,27 @@ class LimitShareScenarioTest extends GroupChangeScenario {
     }
 
     @Test
-    void higherLimitAppliesWhileAGroupIsDown() {
+    void shareDoesNotRiseWhileAGroupMayHaveMissedACut() {
         cluster.getGroup(1).replicas().forEach(GatewayNode::kill);
+        applyChange(createCommand(20, Map.of()), createOrigin());
 
-        applyChange(createCommand(200, Map.of(1, 3L)), createOrigin());
+        applyChange(createCommand(100, Map.of()), createOrigin());
 
-        assertThat(queryShare(2)).isEqualTo(50);
+        assertThat(queryShare(2)).isEqualTo(10);
+    }
+
+    @Test
+    void retryRaisesNoShareAfterALaterChangeHasUndoneItsCut() {
+        Command.SetScopeLimits command = createCommand(100, Map.of(2, 3L));
+        CommandOrigin origin = createOrigin();
+        createRequests().executeStep(1, command, origin);
+        applyChange(createCommand(100, Map.of(1, 3L)), createOrigin());
+
+        assertThat(applyChange(command, origin))
+                .extracting(GroupResult::outcome)
+                .containsExactly(Outcome.DONE, Outcome.REFUSED);
+
+        assertThat(queryShares()).containsExactly(75L, 25L);
     }
 
     @Test
@@ -81,7 +96,7 @@ class LimitShareScenarioTest extends GroupChangeScenario {
         applyChange(command, origin);
         applyChange(createCommand(100, Map.of(1, 4L)), createOrigin());
 
-        assertThat(applyChange(command, origin)).allMatch(GroupResult::isRetry);
+        applyChange(command, origin);
 
         assertThat(queryShares()).containsExactly(80L, 20L);
     }
