@@ -7,20 +7,20 @@ import static com.rakestone.protocol.reference.LimitType.MAX_LONG_POSITION;
 import static com.rakestone.protocol.reference.LimitType.MAX_SHORT_POSITION;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.rakestone.protocol.sbe.InboundType;
-import org.junit.jupiter.params.provider.CsvSource;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.state.DoubtfulPositionTable;
 import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.reference.OpeningPosition;
 import com.rakestone.protocol.reference.SymbolDefinition;
 import com.rakestone.protocol.sbe.EventType;
+import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.Reason;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A buy of 10 has filled on the first day. The limits must hold whether or not a loaded position includes its bust. */
@@ -121,6 +121,8 @@ class DoubtfulPositionTest {
     @Test
     void onlyTheFillOfAnOrderFromBeforeAClosingLoadIsInDoubtInTheReopenedDay() {
         TestOrder order = fixture.openOrder(buy(1, 5, 20));
+        fixture.cancelOrder(3, 1);
+        fixture.getVenue(1).confirmRequests();
         scenario.closeDay();
         fixture.applyCommand(
                 new Command.LoadClosingPositions(List.of(new OpeningPosition("MAIN", "XYZ", 100)), FIRST_DAY + 1));
