@@ -26,7 +26,7 @@ record HolderChecks(GroupStates states, AccountHolders holders, Routes plannedRo
                         holders.listDuplicateAccounts().stream().map(this::findUnresolvedDuplicate),
                         states.getGroupIds().stream().map(this::findUnregisteredHolder),
                         gainedAccounts.stream()
-                                .filter(account -> !abandonsGroup)
+                                .filter(account -> !abandonsGroup || isPlannedForRestoredGroup(account))
                                 .map(this::findLostState),
                         gainedAccounts.stream().map(this::findNewHomeGroup),
                         new MoveCounts(states)
@@ -35,6 +35,12 @@ record HolderChecks(GroupStates states, AccountHolders holders, Routes plannedRo
                 .flatMap(Function.identity())
                 .flatMap(Optional::stream)
                 .findFirst();
+    }
+
+    /** A restored group may have held the account itself, so abandoning another group does not give it up. */
+    private boolean isPlannedForRestoredGroup(String account) {
+        return plannedRoutes.getGroupIds(account).stream()
+                .anyMatch(groupId -> states.getState(groupId).isRestoreUnconfirmed());
     }
 
     /** Only a restored group is known to have the outdated state, which the change may therefore erase. */

@@ -272,6 +272,8 @@ class AccountHolderScenarioTest extends GroupChangeScenario {
 
         assertThatThrownBy(() -> new ConfigurationChange(requests, Set.of()))
                 .hasMessageContaining("no group holds account 'ACCOUNT1'");
+        assertThatThrownBy(() -> new ConfigurationChange(requests, Set.of(2)))
+                .hasMessageContaining("no group holds account 'ACCOUNT1'");
     }
 
     @Test
