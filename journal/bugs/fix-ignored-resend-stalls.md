@@ -8,4 +8,6 @@
 
 **Fix:** A Heartbeat that arrives after 5 s without a confirmation of the outstanding resend ends the connection. The venue requests the gap again on the next.
 
+**An incomplete first fix:** Independent testing found that a venue with other traffic sends no Heartbeat. A new report now counts too: `FailedLogonTest.venueThatIgnoresAResendAndSendsOnlyFillsGetsANewConnection`.
+
 **Cost:** The requests wait those 5 s. Needs version 4. **Test:** `SequenceRecoveryTest.venueThatIgnoresAResentMessageGetsANewConnection`.

@@ -10,6 +10,9 @@ A cancel had OrderQty 90 after a replace with 30.
 **Fix:** It keeps the difference between the venue's CumQty and the order's fills, from each report whose CumQty the booked executions explain, and adds it to a replace's OrderQty.
 A bust or correction without CumQty is followed by an OrderStatusRequest and a TestRequest, and the order's replace waits for either answer. A cancel has the OrderQty of the confirmed version, as the venue last stated or accepted it.
 
+**Regression:** Independent testing found that a fill whose report a bust had overtaken raised OrderQty, and the position exceeded its limit. A later report now overrules a bust's own CumQty only if it reflects that bust:
+`CumulativeQuantityTest.fillThatABustHasOvertakenDoesNotRaiseAReplace`.
+
 **Remaining:** If the venue answers that request with no CumQty, or only after the Heartbeat and the replace, the lower OrderQty is sent, since the higher one can exceed a limit.
 A venue that rejects the request sends the same messages whether it counts the bust or not. `ReplaceAfterBustTest.replaceKeepsItsQuantityAtAVenueThatCountsABustWithoutCumQty` is expected to fail.
 

@@ -139,6 +139,21 @@ class FailedLogonTest {
         assertThat(fixture.getActiveAlarms()).contains(Alarm.Kind.VENUE_BREAK);
     }
 
+    @Test
+    void venueThatIgnoresAResendAndSendsOnlyFillsGetsANewConnection() {
+        ReportingVenue venue = new ReportingVenue(Versions.V4);
+        venue.openOrder(1, 100);
+        venue.fixture.cancelOrder(2, 1);
+        venue.link.receive(InboundType.RESEND_REQUEST, 4);
+
+        for (int count = 1; count <= 12; count++) {
+            venue.link.fireTimer(500);
+            venue.sendFill(1, count, 1, count, 100 - count);
+        }
+
+        assertThat(venue.link.queue.getPhase()).isEqualTo(OutboundQueue.Phase.DOWN);
+    }
+
     private static Optional<OutboundMessage> takeStatusRequest(SequencedLink link) {
         return link.takeOutput().stream()
                 .filter(message -> message.getType() == OutboundMessage.Type.STATUS_REQUEST)

@@ -198,7 +198,7 @@ public enum Rule {
     /** SESSION_DOWN and SESSION_UP alternate, also with a spare, and a day that opens during an outage has SESSION_DOWN. */
     PAIRED_SESSION_EVENTS(Versions.V4),
 
-    /** A connection ends if its venue sends Heartbeats, and confirms nothing of a resend for 5 s. */
+    /** A connection ends if its venue sends Heartbeats or new reports, and confirms nothing of a resend for 5 s. */
     STALLED_RESEND_TIMEOUT(Versions.V4),
 
     /** A session whose recoveries have not ended within 5 s is down. */

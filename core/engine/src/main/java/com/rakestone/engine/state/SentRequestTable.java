@@ -175,12 +175,25 @@ public final class SentRequestTable extends KeyedTable {
             setFlag(row, IS_OFFSET_UNKNOWN, true);
             setFlag(row, HAS_STATUS_REQUEST, false);
         }
-        recordCumulativeOffset(order, isReplaceable ? cumulativeQuantity : orders.getFilledQuantity(order));
+        putCumulativeOffset(order, row, isReplaceable ? cumulativeQuantity : orders.getFilledQuantity(order));
     }
 
-    /** Takes a report's CumQty, which is negative if absent. One that the booked executions do not explain shows nothing. */
+    /** Takes a later report's CumQty. A bust may have overtaken that report, so it overrules the bust's own only if it reflects that bust. */
     public void recordCumulativeOffset(int order, long cumulativeQuantity) {
         int row = findAdjustment(order);
+        if (isSet(row, IS_OFFSET_UNKNOWN)
+                || cumulativeQuantity == orders.getFilledQuantity(order) + get(row, PREVIOUS_ID)) {
+            putCumulativeOffset(order, row, cumulativeQuantity);
+        }
+    }
+
+    /** Returns the part of {@link #getFillAdjustment} that the venue has applied to CumQty, as its own reports have shown. */
+    public long getCountedAdjustment(int strategyId, long orderId) {
+        return get(findRow(packOwner(FILL_ADJUSTMENT, strategyId), orderId), COUNTED_ADJUSTMENT);
+    }
+
+    /** A CumQty that is absent, and so negative, or that the booked executions do not explain shows nothing. */
+    private void putCumulativeOffset(int order, int row, long cumulativeQuantity) {
         long offset = cumulativeQuantity - orders.getFilledQuantity(order);
         if (row != NO_ROW
                 && cumulativeQuantity >= 0

@@ -179,6 +179,12 @@ final class InboundSequence {
                 if (message.isReport() && !pollRepeatedReport(sessionId)) {
                     missedFills.bookMissedQuantity(sessionId, message);
                     reports.applyReport(sessionId);
+                    // A venue with other traffic sends no Heartbeat.
+                    if (!message.isPossibleDuplicate
+                            && resends.pollStall(sessionId)
+                            && !layers.isSet(sessionId, SequencedSessionTable.HAS_SEARCH_BACKLOG)) {
+                        connections.endConnection(sessionId);
+                    }
                 }
             }
         }

@@ -51,11 +51,16 @@ final class MissedFills {
         if (!executedOrders.isKnown() || !isBeingCanceled(sessionId, order, report)) {
             return;
         }
-        // Venues differ in whether a bust or a correction changes CumQty, so the larger reading counts as booked.
-        long bookedQuantity = executedOrders.filledQuantity + Math.max(0, executedOrders.getFillAdjustment(report));
+        // Venues differ in whether a bust or a correction changes CumQty. Unless its report shows that, the larger
+        // reading counts as booked.
+        long countedAdjustment = order == NO_ROW
+                ? 0
+                : state.sentRequests.getCountedAdjustment(report.strategyId, executedOrders.orderId);
+        long bookedQuantity =
+                executedOrders.filledQuantity + Math.max(countedAdjustment, executedOrders.getFillAdjustment(report));
         long quantity = getEarlierFilledQuantity(order, report) - bookedQuantity;
         long limitPrice = order == NO_ROW && report.orderPrice > 0 ? report.orderPrice : executedOrders.price;
-        boolean hasAveragePrice = report.averagePrice > 0 && (bookedQuantity == 0 || limitPrice <= 0);
+        boolean hasAveragePrice = report.averagePrice > 0 && (executedOrders.filledQuantity == 0 || limitPrice <= 0);
         if (quantity <= 0 || (!hasAveragePrice && limitPrice <= 0)) {
             return;
         }

@@ -54,7 +54,7 @@ final class Resends {
         }
     }
 
-    /** Follows a Heartbeat. A venue that has ignored a resent message repeats its request only on a new connection. */
+    /** Follows a Heartbeat or a new report. A venue that has ignored a resent message repeats its request only on a new connection. */
     boolean pollStall(int sessionId) {
         long confirmedSlot = layers.get(sessionId, SequencedSessionTable.CONFIRMED_SLOT);
         if (!layers.isSet(sessionId, SequencedSessionTable.RESEND_COUNT)
