@@ -8,6 +8,8 @@
 
 **Fix.** It also does so before it unregisters a group, and before it removes a strategy's limits from a group. A repetition finds both steps undone, so it completes an interrupted one.
 
+**Regression.** The first version also visited the limits of removed strategies, which made `config apply` fail. Independent testing found it.
+
 **Rejected.** Dividing whenever the shares sum to less than the limit: that is also the state of an interrupted `limits set`, whose retry could then exceed the limit.
 
 **Test.** `LimitShareScenarioTest`.

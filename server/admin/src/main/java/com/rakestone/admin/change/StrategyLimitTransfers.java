@@ -105,6 +105,10 @@ record StrategyLimitTransfers(GroupRequests requests, GroupStates states) {
     /** The planned groups keep their proportions. Does nothing unless each of them has the limits of {@code target}. */
     private void reassignFreeShares(HaltTarget target) {
         boolean isFirm = target.equals(HaltTarget.FIRM);
+        // A removed strategy keeps its limits.
+        if (!isFirm && requests.configuration().strategies().stream().noneMatch(row -> row.id() == target.id())) {
+            return;
+        }
         List<Integer> groupIds = isFirm
                 ? List.copyOf(states.getGroupIds())
                 : LimitShares.listServingGroupIds(requests.configuration(), target);

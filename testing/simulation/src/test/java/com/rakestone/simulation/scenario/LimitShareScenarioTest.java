@@ -120,6 +120,7 @@ class LimitShareScenarioTest extends GroupChangeScenario {
     @Test
     void remainingGroupGetsTheShareOfAnEmptiedOne() {
         closeDay();
+        addLimitsOfRemovedStrategy();
         ClusterConfiguration base = cluster.getConfiguration();
         List<SessionConfiguration> sessions = base.sessions().stream()
                 .map(session -> new SessionConfiguration(
@@ -141,19 +142,7 @@ class LimitShareScenarioTest extends GroupChangeScenario {
         closeDay();
         strategy.kill();
         HaltTarget target = HaltTarget.ofStrategy(1);
-        Topology topology = queryState(2).topology();
-        List<Topology.Strategy> strategies = new ArrayList<>(topology.strategies());
-        strategies.add(new Topology.Strategy(target.id(), List.of("ACCOUNT2")));
-        createRequests()
-                .executeStep(
-                        2,
-                        new Command.ApplyTopology(new Topology(
-                                topology.rulesVersion(),
-                                topology.capacities(),
-                                topology.sessions(),
-                                topology.routes(),
-                                strategies,
-                                topology.sharing())));
+        addStrategyToSecondGroup(target.id());
         cluster.getOperator()
                 .executeInEveryGroup(
                         new Command.SetScopeLimits(target, Map.of(TYPE, 40L), Map.of(TYPE, Map.of(1, 20L, 2, 20L))));
@@ -164,6 +153,32 @@ class LimitShareScenarioTest extends GroupChangeScenario {
                 .filteredOn(row -> row.target().equals(target))
                 .extracting(row -> row.shares().get(TYPE))
                 .containsExactly(40L);
+    }
+
+    private void addLimitsOfRemovedStrategy() {
+        addStrategyToSecondGroup(9);
+        createRequests()
+                .executeStep(
+                        2,
+                        new Command.SetScopeLimits(
+                                HaltTarget.ofStrategy(9), Map.of(TYPE, 40L), Map.of(TYPE, Map.of(2, 40L))));
+        new ConfigurationChange(createRequests(), Set.of()).applyChange(createOrigin());
+    }
+
+    private void addStrategyToSecondGroup(int strategyId) {
+        Topology topology = queryState(2).topology();
+        List<Topology.Strategy> strategies = new ArrayList<>(topology.strategies());
+        strategies.add(new Topology.Strategy(strategyId, List.of("ACCOUNT2")));
+        createRequests()
+                .executeStep(
+                        2,
+                        new Command.ApplyTopology(new Topology(
+                                topology.rulesVersion(),
+                                topology.capacities(),
+                                topology.sessions(),
+                                topology.routes(),
+                                strategies,
+                                topology.sharing())));
     }
 
     private List<GroupResult> applyChange(Command.SetScopeLimits command, CommandOrigin origin) {
@@ -187,6 +202,9 @@ class LimitShareScenarioTest extends GroupChangeScenario {
     }
 
     private long queryShare(int groupId) {
-        return queryState(groupId).scopeLimits().get(0).shares().getOrDefault(TYPE, 0L);
+        return queryState(groupId).scopeLimits().stream()
+                .filter(row -> row.target().equals(HaltTarget.FIRM))
+                .mapToLong(row -> row.shares().getOrDefault(TYPE, 0L))
+                .sum();
     }
 }
