@@ -21,6 +21,7 @@ refused while its account has a position in doubt, because it copies only that n
 order could then exceed a limit that 0.3.0 had enforced. Independent testing also showed that it lost the reversal when the account moved, and that a morning's load
 replaced the change of the evening's. It also ignored a bust in a day that was reopened after its closing load.
 The first version of the reservation missed a detached order's fill in such a day, and reserved both parts of a correction, so a corrected price blocked both sides.
+It also missed a load before the activation, and let the bust of a reopened day's new fill explain the load's change.
 
 **Cost.** Until `clear-breaks` or the next load, a late bust frees no headroom. A transferred execution has no date, so it is in doubt if its holder has
 ever had a load, or was added later. A transferred correction arrives as a bust and a fill, and both are reserved. The table takes about 1 MB of heap.

@@ -155,6 +155,41 @@ class DoubtfulPositionTest {
     }
 
     @Test
+    void bustAfterANewFillOfAReopenedDayIsAdded() {
+        scenario.closeDay();
+        fixture.applyCommand(
+                new Command.LoadClosingPositions(List.of(new OpeningPosition("MAIN", "XYZ", 0)), FIRST_DAY + 1));
+        fixture.applyCommand(new Command.ReopenDay(FIRST_DAY + 1));
+        TestOrder order = fixture.openOrder(buy(1, 10, 20));
+        fixture.getVenue(1).fillOrder(order, 10, 20);
+
+        fixture.getVenue(1).bustFill(order, 10, 20);
+        fixture.applyCommand(new Command.ClearBreaks());
+
+        assertPositionRange(0, 0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void loadOfVersion3PutsABustAfterTheActivationInDoubt(boolean isRolledFirst) {
+        DayScenario upgraded = new DayScenario(Versions.V3);
+        upgraded.fixture.getVenue(1).fillOrder(upgraded.fixture.openOrder(buy(1, 10, 20)), 10, 20);
+        upgraded.closeDay();
+        upgraded.fixture.applyCommand(
+                new Command.LoadClosingPositions(List.of(new OpeningPosition("MAIN", "XYZ", 6)), FIRST_DAY));
+        if (isRolledFirst) {
+            upgraded.fixture.applyCommand(new Command.OpenDay(FIRST_DAY + 1));
+        }
+        upgraded.fixture.applyCommand(new Command.ActivateVersion(Versions.V4));
+
+        upgraded.reportExecution(buy(1, 4, 20), FIRST_DAY, EventType.BUSTED);
+
+        assertThat(upgraded.fixture.getExposure().positions())
+                .extracting(row -> row.position() + row.workingBuyQuantity())
+                .containsExactly(6L);
+    }
+
+    @Test
     void transferredBustIsInDoubt() {
         loadPosition(106);
 

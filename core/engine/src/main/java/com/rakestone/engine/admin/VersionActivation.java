@@ -63,6 +63,9 @@ public final class VersionActivation {
         if (previousVersion < Versions.V4 && state.group.isActive(Rule.SELL_VALUATION_FOLLOWS_FACTOR)) {
             lifecycle.deriveBandTops();
         }
+        if (previousVersion < Versions.V4 && state.group.isActive(Rule.LOAD_INCLUDES_LATE_EXECUTIONS)) {
+            assumePositionLoad();
+        }
         if (state.group.isActive(Rule.WALL_CLOCK_OFFSETS)) {
             state.wallClockOffsets.appendOffset(context);
         }
@@ -88,6 +91,17 @@ public final class VersionActivation {
                                     .count());
                     state.scheduleReview(accountId, AccountTable.HAS_NEW_LIMITS);
                 });
+    }
+
+    /** Earlier versions do not record a load, so one may have covered every closed day with trading. */
+    private void assumePositionLoad() {
+        boolean hasClosedTrading = !state.group.isSet(GroupTable.IS_DAY_OPEN) && state.counters.hasRequestOrExecution();
+        int currentDay = state.group.getTradingDay();
+        state.group.set(
+                GroupTable.LAST_LOADED_DAY,
+                hasClosedTrading
+                        ? currentDay
+                        : Math.min(state.group.getInt(GroupTable.PREVIOUS_TRADING_DAY), Math.max(0, currentDay - 1)));
     }
 
     private void migrateToVersion2() {

@@ -155,7 +155,7 @@ public final class GroupTable extends ScalarTable {
 
     static final Column LAST_EVICTED_SESSION_ACCOUNT = LAYOUT.addRowNumber("last_evicted_session_account");
 
-    /** The last trading day whose executions a loaded position may include; 0 before the first load of version 4. */
+    /** The last trading day whose executions a loaded position may include; 0 for none, and before version 4. */
     public static final Column LAST_LOADED_DAY = LAYOUT.addBits("last_loaded_day", Integer.SIZE);
 
     /** A row of the {@link LoadChangeTable}. */

@@ -36,6 +36,14 @@ public final class LoadChangeTable extends EvictingTable {
         set(row, LOAD_CHANGE, earlierChange + change);
     }
 
+    /** No later execution counts as included in the position's loads so far. */
+    public void forgetChange(int accountId, int symbolId) {
+        int row = findRow(accountId, symbolId);
+        if (row != NO_ROW) {
+            set(row, LOAD_CHANGE, 0);
+        }
+    }
+
     /** Returns the loads' change if the late executions now sum to it, and otherwise 0. */
     public long addLateExecution(int accountId, int symbolId, int tradingDay, long positionChange) {
         int row = findRow(accountId, symbolId);

@@ -81,6 +81,10 @@ public final class ExecutionHandler {
         recoveredFills.recordExecution(report, sign, notional);
         boolean isTransferred = tryKeepForTransfer(report, sign * quantity);
         long positionChange = isTransferred ? 0 : sign * quantity;
+        if (!mayBeLoaded && state.group.getTradingDay() == state.group.getInt(GroupTable.LAST_LOADED_DAY)) {
+            // This fill follows the closing load of its reopened day, and a later bust may be its own.
+            state.loadChanges.forgetChange(report.accountId, report.symbolId);
+        }
         long lateQuantity = mayBeLoaded ? computeLateQuantity(report) : 0;
         if (lateQuantity != 0) {
             applyLateExecution(
