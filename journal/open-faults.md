@@ -85,7 +85,6 @@ and [missed targets](missed-targets.md) has the speed targets.
 
 These are from reading, or were seen once.
 
-- A FIX restore can log on with ResetSeqNumFlag, which discards the lost fills: `simulate --seed 1017 --venue-protocol fix --layout per-venue` showed a wrong position.
 - The recovered fill of a detached FIX order is too small after a bust that has lowered its CumQty.
 - A detached FIX order's final event ignores a replace that is confirmed after the disconnection, and can be missing.
 

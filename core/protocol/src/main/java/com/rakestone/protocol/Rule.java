@@ -180,6 +180,9 @@ public enum Rule {
     /** A restore's replay skips reports only if the venue's first report is that of the backup's numbering. */
     REPLAY_NUMBERING_CHECK(Versions.V4),
 
+    /** A restore abandons the backup's unanswered reset, which would discard the venue's reports of the lost history. */
+    NO_PENDING_RESET_AFTER_RESTORE(Versions.V4),
+
     /** If reports were discarded, a resync or a detached session books the excess of each order's CumQty as one fill. */
     MISSED_FILL_RECOVERY(Versions.V4),
 

@@ -47,6 +47,11 @@ public final class SequencedSessionTable extends SmallTable {
     /** Of the inbound numbering's first report; -1 if it has none yet, and 0 if it started under an earlier version. */
     public static final Column FIRST_REPORT_HASH = LAYOUT.addLong("first_report_hash");
 
+    /** NEXT_INBOUND_NUMBER before a connection's unanswered Logon with ResetSeqNumFlag; 0 if there is none. */
+    public static final Column PRE_RESET_INBOUND_NUMBER = LAYOUT.addLong("pre_reset_inbound_number");
+    /** FIRST_REPORT_HASH at that time. */
+    public static final Column PRE_RESET_REPORT_HASH = LAYOUT.addLong("pre_reset_report_hash");
+
     /** No report has followed the last restart of NEXT_INBOUND_NUMBER. */
     public static final Column AWAITS_FIRST_REPORT = LAYOUT.addFlag("awaits_first_report");
 

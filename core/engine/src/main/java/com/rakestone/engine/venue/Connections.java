@@ -4,6 +4,8 @@ import static com.rakestone.engine.state.SequencedSessionTable.HAS_NUMBERING_BRE
 import static com.rakestone.engine.state.SequencedSessionTable.IS_RESET_PENDING;
 import static com.rakestone.engine.state.SequencedSessionTable.LOGON_SLOT;
 import static com.rakestone.engine.state.SequencedSessionTable.NEXT_INBOUND_NUMBER;
+import static com.rakestone.engine.state.SequencedSessionTable.PRE_RESET_INBOUND_NUMBER;
+import static com.rakestone.engine.state.SequencedSessionTable.PRE_RESET_REPORT_HASH;
 import static com.rakestone.engine.state.SequencedSessionTable.RECOVERY_DEADLINE_NS;
 
 import com.rakestone.engine.api.OutboundQueue.Phase;
@@ -56,12 +58,45 @@ final class Connections {
         if (layers.isSet(sessionId, HAS_NUMBERING_BREAK)) {
             return;
         }
-        if (layers.isSet(sessionId, IS_RESET_PENDING)) {
+        boolean isResetPending = layers.isSet(sessionId, IS_RESET_PENDING);
+        boolean keepsLostReports =
+                isFirstLogonOfRestore(sessionId) && group.isActive(Rule.NO_PENDING_RESET_AFTER_RESTORE);
+        if (isResetPending && keepsLostReports) {
+            abandonReset(sessionId);
+            startReplay(sessionId);
+        } else if (isResetPending) {
+            saveInboundNumbering(sessionId);
             slots.restartInboundNumbering(sessionId);
         } else if (isReplayDue(sessionId)) {
             startReplay(sessionId);
+        } else if (keepsLostReports) {
+            layers.set(sessionId, SequencedSessionTable.REPLAY_GENERATION, group.get(GroupTable.JOURNAL_GENERATION));
         }
         sendLogon(sessionId, Phase.LOGON_SENT);
+    }
+
+    private void saveInboundNumbering(int sessionId) {
+        if (!layers.isSet(sessionId, PRE_RESET_INBOUND_NUMBER) && group.isActive(Rule.NO_PENDING_RESET_AFTER_RESTORE)) {
+            layers.set(sessionId, PRE_RESET_INBOUND_NUMBER, layers.get(sessionId, NEXT_INBOUND_NUMBER));
+            layers.set(
+                    sessionId, PRE_RESET_REPORT_HASH, layers.get(sessionId, SequencedSessionTable.FIRST_REPORT_HASH));
+        }
+    }
+
+    /** The replay's first report then shows whether the venue has read that reset. */
+    private void abandonReset(int sessionId) {
+        if (layers.isSet(sessionId, PRE_RESET_INBOUND_NUMBER)) {
+            layers.set(sessionId, NEXT_INBOUND_NUMBER, layers.get(sessionId, PRE_RESET_INBOUND_NUMBER));
+            layers.set(
+                    sessionId, SequencedSessionTable.FIRST_REPORT_HASH, layers.get(sessionId, PRE_RESET_REPORT_HASH));
+        }
+        clearPendingReset(sessionId);
+    }
+
+    private void clearPendingReset(int sessionId) {
+        layers.setFlag(sessionId, IS_RESET_PENDING, false);
+        layers.set(sessionId, PRE_RESET_INBOUND_NUMBER, 0);
+        layers.set(sessionId, PRE_RESET_REPORT_HASH, 0);
     }
 
     boolean mayStartReset(int sessionId) {
@@ -114,7 +149,7 @@ final class Connections {
         }
         layers.set(sessionId, SequencedSessionTable.REFUSAL_COUNT, 0);
         layers.setPhase(sessionId, Phase.RECOVERING);
-        layers.setFlag(sessionId, IS_RESET_PENDING, false);
+        clearPendingReset(sessionId);
         slots.skipStaleSlots(sessionId);
         startRetryInterval(sessionId);
     }
@@ -238,8 +273,11 @@ final class Connections {
 
     /** The venue may have restarted its numbers since a restored backup, and no number shows whether it has. */
     private boolean isReplayDue(int sessionId) {
+        return isFirstLogonOfRestore(sessionId) && !layers.hasResetPolicy(sessionId, SequenceResetPolicy.NEVER);
+    }
+
+    private boolean isFirstLogonOfRestore(int sessionId) {
         return group.isSet(GroupTable.IS_RESTORE_UNCONFIRMED)
-                && !layers.hasResetPolicy(sessionId, SequenceResetPolicy.NEVER)
                 && layers.get(sessionId, SequencedSessionTable.REPLAY_GENERATION)
                         != group.get(GroupTable.JOURNAL_GENERATION);
     }

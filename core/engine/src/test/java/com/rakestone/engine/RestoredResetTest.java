@@ -1,0 +1,80 @@
+package com.rakestone.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.rakestone.engine.api.Capacities;
+import com.rakestone.engine.api.Command;
+import com.rakestone.protocol.Versions;
+import com.rakestone.protocol.sbe.InboundType;
+import com.rakestone.protocol.sbe.RestoreEntryEncoder;
+import com.rakestone.protocol.sbe.SequenceResetPolicy;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A restore from a backup in which a Logon with ResetSeqNumFlag is unanswered. */
+class RestoredResetTest {
+    @ParameterizedTest
+    @CsvSource({"3, 1 LOGON 1", "4, 2 LOGON"})
+    void firstLogonAfterTheRestoreHasNoResetFlag(int version, String expectedLogon) {
+        SequencedLink link =
+                new SequencedLink(new EngineFixture(EngineFixture.createTopology(Capacities.DEFAULTS), version));
+        link.resetPolicy = SequenceResetPolicy.LOGON_FLAG;
+        link.connect();
+        assertThat(link.takeMessages()).containsExactly("1 LOGON 1");
+
+        restoreJournal(link);
+
+        assertThat(link.takeMessages()).containsExactly(expectedLogon);
+    }
+
+    @Test
+    void fillOfTheNewNumberingIsBooked() {
+        ReportingVenue venue = restoreDuringReset();
+
+        venue.sendFill(2, 72, 7, 7, 3);
+
+        assertThat(getPosition(venue)).isEqualTo(17);
+    }
+
+    @Test
+    void fillOfTheBackupIsNotBookedAgainIfTheVenueNeverReadTheReset() {
+        ReportingVenue venue = restoreDuringReset();
+        venue.link.receive(InboundType.HEARTBEAT, 0);
+        venue.link.receive(InboundType.ACCEPTED, 1);
+
+        venue.sendFill(1, 71, 10, 10, 0);
+        venue.sendFill(2, 72, 7, 7, 3);
+
+        assertThat(getPosition(venue)).isEqualTo(17);
+    }
+
+    /** Books a fill of 10, starts two connections with a resync's reset, and restores the journal before any reply. */
+    private static ReportingVenue restoreDuringReset() {
+        ReportingVenue venue = new ReportingVenue(Versions.V4);
+        venue.openOrder(1, 10);
+        venue.sendFill(1, 71, 10, 10, 0);
+        venue.link.nextInboundNumber = 2;
+        venue.link.receive(InboundType.HEARTBEAT, 0);
+        venue.fixture.applyCommand(new Command.ResyncSessions(1));
+        venue.link.connect();
+        venue.link.connect();
+        assertThat(venue.link.takeMessages()).containsExactly("1 LOGON 1");
+
+        restoreJournal(venue.link);
+        assertThat(venue.link.takeMessages()).containsExactly("2 LOGON");
+        venue.link.nextInboundNumber = 1;
+        venue.link.receive(InboundType.LOGON, 0);
+        return venue;
+    }
+
+    private static void restoreJournal(SequencedLink link) {
+        link.fixture.startEpoch();
+        link.fixture.applyEntry(new RestoreEntryEncoder().wrap(link.fixture.body, 0));
+        link.connect();
+    }
+
+    private static long getPosition(ReportingVenue venue) {
+        return venue.fixture.getExposure().positions().get(0).position();
+    }
+}
