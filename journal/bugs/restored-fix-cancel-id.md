@@ -4,6 +4,6 @@
 
 **Cause.** The restore saw only the order's ID in a report.
 
-**Fix** (`Rule.LOST_REQUEST_ID_FENCE`). It also fences the report's own ClOrdID, which version 4 journals.
+**Fix.** It also fences the report's own ClOrdID. Only `Rule.ORDER_STATE_ENTRIES` journals that ID, so the fence needs no rule of its own.
 
 **Test.** `LostHistoryTest.idOfLostFixCancelIsFencedFromVersion4`.

@@ -21,6 +21,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -69,6 +70,25 @@ class DetachedOutcomeTest {
         EventAssertions.assertAcked(fixture.submitOrder(TestOrder.buy(2, 1, 20)));
         fixture.applyCommand(new Command.ClearBreaks());
         assertThat(venue.getWorkingNotional()).isEqualTo(20);
+    }
+
+    /** A replica of release 0.3.0 does not record the reset, so no replica may. */
+    @ParameterizedTest
+    @CsvSource({"3, 0", "4, 200"})
+    void onlyAResetUnderVersion4KeepsTheExposureOfARejectedCancel(int resetVersion, long expectedWorkingNotional) {
+        openOrder(resetVersion);
+        logOnWithNumberOne();
+        fixture.applyCommand(new Command.ResyncSessions(1));
+        fixture.sendCommand(new Command.ActivateVersion(Versions.V4));
+        logOnWithNumberOne();
+        link.confirmSlots();
+        link.fireTimer(200);
+
+        venue.rejectCancel(VenueOrderStatus.CANCELED, Reason.TOO_LATE);
+        link.confirmSlots();
+        venue.passTimeouts(3);
+
+        assertThat(venue.getWorkingNotional()).isEqualTo(expectedWorkingNotional);
     }
 
     @Test
@@ -210,6 +230,19 @@ class DetachedOutcomeTest {
         assertThat(fixture.engine.getSummary().openOrderCount()).isZero();
         assertThat(fixture.engine.getVenueQueue(1).getUnansweredCount()).isZero();
         assertThat(venue.getWorkingNotional()).isGreaterThanOrEqualTo(8_000 * 200);
+    }
+
+    /** The order has ended without a fill. */
+    @Test
+    @ExpectedToFail(value = "its exposure stays reserved until clear-breaks", withExceptions = AssertionError.class)
+    void unfilledOrderThatTheVenueCallsUnknownIsReleased() {
+        rejectCancelOfResync();
+
+        sendStatus(VenueOrderStatus.REJECTED, 0);
+        link.confirmSlots();
+        venue.passTimeouts(3);
+
+        assertThat(venue.getWorkingNotional()).as("workingNotional").isZero();
     }
 
     /** The reset has discarded a fill of 4. */

@@ -310,8 +310,6 @@ public enum Rule {
     RECOVERED_FILL_REVALUATION(Versions.V4),
     /** A restore publishes the executions of a strategy that its backup lacks. */
     RECOVERED_FILL_EVENTS(Versions.V4),
-    /** A restore also fences the ID of the cancel or replace that a sequenced session's report answers. */
-    LOST_REQUEST_ID_FENCE(Versions.V4),
     /** A session that 'accept-journal' has excused from a restore can be removed, although its break remains. */
     EXCUSED_SESSION_REMOVAL(Versions.V4),
     /** A restore books an execution without an account or an order to its strategy's only account on that session. */

@@ -171,7 +171,7 @@ public final class JournalRestore {
                 report.tradingDay,
                 report.strategyId,
                 Math.max(report.orderId, report.isExecution ? report.clientOrderId : 0));
-        if (report.message != null && group.isActive(Rule.LOST_REQUEST_ID_FENCE)) {
+        if (report.message != null) {
             fenceRequestId(report.message.requestId);
         }
         if (report.isExecution) {
