@@ -92,6 +92,19 @@ final class Reconciler {
         return setsPositions;
     }
 
+    /** Runs {@code clear-breaks} in each group that has the alarm of a late execution. */
+    void clearDoubtfulPositions() {
+        for (ReplicaGroup group : cluster.getGroups()) {
+            cluster.runUntil(() -> group.findPrimary().isPresent());
+            List<Alarm.Kind> kinds =
+                    listAlarmKinds(group.findPrimary().orElseThrow().getEngine().getSummary());
+            if (kinds.contains(Alarm.Kind.PREVIOUS_DAY_EXECUTION)) {
+                hasResetAlarm |= kinds.contains(Alarm.Kind.RECONCILIATION_NEEDED) && hasResettingVenue();
+                operator.executeCommand(group.id(), new Command.ClearBreaks());
+            }
+        }
+    }
+
     void awaitNoMismatch(Supplier<Optional<String>> mismatchFinder) {
         requireNoMismatch(pollMismatch(mismatchFinder));
     }
@@ -140,10 +153,7 @@ final class Reconciler {
         if (summary == null) {
             return false;
         }
-        List<Alarm.Kind> kinds = summary.alarms().stream().map(Alarm::kind).toList();
-        if (kinds.contains(Alarm.Kind.MALFORMED_ENTRY)) {
-            throw new AssertionError("MALFORMED_ENTRY: " + summary.alarms());
-        }
+        List<Alarm.Kind> kinds = listAlarmKinds(summary);
         Optional<EngineSummary.Session> brokenSession = summary.sessions().stream()
                 .filter(EngineSummary.Session::hasBreak)
                 .findFirst();
@@ -166,11 +176,21 @@ final class Reconciler {
             operator.executeCommand(group.id(), new Command.ClearBreaks());
             return true;
         }
-        if (kinds.equals(List.of(Alarm.Kind.PREVIOUS_DAY_EXECUTION))) {
+        // The reservation for a late execution can itself exceed a limit.
+        if (kinds.stream().filter(kind -> kind != Alarm.Kind.OVER_LIMIT).toList().equals(List.of(Alarm.Kind.PREVIOUS_DAY_EXECUTION))) {
             operator.executeCommand(group.id(), new Command.ClearBreaks());
             return true;
         }
         return false;
+    }
+
+    /** Throws if an entry was malformed. */
+    private static List<Alarm.Kind> listAlarmKinds(EngineSummary summary) {
+        List<Alarm.Kind> kinds = summary.alarms().stream().map(Alarm::kind).toList();
+        if (kinds.contains(Alarm.Kind.MALFORMED_ENTRY)) {
+            throw new AssertionError("MALFORMED_ENTRY: " + summary.alarms());
+        }
+        return kinds;
     }
 
     private boolean hasResettingVenue() {
