@@ -58,6 +58,7 @@ and [missed targets](missed-targets.md) has the speed targets.
 | Sells are valued too high after a band rise that is interrupted and not retried. | `OpenCommandIssuesTest.abandonedBandRiseChangesNoValuation` |
 | After all three hosts have rebooted, earlier orders count against the rate limit until the primary's process has run for a second. | `CommitTest.rateWindowOfOneSecondEndsDuringARebootOfEveryHost` |
 | After a FIX bust without CumQty, a replace's OrderQty omits the busted quantity until a fill or the answer to an OrderStatusRequest has CumQty. A venue that still counts it rejects the replace or shrinks the order. | `ReplaceAfterBustTest.replaceKeepsItsQuantityAtAVenueThatCountsABustWithoutCumQty` |
+| Until `clear-breaks`, exposure stays reserved for a late execution after a `positions load` or a move to an added group, and for a detached FIX order whose fills the venue does not state after a reset. That can deny an order that fits. | `DoubtfulPositionTest.orderThatFitsTheTruePositionIsAcked`, `DetachedOutcomeTest.unfilledOrderThatTheVenueCallsUnknownIsReleased` |
 | At a FIX venue, a crossing post-only order gets `VENUE_REJECTED` instead of `VENUE_POST_ONLY`. | `OrderStateDecodingTest.rejectOfAPostOnlyOrderHasItsOwnReason` |
 | During an upgrade from 0.2.0, a retry of a denied short sale can get `ID_CONFLICT`. On the day of one from 0.1.0, a conflict can pass for a retry. | `OpenCommandIssuesTest.deniedShortSaleHasTheFingerprintThatRelease2Expects`, `Version1FingerprintTest.symbolWithTheSameShortHashIsAConflict` |
 
@@ -67,6 +68,7 @@ and [missed targets](missed-targets.md) has the speed targets.
 |---|---|
 | With FIX venues at 200,000 requests/s on one host, the engine has no spare capacity. Waits reach 1.1 s without a fault, and 2.7 s in a takeover. | None, since it depends on the host. [The benchmark](bugs/fix-peak-saturates-engine.md) shows it. |
 | A frozen or lost host stops its FIX sessions for 3 to 5 s, cancels and kills included. | `FixScenarioTest.sessionResumesWithinOneSecondOfAHostsFreeze` |
+| While a strategy thread's share of the 64 MiB backlog is full, a cancel waits behind its strategy's orders in the socket. | `OverloadTest.cancelOvertakesMoreOrdersThanTheBacklogHolds` |
 | If every replica's disk is slow, the requests behind a full queue of ID lookups, up to 65,536 old retries, wait without a limit. A cancel with a new ID passes them, unless it follows an old cancel's retry. | `RetryFilterTest.cancelAllWaitsUnderOneSecondBehindAFullQueueOfSlowRetries` |
 | While 4,096 FIX executions await a search of the history, their session is down unless it has a spare, and its other reports wait. | `HeldExecutionOverflowTest.pausedSessionWithoutASpareAcksOrders` |
 | A path that accepts TCP connections and carries nothing keeps a FIX session down for 11 s, and its orders wait 3 s for their denial. | `FixAdapterTest.pathThatCarriesNothingCausesAHandoverWithinOneSecond` |
@@ -107,7 +109,6 @@ All are from builds up to 0.3.0, at up to 200,000 requests/s. None lost or repea
 - The history checker keeps the lower band and rate, omits a detached venue's orders until the next day, and skips the open notional after a position load.
   The comparison with the venues' books covers quantities and filled notional there, but no limit. It skips the filled notional after a lost ledger.
 - The checkers exempt FIX arrivals for 6 s after a broken path, a power loss or a stall without the watchdog. `tools/quickfix-check` checks no wait.
-- The simulator applies the one-second limit to the faults of one replica, but not to a stalled thread with a second fault, to a link delay, to slow disks on a whole group, or to its random fault phase.
-- `SLOW_CANCEL` skips a flood of tagged orders on two strategy threads, which fills the simulator's backlog. A cancel then misses its deadline.
+- The simulator applies the one-second limit to the faults of one replica, but not to a link delay, to slow disks on a whole group, or to its random fault phase.
 - No random run has a `force-join`, an upgrade, a diverged replica or an exhausted capacity.
 - `FixAdapterTest` has no TLS case. `tools/multi-host-namespaces --promise-check` needs `--load-hosts 192.0.2.5`.

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A buy of 10 has filled on the first day. The limits must hold whether or not a loaded position includes its bust. */
 class DoubtfulPositionTest {
@@ -67,6 +68,16 @@ class DoubtfulPositionTest {
         scenario.rollDay(FIRST_DAY + 2);
 
         assertPositionRange(-10, 0);
+    }
+
+    /** The loaded position excludes the bust, so the true position is 6. */
+    @Test
+    @ExpectedToFail(value = "the bust stays reserved until clear-breaks", withExceptions = AssertionError.class)
+    void orderThatFitsTheTruePositionIsAcked() {
+        loadPosition(10);
+        bustFill(4);
+
+        assertThat(fixture.submitOrder(buy(11, LIMIT - 6, 20)).reason).isEqualTo(Reason.NONE);
     }
 
     @Test

@@ -18,7 +18,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Strategy 1 has a fill in account MAIN. After the day's close, it is removed or loses that account. */
 class FormerStrategyRulesTest {
     private static final Topology TOPOLOGY = EngineFixture.createTopology(Capacities.DEFAULTS);
-    private static final Topology.Strategy REMAINING_STRATEGY = TOPOLOGY.strategies().get(1);
+    private static final Topology.Strategy REMAINING_STRATEGY =
+            TOPOLOGY.strategies().get(1);
     private static final TestOrder ORDER = buy(1, 10, 20);
     private static final long CONNECTION_TOKEN = 77;
 

@@ -72,7 +72,9 @@ class LostFixOrderTest {
         sendFill(venue, 1, "");
 
         assertThat(venue.fixture.getExposure().filledNotional()).isEqualTo(expectedNotional);
-        assertThat(venue.fixture.getExposure().positions().stream().mapToLong(row -> row.position()).sum())
+        assertThat(venue.fixture.getExposure().positions().stream()
+                        .mapToLong(row -> row.position())
+                        .sum())
                 .isEqualTo(expectedNotional / 20);
     }
 

@@ -50,8 +50,8 @@ class RestoreRulesTest {
         scenario.closeDay();
         scenario.startRestore();
 
-        List<Event> events = scenario.reportTrade(
-                buy(5, 10, 20).withStrategy(9).withNames("ADDED", "XYZ"), DayScenario.CORRECT_DAY);
+        List<Event> events =
+                scenario.reportTrade(buy(5, 10, 20).withStrategy(9).withNames("ADDED", "XYZ"), DayScenario.CORRECT_DAY);
 
         assertThat(events).hasSize(expectedEventCount).allMatch(event -> event.type == EventType.FILLED);
     }

@@ -44,14 +44,12 @@ final class OverloadSchedule implements ClusterListener {
         cluster.runUntil(strategy::isIdle);
         setReplicationDelay(REPLICATION_ROUND_TRIP.dividedBy(2));
         cluster.addListener(this);
-        // An order with instructions takes a whole block of 256 bytes, and each of two stages has only 512 blocks.
-        boolean hasAmpleBacklog = !trader.hasInstructions() || cluster.getOptions().strategyStageCount == 1;
         for (TraceRow order : restingOrders) {
             long cancelId = trader.sendCancel(order).clientOrderId;
             boolean followsRetry = hasUnansweredRetry(order);
             cluster.runFor(CANCEL_INTERVAL);
             // A cancel keeps its position in the backlog if it names a waiting request.
-            boolean mustOvertake = hasAmpleBacklog && !followsRetry && !hasUnansweredRetry(order);
+            boolean mustOvertake = !followsRetry && !hasUnansweredRetry(order);
             if (mustOvertake
                     && strategy.getLog().getEvents().stream().noneMatch(row -> row.event.clientOrderId == cancelId)) {
                 throw new AssertionError("SLOW_CANCEL: cancel " + cancelId + " of " + strategy + " has no answer after "

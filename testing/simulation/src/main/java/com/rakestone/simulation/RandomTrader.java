@@ -114,10 +114,6 @@ final class RandomTrader implements ClusterListener {
         strategy.restart();
     }
 
-    boolean hasInstructions() {
-        return hasInstructions;
-    }
-
     /** The requests after the first cancel-all arrive while its cancels are being queued. */
     void sendCancelAllsAndOrders() {
         for (int count = random.nextInt(1, 4); count > 0; count--) {

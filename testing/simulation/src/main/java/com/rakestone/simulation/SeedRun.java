@@ -242,7 +242,10 @@ public final class SeedRun implements ClusterListener {
 
     private void settleAndCheck() {
         cluster.runUntilSettled();
-        operator.releaseUnreconciledExposure();
+        if (books.checkUnreconciledState()) {
+            paths.countPath("admin", "UNRECONCILED_EXPOSURE");
+            operator.releaseUnreconciledExposure();
+        }
         invariants.settleAndCheck();
         books.checkSettledState();
     }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The strategy's window is full, with the requests 1 to 8. */
 class OverloadTest {
@@ -105,6 +106,17 @@ class OverloadTest {
     }
 
     @Test
+    void cancelOvertakesAsManyOrdersAsTheBacklogHolds() {
+        assertCancelOvertakesBatches(2);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a full backlog leaves the cancel in the socket", withExceptions = AssertionError.class)
+    void cancelOvertakesMoreOrdersThanTheBacklogHolds() {
+        assertCancelOvertakesBatches(3);
+    }
+
+    @Test
     void cancelDoesNotWaitForAFullWindowOfDenials() {
         LongStream.rangeClosed(101, 200).forEach(fixture::sendOrder);
         fixture.runCycles(1_100);
@@ -196,6 +208,21 @@ class OverloadTest {
     private void sendOrder(long clientOrderId) {
         fixture.sendOrder(clientOrderId);
         fixture.runCycles(1);
+    }
+
+    /** The fixture's backlog holds 1,024 plain orders. Each batch has 500. */
+    private void assertCancelOvertakesBatches(int batchCount) {
+        for (int count = 0; count < batchCount; count++) {
+            LongStream.rangeClosed(lastId + 1, lastId + 500).forEach(fixture::sendOrder);
+            lastId += 500;
+            fixture.runCycles(20);
+        }
+        fixture.sendCancel(++lastId, 1);
+        fixture.runCycles(60);
+        fixture.publishOutcomes(1);
+        fixture.runCycles(2);
+
+        assertThat(listAdmittedIds()).containsExactly(lastId);
     }
 
     private List<Long> listAdmittedIds() {

@@ -128,8 +128,6 @@ public final class FaultInjector implements ClusterListener {
                 new ArrayList<>(FAULTS.stream().filter(Fault::isServicePromised).toList());
         if (faultCount > 1) {
             candidates.remove(NetworkFault.VENUE_PARTITION_OF_EACH_REPLICA);
-            // A stalled acceptor thread blocks the reconnect after another fault, which is a known issue.
-            candidates.remove(ProcessFault.THREAD_STALL);
         }
         if (cluster.hasFixVenue() && model.allowsOverlappingCrashes()) {
             candidates.addAll(Collections.nCopies(3, FixFault.FROZEN_PROCESS));

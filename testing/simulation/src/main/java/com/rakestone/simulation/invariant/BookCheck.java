@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /**
  * Compares the gateways with the venues' own books. Unlike the history checks, it includes the orders of a detached
@@ -29,6 +30,7 @@ public final class BookCheck implements Invariant {
         this.history = history;
         books = new VenueBooks(cluster);
         cluster.addListener(books);
+        cluster.addListener(history.getUnreconciledQuantities());
     }
 
     @Override
@@ -47,10 +49,24 @@ public final class BookCheck implements Invariant {
     /** Resting orders keep filling, so the two sides need to agree only at some step. */
     @Override
     public void checkSettledState() {
+        awaitMatch(this::findMismatch);
+    }
+
+    /**
+     * Applies the check to the state before any {@code clear-breaks}, where the working quantities may exceed the venues'
+     * by at most {@link UnreconciledQuantities}. Returns whether they do.
+     */
+    public boolean checkUnreconciledState() {
+        awaitMatch(() -> findMissingPrimary().or(this::findUnexplainedQuantity).or(this::findNotionalMismatch));
+        return findWorkingQuantityMismatch().isPresent();
+    }
+
+    private void awaitMatch(Supplier<Optional<String>> mismatchFinder) {
         try {
-            cluster.runUntil(() -> findMismatch().isEmpty());
+            cluster.runUntil(() -> mismatchFinder.get().isEmpty());
         } catch (AssertionError failure) {
-            throw findMismatch()
+            throw mismatchFinder
+                    .get()
                     .map(mismatch -> new AssertionError(mismatch, failure))
                     .orElse(failure);
         }
@@ -70,7 +86,7 @@ public final class BookCheck implements Invariant {
         books.sumQuantities(order -> order.getOpenQuantity() > 0 && !order.venue.isRestored())
                 .forEach((key, open) -> {
                     Quantities actual = reserved.getOrDefault(key, Quantities.ZERO);
-                    if (actual.workingBuys() < open.workingBuys() || actual.workingSells() < open.workingSells()) {
+                    if (exceedsWorkingQuantities(open, actual)) {
                         throw new AssertionError(
                                 "UNRESERVED_ORDER: " + key + " has " + actual + ", but the venues have " + open);
                     }
@@ -78,12 +94,42 @@ public final class BookCheck implements Invariant {
     }
 
     private Optional<String> findMismatch() {
-        if (!cluster.getGroups().stream().allMatch(this::hasCurrentPrimary)) {
-            return Optional.of("NO_PROGRESS: a group has no primary that has applied its journal");
+        return findMissingPrimary().or(this::findWorkingQuantityMismatch).or(this::findNotionalMismatch);
+    }
+
+    private Optional<String> findMissingPrimary() {
+        return cluster.getGroups().stream().allMatch(this::hasCurrentPrimary)
+                ? Optional.empty()
+                : Optional.of("NO_PROGRESS: a group has no primary that has applied its journal");
+    }
+
+    /** {@link PositionModel} checks the positions, which loads change. */
+    private Optional<String> findWorkingQuantityMismatch() {
+        return books.findMismatch(total -> new Quantities(0, total.workingBuys(), total.workingSells()));
+    }
+
+    private Optional<String> findUnexplainedQuantity() {
+        if (findWorkingQuantityMismatch().isEmpty()) {
+            return Optional.empty();
         }
-        // PositionModel checks the positions, which loads change.
-        return books.findMismatch(total -> new Quantities(0, total.workingBuys(), total.workingSells()))
-                .or(this::findNotionalMismatch);
+        Map<PositionKey, Quantities> reserved = books.sumGatewayQuantities();
+        Map<PositionKey, Quantities> open = books.sumQuantities(order -> true);
+        Map<PositionKey, Quantities> bounds =
+                history.getUnreconciledQuantities().computeUpperBounds();
+        for (PositionKey key : books.listKeys()) {
+            Quantities actual = reserved.getOrDefault(key, Quantities.ZERO);
+            Quantities minimum = open.getOrDefault(key, Quantities.ZERO);
+            Quantities maximum = minimum.addQuantities(bounds.getOrDefault(key, Quantities.ZERO));
+            if (exceedsWorkingQuantities(minimum, actual) || exceedsWorkingQuantities(actual, maximum)) {
+                return Optional.of("EXPOSURE_MISMATCH: before clear-breaks, " + key + " has " + actual
+                        + "; expected working quantities from " + minimum + " to " + maximum);
+            }
+        }
+        return Optional.empty();
+    }
+
+    private static boolean exceedsWorkingQuantities(Quantities quantities, Quantities limit) {
+        return quantities.workingBuys() > limit.workingBuys() || quantities.workingSells() > limit.workingSells();
     }
 
     /** The gateways keep the fills that a venue has lost. */

@@ -21,6 +21,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Matches the fills and busts of all ledgers and trading days with the strategies' events. Each is made at the venue
@@ -81,6 +82,14 @@ final class Executions implements Invariant {
             throw new AssertionError("UNREPORTED_FILL: no ledger has a row of its own for " + row.event);
         });
         return executions;
+    }
+
+    /** Omits the reports that have not reached their strategy yet. */
+    List<Execution> listDeliveredExecutions() {
+        Map<Identity, Queue<EventRow>> deliveries = collectDeliveries();
+        return Stream.concat(retainedReports.stream(), lostReports.stream())
+                .flatMap(report -> removeDelivery(deliveries, report).stream())
+                .toList();
     }
 
     private Map<Identity, Queue<EventRow>> collectDeliveries() {

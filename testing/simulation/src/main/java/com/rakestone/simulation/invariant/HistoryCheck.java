@@ -49,6 +49,7 @@ public final class HistoryCheck implements Invariant {
     private final Executions executions;
     private final RiskChanges changes = new RiskChanges();
     private final ScopeLimitChanges scopeLimits;
+    private final UnreconciledQuantities unreconciledQuantities;
     private final Long2LongHashMap reportSequencesBySession = new Long2LongHashMap(0);
     private final Long2LongHashMap expectedIndexesByGroupId = new Long2LongHashMap(-1);
     private long expectationTimeNs;
@@ -61,6 +62,7 @@ public final class HistoryCheck implements Invariant {
         scopeLimits = new ScopeLimitChanges(cluster);
         this.resets = resets;
         this.executions = executions;
+        unreconciledQuantities = new UnreconciledQuantities(cluster, resets, executions, changes);
     }
 
     /** Declares that the fault model promised no service from {@code startTimeNs} until now. */
@@ -152,6 +154,10 @@ public final class HistoryCheck implements Invariant {
     /** The gateways' notional amounts can then exceed those that the checker computes from the ledgers. */
     public void recordRaisedValuation(SymbolDefinition raisedSymbol) {
         raisedSymbols.add(raisedSymbol);
+    }
+
+    UnreconciledQuantities getUnreconciledQuantities() {
+        return unreconciledQuantities;
     }
 
     List<SymbolDefinition> listRaisedSymbols() {

@@ -118,7 +118,6 @@ public final class RandomOperator {
     }
 
     public void closeLastDay() {
-        venues.releaseUnreconciledExposure();
         days.closeDay();
         days.awaitClosedDay();
     }

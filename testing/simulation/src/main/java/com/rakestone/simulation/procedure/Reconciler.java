@@ -177,7 +177,10 @@ final class Reconciler {
             return true;
         }
         // The reservation for a late execution can itself exceed a limit.
-        if (kinds.stream().filter(kind -> kind != Alarm.Kind.OVER_LIMIT).toList().equals(List.of(Alarm.Kind.PREVIOUS_DAY_EXECUTION))) {
+        if (kinds.stream()
+                .filter(kind -> kind != Alarm.Kind.OVER_LIMIT)
+                .toList()
+                .equals(List.of(Alarm.Kind.PREVIOUS_DAY_EXECUTION))) {
             operator.executeCommand(group.id(), new Command.ClearBreaks());
             return true;
         }
