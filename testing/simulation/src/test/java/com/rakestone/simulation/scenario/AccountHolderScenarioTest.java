@@ -396,23 +396,11 @@ class AccountHolderScenarioTest extends GroupChangeScenario {
                 .filter(session -> session.group() != groupId)
                 .toList();
         return createRequests(
-                new ClusterConfiguration(
-                        base.version(),
-                        base.clusterId(),
-                        base.keyDirectory(),
-                        base.symbolsFile(),
-                        base.limitsFile(),
-                        base.durability(),
-                        base.tls(),
-                        base.tlsOptional(),
-                        base.gateway(),
-                        base.capacities(),
+                buildConfiguration(
                         base.groups().stream()
                                 .filter(kept -> kept.id() != groupId)
                                 .toList(),
-                        base.venues(),
                         sessions,
-                        base.adminKeys(),
                         base.strategies().stream()
                                 .filter(kept -> !kept.accounts().contains("ACCOUNT2"))
                                 .toList()),

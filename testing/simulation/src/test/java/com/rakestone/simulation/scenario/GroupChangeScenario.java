@@ -10,6 +10,7 @@ import com.rakestone.admin.status.ClusterStatus;
 import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.config.GroupConfiguration;
 import com.rakestone.config.SessionConfiguration;
+import com.rakestone.config.StrategyConfiguration;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.ResultData;
 import com.rakestone.protocol.TradingDays;
@@ -97,6 +98,13 @@ abstract class GroupChangeScenario extends ClusterScenario {
     }
 
     ClusterConfiguration buildConfiguration(List<GroupConfiguration> groups, List<SessionConfiguration> sessions) {
+        return buildConfiguration(groups, sessions, cluster.getConfiguration().strategies());
+    }
+
+    ClusterConfiguration buildConfiguration(
+            List<GroupConfiguration> groups,
+            List<SessionConfiguration> sessions,
+            List<StrategyConfiguration> strategies) {
         ClusterConfiguration base = cluster.getConfiguration();
         return new ClusterConfiguration(
                 base.version(),
@@ -113,7 +121,7 @@ abstract class GroupChangeScenario extends ClusterScenario {
                 base.venues(),
                 sessions,
                 base.adminKeys(),
-                base.strategies());
+                strategies);
     }
 
     List<Integer> listRoutingGroupIds() {
