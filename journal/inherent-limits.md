@@ -18,6 +18,7 @@ also among the README's known issues. Not every limit is inherent: a row says so
 | `exposure` and `limits show` above 1,024 rows are not from one journal index | A documented choice: one step for a million rows would stall the orders. Each row was in force while the command ran. | No |
 | A file command that is interrupted leaves its new names, which use capacity | A name's ID is in the journal and on other threads, so it is never freed. The repeated command uses the same names, and a name alone permits no order. | No |
 | Enabling self-trade prevention visits the account's orders in one step | It took 239 ms with a million orders, and the default capacity is two million. Steps are possible, and are not built. | No; it is under one second |
+| A forward step of the primary's clock ends queued requests | A choice: a suspension of a host with all three replicas [looks the same](withheld-orders.md), and correcting that would send stale orders. Asking a standby on another host is possible, and is not built. | Exactly once. Promise 2, at most once, holds |
 | An acked order ends unsent at a halt | A halt must stop it. The strategy gets a final event. | No |
 | An acked order ends unsent after 3 s of outage | A choice of default: sending it later would trade a stale order. The strategy gets a final event, and `send_deadline_ms = 0` turns the deadline off. | Exactly once. Promise 2, at most once, holds |
 | An ID's scope is one group and one day | Groups share no journal, so a check across them would put a round trip on each order. The day is a choice that lets strategies restart their IDs: [no check can tell](bugs/retry-after-day-roll.md) a retry from the same order on the next day. | 2 and 5, if a strategy reuses an ID in another group, or a new instance without a resume point retries after the roll |
@@ -44,12 +45,12 @@ also among the README's known issues. Not every limit is inherent: a row says so
 | A detached session with a break is reset only by a resync | A choice: a break means that the venue's answers contradict the journal, so they release nothing without an operator. The exposure stays reserved. | No |
 | A new session that reuses a removed one's CompID starts with a venue break | The venue expects a number that this session never assigned, exactly as after a lost journal. The session has no order yet, and `session resync` resets the numbers. | No |
 | A FIX venue that refuses every logon causes two handovers | A standby cannot test a logon, so only a handover shows whether the fault is the primary's. See [the failed logons](bugs/fix-logon-fails-only-on-primary.md). Cancel-on-disconnect at other venues is their documented reaction to any failover. | No |
-| A path that accepts TCP connections and carries nothing keeps a FIX session down for 11 s | A choice, not yet reviewed: the primary sees what a stalled venue shows, and a shorter timeout would move the role twice at each stall. See [the attempt](bugs/fix-logon-fails-only-on-primary.md). | 5 |
-| After a late or unanswered Logon, an order that the FIX venue never had is canceled | Not yet reviewed: every message equals that of a venue that has executed the order and crashed, where a resend would execute it twice. `HiddenVenueCrashTest` has this one history with both assertions. See [the resend](bugs/fix-resend-after-hidden-crash.md). | Exactly once. Promise 2, at most once, holds |
-| The idle spare of a distant FIX venue fetches its busts late | A choice, not yet reviewed: only a logon fetches them, and a frozen host keeps a logon. A logon in each second blocked the spare 11.7% of the time. See [the attempt](bugs/spare-fetches-busts-late.md). | 3, through the wrong position |
+| A path that accepts TCP connections and carries nothing keeps a FIX session down for 11 s | A choice: the primary sees what a stalled venue shows, and a shorter timeout would move the role twice at each stall. That does not explain the 3 s that its orders wait: a denial needs no handover. See [the attempt](bugs/fix-logon-fails-only-on-primary.md). | 5 |
+| After a late or unanswered Logon, an order that the FIX venue never had is canceled | Every message equals that of a venue that has executed the order and crashed, where a resend would execute it twice. `HiddenVenueCrashTest` has this one history with both assertions. That holds while an order has one sequence number: a gap fill, a query and a new number would serve both, and need other fencing. See [the resend](bugs/fix-resend-after-hidden-crash.md). | Exactly once. Promise 2, at most once, holds |
+| The idle spare of a distant FIX venue fetches its busts late | A choice: only a logon fetches them, and a frozen host keeps a logon. A logon in each second blocked the spare 11.7% of the time. See [the attempt](bugs/spare-fetches-busts-late.md). | 3, through the wrong position |
 | With TLS 1.3, a venue on MINA 2.1.4 can leave a Logon unread | The fault is the venue's. The gateway reconnects after 3 s of silence, and cannot tell that from a slow venue sooner. | No; the venue is down |
 | A `--command-id` is reused after 528,384 further commands | Arbitrary IDs cannot be remembered for ever in bounded memory. See [the late retry](bugs/late-command-retry.md). | That a command applies once, beyond the documented bound |
-| The position that is shown after a load and a late execution can be wrong | A file has no execution IDs, so equal inputs have two true positions. The limits count both. See [late executions](bugs/late-execution-after-load.md). | None of the five; the position in `exposure` |
+| The position that is shown after a load and a late execution can be wrong | A file has no execution IDs, so equal inputs have two true positions. The limits count both, except for an execution of the open day that `positions set` includes, where a fix is possible and not built. See [late executions](bugs/late-execution-after-load.md). | The position in `exposure`; 3 only after that `positions set` |
 | Two hosts run one replica under one address: a virtual machine is cloned with its memory, or a replica that is forced to join takes the address of a host that still runs | A clone has the original's keys, disk, sync marker and open epoch, so no message tells the two apart. A peer admits one process for each ID, but each copy can reach another peer. It takes an operator's action, and is outside the fault model. | No |
 | A flood that sends bytes from the operator's own address evicts some handshakes of a `kill` | Nothing tells them apart before the authentication. The choice is random, so the client's retries get through. | That a kill overtakes handshakes |
 | `keys retire-ca` checks only its own directory | It edits one local file, on a host that may be offline, and tells the operator when to copy it. A gateway that gets the file too early raises an alarm, hands over, and keeps its connections. | No |
@@ -58,6 +59,6 @@ also among the README's known issues. Not every limit is inherent: a row says so
 | A FIX restore recovers no fill from before the venue's last sequence reset | See [the argument](bugs/restore-before-sequence-reset.md). | 1 and 3, outside the fault model |
 | A restore cannot assign a fill without Account, or a bust around a lost move | See [doubtful positions](bugs/restore-doubtful-positions.md). `confirm-restore` is refused until the operator has corrected them. | No order trades on them |
 | A restore precedes an account's stay in a group that was added and removed since | The backup does not know that group, and its journal is gone. The restored group and its venue sessions are as if the account had never left. A third group could keep a record, which is not built. | 1 and 3, outside the fault model |
-| A gateway's clock is beyond a peer's certificate, but not beyond its own | It cannot tell that from a certificate that has really expired, and accepting those would leave a leaked TLS key valid for ever. See [the clock](bugs/clock-beyond-certificate.md). | That any clock offset is tolerated |
-| A repeated `--correct-date` continues the day before a wrong date without orders | The venues' reports are the same whether that date was opened as a new day or as a correction, and only the second continues the earlier day. Omitting its filled notional would break promise 3 in that case. | No; the filled notional is too high for one day |
+| A gateway's clock is beyond a peer's certificate, but not beyond its own | By its own clock, it cannot tell that from a certificate that has really expired, and accepting those would leave a leaked TLS key valid for ever. Taking the time from a peer that passes the keyed challenge is possible, and is not built. See [the clock](bugs/clock-beyond-certificate.md). | That any clock offset is tolerated |
+| A repeated `--correct-date` continues the day before a wrong date without orders | The venues' reports are the same whether that date was opened as a new day or as a correction, and only the second continues the earlier day. Omitting its filled notional would break promise 3 in that case. The operator knows which it was; an option that states it is possible, and is not built. | No; the filled notional is too high for one day |
 | A restore's cancel of a lost FIX order lacks the header tags that the venue does not echo | Only the lost journal and the venue had them. For an order that a search of the history finds, a fix is possible, and is not built. | 3, outside the fault model, if the venue requires them |

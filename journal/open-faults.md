@@ -9,10 +9,12 @@ and [missed targets](missed-targets.md) has the speed targets.
 |---|---|
 | A FIX venue's sequence reset discards a bust or correction that it made while disconnected. The position stays wrong, with an alarm. | `SequenceRecoveryTest.bustBetweenTheLogoutAndAScheduledResetIsBooked` |
 | After a reset, a FIX order ends without its discarded fills, with an alarm, if the venue does not answer its OrderStatusRequest with a CumQty. | `DetachedOutcomeTest.discardedFillOfAnOrderThatTheVenueCallsUnknownIsBooked` |
+| A FIX bust that needs a search of the history is dropped as a repetition if another day's order had the same IDs, account, symbol and side, and its bust was stored before version 4 or transferred by another group. | `ExecutionSearchTest.bustOfAnotherDaysOrderWithoutADayCodeIsIgnored` |
 | A FIX venue that loses both an executed order's number and its report in a crash gets that order again, with PossDupFlag, if it is back within a second or the primary fails too. | `HiddenVenueCrashTest.orderIsNotResentAfterACrashThatLeavesNoEvidence` |
 | A FIX execution without Account, of an order from before the previous trading day, is a venue break and is not booked if its strategy traded several accounts on that session and day, or before version 4 or a restore. | `EarlierOrderReportTest.fillWithoutAccountOfAnOldOrderIsBookedIfItsStrategyTradedSeveral`, `ExecutionByOrderTest.fillWithoutAccountOfAnOrderThatTheHistoryLacksIsBooked` |
 | A removed FIX session gets no busts, with an alarm, while no replica that can be primary has its saved settings, as after disk replacements or a removal before 0.4.0. | `FixAdapterTest.removedSessionConnectsFromAReplicaWithANewDisk` |
 | After a `positions load`, the position that is shown can count a late fill or bust twice, or omit it, with an alarm. The limits count both cases. | `LateExecutionTest.bustThatALoadIncludesBesideAnotherChangeIsCountedOnce`, `LateExecutionTest.bustThatEqualsAnUnrelatedChangeIsAdded`, `LateExecutionTest.bustInAMemberGroupThatALoadIncludesIsCountedOnce` |
+| If `positions set` includes an execution of the open day that the venue has yet to report, the position counts it twice, without an alarm. | `PositionLoadScenarioTest.unreportedFillThatASetPositionIncludesIsCountedOnceOrRaisesAnAlarm` |
 | A new client instance without a resume point that retries after the day has rolled trades again, as does an ID that is reused in another group. | `OpenDeliveryIssuesScenarioTest.newInstancesRetryAfterADayRollDoesNotReachTheVenue`, `OpenLimitIssuesTest.idThatAnotherGroupHasAckedIsNotAckedAgain` |
 | With `durability = "memory"`, two overlapping crashes stop the group until `force-join`, which can lose acked orders. | `OpenDeliveryIssuesScenarioTest.ackedOrderIsServedAfterTwoCrashesWithMemoryDurability` |
 
@@ -23,6 +25,8 @@ and [missed targets](missed-targets.md) has the speed targets.
 | After a restore, a repeated `day open --correct-date` can add the filled notional of the day before the wrong date, if the wrong date had no orders. It then denies orders that fit. | `OpenProcedureIssuesScenarioTest.repeatedCorrectionOfAnIdleDateAddsNoFilledNotional` |
 | A restore of an account's former group, from before the move, does not transfer the busts that it recovers. `confirm-restore` waits for the operator's correction. | `OpenProcedureIssuesScenarioTest.restoredFormerGroupTransfersABustThatFollowedTheMove` |
 | A restore silently lacks an account's fills in a group that was both added and removed since the backup. | `AccountHolderScenarioTest.restoreFromBeforeARoundTripThroughATemporaryGroupIsRefused` |
+| After a restore, a repeated `positions load` or `positions set` erases the recovered executions that followed the lost command. `confirm-restore` waits for the operator's correction. | `RepeatedCommandsTest.repeatedLoadKeepsABustThatFollowedTheLostOne` |
+| A FIX restore over a corrected date can omit that date's fills from its events, if a slower session reports the wrong date after them, and a venue omits TransactTime or the venues' clocks disagree. | `RestoredFixDateTest.correctedDateKeepsItsEventsWithoutTransactTime`, `RestoredFixDateTest.correctedDateKeepsItsEventsIfTheSlowerVenuesClockIsAhead` |
 | A FIX restore recovers no fill from before the venue's last sequence reset. | `LostFixOrderTest.fillBeforeTheVenuesLastResetIsRecovered` |
 | A FIX restore cannot book a lost order's fill if the venue does not echo Account and its strategy has several. `confirm-restore` waits for the operator's correction. | `LostFixOrderTest.fillWithoutAccountIsBookedIfItsStrategyHasSeveral` |
 | The cancel of a FIX order lacks its tags if only a search of the history has shown it, or a restore without an acceptance that echoes them. A venue that requires them leaves it working. | `LostFixOrderTest.cancelOfALostOrderHasItsHeaderTags` |
@@ -47,11 +51,15 @@ and [missed targets](missed-targets.md) has the speed targets.
 | Fault | Test |
 |---|---|
 | With 2,000,000 replace IDs of open orders, a cancel that names an evicted one is denied, with `TARGET_ID_EVICTED`. | `OpenCommandIssuesTest.cancelFindsItsOrderByAnEvictedId` |
+| While the slow lookup of a replace with a used ID is pending, a cancel or replace that names this ID acts on that replace's target, instead of getting `UNKNOWN_ORDER`. | `OvertakenRequestTest.cancelOfAnEndedOrderIgnoresAnOvertakenReplaceWithItsId` |
+| If its slow ID lookup delays another request, a new cancel-all gets `ORDER_TOO_OLD` after 0.25 s, and a replace that only lowers a quantity after 0.6 s. | `OvertakenRequestTest.overtakenCancelAllIsNotDenied`, `OvertakenRequestTest.overtakenReplaceThatLowersTheQuantityIsNotDenied` |
 | By default, an acked order that cannot be sent within 3 s is canceled, and never reaches its venue. | `OpenAdmissionIssuesTest.ackedOrderIsSentAfterAnOutageOfFourSeconds` |
+| A forward step of the primary's clock can end queued requests unsent. | `StaleRequestScenarioTest.forwardStepOfThePrimaryClockEndsNoRequest` |
 | If a new primary and its voter have both just restarted, a clock that is ahead of the previous primary's, or behind it by more than the outage, can end queued requests unsent. | `StaleRequestScenarioTest.clockOffsetAfterAShortRestartOfTheGroupEndsNoRequest` |
 | After a FIX Logon that is unanswered or takes a second, the first order that the venue requests again is canceled, even if the venue never had it. | `HiddenVenueCrashTest.orderThatTheVenueNeverReceivedIsResentAfterALateLogon` |
 | The Java client's `close` sends queued orders after an exception outside the listener, unless `discardUnsentOrders` was called. | `DiscardTest.closeAfterAnExceptionSendsNoQueuedOrder` |
 | `drop-copy` cannot read a strategy that `config apply` has removed after `day close`, because that revokes its key. It exits with 1; `audit export` has the events. | `DropCopyTest.removedStrategyWithARevokedKeyIsObserved` |
+| `reconcile --group` lists the other groups' rows of a venue's CSV file as missing in the journal, with a note. | `FixLogReconciliationTest.csvRowsOfAGroupThatIsNotReadAreSkipped` |
 | Most denials of shed orders are in no replay, and another order under a shed ID gets that denial instead of `ID_CONFLICT`. | `ShedDenialEventsTest.everyShedOrderHasASequencedDenial`, `ShedRunTest.otherOrderUnderAShedIdIsAConflict` |
 | In `per-venue`, a slow transfer denies an order that fits, and the breaker can halt a strategy whose identical orders alternate between venues. | `OpenAdmissionIssuesTest.orderWithinTheSharedLimitIsAckedAfterASlowTransfer`, `OpenCommandIssuesTest.ordersThatAlternateBetweenGroupsAreNotIdentical` |
 | In `per-venue`, a member group that cannot reach the home group after a bust denies reducing orders too. | `OverdraftTest.isolatedMemberAcksAReducingOrder` |
@@ -66,7 +74,7 @@ and [missed targets](missed-targets.md) has the speed targets.
 
 | Fault | Test |
 |---|---|
-| With FIX venues at 200,000 requests/s on one host, the engine has no spare capacity. Waits reach 1.1 s without a fault, and 2.7 s in a takeover. | None, since it depends on the host. [The benchmark](bugs/fix-peak-saturates-engine.md) shows it. |
+| With FIX venues at 200,000 requests/s on one host, the engine has no spare capacity. Waits reach 1.1 s without a fault, and 2.7 s in a takeover. | `FixPeakTest.noRequestWaitsOverOneSecond`, which runs only with `RAKESTONE_TEST_PEAK=1`, since it depends on the host. [The benchmark](bugs/fix-peak-saturates-engine.md) has the figures. |
 | A frozen or lost host stops its FIX sessions for 3 to 5 s, cancels and kills included. | `FixScenarioTest.sessionResumesWithinOneSecondOfAHostsFreeze` |
 | While a strategy thread's share of the 64 MiB backlog is full, a cancel waits behind its strategy's orders in the socket. | `OverloadTest.cancelOvertakesMoreOrdersThanTheBacklogHolds` |
 | If every replica's disk is slow, the requests behind a full queue of ID lookups, up to 65,536 old retries, wait without a limit. A cancel with a new ID passes them, unless it follows an old cancel's retry. | `RetryFilterTest.cancelAllWaitsUnderOneSecondBehindAFullQueueOfSlowRetries` |

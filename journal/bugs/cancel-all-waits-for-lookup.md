@@ -14,7 +14,7 @@ from the request's creation, with at least 100 ms in the current logon. A cancel
 
 Passing a request once it exceeds the maximum age needs no entry, and was rejected: a new instance's retry has a new age, a reducing replace has none, and the age can be disabled.
 
-**Cost.** A new entry type, and a table of the latest 65,536 such requests. A reducing replace whose own lookup takes over 600 ms, or a cancel-all whose lookup takes over 250 ms, can now be denied. Not measured.
+**Cost.** A new entry type, and a table of the latest 65,536 such requests. A reducing replace whose own lookup takes over 600 ms, or a cancel-all whose lookup takes over 250 ms, can now be denied, which two expected failures in `OvertakenRequestTest` show. Not measured.
 The slow request itself still waits for the disk or the handover.
 
 **Still open.** Only cancels pass a full queue of lookups. Passing the retries behind it needs a row for each, and the table is only as large as the queue: an evicted row would let a new

@@ -4,6 +4,6 @@
 
 **Cause.** The new epoch's first batch had the journal time of the last earlier one, so the new offset covered both. A cache got only the current offset.
 
-**Fix.** Journal time advances by 1 ns across a restart. From strategy protocol 4, a cache gets every recorded offset, as an observer key does. A restart by an earlier release still misdates its last batch.
+**Fix.** Journal time advances by at least 1 ns across a restart. From strategy protocol 4, a cache gets every recorded offset, as an observer key does. A restart by an earlier release still misdates its last batch.
 
 **Test.** `DropCopyTest.lastFillBeforeARestartOfTheGroupKeepsItsTime`, `CacheRestartScenarioTest.eventFromBeforeAnOutageKeepsItsTime` and `python/tests/test_protocol_4.py`.

@@ -27,6 +27,7 @@ It also missed a load before the activation, and let the bust of a reopened day'
 ever had a load, or was added later. A transferred correction arrives as a bust and a fill, and both are reserved. The table takes about 1 MB of heap.
 
 **What remains.** The number that is shown can be wrong until the operator has answered the alarm.
+An unreported execution of the open day that `positions set` includes is not in doubt: it counts twice, without an alarm. No fix was built; `PositionLoadScenarioTest` has its expected failure.
 
 **Rejected, on reading.** Absorbing every execution up to the size of the change skips busts at a firm whose files always differ. Refusing a load while a
 session is down leaves the other venues trading on old positions. The execution's time does not show whether the file's author knew of it.

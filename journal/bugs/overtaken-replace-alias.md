@@ -8,6 +8,7 @@
 its denial records the ID like that of any denied replace. A later logon sends an unanswered replace again before the requests that name it.
 
 Before the answer, a request that names the ID still acts on the replace's target, which is the last meaning that the strategy gave it. Otherwise it would have to wait for the disk.
+That part is open: `OvertakenRequestTest.cancelOfAnEndedOrderIgnoresAnOvertakenReplaceWithItsId` is expected to fail.
 
 **Cost.** One more entry for each overtaken retry of a replace.
 

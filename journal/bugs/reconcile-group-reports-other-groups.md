@@ -8,4 +8,6 @@
 
 **Cost.** None. Selecting CSV rows by account was rejected, because it would hide the missing fills of an account that has moved since.
 
+**Still open.** The CSV rows. `FixLogReconciliationTest.csvRowsOfAGroupThatIsNotReadAreSkipped` is expected to fail.
+
 **Test.** `FixLogReconciliationTest.messagesOfAGroupThatIsNotReadAreSkipped`.

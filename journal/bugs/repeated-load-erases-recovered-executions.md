@@ -9,4 +9,6 @@ Keeping the executions instead would count those twice that the file includes.
 
 **Cost.** The operator also confirms a load that erased nothing, because the state machine cannot tell `positions load` from `positions set`. It needs version 4 in the backup.
 
+**Still open.** The load still erases them. `RepeatedCommandsTest.repeatedLoadKeepsABustThatFollowedTheLostOne` is expected to fail.
+
 **Test.** `RepeatedCommandsTest.loadThatReplacesRecoveredExecutionsBlocksTheConfirmation`.

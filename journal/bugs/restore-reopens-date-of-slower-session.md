@@ -12,4 +12,6 @@ FIX has no close. There the evidence is a TransactTime of the later date's repor
 **Cost.** It compares two venues' clocks. If they differ by more than the time between the two days' orders, or a venue omits TransactTime, the wrong date can open;
 `confirm-restore` then [waits for the operator](restore-doubtful-date.md) unless a session has orders of both dates.
 
+**Still open.** In those two cases, the corrected date's events still start anew. Two tests of `RestoredFixDateTest` are expected to fail.
+
 **Test.** `OpenProcedureIssuesScenarioTest.restoreKeepsTheCorrectedDatesFillsAfterASlowerSessionReportsTheWrongDate` and `restoreFromFixVenuesKeepsTheCorrectedDatesFills`.

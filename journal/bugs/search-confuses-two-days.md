@@ -9,7 +9,7 @@
 **Fix:** From version 4, the stored event has a 14-bit code of its order's day, in a detail field that executions did not use. It is in no digest and no client's frame.
 
 **An incomplete first attempt:** Comparing the account, symbol, side and OrderID still confused two orders that agree in all of them. That comparison remains for events without the code:
-those from before version 4, and those that another group has transferred.
+those from before version 4, and those that another group has transferred. `ExecutionSearchTest.bustOfAnotherDaysOrderWithoutADayCodeIsIgnored` is expected to fail.
 
 **Cost:** Up to 3 bytes for each such event.
 

@@ -12,6 +12,7 @@ import org.agrona.ExpandableArrayBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OvertakenRequestTest {
     private EngineFixture fixture = new EngineFixture();
@@ -90,6 +91,37 @@ class OvertakenRequestTest {
         recordOvertakenShedRun(5, 8);
 
         assertThat(fixture.cancelOrder(6, 1).type).isEqualTo(EventType.ACKED);
+    }
+
+    /** The lookup has yet to show that the replace's ID 5 belongs to an order that has ended. */
+    @Test
+    @ExpectedToFail(
+            value = "an overtaken replace's ID names its target until the lookup ends",
+            withExceptions = AssertionError.class)
+    void cancelOfAnEndedOrderIgnoresAnOvertakenReplaceWithItsId() {
+        fixture.getVenue(1).fillOrder(fixture.openOrder(buy(5, 10, 20)), 10, 20);
+        fixture.openOrder(buy(10, 10, 20));
+        recordOvertaking(5, 10);
+
+        assertThat(fixture.cancelOrder(11, 5).reason).isEqualTo(Reason.UNKNOWN_ORDER);
+    }
+
+    @Test
+    @ExpectedToFail(value = "an overtaken cancel-all gets ORDER_TOO_OLD", withExceptions = AssertionError.class)
+    void overtakenCancelAllIsNotDenied() {
+        fixture.openOrder(buy(10, 10, 20));
+        recordOvertaking(5, 0);
+
+        assertThat(fixture.cancelAll(1, 5).reason).isEqualTo(Reason.NONE);
+    }
+
+    @Test
+    @ExpectedToFail(value = "an overtaken replace gets ORDER_TOO_OLD", withExceptions = AssertionError.class)
+    void overtakenReplaceThatLowersTheQuantityIsNotDenied() {
+        fixture.openOrder(buy(10, 10, 20));
+        recordOvertaking(5, 10);
+
+        assertThat(fixture.replaceOrder(buy(5, 9, 20), 10).reason).isEqualTo(Reason.NONE);
     }
 
     private void recordOvertakenShedRun(long firstId, long lastId) {

@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.rakestone.engine.api.Command;
 import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.reference.OpeningPosition;
+import com.rakestone.protocol.sbe.EventType;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The operator repeats a lost command in an unconfirmed restore. */
 class RepeatedCommandsTest {
@@ -44,6 +46,23 @@ class RepeatedCommandsTest {
         scenario.fixture.applyCommand(new Command.CorrectDay(FIRST_LOST_DAY + 2, true));
 
         assertThat(scenario.getFilledNotional()).isEqualTo(220);
+    }
+
+    /** The lost load of 10 preceded the bust. */
+    @Test
+    @ExpectedToFail(
+            value = "a repeated load replaces the recovered executions of earlier days",
+            withExceptions = AssertionError.class)
+    void repeatedLoadKeepsABustThatFollowedTheLostOne() {
+        DayScenario scenario = startRestore();
+        scenario.reportTrade(buy(1, 10, 20), FIRST_LOST_DAY);
+        scenario.reportTrade(buy(1, 5, 20), FIRST_LOST_DAY + 1);
+        scenario.reportExecution(buy(1, 4, 20), FIRST_LOST_DAY, EventType.BUSTED);
+        scenario.finishReplay();
+
+        loadPosition(scenario, 10);
+
+        assertThat(scenario.fixture.getExposure().positions().get(0).position()).isEqualTo(10 + 5 - 4);
     }
 
     private static DayScenario restoreTwoDays() {

@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The journal starts with order 1, its execution 2 of 4 at 20, replace 2 and cancel 3. Each test varies the venue's record. */
 class FixLogReconciliationTest {
@@ -284,6 +285,15 @@ class FixLogReconciliationTest {
         assertThat(reconcileLog(FILL, otherFill)).isEmpty();
     }
 
+    @Test
+    @ExpectedToFail(value = "a CSV row names no session", withExceptions = AssertionError.class)
+    void csvRowsOfAGroupThatIsNotReadAreSkipped() {
+        otherGroupCompIds = Set.of("FIRM2");
+        String otherRow = "FILLED,9,XYZ,BUY,4,20," + FixOrderId.format(FIRST_DAY, 2, 7);
+
+        assertThat(reconcileCsv("FILLED,2,XYZ,BUY,4,20,\n" + otherRow)).isEmpty();
+    }
+
     private static String formatReport(String clOrdId, String fields) {
         return "8=FIX.4.4|9=0|35=8|56=FIRM|11=" + clOrdId + "|55=XYZ|54=1|" + fields + "|10=000|";
     }
@@ -296,15 +306,17 @@ class FixLogReconciliationTest {
     private List<Kind> reconcileLog(String... lines) {
         Path file = directory.resolve("venue.log");
         TextFiles.write(file, String.join("\n", lines));
-        return findBreakKinds(new ExecutionStatement("ALPHA", Map.of())
-                .setOtherGroupCompIds(otherGroupCompIds)
-                .addFixLogs(List.of(file)));
+        return findBreakKinds(createStatement().addFixLogs(List.of(file)));
     }
 
     private List<Kind> reconcileCsv(String row) {
         Path file = directory.resolve("executions.csv");
         TextFiles.write(file, "type,execution_id,symbol,side,quantity,price,cl_ord_id\n" + row);
-        return findBreakKinds(new ExecutionStatement("ALPHA", Map.of()).addCsvFile(file));
+        return findBreakKinds(createStatement().addCsvFile(file));
+    }
+
+    private ExecutionStatement createStatement() {
+        return new ExecutionStatement("ALPHA", Map.of()).setOtherGroupCompIds(otherGroupCompIds);
     }
 
     private List<Kind> findBreakKinds(ExecutionStatement statement) {

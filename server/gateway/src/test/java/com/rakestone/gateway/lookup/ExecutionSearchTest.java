@@ -28,6 +28,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Order 1 of strategy 2 fills 40, is replaced as 2, and has its fill corrected to 30. Many pages follow each event. */
 class ExecutionSearchTest {
@@ -159,18 +160,33 @@ class ExecutionSearchTest {
     @ParameterizedTest
     @CsvSource({"1, 0", "0, 1"})
     void bustOfAnotherDaysOrderWithTheSameOrderIdIsIgnored(int earlierDayCount, short expectedFlag) {
+        appendNextDaysBust(EventRecord.computeOrderDayCode(DAY - earlierDayCount));
+
+        assertThat(runSearch().isLatestBusted()).as("isLatestBusted").isEqualTo(expectedFlag);
+    }
+
+    /** The bust is of the day before the order's. It was stored before version 4, or transferred by another group. */
+    @Test
+    @ExpectedToFail(
+            value = "a stored event with the day code 0 does not state its order's day",
+            withExceptions = AssertionError.class)
+    void bustOfAnotherDaysOrderWithoutADayCodeIsIgnored() {
+        appendNextDaysBust(0);
+
+        assertThat(runSearch().isLatestBusted()).as("isLatestBusted").isZero();
+    }
+
+    private void appendNextDaysBust(int orderDayCode) {
         startNextDay();
         Event bust = new Event().reset(EventType.BUSTED, -2, Reason.PREVIOUS_DAY);
         bust.executionId = CORRECTION_ID;
         bust.quantity = 30;
         bust.price = 20;
         bust.setOrderKey(ORDER_KEY);
-        bust.setOrderDayCode(EventRecord.computeOrderDayCode(DAY - earlierDayCount));
+        bust.setOrderDayCode(orderDayCode);
         bust.venueDetails = new VenueDetails().setValues("V1", "E9", 0, "");
         appendEvent(STRATEGY_ID, bust);
         message.referencedExecutionId = FILL_ID;
-
-        assertThat(runSearch().isLatestBusted()).as("isLatestBusted").isEqualTo(expectedFlag);
     }
 
     private static void assertOrder(ExecutionLookupEntryDecoder result) {

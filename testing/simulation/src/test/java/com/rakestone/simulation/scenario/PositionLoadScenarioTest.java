@@ -10,12 +10,15 @@ import com.rakestone.admin.change.PositionLoad;
 import com.rakestone.admin.change.PositionLoad.Mode;
 import com.rakestone.config.Layout;
 import com.rakestone.protocol.reference.OpeningPosition;
+import com.rakestone.venue.ledger.LedgerRowType;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** ACCOUNT1 starts with one fill at each venue. */
 class PositionLoadScenarioTest extends GroupChangeScenario {
@@ -104,6 +107,25 @@ class PositionLoadScenarioTest extends GroupChangeScenario {
 
         assertThat(openDefaultDay().tradingDay()).isEqualTo(NEXT_DAY);
         assertThat(loadAndQueryPosition(20)).isEqualTo(20);
+    }
+
+    /** The operator copies the position from the venue, whose report of the fill is still on its way. */
+    @Test
+    @ExpectedToFail(
+            value = "positions set puts no execution of the open day in doubt",
+            withExceptions = AssertionError.class)
+    void unreportedFillThatASetPositionIncludesIsCountedOnceOrRaisesAnAlarm() {
+        startUncheckedCluster();
+        group.replicas().forEach(replica -> cluster.getLink(venue, replica).setDelayNs(50_000_000));
+        sendOrder(strategy, venue, CROSSING_PRICE);
+        cluster.runUntil(() -> !venue.listRows(LedgerRowType.FILLED).isEmpty());
+
+        applyPositions(createPositions(QUANTITY), Mode.SET);
+        cluster.runFor(Duration.ofSeconds(1));
+
+        if (primary.getEngine().getSummary().alarms().isEmpty()) {
+            assertThat(queryFirmPosition()).as("the position without an alarm").isEqualTo(QUANTITY);
+        }
     }
 
     private void startWithFills(Layout layout) {

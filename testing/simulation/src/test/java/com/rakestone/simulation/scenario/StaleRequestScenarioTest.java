@@ -240,6 +240,25 @@ class StaleRequestScenarioTest extends ClusterScenario {
                 .hasSize(1);
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "a forward step of the primary's clock ends queued requests",
+            withExceptions = AssertionError.class)
+    void forwardStepOfThePrimaryClockEndsNoRequest() {
+        startUncheckedCluster();
+        venue.kill();
+        awaitEvent(sendOrder(strategy, venue, CROSSING_PRICE), EventType.ACKED);
+
+        primary.setWallClockOffset(Duration.ofMinutes(1));
+        cluster.runFor(Duration.ofMillis(500));
+        venue.start();
+        cluster.runFor(Duration.ofSeconds(2));
+
+        assertThat(listLedgerIds(LedgerRowType.NEW))
+                .as("the orders at the venue")
+                .hasSize(1);
+    }
+
     private void assertNoOrderIsSentAfterRestart(Duration clockOffset) {
         startUncheckedCluster();
         venue.kill();
