@@ -85,6 +85,7 @@ public final class SeedRun implements ClusterListener {
                 faults,
                 account -> RandomOptions.drawLimitChange(random, account),
                 name -> paths.countPath("admin", name));
+        invariants.getHistory().setExposureReconciler(this::checkBooks);
         Stream.of(paths, hash, books, faults, this).forEach(cluster::addListener);
         cluster.getStrategies().forEach(this::onStrategyAdded);
         if (random.nextBoolean()) {
@@ -241,13 +242,15 @@ public final class SeedRun implements ClusterListener {
     }
 
     private void settleAndCheck() {
-        cluster.runUntilSettled();
-        if (books.checkUnreconciledState()) {
+        invariants.settleAndCheck();
+        checkBooks();
+    }
+
+    private void checkBooks() {
+        books.reconcileAndCheck(() -> {
             paths.countPath("admin", "UNRECONCILED_EXPOSURE");
             operator.releaseUnreconciledExposure();
-        }
-        invariants.settleAndCheck();
-        books.checkSettledState();
+        });
     }
 
     /** With ample limits and no halt, every strategy's next order to every venue must be acked. */

@@ -53,12 +53,18 @@ public final class BookCheck implements Invariant {
     }
 
     /**
-     * Applies the check to the state before any {@code clear-breaks}, where the working quantities may exceed the venues'
-     * by at most {@link UnreconciledQuantities}. Returns whether they do.
+     * As {@link #checkSettledState}, but runs {@code releaseAction} while the only difference is a working quantity that
+     * exceeds the venues' by at most {@link UnreconciledQuantities}. A venue can bust a fill at any step.
      */
-    public boolean checkUnreconciledState() {
-        awaitMatch(() -> findMissingPrimary().or(this::findUnexplainedQuantity).or(this::findNotionalMismatch));
-        return findWorkingQuantityMismatch().isPresent();
+    public void reconcileAndCheck(Runnable releaseAction) {
+        awaitMatch(() -> findMissingPrimary()
+                .or(this::findUnexplainedQuantity)
+                .or(this::findNotionalMismatch)
+                .or(() -> {
+                    Optional<String> excess = findWorkingQuantityMismatch();
+                    excess.ifPresent(description -> releaseAction.run());
+                    return excess;
+                }));
     }
 
     private void awaitMatch(Supplier<Optional<String>> mismatchFinder) {

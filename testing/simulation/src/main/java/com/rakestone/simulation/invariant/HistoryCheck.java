@@ -56,6 +56,7 @@ public final class HistoryCheck implements Invariant {
     private List<ExposureAmounts> exposures = List.of();
     private int lastCheckedDay;
     private long rowCount;
+    private Runnable exposureReconciler = () -> {};
 
     HistoryCheck(SimulatedCluster cluster, VenueResets resets, Executions executions) {
         this.cluster = cluster;
@@ -154,6 +155,11 @@ public final class HistoryCheck implements Invariant {
     /** The gateways' notional amounts can then exceed those that the checker computes from the ledgers. */
     public void recordRaisedValuation(SymbolDefinition raisedSymbol) {
         raisedSymbols.add(raisedSymbol);
+    }
+
+    /** {@code reconciler} runs before each query of the exposures, which is repeated if a report arrives meanwhile. */
+    public void setExposureReconciler(Runnable reconciler) {
+        exposureReconciler = reconciler;
     }
 
     UnreconciledQuantities getUnreconciledQuantities() {
@@ -259,6 +265,7 @@ public final class HistoryCheck implements Invariant {
             return false;
         }
         long initialRowCount = rowCount;
+        exposureReconciler.run();
         exposures = cluster.getOperator().executeInEveryGroup(new Command.QueryExposure("", true)).stream()
                 .flatMap(result -> result.getData(ResultData.Exposures.class).toAmounts().stream())
                 .toList();
