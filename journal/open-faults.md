@@ -95,8 +95,6 @@ and [missed targets](missed-targets.md) has the speed targets.
 
 These are from reading, or were seen once.
 
-- The recovered fill of a detached FIX order is too small after a bust that has lowered its CumQty.
-- A detached FIX order's final event ignores a replace that is confirmed after the disconnection, and can be missing.
 
 ## Waits over one second that are not reproduced
 

@@ -7,7 +7,8 @@
 **Cause:** The recovery subtracted the gross fills from CumQty, although the bust's report had shown that CumQty omits it.
 
 **Fix:** For an order that a resync cancels, it subtracts the CumQty that the order's reports imply.
+A detached order's outcome records the same, for busts and corrections before and after the detach.
 
-**Remaining:** By reading, a detached order still has the fault, because its outcome does not record which busts have changed CumQty.
+**Cost:** 8 bytes for each detached order.
 
-**Cost:** None measured. **Test:** `CumulativeQuantityTest.discardedFillAfterABustIsRecoveredInFull`.
+**Test:** `CumulativeQuantityTest.discardedFillAfterABustIsRecoveredInFull`, and `DetachedQuantityTest.discardedFillAfter*`.

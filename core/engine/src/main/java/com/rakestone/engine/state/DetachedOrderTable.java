@@ -39,6 +39,12 @@ public final class DetachedOrderTable extends KeyedTable {
     /** From version 4: the order ID in {@link DetachedOutcomeTable}; 0 if the order has had its final event. */
     public static final Column OUTCOME_ID = LAYOUT.addLong("outcome_id");
 
+    /** From version 4: the quantity of the unanswered replace that has this row's ID; otherwise 0. */
+    public static final Column REPLACE_QUANTITY = LAYOUT.addLong("replace_quantity");
+
+    /** The price that belongs to {@link #REPLACE_QUANTITY}. */
+    public static final Column REPLACE_PRICE = LAYOUT.addLong("replace_price");
+
     /** The row's slot is an OrderStatusRequest instead of a cancel. */
     public static final Column REQUESTS_STATUS = LAYOUT.addFlag("requests_status");
 

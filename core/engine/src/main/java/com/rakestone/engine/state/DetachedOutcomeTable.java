@@ -24,7 +24,7 @@ public final class DetachedOutcomeTable extends KeyedTable {
     /** See {@link OrderKeys}. */
     public static final Column ORDER_KEY = LAYOUT.addLong("order_key");
 
-    // The version that the strategy knows.
+    // The latest version that the venue has confirmed.
     public static final Column CURRENT_ID = LAYOUT.addLong("current_id");
     public static final Column QUANTITY = LAYOUT.addLong("quantity");
     public static final Column PRICE = LAYOUT.addLong("price");
@@ -34,6 +34,9 @@ public final class DetachedOutcomeTable extends KeyedTable {
 
     /** See {@link SentRequestTable#getFillAdjustment}, which has only the current day's orders. */
     public static final Column FILL_ADJUSTMENT = LAYOUT.addLong("fill_adjustment");
+
+    /** The part of {@link #FILL_ADJUSTMENT} that the venue has applied to CumQty, as its own reports have shown. */
+    public static final Column COUNTED_ADJUSTMENT = LAYOUT.addLong("counted_adjustment");
 
     DetachedOutcomeTable() {
         super(LAYOUT, 0);
@@ -55,6 +58,11 @@ public final class DetachedOutcomeTable extends KeyedTable {
 
     public long getOpenQuantity(int row) {
         return Math.max(0, get(row, QUANTITY) - get(row, FILLED_QUANTITY));
+    }
+
+    /** Returns the highest CumQty that the booked executions explain. */
+    public long getBookedQuantity(int row) {
+        return get(row, FILLED_QUANTITY) + Math.max(get(row, COUNTED_ADJUSTMENT), get(row, FILL_ADJUSTMENT));
     }
 
     public IntStream streamSessionRows(int sessionId) {

@@ -3,6 +3,8 @@ package com.rakestone.engine.venue;
 import static com.rakestone.engine.state.DetachedOrderTable.HAS_END_PROOF;
 import static com.rakestone.engine.state.DetachedOrderTable.IS_REPORTED;
 import static com.rakestone.engine.state.DetachedOrderTable.REFUSED_SLOT;
+import static com.rakestone.engine.state.DetachedOrderTable.REPLACE_PRICE;
+import static com.rakestone.engine.state.DetachedOrderTable.REPLACE_QUANTITY;
 import static com.rakestone.engine.state.DetachedOrderTable.REQUESTS_STATUS;
 import static com.rakestone.engine.state.DetachedOrderTable.SLOT;
 import static com.rakestone.engine.state.DetachedOrderTable.TRADING_DAY;
@@ -91,7 +93,12 @@ final class DetachedOrders {
             state.replaceChainIndex.pending.forEachAlias(order, alias -> {
                 long replaceId = state.replaceChains.get(alias, ReplaceChainTable.CLIENT_ORDER_ID);
                 if (state.sentRequests.findReplace(order, replaceId) != NO_ROW) {
-                    marker.accept(recordVersion(order, replaceId));
+                    int row = recordVersion(order, replaceId);
+                    marker.accept(row);
+                    if (!hasEnded) {
+                        rows.set(row, REPLACE_QUANTITY, state.replaceChains.get(alias, ReplaceChainTable.QUANTITY));
+                        rows.set(row, REPLACE_PRICE, state.replaceChains.get(alias, ReplaceChainTable.PRICE));
+                    }
                 }
             });
         }
@@ -169,11 +176,16 @@ final class DetachedOrders {
         return true;
     }
 
-    /** Deletes the row that {@code message} names, if it shows that the venue has no open order with that ID. */
+    /** Applies a replace that {@code message} confirms, and deletes its row if it shows that the venue has no open order with that ID. */
     void applyReport(int sessionId, InboundMessage message) {
         int row = rows.findOrder(message.strategyId, message.tradingDay, message.clientOrderId);
         if (rows.get(row, DetachedOrderTable.SESSION_ID) != sessionId) {
             return;
+        }
+        long replaceQuantity = rows.get(row, REPLACE_QUANTITY);
+        if (replaceQuantity > 0 && outcomes.isReplaceConfirmed(findOutcome(row), message, replaceQuantity)) {
+            outcomes.confirmReplace(
+                    findOutcome(row), message.clientOrderId, replaceQuantity, rows.get(row, REPLACE_PRICE));
         }
         boolean isStatusRequested = rows.isSet(row, REQUESTS_STATUS);
         if (message.type == InboundType.CANCEL_REJECTED) {

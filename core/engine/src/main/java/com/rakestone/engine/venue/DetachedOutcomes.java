@@ -1,5 +1,6 @@
 package com.rakestone.engine.venue;
 
+import static com.rakestone.engine.state.DetachedOutcomeTable.COUNTED_ADJUSTMENT;
 import static com.rakestone.engine.state.DetachedOutcomeTable.CURRENT_ID;
 import static com.rakestone.engine.state.DetachedOutcomeTable.FILLED_QUANTITY;
 import static com.rakestone.engine.state.DetachedOutcomeTable.FILL_ADJUSTMENT;
@@ -58,6 +59,7 @@ final class DetachedOutcomes {
         rows.set(row, DetachedOutcomeTable.PRICE, orders.get(order, OrderTable.PRICE));
         rows.set(row, FILLED_QUANTITY, orders.getFilledQuantity(order));
         rows.set(row, FILL_ADJUSTMENT, state.sentRequests.getFillAdjustment(strategyId, orderId));
+        rows.set(row, COUNTED_ADJUSTMENT, state.sentRequests.getCountedAdjustment(strategyId, orderId));
     }
 
     int findOrder(VenueReport report) {
@@ -74,8 +76,55 @@ final class DetachedOutcomes {
         boolean isFill = report.getType() == EventType.FILLED;
         Column column = isFill && !report.isCorrection ? FILLED_QUANTITY : FILL_ADJUSTMENT;
         rows.set(row, column, Amounts.addSaturated(rows.get(row, column), isFill ? report.quantity : -report.quantity));
+        recordCountedAdjustment(row, report);
         if (rows.getOpenQuantity(row) == 0 && !rows.isSet(row, HAS_PENDING_REPLACE)) {
             rows.deleteRow(row);
+        }
+    }
+
+    /** A correction is booked as a bust and a fill, and its CumQty reflects both. */
+    private void recordCountedAdjustment(int row, VenueReport report) {
+        InboundMessage message = report.message;
+        if (message == null || !message.changesEarlierFill() || (report.correctedQuantity > 0 && !report.isCorrection)) {
+            return;
+        }
+        long change = report.isCorrection ? report.quantity - report.correctedQuantity : -report.quantity;
+        long countedAdjustment = rows.get(row, COUNTED_ADJUSTMENT) + change;
+        if (message.cumulativeQuantity >= 0
+                && message.cumulativeQuantity == rows.get(row, FILLED_QUANTITY) + countedAdjustment) {
+            rows.set(row, COUNTED_ADJUSTMENT, countedAdjustment);
+        }
+    }
+
+    /** Returns whether {@code message} shows that the venue has applied the replace to {@code quantity} that it names. */
+    boolean isReplaceConfirmed(int row, InboundMessage message, long quantity) {
+        if (row == NO_ROW || message.clientOrderId <= rows.get(row, CURRENT_ID)) {
+            return false;
+        }
+        // A reset may have discarded the confirmation. A reject's OrderQty can be that of the rejected request.
+        return switch (message.type) {
+            case REPLACED -> true;
+            case FILLED, CANCELED, STATUS ->
+                message.hasFinishedStatus()
+                        && message.orderQuantity == quantity
+                        && quantity != rows.get(row, DetachedOutcomeTable.QUANTITY);
+            default -> false;
+        };
+    }
+
+    /** An earlier day's replace gets no event, because its IDs may belong to orders of the current day. */
+    void confirmReplace(int row, long replaceId, long quantity, long price) {
+        rows.set(row, CURRENT_ID, replaceId);
+        rows.set(row, DetachedOutcomeTable.QUANTITY, quantity);
+        rows.set(row, DetachedOutcomeTable.PRICE, price);
+        int strategyId = rows.getInt(row, DetachedOutcomeTable.OWNER);
+        if (rows.getInt(row, DetachedOutcomeTable.TRADING_DAY) == state.group.getTradingDay()
+                && state.strategies.isConfigured(strategyId)) {
+            Event event = services.events().prepareEvent(EventType.REPLACED, replaceId, Reason.NONE);
+            event.orderId = rows.getOrderId(row);
+            event.quantity = quantity;
+            event.price = price;
+            services.events().publishEvent(strategyId, event);
         }
     }
 
@@ -101,10 +150,9 @@ final class DetachedOutcomes {
     }
 
     private boolean hasAllFills(int row, InboundMessage message) {
-        long bookedQuantity = rows.get(row, FILLED_QUANTITY) + Math.max(0, rows.get(row, FILL_ADJUSTMENT));
         return message.cumulativeQuantity == InboundMessage.ABSENT
                 ? !mayLackFills(row)
-                : message.cumulativeQuantity <= bookedQuantity;
+                : message.cumulativeQuantity <= rows.getBookedQuantity(row);
     }
 
     /** The venue must have no open order of the session. Returns whether the session has no row left. */

@@ -125,6 +125,13 @@ final class ExecutedOrders {
                 : state.detachedOutcomes.get(outcomeRow, DetachedOutcomeTable.FILL_ADJUSTMENT);
     }
 
+    /** Returns the part of {@link #getFillAdjustment} that has changed CumQty; 0 for a deleted order that has had its final event. */
+    long getCountedAdjustment(InboundMessage message, int order) {
+        return order == NO_ROW
+                ? state.detachedOutcomes.get(outcomeRow, DetachedOutcomeTable.COUNTED_ADJUSTMENT)
+                : state.sentRequests.getCountedAdjustment(message.strategyId, orderId);
+    }
+
     boolean isKnown() {
         return orderKey != OrderKeys.NONE;
     }

@@ -53,9 +53,7 @@ final class MissedFills {
         }
         // Venues differ in whether a bust or a correction changes CumQty. Unless its report shows that, the larger
         // reading counts as booked.
-        long countedAdjustment = order == NO_ROW
-                ? 0
-                : state.sentRequests.getCountedAdjustment(report.strategyId, executedOrders.orderId);
+        long countedAdjustment = executedOrders.getCountedAdjustment(report, order);
         long bookedQuantity =
                 executedOrders.filledQuantity + Math.max(countedAdjustment, executedOrders.getFillAdjustment(report));
         long quantity = getEarlierFilledQuantity(order, report) - bookedQuantity;
