@@ -10,6 +10,8 @@ One that went from 100 to 40 and filled 40 got `CANCELED` for 60. The positions 
 **Fix:** The detach keeps the terms of each unanswered replace, and its confirmation applies them to the outcome. If a FIX reset has discarded the confirmation,
 a final report with the replace's ClOrdID and OrderQty does. On the order's own day the strategy gets `REPLACED`; on a later day the IDs may belong to other orders, so it gets only the final event.
 
+**Remaining:** A simulated venue's confirmation names only a request number, which the detach discards. `DetachedQuantityTest.finalEventHasTheQuantityOfASimulatedVenuesLateReplace` is expected to fail.
+
 **Cost:** 16 bytes for each ID of a detached FIX order.
 
 **Test:** `DetachedQuantityTest`.

@@ -6,6 +6,7 @@ import com.rakestone.engine.api.Command;
 import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.InboundType;
+import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.protocol.sbe.SequenceResetPolicy;
 import com.rakestone.protocol.sbe.VenueOrderStatus;
 import java.util.List;
@@ -15,6 +16,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Order 1 buys 100 at 20 at a FIX venue, whose session is then detached. */
 class DetachedQuantityTest {
@@ -124,6 +126,23 @@ class DetachedQuantityTest {
         venue.sendReport(InboundType.CANCELED, 1, VenueOrderStatus.CANCELED, 60, 0);
 
         assertThat(describeOrderChanges()).endsWith("FILLED -1 50", "CANCELED -1 20");
+    }
+
+    @Test
+    @ExpectedToFail(value = "the detach discards the replace's request number", withExceptions = AssertionError.class)
+    void finalEventHasTheQuantityOfASimulatedVenuesLateReplace() {
+        FakeVenue simulatedVenue = fixture.getVenue(2);
+        fixture.submitOrder(TestOrder.buy(2, 100, 20).withVenue(2));
+        simulatedVenue.confirmRequests();
+        fixture.replaceOrder(TestOrder.buy(3, 40, 20).withVenue(2), 2);
+        FakeVenue.Request replace = simulatedVenue.listRequests().get(0);
+        fixture.applyCommand(new Command.CloseDay());
+        fixture.applyCommand(new Command.DetachSessions(2));
+
+        simulatedVenue.sendReport(replace, EventType.REPLACED, Reason.NONE);
+        simulatedVenue.resetSession(replace.number());
+
+        assertThat(describeOrderChanges()).containsExactly("REPLACED 3 40", "CANCELED 3 40");
     }
 
     private void confirmReplace(long replaceId, long quantity) {

@@ -64,10 +64,14 @@ public final class SentRequestTable extends KeyedTable {
 
     /** In a {@link #FILL_ADJUSTMENT} row: the lowest value that the venue's CumQty minus the order's fills may have. */
     private static final Column CUMULATIVE_OFFSET = REQUEST_NUMBER;
-    /** In a {@link #FILL_ADJUSTMENT} row: no CumQty has followed a bust or a correction without one. */
+    /** In a {@link #FILL_ADJUSTMENT} row: no CumQty has followed a bust or a correction without a conclusive one. */
     private static final Column IS_OFFSET_UNKNOWN = HAS_REPORT;
     /** In a {@link #FILL_ADJUSTMENT} row: an OrderStatusRequest has followed the latest such report. */
     private static final Column HAS_STATUS_REQUEST = IS_REFUSED;
+    /** In a {@link #FILL_ADJUSTMENT} row: that request precedes a later bust, or names a superseded ID. */
+    private static final Column IS_STATUS_REQUEST_STALE = HAS_END_CLAIM;
+    /** In a {@link #FILL_ADJUSTMENT} row: the unknown offset follows a report whose CumQty includes unbooked fills. */
+    private static final Column HAS_OVERTAKEN_FILLS = FOLLOWS_REPLACE;
 
     private final GroupTable group;
     private final OrderTable orders;
@@ -170,20 +174,32 @@ public final class SentRequestTable extends KeyedTable {
             add(row, COUNTED_ADJUSTMENT, latestAdjustment);
         }
         set(row, COMPARED_ADJUSTMENT, get(row, PREVIOUS_ID));
+        // A CumQty below the previous one proves that the bust has lowered it, even if it includes unbooked fills.
+        boolean mayCountBust = cumulativeQuantity > orders.getFilledQuantity(order) + get(row, CUMULATIVE_OFFSET);
         add(row, CUMULATIVE_OFFSET, Math.min(0, latestAdjustment));
         if (cumulativeQuantity < 0) {
             setFlag(row, IS_OFFSET_UNKNOWN, true);
             setFlag(row, HAS_STATUS_REQUEST, false);
         }
-        putCumulativeOffset(order, row, isReplaceable ? cumulativeQuantity : orders.getFilledQuantity(order));
+        if (!tryPutCumulativeOffset(order, row, isReplaceable ? cumulativeQuantity : orders.getFilledQuantity(order))
+                && cumulativeQuantity >= 0
+                && mayCountBust) {
+            setFlag(row, IS_OFFSET_UNKNOWN, true);
+            setFlag(row, HAS_OVERTAKEN_FILLS, true);
+            setFlag(row, IS_STATUS_REQUEST_STALE, true);
+        }
     }
 
-    /** Takes a later report's CumQty. A bust may have overtaken that report, so it overrules the bust's own only if it reflects that bust. */
-    public void recordCumulativeOffset(int order, long cumulativeQuantity) {
+    /**
+     * Takes a later report's CumQty. A bust may have overtaken that report, so it overrules the bust's own only if it
+     * reflects that bust, or answers a status request that has followed it.
+     */
+    public void recordCumulativeOffset(int order, long cumulativeQuantity, boolean isStatus) {
         int row = findAdjustment(order);
-        if (isSet(row, IS_OFFSET_UNKNOWN)
+        boolean mayBeOvertaken = isSet(row, HAS_OVERTAKEN_FILLS) && !(isStatus && hasCurrentStatusRequest(order));
+        if ((isSet(row, IS_OFFSET_UNKNOWN) && !mayBeOvertaken)
                 || cumulativeQuantity == orders.getFilledQuantity(order) + get(row, PREVIOUS_ID)) {
-            putCumulativeOffset(order, row, cumulativeQuantity);
+            tryPutCumulativeOffset(order, row, cumulativeQuantity);
         }
     }
 
@@ -193,14 +209,17 @@ public final class SentRequestTable extends KeyedTable {
     }
 
     /** A CumQty that is absent, and so negative, or that the booked executions do not explain shows nothing. */
-    private void putCumulativeOffset(int order, int row, long cumulativeQuantity) {
+    private boolean tryPutCumulativeOffset(int order, int row, long cumulativeQuantity) {
         long offset = cumulativeQuantity - orders.getFilledQuantity(order);
         if (row != NO_ROW
                 && cumulativeQuantity >= 0
                 && (offset == 0 || offset == get(row, PREVIOUS_ID) || offset == get(row, COUNTED_ADJUSTMENT))) {
             set(row, CUMULATIVE_OFFSET, offset);
             setFlag(row, IS_OFFSET_UNKNOWN, false);
+            setFlag(row, HAS_OVERTAKEN_FILLS, false);
+            return true;
         }
+        return false;
     }
 
     public boolean isCumulativeOffsetUnknown(int order) {
@@ -211,9 +230,21 @@ public final class SentRequestTable extends KeyedTable {
         return isSet(findAdjustment(order), HAS_STATUS_REQUEST);
     }
 
+    public boolean hasCurrentStatusRequest(int order) {
+        int row = findAdjustment(order);
+        return isSet(row, HAS_STATUS_REQUEST) && !isSet(row, IS_STATUS_REQUEST_STALE);
+    }
+
+    /** {@link #isCumulativeOffsetUnknown} must be true. */
+    public void markStatusRequestStale(int order) {
+        setFlag(findAdjustment(order), IS_STATUS_REQUEST_STALE, true);
+    }
+
     /** {@link #isCumulativeOffsetUnknown} must be true. */
     public void recordStatusRequest(int order) {
-        setFlag(findAdjustment(order), HAS_STATUS_REQUEST, true);
+        int row = findAdjustment(order);
+        setFlag(row, HAS_STATUS_REQUEST, true);
+        setFlag(row, IS_STATUS_REQUEST_STALE, false);
     }
 
     /** Does nothing for an order without a bust or a correction, whose quantity is its OrderQty. */

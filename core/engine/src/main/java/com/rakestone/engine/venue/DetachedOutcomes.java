@@ -85,7 +85,9 @@ final class DetachedOutcomes {
     /** A correction is booked as a bust and a fill, and its CumQty reflects both. */
     private void recordCountedAdjustment(int row, VenueReport report) {
         InboundMessage message = report.message;
-        if (message == null || !message.changesEarlierFill() || (report.correctedQuantity > 0 && !report.isCorrection)) {
+        if (message == null
+                || !message.changesEarlierFill()
+                || (report.correctedQuantity > 0 && !report.isCorrection)) {
             return;
         }
         long change = report.isCorrection ? report.quantity - report.correctedQuantity : -report.quantity;

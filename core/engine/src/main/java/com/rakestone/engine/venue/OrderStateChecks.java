@@ -82,10 +82,13 @@ final class OrderStateChecks {
             boolean hasOrderQuantity = message.orderQuantity > 0 && namesCurrentVersion(order);
             sentRequests.recordVenueQuantity(
                     order, hasOrderQuantity ? message.orderQuantity : sentRequests.getVenueQuantity(order));
-            statusRequests.requestStatus(order);
+            // After a report that has overtaken fills, only the next replace requests it, so that they can arrive.
+            if (message.cumulativeQuantity == ABSENT) {
+                statusRequests.requestStatus(order);
+            }
         } else if (message.type == InboundType.FILLED
                 || (message.type == InboundType.STATUS && message.hasOpenStatus())) {
-            sentRequests.recordCumulativeOffset(order, message.cumulativeQuantity);
+            sentRequests.recordCumulativeOffset(order, message.cumulativeQuantity, message.type == InboundType.STATUS);
         } else if ((message.type == InboundType.REPLACED
                         || message.type == InboundType.RESTATED
                         || message.type == InboundType.CANCELED)
@@ -95,6 +98,9 @@ final class OrderStateChecks {
                     message.orderQuantity > 0
                             ? message.orderQuantity
                             : sentRequests.computeOrderQuantity(order, orders.get(order, OrderTable.QUANTITY)));
+            if (message.type == InboundType.REPLACED) {
+                statusRequests.recordReplace(order);
+            }
         }
     }
 

@@ -8,7 +8,7 @@ import com.rakestone.engine.state.SequencedSessionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.protocol.OutboundMessage;
 
-/** Asks for the CumQty of an open order whose bust or correction had none, because a replace's OrderQty depends on it. */
+/** Asks for the CumQty of an open order whose bust or correction had no conclusive one, because a replace's OrderQty depends on it. */
 final class OrderStatusRequests {
     private final State state;
     private final SequencedSessionTable layers;
@@ -24,7 +24,7 @@ final class OrderStatusRequests {
     void requestStatus(int order) {
         int sessionId = state.orders.getInt(order, OrderTable.SESSION_ID);
         if (!state.sentRequests.isCumulativeOffsetUnknown(order)
-                || state.sentRequests.hasStatusRequest(order)
+                || state.sentRequests.hasCurrentStatusRequest(order)
                 || !state.orders.isCancelable(order)
                 || layers.getPhase(sessionId) != Phase.OPEN
                 || layers.get(sessionId, SequencedSessionTable.STATUS_FAILURE_DAY) == state.group.getTradingDay()
@@ -50,6 +50,14 @@ final class OrderStatusRequests {
         }
         requestStatus(order);
         return hasUnconfirmedRequest(sessionId);
+    }
+
+    /** A request that has crossed a replace names the superseded ID, so the order's next replace needs another. */
+    void recordReplace(int order) {
+        if (state.sentRequests.isCumulativeOffsetUnknown(order)
+                && hasUnconfirmedRequest(state.orders.getInt(order, OrderTable.SESSION_ID))) {
+            state.sentRequests.markStatusRequestStale(order);
+        }
     }
 
     /** The venue may have logged out at a status request, so it gets no further one on this trading day. */

@@ -1,0 +1,118 @@
+package com.rakestone.engine;
+
+import static com.rakestone.protocol.InboundMessage.ABSENT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.rakestone.protocol.OutboundMessage;
+import com.rakestone.protocol.RequestRecord;
+import com.rakestone.protocol.Versions;
+import com.rakestone.protocol.sbe.InboundType;
+import com.rakestone.protocol.sbe.VenueOrderStatus;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Order 1 for 100 has a fill of 30, whose bust crosses another fill or a replace. */
+class CrossedBustTest {
+    private final ReportingVenue venue = new ReportingVenue(Versions.V4);
+
+    @BeforeEach
+    void fillOrder() {
+        venue.openOrder(1, 100);
+        venue.sendFill(1, 71, 30, 30, 70);
+    }
+
+    /** The bust's CumQty of 40 includes overtaken fills of 10 if it counts the bust, and of 40 if it does not. */
+    @ParameterizedTest
+    @CsvSource({"70, 100", "40, 70"})
+    void statusDecidesOrderQuantityAfterAnOvertakingBust(long cumulativeQuantity, long expectedQuantity) {
+        sendBust(40);
+        venue.sendFill(1, 72, 10, 40, 60);
+        venue.sendFill(1, 73, 30, 70, 30);
+
+        venue.fixture.replaceOrder(TestOrder.buy(2, 100, 19), 1);
+        assertThat(venue.link.takeMessages()).containsExactly("4 STATUS_REQUEST 1", "5 TEST_REQUEST");
+        venue.sendReport(InboundType.STATUS, 1, VenueOrderStatus.WORKING, cumulativeQuantity, 30);
+
+        assertThat(takeReplaceQuantities()).containsExactly(expectedQuantity);
+    }
+
+    @Test
+    void statusRequestIsRepeatedWithTheIdOfACrossingReplace() {
+        crossReplaceWithBust();
+
+        venue.fixture.replaceOrder(TestOrder.buy(3, 100, 18), 2);
+        assertThat(venue.link.takeMessages()).anyMatch(message -> message.endsWith("STATUS_REQUEST 2"));
+        venue.sendReport(InboundType.STATUS, 2, VenueOrderStatus.WORKING, 30, 70);
+
+        assertThat(takeReplaceQuantities()).containsExactly(100L);
+    }
+
+    @Test
+    void rejectOfAStatusRequestWithASupersededIdKeepsTheOrder() {
+        crossReplaceWithBust();
+
+        assertThat(venue.sendReport(InboundType.REJECTED, 1, VenueOrderStatus.REJECTED, 0, 0))
+                .isEmpty();
+
+        assertThat(venue.takeRequests()).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "without a status answer, OrderQty omits an overtaking bust that the venue still counts",
+            withExceptions = AssertionError.class)
+    void replaceKeepsItsQuantityAfterAnOvertakingBustWithoutAStatus() {
+        sendBust(40);
+        venue.sendFill(1, 72, 10, 40, 60);
+
+        venue.fixture.replaceOrder(TestOrder.buy(2, 100, 19), 1);
+        venue.link.confirmSlots();
+
+        assertThat(takeReplaceQuantities()).containsExactly(100L);
+    }
+
+    /** The venue's CumQty is 10 after the bust. */
+    @Test
+    @ExpectedToFail(
+            value = "the overtaken fill's CumQty suggests that the venue counts the bust",
+            withExceptions = AssertionError.class)
+    void fillThatABustWithoutCumQtyHasOvertakenDoesNotRaiseAReplace() {
+        sendBust(ABSENT);
+        venue.sendFill(1, 72, 10, 40, 60);
+
+        venue.fixture.replaceOrder(TestOrder.buy(2, 100, 19), 1);
+        venue.link.confirmSlots();
+
+        assertThat(takeReplaceQuantities()).containsExactly(70L);
+    }
+
+    private void crossReplaceWithBust() {
+        venue.fixture.replaceOrder(TestOrder.buy(2, 100, 19), 1);
+        venue.link.takeOutput();
+        sendBust(ABSENT);
+        venue.sendReport(InboundType.REPLACED, 2, VenueOrderStatus.WORKING, 30, 70);
+        venue.link.takeOutput();
+        venue.link.confirmSlots();
+    }
+
+    private void sendBust(long cumulativeQuantity) {
+        venue.sendReport(
+                InboundType.BUSTED,
+                1,
+                VenueOrderStatus.WORKING,
+                cumulativeQuantity,
+                ABSENT,
+                venue.setTerms(80, 71, 30));
+    }
+
+    private List<Long> takeReplaceQuantities() {
+        return venue.link.takeOutput().stream()
+                .filter(message -> message.getType() == OutboundMessage.Type.REPLACE)
+                .map(message -> RequestRecord.getQuantity(message.getWords(), message.getOffset()))
+                .toList();
+    }
+}
