@@ -25,7 +25,7 @@ final class InboundSequence {
     private static final long MAX_NUMBER = 0xFFFF_FFFFL;
 
     /** After a reset, the venue has consumed at most a Logon of a deposed primary. */
-    private static final int MAX_REQUESTED_SLOT_AFTER_RESET = 2;
+    static final int MAX_REQUESTED_SLOT_AFTER_RESET = 2;
 
     private final EngineServices services;
     private final State state;

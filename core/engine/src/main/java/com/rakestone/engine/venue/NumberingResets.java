@@ -160,6 +160,12 @@ final class NumberingResets {
 
     /** If a refusal shows nothing, and only such refusals have suggested the reset, the two numberings alternate. */
     private boolean mayUsePreviousNumbers(int sessionId, boolean isVenueAhead) {
+        // Refusals can raise the new numbering above the previous one, so the venue's expected number decides first.
+        if (isVenueAhead
+                && message.argument <= InboundSequence.MAX_REQUESTED_SLOT_AFTER_RESET
+                && message.argument <= layers.get(sessionId, PREVIOUS_CONFIRMED_SLOT)) {
+            return false;
+        }
         if (message.sequenceNumber >= layers.get(sessionId, PREVIOUS_INBOUND_NUMBER)) {
             return true;
         }
