@@ -52,7 +52,7 @@ With wall clocks alone, a new primary whose clock was ahead ended orders in doub
 | **Each standby measures its offset from the primary's heartbeats, and journals it with `EpochStarted`** | One column shifts every deadline. Tested with 60 s in both directions, and with paused standbys. |
 
 A new primary that has not followed the last one for a second has no measurement, and [takes its voter's](bugs/restarted-successor-ends-deadlines.md). Without that it uses its own clock. After a restart of the whole group nothing
-else can show the elapsed time. A step of a standby's clock within 2 s of its takeover still shifts the queued requests.
+else can show the elapsed time. A standby corrects its measurement for a later backward step of its own clock. A forward step ends queued requests early if that standby takes over, and as a voter it then [sends no report](bugs/voter-clock-step-extends-deadline.md).
 
 A primary compares its wall clock with its monotonic clock in each duty cycle, and journals a backward step with the same entry. A forward step is left
 alone: a suspension of a host with all three replicas looks the same, and correcting that would send stale orders. The step ends queued requests early,

@@ -5,6 +5,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.agrona.concurrent.EpochNanoClock;
+import org.agrona.concurrent.NanoClock;
 
 /**
  * Measures the local wall clock minus the primary's. A heartbeat's delay only raises a sample, so the offset is the
@@ -24,10 +25,19 @@ final class ClockOffsetMeter {
     private final LongSupplier appendedEpoch;
     private final LongSupplier wallClockBaseNs;
     private final EpochNanoClock wallClock;
+    private final NanoClock monotonicClock;
     private long sampledEpoch;
     private long windowStartNs;
     private long minimumNs;
     private long previousMinimumNs;
+
+    /** The minimum of the wall clock minus the monotonic clock in each window. Only a step or a suspension changes it. */
+    private long clockDifferenceNs;
+
+    private long previousClockDifferenceNs;
+
+    /** That difference in the windows of {@link #localBaseNs}. */
+    private long measuredClockDifferenceNs;
 
     /** The local wall clock minus the journal time, from the last two complete windows. It holds for any primary. */
     private long localBaseNs = UNKNOWN;
@@ -36,14 +46,15 @@ final class ClockOffsetMeter {
     private long electionStartNs;
     private long reportedOffsetNs;
 
-    ClockOffsetMeter(JournalEditor journalEditor, EpochNanoClock wallClock) {
-        this(journalEditor::getAppendedEpoch, journalEditor::getWallClockBaseNs, wallClock);
+    ClockOffsetMeter(JournalEditor journalEditor, EpochNanoClock wallClock, NanoClock monotonicClock) {
+        this(journalEditor::getAppendedEpoch, journalEditor::getWallClockBaseNs, wallClock, monotonicClock);
     }
 
-    ClockOffsetMeter(LongSupplier appendedEpoch, LongSupplier wallClockBaseNs, EpochNanoClock wallClock) {
+    ClockOffsetMeter(LongSupplier appendedEpoch, LongSupplier wallClockBaseNs, EpochNanoClock wallClock, NanoClock monotonicClock) {
         this.appendedEpoch = appendedEpoch;
         this.wallClockBaseNs = wallClockBaseNs;
         this.wallClock = wallClock;
+        this.monotonicClock = monotonicClock;
     }
 
     void samplePrimaryHeartbeat(long epoch, long journalTimeNs, long nowNs) {
@@ -53,12 +64,16 @@ final class ClockOffsetMeter {
         if (epoch != sampledEpoch || nowNs - windowStartNs >= WINDOW_NS) {
             previousMinimumNs = epoch == sampledEpoch ? minimumNs : Long.MAX_VALUE;
             minimumNs = Long.MAX_VALUE;
+            previousClockDifferenceNs = clockDifferenceNs;
+            clockDifferenceNs = Long.MAX_VALUE;
             sampledEpoch = epoch;
             windowStartNs = nowNs;
         }
         long wallClockNs = wallClock.nanoTime();
         minimumNs = Math.min(minimumNs, wallClockNs - wallClockBaseNs.getAsLong() - journalTimeNs);
+        clockDifferenceNs = Math.min(clockDifferenceNs, wallClockNs - nowNs);
         if (previousMinimumNs != UNKNOWN) {
+            measuredClockDifferenceNs = Math.min(clockDifferenceNs, previousClockDifferenceNs);
             localBaseNs = Math.min(minimumNs, previousMinimumNs) + wallClockBaseNs.getAsLong();
             localBaseTimeNs = wallClockNs;
         }
@@ -82,18 +97,34 @@ final class ClockOffsetMeter {
 
     /** Returns the offset to the primary of the last batch, as measured or else reported; 0 if unknown or insignificant. */
     long getOffsetNs() {
-        long offsetNs = getMeasuredOffsetNs();
+        long monotonicNs = monotonicClock.nanoTime();
+        long offsetNs = getMeasuredOffsetNs(computeStepNs(monotonicNs, wallClock.nanoTime()));
         return offsetNs == UNKNOWN ? reportedOffsetNs : offsetNs;
     }
 
-    /** Returns the current time on that primary's wall clock, or empty without a measurement. */
+    /**
+     * Returns the current time on that primary's wall clock. It is empty without a measurement, and after a forward step of
+     * the local clock, which cannot be told from a suspension of the host.
+     */
     OptionalLong estimatePrimaryClock() {
-        long offsetNs = getMeasuredOffsetNs();
-        return offsetNs == UNKNOWN ? OptionalLong.empty() : OptionalLong.of(wallClock.nanoTime() - offsetNs);
+        long monotonicNs = monotonicClock.nanoTime();
+        long wallClockNs = wallClock.nanoTime();
+        long stepNs = computeStepNs(monotonicNs, wallClockNs);
+        long offsetNs = getMeasuredOffsetNs(stepNs);
+        return offsetNs == UNKNOWN || stepNs > 0 ? OptionalLong.empty() : OptionalLong.of(wallClockNs - offsetNs);
+    }
+
+    /**
+     * Returns the local wall clock's step since the measurement, or 0 if it is insignificant. {@code monotonicNs} must be
+     * read first, so that a pause between the reads is no backward step.
+     */
+    private long computeStepNs(long monotonicNs, long wallClockNs) {
+        long stepNs = wallClockNs - monotonicNs - measuredClockDifferenceNs;
+        return Math.abs(stepNs) >= MIN_OFFSET_NS ? stepNs : 0;
     }
 
     /** A single window may hold only a backlog of old heartbeats, so a short epoch uses the measurement of the one before. */
-    private long getMeasuredOffsetNs() {
+    private long getMeasuredOffsetNs(long stepNs) {
         long offsetNs;
         if (sampledEpoch != 0 && sampledEpoch == appendedEpoch.getAsLong() && previousMinimumNs != UNKNOWN) {
             offsetNs = Math.min(minimumNs, previousMinimumNs);
@@ -102,6 +133,8 @@ final class ClockOffsetMeter {
         } else {
             return UNKNOWN;
         }
+        // A forward step may be a suspension, which must count against send deadlines.
+        offsetNs += Math.min(stepNs, 0);
         return Math.abs(offsetNs) >= MIN_OFFSET_NS ? offsetNs : 0;
     }
 }

@@ -66,7 +66,7 @@ public final class RoleTransitions {
         this.recoveryFactory = recoveryFactory;
         peers = context.peers();
         log = context.log();
-        clockOffset = new ClockOffsetMeter(log.journalEditor, wallClock);
+        clockOffset = new ClockOffsetMeter(log.journalEditor, wallClock, context.clock()::readMonotonicNs);
         shutdownDeadline = new Deadline(context.clock(), context.options().quorumTimeoutNs());
         current = new StoppedRole(log.journal, log.durableState);
     }

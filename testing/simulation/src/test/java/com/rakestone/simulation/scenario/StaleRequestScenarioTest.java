@@ -165,6 +165,43 @@ class StaleRequestScenarioTest extends ClusterScenario {
     }
 
     @ParameterizedTest
+    @CsvSource({
+        "true, -60, 3500, CANCELED",
+        "true, -60, 100, FILLED",
+        "true, 60, 100, FILLED",
+        "true, 60, 3500, CANCELED",
+        "false, -2, 3500, CANCELED",
+        "false, -60, 100, FILLED"
+    })
+    void standbyClockStepWithoutAPrimaryDoesNotChangeADeadline(
+            boolean isVoterStep, int stepSeconds, int outageMs, EventType expectedType) {
+        startCluster();
+        GatewayNode successor = group.listPeers(primary).get(0);
+        GatewayNode voter = group.listPeers(primary).get(1);
+        cluster.runFor(Duration.ofMillis(2500));
+        long startTimeNs = cluster.getTimeNs();
+        venue.kill();
+        TraceRow order = sendOrder(strategy, venue, CROSSING_PRICE);
+        awaitEvent(order, EventType.ACKED);
+
+        // The voter misses an entry, so only the successor can win. The replica without the step restarts.
+        cluster.setPartitioned(primary, List.of(voter), true);
+        awaitEvent(sendOrder(otherStrategy, venue, RESTING_PRICE), EventType.ACKED);
+        GatewayNode restarted = isVoterStep ? successor : voter;
+        primary.kill();
+        restarted.kill();
+        cluster.runFor(Duration.ofMillis(outageMs));
+        (isVoterStep ? voter : successor).setWallClockOffset(Duration.ofSeconds(stepSeconds));
+        restarted.start();
+        cluster.runUntil(() -> successor.getPrimaryEpoch() != 0);
+        venue.start();
+        cluster.setPartitioned(primary, List.of(voter), false);
+
+        settleAfterOutage(startTimeNs);
+        assertThat(listEventTypes(order)).contains(expectedType);
+    }
+
+    @ParameterizedTest
     @CsvSource({"-60", "60"})
     void handoverToARestartedReplicaWithAClockOffsetEndsNoRequest(int offsetSeconds) {
         startCluster();
