@@ -4,6 +4,8 @@ import com.rakestone.config.GroupConfiguration;
 import com.rakestone.config.InvalidInputException;
 import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.JournalGenerations;
+import com.rakestone.protocol.sbe.ClockOffsetEntryDecoder;
+import com.rakestone.protocol.sbe.VersionEntryDecoder;
 import com.rakestone.storage.LogPosition;
 import com.rakestone.storage.disk.Disk;
 import com.rakestone.storage.journal.Batch;
@@ -13,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 
 /**
@@ -21,6 +24,8 @@ import java.util.function.Predicate;
  */
 public final class GroupJournal {
     public static final int UNKNOWN_GROUP = 0;
+
+    private static final int EPOCH_STARTED_TYPE = 0;
 
     /** A replica that agrees with the highest journal up to {@code lastIndex}. */
     private record Source(ReplicaJournal replica, long lastIndex) {}
@@ -118,7 +123,7 @@ public final class GroupJournal {
 
     /** Only an election changes the generation, so other batches cannot continue those of another one. */
     static boolean startsEpochAt(Batch batch, long index) {
-        return batch.getFirstIndex() == index && Frame.getType(batch.getBuffer(), batch.getEntriesOffset()) == 0;
+        return batch.getFirstIndex() == index && Frame.getType(batch.getBuffer(), batch.getEntriesOffset()) == EPOCH_STARTED_TYPE;
     }
 
     public long getLastIndex() {
@@ -128,6 +133,29 @@ public final class GroupJournal {
     /** Returns whether the files show, for each of their entries, whether it is committed. */
     public boolean isCommitted() {
         return omittedEntryCount == 0;
+    }
+
+    /** Returns whether the omitted entries are only those with which a new primary starts its epoch. */
+    boolean omitsOnlyEpochStarts() {
+        Source longest = sources.get(0);
+        AtomicLong nextIndex = new AtomicLong(lastIndex + 1);
+        longest.replica().readBatches(nextIndex.get(), batch -> {
+            int frameOffset = batch.getEntriesOffset();
+            for (long index = batch.getFirstIndex(); index <= batch.getLastIndex(); index++) {
+                if (index == nextIndex.get() && isEpochStartEntry(Frame.getType(batch.getBuffer(), frameOffset))) {
+                    nextIndex.incrementAndGet();
+                }
+                frameOffset += Frame.getFrameLength(batch.getBuffer(), frameOffset);
+            }
+            return nextIndex.get() > batch.getLastIndex();
+        });
+        return nextIndex.get() > longest.lastIndex();
+    }
+
+    private static boolean isEpochStartEntry(int entryType) {
+        return entryType == EPOCH_STARTED_TYPE
+                || entryType == ClockOffsetEntryDecoder.TEMPLATE_ID
+                || entryType == VersionEntryDecoder.TEMPLATE_ID;
     }
 
     public String describeOmission() {

@@ -92,14 +92,15 @@ public final class Replay implements AutoCloseable {
         });
         beginDay(listener);
         journal.readBatches(index + 1, batch -> applyBatch(batch, listener));
-        if (!isStopped && !journal.isCommitted()) {
+        boolean isDayClosed = engine.getSummary().dayState() == EngineSummary.DayState.CLOSED;
+        // The handover during a group's shutdown can leave an uncommitted epoch start, which changes no order of a closed day.
+        if (!isStopped && !journal.isCommitted() && !(isDayClosed && journal.omitsOnlyEpochStarts())) {
             options.progress().onOmittedEntries(journal);
         }
         if (!hasSelectedDay && (hasEarlierDay || !options.progress().acceptLaterJournal(journal))) {
             throw new InvalidInputException(journal.describeJournal() + " has no trading day " + options.tradingDay()
                     + "; it reached trading day " + tradingDay);
         }
-        boolean isDayClosed = engine.getSummary().dayState() == EngineSummary.DayState.CLOSED;
         options.progress().onEnd(journal, isDayClosed || !isCurrentDaySelected());
     }
 

@@ -8,6 +8,8 @@ import com.rakestone.cli.Rakestone;
 import com.rakestone.engine.CommandEncoder;
 import com.rakestone.engine.api.Command;
 import com.rakestone.protocol.Frame;
+import com.rakestone.protocol.sbe.ClockOffsetEntryEncoder;
+import com.rakestone.protocol.sbe.VersionEntryEncoder;
 import com.rakestone.storage.LogPosition;
 import com.rakestone.storage.ReplicaIdentity;
 import com.rakestone.storage.Storage;
@@ -31,6 +33,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
@@ -152,6 +155,30 @@ class DataOptionsTest {
 
         new CommitPositionFile(disk).writePosition(new LogPosition(1, 2));
         assertThat(exportAudit(0)).doesNotContain("incomplete");
+    }
+
+    /** That is the state of the successor in the handover during a group's shutdown. */
+    @ParameterizedTest
+    @CsvSource({"true, false, 0", "true, true, 3", "false, false, 3"})
+    void uncommittedEpochStartAloneLeavesAClosedDayComplete(boolean isDayClosed, boolean hasLaterCommand, int expectedExitCode)
+            throws Exception {
+        Disk disk = FileSystemDisk.create(directory.resolve("data"));
+        Command openDay = new Command.OpenConfirmedDay(20270108);
+        BatchBuilder committed = isDayClosed ? createBatch(openDay, new Command.CloseDay()) : createBatch(openDay);
+        LogPosition commitPosition = new LogPosition(1, committed.getEntryCount());
+        BatchBuilder epochStart = createBatch();
+        UnsafeBuffer body = new UnsafeBuffer(new byte[ClockOffsetEntryEncoder.BLOCK_LENGTH]);
+        epochStart.append(0, body, 0, 0);
+        epochStart.append(ClockOffsetEntryEncoder.TEMPLATE_ID, body, 0, body.capacity());
+        epochStart.append(VersionEntryEncoder.TEMPLATE_ID, body, 0, VersionEntryEncoder.BLOCK_LENGTH);
+        if (hasLaterCommand) {
+            writeBatches(disk, committed, epochStart, createBatch(new Command.OpenConfirmedDay(20270109)));
+        } else {
+            writeBatches(disk, committed, epochStart);
+        }
+        new CommitPositionFile(disk).writePosition(commitPosition);
+
+        exportAudit(expectedExitCode);
     }
 
     /** Returns the error output. */
