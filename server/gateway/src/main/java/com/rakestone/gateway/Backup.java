@@ -64,6 +64,7 @@ public final class Backup {
             files.verify(snapshot);
             snapshot.derivedFiles()
                     .forEach(new EventStoreVerifier(files.getDerivedDisk(snapshot), eventOptions)::verifyFile);
+            files.verifyDigests(snapshot);
         } catch (IOException | EventStoreCorruptedException damage) {
             throw new InvalidInputException("the backup in " + disk + " is damaged: " + damage.getMessage());
         }

@@ -50,11 +50,12 @@ final class DigestReader {
         return new FileDigest(start.length() + length, hashSectors(start.hash()), computeLastSectorChecksum());
     }
 
-    /** Returns whether {@code file} exists and ends with the sector that its complete digest describes. */
+    /** Returns whether {@code file} exists and has the last sector that its digest describes. The digest must not be empty. */
     boolean hasMatchingLastSector(DerivedFile file) {
-        long offset = (file.length() - 1) & -sectorLength;
+        long digestedLength = file.digest().length();
+        long offset = (digestedLength - 1) & -sectorLength;
         return disk.exists(file.name())
-                && tryReadRange(file.name(), offset, (int) (file.length() - offset))
+                && tryReadRange(file.name(), offset, (int) (digestedLength - offset))
                 && computeLastSectorChecksum() == file.digest().lastSectorChecksum();
     }
 

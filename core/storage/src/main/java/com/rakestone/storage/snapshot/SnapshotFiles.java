@@ -1,5 +1,6 @@
 package com.rakestone.storage.snapshot;
 
+import com.rakestone.storage.disk.ChunkVerifier;
 import com.rakestone.storage.disk.Disk;
 import com.rakestone.storage.disk.DiskInputStream;
 import com.rakestone.storage.disk.DiskOutputStream;
@@ -79,12 +80,45 @@ public final class SnapshotFiles {
         }
     }
 
-    /** Checks the state's checksum and the derived files' lengths. Their owner checks the derived files' contents. */
+    /**
+     * Checks the state's checksum, and each derived file's length and last digested sector, which detects a replaced file
+     * with one read. The derived files' owner checks their other contents.
+     */
     public void verify(Snapshot snapshot) throws IOException {
         verifyLengths(snapshot);
+        DigestReader reader = new DigestReader(disk, snapshot.generation(), name -> ChunkVerifier.NONE);
+        for (DerivedFile file : snapshot.derivedFiles()) {
+            if (file.digest().length() > 0 && !reader.hasMatchingLastSector(file)) {
+                throw createDigestMismatch(snapshot, file);
+            }
+        }
         try (InputStream state = openState(snapshot)) {
             state.transferTo(OutputStream.nullOutputStream());
         }
+    }
+
+    /** Compares every digested byte of the derived files with the manifest. Call it after {@link #verify}. */
+    public void verifyDigests(Snapshot snapshot) throws IOException {
+        DigestReader reader = new DigestReader(disk, snapshot.generation(), name -> ChunkVerifier.NONE);
+        for (DerivedFile file : snapshot.derivedFiles()) {
+            DerivedFile prefix = new DerivedFile(file.name(), file.digest().length());
+            FileDigest digest = FileDigest.EMPTY;
+            try {
+                while (digest.length() < prefix.length()) {
+                    digest = reader.extendDigest(prefix, digest);
+                }
+            } catch (DerivedFileCorruptedException e) {
+                throw new IOException(e.getMessage(), e);
+            }
+            if (!digest.equals(file.digest())) {
+                throw createDigestMismatch(snapshot, file);
+            }
+        }
+    }
+
+    private static IOException createDigestMismatch(Snapshot snapshot, DerivedFile file) {
+        return new IOException("%s%s does not match its digest in %s: it is damaged, or belongs to another group or cluster"
+                .formatted(getDerivedPrefix(snapshot.generation()), file.name(), getManifestName(snapshot.number())));
     }
 
     void verifyLengths(Snapshot snapshot) throws IOException {

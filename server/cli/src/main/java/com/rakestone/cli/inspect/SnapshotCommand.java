@@ -88,6 +88,7 @@ public final class SnapshotCommand {
                 getErrorOutput().println("snapshot " + number + ": reading " + file.name());
                 verifier.verifyFile(file);
             }
+            files.verifyDigests(snapshot);
             return snapshot;
         }
     }
