@@ -176,7 +176,7 @@ abstract class StrategyCommand extends BaseCommand {
 
     static ObjectNode convertToJson(int groupId, Event event) {
         ObjectNode object = AdminJson.MAPPER.valueToTree(event);
-        object.remove(List.of("order_key", "order", "wall_clock_ns", "venue_details"));
+        object.remove(List.of("order_key", "order_day_code", "order", "wall_clock_ns", "venue_details"));
         if (event.executedOrder == null) {
             object.remove("executed_order");
         }
