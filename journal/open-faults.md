@@ -46,6 +46,7 @@ and [missed targets](missed-targets.md) has the speed targets.
 | `session resync` releases an earlier day's detached FIX order without proof of its end, if the venue answers neither its cancel nor its status request with one. | `DetachedOutcomeTest.resyncKeepsTheExposureOfAnOrderWithoutAFinalReport` |
 | After a failover or an outage, a venue can receive more than the rate limit in one second. | `OpenLimitIssuesTest.backlogForAVenueStaysWithinTheRateLimit` |
 | After a restart of the whole group, a clock that has gone back by less than the outage extends a send deadline by as much. | `StaleRequestScenarioTest.clockOffsetWithinTheOutageDoesNotChangeADeadline` |
+| If a new primary has just restarted, and its voter's clock has just jumped forward or its voter's host was suspended, the new primary's clock offset can end queued requests unsent or extend their deadline. | `StaleRequestScenarioTest.clockOffsetOfARestartedSuccessorEndsNoRequestAfterTheVotersForwardStep` |
 | A `--command-id` retry after 528,384 further commands is applied again, so a late `resume` can end a later kill. | `FormerCommandTableTest.commandIdIsRetainedBeyondTheCapacity` |
 
 ## Wrong or missing answers

@@ -8,6 +8,7 @@ a restarted replica won the election, and an order with a deadline of 3 s was fi
 **Fix.** The measurement includes the wall clock minus the monotonic clock, and a later backward step corrects the offset. A forward step cannot be told from a suspension of the host,
 so the voter then sends no report.
 
-**Cost.** After a voter's forward step or suspension, a restarted successor uses its own clock, as with a voter that has just restarted.
+**Still open.** After a voter's forward step or suspension, a restarted successor uses its own clock, as with a voter that has just restarted.
 
 **Test.** `StaleRequestScenarioTest.standbyClockStepWithoutAPrimaryDoesNotChangeADeadline`.
+`clockOffsetOfARestartedSuccessorEndsNoRequestAfterTheVotersForwardStep` is expected to fail.

@@ -50,7 +50,11 @@ final class ClockOffsetMeter {
         this(journalEditor::getAppendedEpoch, journalEditor::getWallClockBaseNs, wallClock, monotonicClock);
     }
 
-    ClockOffsetMeter(LongSupplier appendedEpoch, LongSupplier wallClockBaseNs, EpochNanoClock wallClock, NanoClock monotonicClock) {
+    ClockOffsetMeter(
+            LongSupplier appendedEpoch,
+            LongSupplier wallClockBaseNs,
+            EpochNanoClock wallClock,
+            NanoClock monotonicClock) {
         this.appendedEpoch = appendedEpoch;
         this.wallClockBaseNs = wallClockBaseNs;
         this.wallClock = wallClock;

@@ -11,7 +11,8 @@ class ClockOffsetMeterTest {
     private long epoch = 3;
     private long primaryOffsetNs;
     private long timeNs;
-    private final ClockOffsetMeter meter = new ClockOffsetMeter(() -> epoch, () -> primaryOffsetNs, () -> timeNs, () -> timeNs);
+    private final ClockOffsetMeter meter =
+            new ClockOffsetMeter(() -> epoch, () -> primaryOffsetNs, () -> timeNs, () -> timeNs);
 
     @Test
     void offsetToAPrimaryOfUnderOneSecondIsKnown() {

@@ -117,8 +117,12 @@ public final class SnapshotFiles {
     }
 
     private static IOException createDigestMismatch(Snapshot snapshot, DerivedFile file) {
-        return new IOException("%s%s does not match its digest in %s: it is damaged, or belongs to another group or cluster"
-                .formatted(getDerivedPrefix(snapshot.generation()), file.name(), getManifestName(snapshot.number())));
+        return new IOException(
+                "%s%s does not match its digest in %s: it is damaged, or belongs to another group or cluster"
+                        .formatted(
+                                getDerivedPrefix(snapshot.generation()),
+                                file.name(),
+                                getManifestName(snapshot.number())));
     }
 
     void verifyLengths(Snapshot snapshot) throws IOException {

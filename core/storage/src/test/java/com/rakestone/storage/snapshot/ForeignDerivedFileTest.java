@@ -89,7 +89,8 @@ class ForeignDerivedFileTest {
         replica.storage.appendSynced(1, 5);
         SnapshotWriter writer =
                 replica.getStore().beginSnapshot(replica.storage.getJournal().getLastPosition(), 0);
-        assertThat(writer.offer(new UnsafeBuffer(new byte[Long.BYTES]), 0, Long.BYTES)).isTrue();
+        assertThat(writer.offer(new UnsafeBuffer(new byte[Long.BYTES]), 0, Long.BYTES))
+                .isTrue();
         writer.finish(List.of(file));
         assertThat(replica.storage.runJob(writer)).isEqualTo(SnapshotStatus.COMPLETED);
     }

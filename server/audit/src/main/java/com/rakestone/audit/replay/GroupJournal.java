@@ -123,7 +123,8 @@ public final class GroupJournal {
 
     /** Only an election changes the generation, so other batches cannot continue those of another one. */
     static boolean startsEpochAt(Batch batch, long index) {
-        return batch.getFirstIndex() == index && Frame.getType(batch.getBuffer(), batch.getEntriesOffset()) == EPOCH_STARTED_TYPE;
+        return batch.getFirstIndex() == index
+                && Frame.getType(batch.getBuffer(), batch.getEntriesOffset()) == EPOCH_STARTED_TYPE;
     }
 
     public long getLastIndex() {

@@ -93,7 +93,8 @@ public final class Replay implements AutoCloseable {
         beginDay(listener);
         journal.readBatches(index + 1, batch -> applyBatch(batch, listener));
         boolean isDayClosed = engine.getSummary().dayState() == EngineSummary.DayState.CLOSED;
-        // The handover during a group's shutdown can leave an uncommitted epoch start, which changes no order of a closed day.
+        // The handover during a group's shutdown can leave an uncommitted epoch start, which changes no order of a
+        // closed day.
         if (!isStopped && !journal.isCommitted() && !(isDayClosed && journal.omitsOnlyEpochStarts())) {
             options.progress().onOmittedEntries(journal);
         }

@@ -160,8 +160,8 @@ class DataOptionsTest {
     /** That is the state of the successor in the handover during a group's shutdown. */
     @ParameterizedTest
     @CsvSource({"true, false, 0", "true, true, 3", "false, false, 3"})
-    void uncommittedEpochStartAloneLeavesAClosedDayComplete(boolean isDayClosed, boolean hasLaterCommand, int expectedExitCode)
-            throws Exception {
+    void uncommittedEpochStartAloneLeavesAClosedDayComplete(
+            boolean isDayClosed, boolean hasLaterCommand, int expectedExitCode) throws Exception {
         Disk disk = FileSystemDisk.create(directory.resolve("data"));
         Command openDay = new Command.OpenConfirmedDay(20270108);
         BatchBuilder committed = isDayClosed ? createBatch(openDay, new Command.CloseDay()) : createBatch(openDay);

@@ -176,6 +176,19 @@ class StaleRequestScenarioTest extends ClusterScenario {
     void standbyClockStepWithoutAPrimaryDoesNotChangeADeadline(
             boolean isVoterStep, int stepSeconds, int outageMs, EventType expectedType) {
         startCluster();
+        assertResultAfterStandbyClockStep(isVoterStep, stepSeconds, outageMs, expectedType);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a voter sends no clock report after a forward step", withExceptions = AssertionError.class)
+    void clockOffsetOfARestartedSuccessorEndsNoRequestAfterTheVotersForwardStep() {
+        startCluster();
+        group.listPeers(primary).get(0).setWallClockOffset(Duration.ofSeconds(60));
+        assertResultAfterStandbyClockStep(true, 60, 100, EventType.FILLED);
+    }
+
+    private void assertResultAfterStandbyClockStep(
+            boolean isVoterStep, int stepSeconds, int outageMs, EventType expectedType) {
         GatewayNode successor = group.listPeers(primary).get(0);
         GatewayNode voter = group.listPeers(primary).get(1);
         cluster.runFor(Duration.ofMillis(2500));
