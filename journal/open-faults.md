@@ -16,7 +16,7 @@ and [missed targets](missed-targets.md) has the speed targets.
 | After a `positions load`, the position that is shown can count a late fill or bust twice, or omit it, with an alarm. The limits count both cases. | `LateExecutionTest.bustThatALoadIncludesBesideAnotherChangeIsCountedOnce`, `LateExecutionTest.bustThatEqualsAnUnrelatedChangeIsAdded`, `LateExecutionTest.bustInAMemberGroupThatALoadIncludesIsCountedOnce` |
 | If `positions set` includes an execution of the open day that the venue has yet to report, the position counts it twice, without an alarm. | `PositionLoadScenarioTest.unreportedFillThatASetPositionIncludesIsCountedOnceOrRaisesAnAlarm` |
 | A new client instance without a resume point that retries after the day has rolled trades again, as does an ID that is reused in another group. | `OpenDeliveryIssuesScenarioTest.newInstancesRetryAfterADayRollDoesNotReachTheVenue`, `OpenLimitIssuesTest.idThatAnotherGroupHasAckedIsNotAckedAgain` |
-| A start does not detect another group's `derived-*` file that was copied over its own if the manifest has no digest of it, as before version 3, or if their last digested sectors are equal. Retries can then trade twice. | `ForeignDerivedFileTest.startDetectsAForeignFileWithoutADigest`, `startDetectsAForeignFileWithAnEqualLastSector` |
+| A start does not detect another group's `derived-*` file that was copied over its own if the manifest has no digest of it, as before version 3, or if their last digested sectors are equal. Retries can then trade twice. | `ForeignDerivedFileTest.startDetectsAForeignFileWithoutADigest`, `ForeignDerivedFileTest.startDetectsAForeignFileWithAnEqualLastSector` |
 | With `durability = "memory"`, two overlapping crashes stop the group until `force-join`, which can lose acked orders. | `OpenDeliveryIssuesScenarioTest.ackedOrderIsServedAfterTwoCrashesWithMemoryDurability` |
 
 ## Restores
@@ -57,7 +57,7 @@ and [missed targets](missed-targets.md) has the speed targets.
 | While the slow lookup of a replace with a used ID is pending, a cancel or replace that names this ID acts on that replace's target, instead of getting `UNKNOWN_ORDER`. | `OvertakenRequestTest.cancelOfAnEndedOrderIgnoresAnOvertakenReplaceWithItsId` |
 | If its slow ID lookup delays another request, a new cancel-all gets `ORDER_TOO_OLD` after 0.25 s, and a replace that only lowers a quantity after 0.6 s. | `OvertakenRequestTest.overtakenCancelAllIsNotDenied`, `OvertakenRequestTest.overtakenReplaceThatLowersTheQuantityIsNotDenied` |
 | By default, an acked order that cannot be sent within 3 s is canceled, and never reaches its venue. | `OpenAdmissionIssuesTest.ackedOrderIsSentAfterAnOutageOfFourSeconds` |
-| A forward step of the primary's clock can end queued requests unsent. | `StaleRequestScenarioTest.forwardStepOfThePrimaryClockEndsNoRequest` |
+| A forward step of the primary's clock, or of its successor's just before a takeover, can end queued requests unsent. | `StaleRequestScenarioTest.forwardStepOfThePrimaryClockEndsNoRequest` |
 | If a new primary and its voter have both just restarted, a clock that is ahead of the previous primary's, or behind it by more than the outage, can end queued requests unsent. | `StaleRequestScenarioTest.clockOffsetAfterAShortRestartOfTheGroupEndsNoRequest` |
 | After a FIX Logon that is unanswered or takes a second, the first order that the venue requests again is canceled, even if the venue never had it. | `HiddenVenueCrashTest.orderThatTheVenueNeverReceivedIsResentAfterALateLogon` |
 | The Java client's `close` sends queued orders after an exception outside the listener, unless `discardUnsentOrders` was called. | `DiscardTest.closeAfterAnExceptionSendsNoQueuedOrder` |
