@@ -1,6 +1,6 @@
 # The FIX fixes left the engine no spare capacity at the peak
 
-**Open.**
+**Partly fixed.** The tables before [the second attempt](#the-second-attempt) are of the earlier builds.
 
 **Found by:** measuring the cost of release 0.4.0's fixes.
 
@@ -42,4 +42,33 @@ Each fault waits for the previous one's replica to rejoin, which took up to 28 s
 
 Three earlier runs of b471999a, with every kind of fault, had waits of up to 2,527 ms and rejoins of up to 51 s.
 
-**Test:** None in the test suite, because the result depends on the host. The commands are `bench --venue-protocol fix --rate 200000 --duration 14`, and the same with `--chaos`.
+## The second attempt
+
+A `perf` profile of the running cluster, instead of a replay, showed two causes. A replay on idle CPUs hides most cache misses, and showed no clear gain from the second and third change.
+
+| Change | Result |
+|---|---|
+| The decoder copies a message once, and its values are offsets. It had copied each value, and stored a reference for each, which costs G1's write barrier a memory fence. | `parseBody` fell from 7,450 to 2,709 samples of the venue thread's 24,000, in one profile each. |
+| The engine's decoder skips unchanged references, for the same reason. | About 4% less time in two replays. |
+| Three tables clear their common columns without the generic loop. | No measurable gain in a replay. `clearRow` had 4% of the cluster's samples, and left the profile. |
+| `SequencedPrefetcher` loads the slot, the queued request and the new keys. A FIX cancel also loads its order's extension, which version 4 writes. | With the changes above, a standby's engine duty fell from 62-100% in three runs to 41-55% in two. Not measured alone in a cluster. |
+| A long batch is prefetched in slices. | No gain in a replay. Not measured alone in a cluster. |
+| Default trap limits, or limits of 1. Not kept. | 12 to 14% less time in a replay. A takeover would then deoptimize the order path. One cluster run showed no gain. |
+
+With crashes and handovers only, and 7 to 76 ms/s of steal, three runs of 30 s had 11 takeovers, and the longest wait was 615 ms. p99 was 207 to 329 ms, against 54, 55 and 326 ms for 0.3.0, whose last run had 420 ms/s of steal.
+With network faults, whose proxy takes CPU time, both builds exceeded one second in all three runs. In the quiet pair, a partition cost 1,092 ms against 507, and `STALL_THEN_PAUSE` 1,381 against 1,210.
+
+**Takeovers:** Commits 5b717183 and 17f3f89e, which differ only in the simulator, had ten runs of 50 s, each with ten faults of 500 ms, 3 to 7 s apart. One run had about 2,000 ms/s of steal, and the others means of about 50 to 500.
+`WAIT` was the only violated check in 100 million requests. Four handovers did not take place. Every run had periods with two replicas out of service, because a fault did not wait for the previous rejoin; the table includes them.
+
+| Fault | Takeovers | Median wait, ms | Every wait over one second, ms |
+|---|---|---|---|
+| Handover | 36 | 497 | 1,114; 1,119; 1,298; 1,621 |
+| Partition | 20 | 643 | 1,346; 1,400 |
+| Crash | 10 | 639 | 7,473 |
+| Freeze | 10 | 1,078 | 1,075; 1,080; 1,083; 1,182; 1,362; 1,522 |
+| `STALL_THEN_PAUSE`, with 59,000 to 73,000 requests in doubt | 20 | 1,442 | All: eighteen from 1,116 to 1,758; 13,808; 40,991 |
+
+The three longest waits are not explained. Each ended a few seconds after the load did, so a request may wait for its session to become idle.
+
+**Test:** `FixPeakTest`, which is expected to fail, and runs only with `RAKESTONE_TEST_PEAK=1`, because it needs the whole host. No test fails without the changes above, which alter no result; the benchmark is their evidence.
