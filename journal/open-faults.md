@@ -8,6 +8,7 @@ and [missed targets](missed-targets.md) has the speed targets.
 | Fault | Test |
 |---|---|
 | A FIX venue's sequence reset discards a bust or correction that it made while disconnected. The position stays wrong, with an alarm. | `SequenceRecoveryTest.bustBetweenTheLogoutAndAScheduledResetIsBooked` |
+| If a FIX venue consumes a number at every refused Logon, and its refusals after a scheduled reset pass the previous numbers, the reset raises no alarm. A bust that it has discarded leaves the position wrong. | `RefusalsAroundResetTest.resetBehindRefusalsThatConsumeEveryLogonRaisesAnAlarm` |
 | After a reset, a FIX order ends without its discarded fills, with an alarm, if the venue does not answer its OrderStatusRequest with a CumQty. | `DetachedOutcomeTest.discardedFillOfAnOrderThatTheVenueCallsUnknownIsBooked` |
 | A FIX bust that needs a search of the history is dropped as a repetition if another day's order had the same IDs, account, symbol and side, and its bust was stored before version 4 or transferred by another group. | `ExecutionSearchTest.bustOfAnotherDaysOrderWithoutADayCodeIsIgnored` |
 | A FIX venue that loses both an executed order's number and its report in a crash gets that order again, with PossDupFlag, if it is back within a second or the primary fails too. | `HiddenVenueCrashTest.orderIsNotResentAfterACrashThatLeavesNoEvidence` |
@@ -29,6 +30,7 @@ and [missed targets](missed-targets.md) has the speed targets.
 | After a restore, a repeated `positions load` or `positions set` erases the recovered executions that followed the lost command. `confirm-restore` waits for the operator's correction. | `RepeatedCommandsTest.repeatedLoadKeepsABustThatFollowedTheLostOne` |
 | A FIX restore over a corrected date can omit that date's fills from its events, if a slower session reports the wrong date after them, and a venue omits TransactTime or the venues' clocks disagree. | `RestoredFixDateTest.correctedDateKeepsItsEventsWithoutTransactTime`, `RestoredFixDateTest.correctedDateKeepsItsEventsIfTheSlowerVenuesClockIsAhead` |
 | A FIX restore recovers no fill from before the venue's last sequence reset. | `LostFixOrderTest.fillBeforeTheVenuesLastResetIsRecovered` |
+| A restored group cannot log on to a FIX venue that requires ResetSeqNumFlag, even if the backup had that reset pending. | `RestoredResetTest.resyncRepeatsTheResetAtAVenueThatRefusesEveryOtherLogon` |
 | A FIX restore cannot book a lost order's fill if the venue does not echo Account and its strategy has several. `confirm-restore` waits for the operator's correction. | `LostFixOrderTest.fillWithoutAccountIsBookedIfItsStrategyHasSeveral` |
 | The cancel of a FIX order lacks its tags if only a search of the history has shown it, or a restore without an acceptance that echoes them. A venue that requires them leaves it working. | `LostFixOrderTest.cancelOfALostOrderHasItsHeaderTags` |
 | After a restore, an ID whose denial was lost can trade. | `LostHistoryTest.retryOfLostDenialIsNotAcked` |
@@ -42,6 +44,7 @@ and [missed targets](missed-targets.md) has the speed targets.
 | Correcting a date that was too early, but not past in UTC, renews the day's filled notional if `--correct-date` is omitted. | `OpenAdmissionIssuesTest.correctionOfAFutureDateWithoutTheOptionKeepsTheFilledNotional` |
 | A sell that fills above its price band can exceed `max_gross_notional`. | `OpenAdmissionIssuesTest.sellThatFillsAboveTheBandStaysWithinTheGrossLimit` |
 | If a FIX bust without CumQty lowers it and overtakes a fill's report, a replace that precedes the OrderStatusRequest's answer has too high an OrderQty. | `CrossedBustTest.fillThatABustWithoutCumQtyHasOvertakenDoesNotRaiseAReplace` |
+| If a FIX bust lowers CumQty and overtakes the reports of fills of the same total quantity, a later replace has too high an OrderQty. That is a venue break, and its fills can exceed a limit. | `CrossedBustTest.bustThatOvertakesAFillOfItsQuantityDoesNotRaiseAReplace` |
 | An idle FIX spare whose logon takes over 8 ms fetches its busts only after 100 times that duration, or a minute, so the position is wrong meanwhile. | `SpareSessionTest.spareOfADistantVenueFetchesItsBustsWithinASecond` |
 | `session resync` releases an earlier day's detached FIX order without proof of its end, if the venue answers neither its cancel nor its status request with one. | `DetachedOutcomeTest.resyncKeepsTheExposureOfAnOrderWithoutAFinalReport` |
 | After a failover or an outage, a venue can receive more than the rate limit in one second. | `OpenLimitIssuesTest.backlogForAVenueStaysWithinTheRateLimit` |
@@ -72,6 +75,7 @@ and [missed targets](missed-targets.md) has the speed targets.
 | Until `clear-breaks`, exposure stays reserved for a late execution after a `positions load` or a move to an added group, and for a detached FIX order whose fills the venue does not state after a reset. That can deny an order that fits. | `DoubtfulPositionTest.orderThatFitsTheTruePositionIsAcked`, `DetachedOutcomeTest.unfilledOrderThatTheVenueCallsUnknownIsReleased` |
 | If a FIX bust overtakes a fill's report at a venue that still counts it and answers no OrderStatusRequest, a replace's OrderQty omits the busted quantity. | `CrossedBustTest.replaceKeepsItsQuantityAfterAnOvertakingBustWithoutAStatus` |
 | At a simulated venue, a detached order's final event ignores a replace that is confirmed after the detach, and can be missing. | `DetachedQuantityTest.finalEventHasTheQuantityOfASimulatedVenuesLateReplace` |
+| A detached FIX order's final event ignores a late replace whose client order ID is below the order's current one, and can be missing. | `DetachedQuantityTest.finalEventHasTheQuantityOfALateReplaceWithALowerId` |
 | At a FIX venue, a crossing post-only order gets `VENUE_REJECTED` instead of `VENUE_POST_ONLY`. | `OrderStateDecodingTest.rejectOfAPostOnlyOrderHasItsOwnReason` |
 | During an upgrade from 0.2.0, a retry of a denied short sale can get `ID_CONFLICT`. On the day of one from 0.1.0, a conflict can pass for a retry. | `OpenCommandIssuesTest.deniedShortSaleHasTheFingerprintThatRelease2Expects`, `Version1FingerprintTest.symbolWithTheSameShortHashIsAConflict` |
 

@@ -90,6 +90,23 @@ class CrossedBustTest {
         assertThat(takeReplaceQuantities()).containsExactly(70L);
     }
 
+    /** The venue's CumQty omits the bust, and includes the overtaken fill of 30. */
+    @Test
+    @ExpectedToFail(
+            value = "the bust's CumQty equals the booked fills, which suggests that the venue counts the bust",
+            withExceptions = AssertionError.class)
+    void bustThatOvertakesAFillOfItsQuantityDoesNotRaiseAReplace() {
+        sendBust(30);
+        venue.sendFill(1, 72, 30, 60, 40);
+
+        venue.fixture.replaceOrder(TestOrder.buy(2, 100, 19), 1);
+        List<Long> earlyQuantities = takeReplaceQuantities();
+        venue.sendReport(InboundType.STATUS, 1, VenueOrderStatus.WORKING, 30, 40);
+
+        assertThat(earlyQuantities.isEmpty() ? takeReplaceQuantities() : earlyQuantities)
+                .containsExactly(70L);
+    }
+
     private void crossReplaceWithBust() {
         venue.fixture.replaceOrder(TestOrder.buy(2, 100, 19), 1);
         venue.link.takeOutput();

@@ -145,6 +145,30 @@ class DetachedQuantityTest {
         assertThat(describeOrderChanges()).containsExactly("REPLACED 3 40", "CANCELED 3 40");
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "a replace ID below the current ID counts as superseded",
+            withExceptions = AssertionError.class)
+    void finalEventHasTheQuantityOfALateReplaceWithALowerId() {
+        venue.openOrder(9, 100);
+        fixture.replaceOrder(TestOrder.buy(5, 200, 20), 9);
+        detachSession();
+        openNextDay();
+        int previousDay = link.tradingDay;
+
+        venue.sendReport(
+                InboundType.REPLACED,
+                5,
+                VenueOrderStatus.WORKING,
+                0,
+                200,
+                report -> report.originalId.setId(previousDay, 1, 9));
+        venue.sendFill(5, 71, 150, 150, 50);
+        venue.sendReport(InboundType.CANCELED, 5, VenueOrderStatus.CANCELED, 150, 0);
+
+        assertThat(describeOrderChanges()).containsExactly("FILLED -5 150", "CANCELED -5 50");
+    }
+
     private void confirmReplace(long replaceId, long quantity) {
         venue.sendReport(
                 InboundType.REPLACED,

@@ -6,8 +6,10 @@ import com.rakestone.engine.api.Capacities;
 import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.SequenceResetPolicy;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RefusalsAroundResetTest {
     /** The venue has confirmed slot 2, and its refusals have since taken its numbers above those of that connection. */
@@ -30,5 +32,31 @@ class RefusalsAroundResetTest {
 
         assertThat(link.takeMessages()).containsExactly(expectedLogon);
         assertThat(link.queue.getNextInboundNumber()).isEqualTo(expectedNumber == 2 ? 1 : 3);
+    }
+
+    /** Each refusal has consumed one number in both directions, so the new numbering has passed the previous one. */
+    @Test
+    @ExpectedToFail(value = "the previous numbering resumes without an alarm", withExceptions = AssertionError.class)
+    void resetBehindRefusalsThatConsumeEveryLogonRaisesAnAlarm() {
+        ReportingVenue venue = new ReportingVenue(Versions.V4);
+        SequencedLink link = venue.link;
+        link.resetPolicy = SequenceResetPolicy.VENUE_SCHEDULE;
+        venue.openOrder(1, 10);
+        venue.sendFill(1, 71, 10, 10, 0);
+        link.connect();
+        link.nextInboundNumber = 1;
+        for (int count = 0; count < 20; count++) {
+            link.receive(InboundType.LOGOUT, 0);
+            link.connect();
+        }
+        // The venue accepts only a Logon of the previous numbering, because number 1 is consumed.
+        if (link.takeMessages().contains("1 LOGON")) {
+            link.receive(InboundType.LOGOUT, 0);
+            link.connect();
+        }
+
+        link.receive(InboundType.LOGON, 0);
+
+        assertThat(venue.fixture.getActiveAlarms()).isNotEmpty();
     }
 }

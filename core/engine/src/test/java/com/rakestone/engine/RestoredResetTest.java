@@ -8,9 +8,12 @@ import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.RestoreEntryEncoder;
 import com.rakestone.protocol.sbe.SequenceResetPolicy;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restore from a backup in which a Logon with ResetSeqNumFlag is unanswered. */
 class RestoredResetTest {
@@ -47,6 +50,26 @@ class RestoredResetTest {
         venue.sendFill(2, 72, 7, 7, 3);
 
         assertThat(getPosition(venue)).isEqualTo(17);
+    }
+
+    @Test
+    @ExpectedToFail(value = "no refusal repeats the abandoned reset", withExceptions = AssertionError.class)
+    void resyncRepeatsTheResetAtAVenueThatRefusesEveryOtherLogon() {
+        SequencedLink link =
+                new SequencedLink(new EngineFixture(EngineFixture.createTopology(Capacities.DEFAULTS), Versions.V4));
+        link.resetPolicy = SequenceResetPolicy.LOGON_FLAG;
+        link.connect();
+        restoreJournal(link);
+
+        List<String> messages = new ArrayList<>();
+        for (int count = 0; count < 3; count++) {
+            link.receive(InboundType.LOGOUT, 0);
+            link.fixture.applyCommand(new Command.ResyncSessions(1));
+            link.connect();
+            messages.addAll(link.takeMessages());
+        }
+
+        assertThat(messages).contains("1 LOGON 1");
     }
 
     /** Books a fill of 10, starts two connections with a resync's reset, and restores the journal before any reply. */
