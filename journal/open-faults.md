@@ -61,6 +61,7 @@ and [missed targets](missed-targets.md) has the speed targets.
 | If its slow ID lookup delays another request, a new cancel-all gets `ORDER_TOO_OLD` after 0.25 s, and a replace that only lowers a quantity after 0.6 s. | `OvertakenRequestTest.overtakenCancelAllIsNotDenied`, `OvertakenRequestTest.overtakenReplaceThatLowersTheQuantityIsNotDenied` |
 | By default, an acked order that cannot be sent within 3 s is canceled, and never reaches its venue. | `OpenAdmissionIssuesTest.ackedOrderIsSentAfterAnOutageOfFourSeconds` |
 | A forward step of the primary's clock, or of its successor's just before a takeover, can end queued requests unsent. | `StaleRequestScenarioTest.forwardStepOfThePrimaryClockEndsNoRequest` |
+| A backward step of the primary's clock in the 2 s before a takeover can end queued requests unsent. | `StaleRequestScenarioTest.backwardStepOfThePrimaryClockJustBeforeATakeoverEndsNoRequest` |
 | If a new primary and its voter have both just restarted, a clock that is ahead of the previous primary's, or behind it by more than the outage, can end queued requests unsent. | `StaleRequestScenarioTest.clockOffsetAfterAShortRestartOfTheGroupEndsNoRequest` |
 | After a FIX Logon that is unanswered or takes a second, the first order that the venue requests again is canceled, even if the venue never had it. | `HiddenVenueCrashTest.orderThatTheVenueNeverReceivedIsResentAfterALateLogon` |
 | The Java client's `close` sends queued orders after an exception outside the listener, unless `discardUnsentOrders` was called. | `DiscardTest.closeAfterAnExceptionSendsNoQueuedOrder` |

@@ -258,6 +258,37 @@ class StaleRequestScenarioTest extends ClusterScenario {
     }
 
     @Test
+    void backwardStepOfThePrimaryClockLongBeforeATakeoverEndsNoRequest() {
+        assertOrderIsSentAfterBackwardStepAndTakeover(Duration.ofMillis(2500));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a standby measures its offset from the primary's clock before the step for up to 2 s",
+            withExceptions = AssertionError.class)
+    void backwardStepOfThePrimaryClockJustBeforeATakeoverEndsNoRequest() {
+        assertOrderIsSentAfterBackwardStepAndTakeover(Duration.ofMillis(400));
+    }
+
+    private void assertOrderIsSentAfterBackwardStepAndTakeover(Duration delayAfterStep) {
+        startUncheckedCluster();
+        cluster.runFor(Duration.ofMillis(2500));
+        primary.setWallClockOffset(Duration.ofMinutes(-1));
+        cluster.runFor(delayAfterStep);
+        venue.kill();
+        awaitEvent(sendOrder(strategy, venue, CROSSING_PRICE), EventType.ACKED);
+
+        primary.kill();
+        cluster.runFor(Duration.ofMillis(500));
+        venue.start();
+        cluster.runFor(Duration.ofSeconds(2));
+
+        assertThat(listLedgerIds(LedgerRowType.NEW))
+                .as("the orders at the venue")
+                .hasSize(1);
+    }
+
+    @Test
     void clockOffsetAfterARestartOfTheGroupDoesNotChangeADeadline() {
         assertNoOrderIsSentAfterRestart(Duration.ofMinutes(-1));
     }
