@@ -29,8 +29,8 @@ and [missed targets](missed-targets.md) has the speed targets.
 | A restore silently lacks an account's fills in a group that was both added and removed since the backup. | `AccountHolderScenarioTest.restoreFromBeforeARoundTripThroughATemporaryGroupIsRefused` |
 | After a restore, a repeated `positions load` or `positions set` erases the recovered executions that followed the lost command. `confirm-restore` waits for the operator's correction. | `RepeatedCommandsTest.repeatedLoadKeepsABustThatFollowedTheLostOne` |
 | A FIX restore over a corrected date can omit that date's fills from its events, if a slower session reports the wrong date after them, and a venue omits TransactTime or the venues' clocks disagree. | `RestoredFixDateTest.correctedDateKeepsItsEventsWithoutTransactTime`, `RestoredFixDateTest.correctedDateKeepsItsEventsIfTheSlowerVenuesClockIsAhead` |
+| A restored group cannot log on to a FIX venue that then requires ResetSeqNumFlag, unless the backup had that reset pending. | `RestoredResetTest.resyncResetsTheNumbersIfTheBackupHadNoPendingReset` |
 | A FIX restore recovers no fill from before the venue's last sequence reset. | `LostFixOrderTest.fillBeforeTheVenuesLastResetIsRecovered` |
-| A restored group cannot log on to a FIX venue that requires ResetSeqNumFlag, even if the backup had that reset pending. | `RestoredResetTest.resyncRepeatsTheResetAtAVenueThatRefusesEveryOtherLogon` |
 | A FIX restore cannot book a lost order's fill if the venue does not echo Account and its strategy has several. `confirm-restore` waits for the operator's correction. | `LostFixOrderTest.fillWithoutAccountIsBookedIfItsStrategyHasSeveral` |
 | The cancel of a FIX order lacks its tags if only a search of the history has shown it, or a restore without an acceptance that echoes them. A venue that requires them leaves it working. | `LostFixOrderTest.cancelOfALostOrderHasItsHeaderTags` |
 | After a restore, an ID whose denial was lost can trade. | `LostHistoryTest.retryOfLostDenialIsNotAcked` |

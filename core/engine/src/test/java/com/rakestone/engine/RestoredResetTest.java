@@ -53,7 +53,6 @@ class RestoredResetTest {
     }
 
     @Test
-    @ExpectedToFail(value = "no refusal repeats the abandoned reset", withExceptions = AssertionError.class)
     void resyncRepeatsTheResetAtAVenueThatRefusesEveryOtherLogon() {
         SequencedLink link =
                 new SequencedLink(new EngineFixture(EngineFixture.createTopology(Capacities.DEFAULTS), Versions.V4));
@@ -61,6 +60,22 @@ class RestoredResetTest {
         link.connect();
         restoreJournal(link);
 
+        assertThat(refuseLogonsAndResync(link)).contains("1 LOGON 1");
+    }
+
+    @Test
+    @ExpectedToFail(value = "only an abandoned reset is repeated in a restore", withExceptions = AssertionError.class)
+    void resyncResetsTheNumbersIfTheBackupHadNoPendingReset() {
+        SequencedLink link =
+                new SequencedLink(new EngineFixture(EngineFixture.createTopology(Capacities.DEFAULTS), Versions.V4));
+        link.resetPolicy = SequenceResetPolicy.LOGON_FLAG;
+        link.logOn();
+        restoreJournal(link);
+
+        assertThat(refuseLogonsAndResync(link)).contains("1 LOGON 1");
+    }
+
+    private static List<String> refuseLogonsAndResync(SequencedLink link) {
         List<String> messages = new ArrayList<>();
         for (int count = 0; count < 3; count++) {
             link.receive(InboundType.LOGOUT, 0);
@@ -68,8 +83,7 @@ class RestoredResetTest {
             link.connect();
             messages.addAll(link.takeMessages());
         }
-
-        assertThat(messages).contains("1 LOGON 1");
+        return messages;
     }
 
     /** Books a fill of 10, starts two connections with a resync's reset, and restores the journal before any reply. */

@@ -52,6 +52,9 @@ public final class SequencedSessionTable extends SmallTable {
     /** FIRST_REPORT_HASH at that time. */
     public static final Column PRE_RESET_REPORT_HASH = LAYOUT.addLong("pre_reset_report_hash");
 
+    /** A restore has abandoned the backup's pending reset, and no Logon has been accepted since. */
+    public static final Column HAS_ABANDONED_RESET = LAYOUT.addFlag("has_abandoned_reset");
+
     /** No report has followed the last restart of NEXT_INBOUND_NUMBER. */
     public static final Column AWAITS_FIRST_REPORT = LAYOUT.addFlag("awaits_first_report");
 

@@ -91,9 +91,11 @@ final class Connections {
                     sessionId, SequencedSessionTable.FIRST_REPORT_HASH, layers.get(sessionId, PRE_RESET_REPORT_HASH));
         }
         clearPendingReset(sessionId);
+        layers.setFlag(sessionId, SequencedSessionTable.HAS_ABANDONED_RESET, true);
     }
 
     private void clearPendingReset(int sessionId) {
+        layers.setFlag(sessionId, SequencedSessionTable.HAS_ABANDONED_RESET, false);
         layers.setFlag(sessionId, IS_RESET_PENDING, false);
         layers.set(sessionId, PRE_RESET_INBOUND_NUMBER, 0);
         layers.set(sessionId, PRE_RESET_REPORT_HASH, 0);

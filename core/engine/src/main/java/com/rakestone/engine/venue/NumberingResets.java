@@ -113,6 +113,10 @@ final class NumberingResets {
             layers.setFlag(sessionId, IS_RESET_PENDING, true);
             return true;
         }
+        if (layers.isSet(sessionId, SequencedSessionTable.HAS_ABANDONED_RESET)) {
+            // The venue may insist on that reset. It discards reports, so only an operator's resync repeats it.
+            layers.setFlag(sessionId, MAY_NEED_RESET, !isVenueAhead);
+        }
         if (isVenueAhead
                 || layers.isSet(sessionId, IS_RESET_PENDING)
                 || state.group.isSet(GroupTable.IS_RESTORE_UNCONFIRMED)
