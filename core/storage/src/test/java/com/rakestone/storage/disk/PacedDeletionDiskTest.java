@@ -43,6 +43,20 @@ class PacedDeletionDiskTest {
     }
 
     @Test
+    void fileWithAnotherLinkIsNotTruncated() {
+        disk.createLink(NAME, "reused");
+
+        disk.delete(NAME);
+        for (int interval = 0; interval < CHUNK_COUNT; interval++) {
+            timeNs += TimeUnit.MILLISECONDS.toNanos(4);
+            disk.doWork();
+        }
+
+        assertThat(memoryDisk.list("")).containsExactly("reused");
+        assertThat(memoryDisk.getFileLength("reused")).isEqualTo(CHUNK_COUNT * chunkLength);
+    }
+
+    @Test
     void restartContinuesADeletion() {
         disk.delete(NAME);
         runIntervals(1);
