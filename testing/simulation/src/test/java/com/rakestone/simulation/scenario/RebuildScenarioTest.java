@@ -124,18 +124,35 @@ class RebuildScenarioTest extends ClusterScenario {
         assertThat(gatewayFailures).singleElement().isInstanceOf(EventStoreCorruptedException.class);
     }
 
-    /** An event file is replaced by another of equal length, so every page still matches its checksum. */
+    @Test
+    void replacedEventFileIsDiscardedAtTheStart() {
+        startWithHistory(100);
+        stopStandbyUntilJournalIsPruned();
+        swapFirstEventFiles(standbyA);
+
+        standbyA.start();
+        cluster.runUntilSettled();
+
+        transferPrimaryTo(standbyA);
+        replayFromFirstEvent();
+        invariants.settleAndCheck();
+        assertThat(gatewayFailures).isEmpty();
+    }
+
+    /** The files are swapped after the start has verified them, so the standby keeps its snapshot and offers the others. */
     @Test
     void replacedEventFileIsNotReused() {
         startWithHistory(100);
         stopStandbyUntilJournalIsPruned();
-        List<String> names = listEventFiles(standbyA);
-        MemoryDisk files = standbyA.getDisk().getFiles();
-        files.rename(names.get(0), "swapped");
-        files.rename(names.get(1), names.get(0));
-        files.rename("swapped", names.get(1));
-
+        cluster.setPartitioned(standbyA, group.listPeers(standbyA), true);
         standbyA.start();
+        cluster.runFor(Duration.ofMillis(50));
+        swapFirstEventFiles(standbyA);
+        AtomicLong offerCount =
+                countFrames(frame -> frame.hasType(WireFrame.Schema.REPLICATION, SnapshotFileOfferDecoder.TEMPLATE_ID));
+
+        cluster.getNetwork().unblockAllLinks();
+        cluster.runUntil(() -> offerCount.get() > 0);
         cluster.runUntilSettled();
 
         transferPrimaryTo(standbyA);
@@ -267,6 +284,15 @@ class RebuildScenarioTest extends ClusterScenario {
 
     private static void flipBitInEventFile(GatewayNode gateway, int fileIndex) {
         gateway.getDisk().flipBit(listEventFiles(gateway).get(fileIndex), 800);
+    }
+
+    /** The files have equal lengths, so every page still matches its checksum. */
+    private static void swapFirstEventFiles(GatewayNode gateway) {
+        List<String> names = listEventFiles(gateway);
+        MemoryDisk files = gateway.getDisk().getFiles();
+        files.rename(names.get(0), "swapped");
+        files.rename(names.get(1), names.get(0));
+        files.rename("swapped", names.get(1));
     }
 
     private static List<String> listEventFiles(GatewayNode gateway) {
