@@ -17,7 +17,7 @@ and [missed targets](missed-targets.md) has the speed targets.
 | After a `positions load`, the position that is shown can count a late fill or bust twice, or omit it, with an alarm. The limits count both cases. | `LateExecutionTest.bustThatALoadIncludesBesideAnotherChangeIsCountedOnce`, `LateExecutionTest.bustThatEqualsAnUnrelatedChangeIsAdded`, `LateExecutionTest.bustInAMemberGroupThatALoadIncludesIsCountedOnce` |
 | If `positions set` includes an execution of the open day that the venue has yet to report, the position counts it twice, without an alarm. | `PositionLoadScenarioTest.unreportedFillThatASetPositionIncludesIsCountedOnceOrRaisesAnAlarm` |
 | A new client instance without a resume point that retries after the day has rolled trades again, as does an ID that is reused in another group. | `OpenDeliveryIssuesScenarioTest.newInstancesRetryAfterADayRollDoesNotReachTheVenue`, `OpenLimitIssuesTest.idThatAnotherGroupHasAckedIsNotAckedAgain` |
-| A start does not detect another group's `derived-*` file that was copied over its own if the manifest has no digest of it, as before version 3, or if their last digested sectors are equal. Retries can then trade twice. | `ForeignDerivedFileTest.startDetectsAForeignFileWithoutADigest`, `ForeignDerivedFileTest.startDetectsAForeignFileWithAnEqualLastSector` |
+| A start does not detect another group's `derived-*` file that was copied over its own if an earlier release wrote the manifest without digests, or if the files differ only after a digest that lags. Retries can then trade twice. | `ForeignDerivedFileTest.startDetectsAForeignFileUnderAnEarlierReleasesManifest`, `ForeignDerivedFileTest.startDetectsAForeignFileThatDiffersOnlyAfterItsDigestedPrefix` |
 | With `durability = "memory"`, two overlapping crashes stop the group until `force-join`, which can lose acked orders. | `OpenDeliveryIssuesScenarioTest.ackedOrderIsServedAfterTwoCrashesWithMemoryDurability` |
 
 ## Restores

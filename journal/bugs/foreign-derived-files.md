@@ -6,11 +6,20 @@ that group's events, and 300 of 300 retries reached the venue twice. `snapshot v
 **Cause.** Event pages and index runs name no group, and only a snapshot transfer compared them with the manifest's digests.
 
 **Fix.** A start compares each file's last digested sector with the manifest, and discards the snapshot if one differs. The replica then uses the previous snapshot, replays its journal
-or rebuilds from a peer. `snapshot verify`, `backup` and `restore` compare the whole digests. No format changes.
+or rebuilds from a peer. `snapshot verify`, `backup` and `restore` compare the whole digests.
 
-**Cost.** A start reads one sector of each derived file. `snapshot verify`, `backup` and `restore` read the files twice. Neither duration was measured.
+Three changes close the cases that this left:
 
-**Still open.** A start accepts a foreign file whose last digested sector is equal. Nothing detects one without a digest: before version 3, or while the digests lag after over 1,024 chunks of new data.
-No code was tried for these cases. Comparing whole digests would make a start read the whole day's events, and released files have no other identity.
+- **An equal last sector.** A start compares the whole digest of each file whose ctime is not before the manifest's mtime. No copy can preserve a ctime.
+  Comparing every file was rejected, because a start would read the whole day's events.
+- **No digest before version 3.** Every snapshot computes digests. Before version 3 they follow the manifest's owner, where no release reads them, because 0.3.0 would hard-link files by them.
+- **No digest while the digests lag.** A snapshot digests each file's first chunk even beyond its bound of 1,024 chunks.
 
-**Test.** `ForeignDerivedFileTest`, whose two expected failures show the open cases.
+**Cost.** A start reads one sector of each derived file, and the last event file, up to 256 MiB. After a `chown`, a copy of the directory or an installation that reused files, it reads all of them until the next snapshot.
+`snapshot verify`, `backup` and `restore` read the files twice. These durations were not measured.
+
+**Still open.** A manifest that an earlier release wrote without digests holds only names and lengths, and the files name no group, so nothing distinguishes a foreign file. The first snapshot of this build ends that.
+A lagging digest does not cover the rest of its file; an unbounded one would delay snapshots, and so pruning, by gigabytes of reads after a merge.
+The ctime shows nothing if the manifest was copied after the foreign file, or the clock was set back; only the last sector is compared then.
+
+**Test.** `ForeignDerivedFileTest`, whose two expected failures show the first two open cases.

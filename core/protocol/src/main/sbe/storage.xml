@@ -92,7 +92,7 @@
     <field name="hash" id="2" type="int64"/>
     <field name="lastSectorChecksum" id="3" type="int32"/>
   </sbe:message>
-  <sbe:message name="SnapshotManifestOwner" id="240" description="Follows the digests. Builds before 0.4.0 omit it, and ignore it.">
+  <sbe:message name="SnapshotManifestOwner" id="240" description="Follows the digests. Builds before 0.4.0 omit it, and ignore it. Before version 3 those digests are empty, and the real ones follow it.">
     <field name="clusterId" id="1" type="int64"/>
     <field name="groupId" id="2" type="int32"/>
   </sbe:message>

@@ -27,6 +27,12 @@ public interface Disk {
     /** Returns how many names an existing file has. */
     int getLinkCount(String name);
 
+    /**
+     * Returns whether the file {@code name} was written, renamed or linked no earlier than the last write of {@code
+     * referenceName}. A copy that preserves timestamps counts as a write too.
+     */
+    boolean hasChangedSince(String name, String referenceName);
+
     /** Deletes a file if it exists. Reads through its open handles may then find it shorter. */
     void delete(String name);
 

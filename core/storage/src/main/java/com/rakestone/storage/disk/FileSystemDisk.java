@@ -10,6 +10,7 @@ import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -172,6 +173,16 @@ public final class FileSystemDisk implements Disk {
     public int getLinkCount(String name) {
         Path path = resolvePath(name);
         return IoCalls.call("inspect", path, () -> (Integer) Files.getAttribute(path, "unix:nlink"));
+    }
+
+    @Override
+    public boolean hasChangedSince(String name, String referenceName) {
+        return readFileTime(name, "unix:ctime").compareTo(readFileTime(referenceName, "lastModifiedTime")) >= 0;
+    }
+
+    private FileTime readFileTime(String name, String attribute) {
+        Path path = resolvePath(name);
+        return IoCalls.call("inspect", path, () -> (FileTime) Files.getAttribute(path, attribute));
     }
 
     @Override

@@ -42,6 +42,11 @@ public abstract class ForwardingDisk implements Disk {
     }
 
     @Override
+    public boolean hasChangedSince(String name, String referenceName) {
+        return delegate.hasChangedSince(name, referenceName);
+    }
+
+    @Override
     public void delete(String name) {
         delegate.delete(name);
     }

@@ -23,6 +23,11 @@ final class Inode {
     private int length;
     private int syncedLength;
 
+    /** The numbers of the disk operations that stand for the file's mtime and ctime. */
+    long writeOperation;
+
+    long changeOperation;
+
     Inode(int sectorLength) {
         this.sectorLength = sectorLength;
     }

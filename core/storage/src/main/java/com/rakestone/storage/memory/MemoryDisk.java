@@ -160,6 +160,7 @@ public final class MemoryDisk implements Disk {
     public void rename(String sourceName, String targetName) {
         Inode inode = getInode(sourceName);
         beginDirectoryChange(sourceName);
+        inode.changeOperation = operationCount;
         directory.remove(sourceName);
         directory.put(targetName, inode);
     }
@@ -171,12 +172,18 @@ public final class MemoryDisk implements Disk {
             throw new StorageException("Cannot create the link " + linkName + ": File exists");
         }
         beginDirectoryChange(linkName);
+        inode.changeOperation = operationCount;
         directory.put(linkName, inode);
     }
 
     @Override
     public int getLinkCount(String name) {
         return Collections.frequency(directory.values(), getInode(name));
+    }
+
+    @Override
+    public boolean hasChangedSince(String name, String referenceName) {
+        return getInode(name).changeOperation >= getInode(referenceName).writeOperation;
     }
 
     @Override

@@ -82,6 +82,8 @@ final class MemoryFile implements DiskFile {
             throw new IllegalStateException(name + " is open in mode " + mode);
         }
         disk.beginOperation(name);
+        inode.writeOperation = disk.getOperationCount();
+        inode.changeOperation = inode.writeOperation;
     }
 
     private void requireOpen() {

@@ -25,6 +25,7 @@ record CatalogLoader(Disk disk, Manifest.Owner owner, Predicate<LogPosition> isO
                 requireOwner(manifest, kept.isEmpty());
                 if (kept.isEmpty()) {
                     files.verify(manifest.snapshot());
+                    files.verifyChangedFiles(manifest.snapshot());
                 }
                 kept.add(manifest.snapshot());
             } catch (IOException e) {

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /** Syncs the derived files of a new snapshot, and extends their digests from those of the previous snapshot. */
 final class DerivedFileSync {
@@ -16,16 +15,15 @@ final class DerivedFileSync {
     private static final int MAX_DIGESTED_CHUNKS = 1024;
 
     private final Disk derivedDisk;
-    private final @Nullable DigestReader digestReader;
+    private final DigestReader digestReader;
     private final List<DerivedFile> files = new ArrayList<>();
     private final List<DerivedFile> unsyncedFiles = new ArrayList<>();
     private int digestedFileCount;
     private int digestedChunkCount;
 
-    /** Extends no digest if {@code digestReader} is null. */
     DerivedFileSync(
             Disk derivedDisk,
-            @Nullable DigestReader digestReader,
+            DigestReader digestReader,
             List<DerivedFile> listedFiles,
             List<DerivedFile> previousFiles) {
         this.derivedDisk = derivedDisk;
@@ -45,7 +43,7 @@ final class DerivedFileSync {
     /** Syncs one file or reads one chunk. Returns false if nothing remained to do. */
     boolean runStep() {
         if (unsyncedFiles.isEmpty()) {
-            return digestReader != null && digestedChunkCount < MAX_DIGESTED_CHUNKS && digestNextChunk(digestReader);
+            return digestNextChunk();
         }
         syncFile(unsyncedFiles.remove(unsyncedFiles.size() - 1));
         return true;
@@ -55,11 +53,13 @@ final class DerivedFileSync {
         return List.copyOf(files);
     }
 
-    private boolean digestNextChunk(DigestReader reader) {
+    /** A file's first chunk is exempt from the bound, so that every file has a digest that identifies it. */
+    private boolean digestNextChunk() {
         for (; digestedFileCount < files.size(); digestedFileCount++) {
             DerivedFile file = files.get(digestedFileCount);
-            if (file.digest().length() < file.length()) {
-                files.set(digestedFileCount, file.withDigest(reader.extendDigest(file, file.digest())));
+            long digestedLength = file.digest().length();
+            if (digestedLength < file.length() && (digestedChunkCount < MAX_DIGESTED_CHUNKS || digestedLength == 0)) {
+                files.set(digestedFileCount, file.withDigest(digestReader.extendDigest(file, file.digest())));
                 digestedChunkCount++;
                 return true;
             }

@@ -14,6 +14,7 @@ import com.rakestone.storage.disk.Checksum;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
@@ -38,14 +39,20 @@ final class ManifestCodec {
                     .fileName(file.name())
                     .encodedLength();
         }
-        boolean hasDigests =
-                snapshot.derivedFiles().stream().anyMatch(file -> file.digest().length() > 0);
-        length = encodeDigests(snapshot.derivedFiles(), buffer, length);
+        List<FileDigest> digests =
+                snapshot.derivedFiles().stream().map(DerivedFile::digest).toList();
+        boolean hasDigests = snapshot.allowsFileReuse() && digests.stream().anyMatch(digest -> digest.length() > 0);
+        length = encodeDigests(
+                hasDigests ? digests : Collections.nCopies(digests.size(), FileDigest.EMPTY), buffer, length);
         length += new SnapshotManifestOwnerEncoder()
                 .wrap(buffer, length)
                 .clusterId(owner.clusterId())
                 .groupId(owner.groupId())
                 .encodedLength();
+        if (!snapshot.allowsFileReuse()) {
+            // Release 0.3.0 would reuse a file by any digest that it reads, and it reads none after the owner.
+            length = encodeDigests(digests, buffer, length);
+        }
         new SnapshotManifestEncoder()
                 .wrap(buffer, 0)
                 .formatVersion(hasDigests ? FormatVersion.DIGESTED_MANIFEST : FormatVersion.CURRENT)
@@ -81,6 +88,12 @@ final class ManifestCodec {
                 SnapshotFiles.getManifestName(number), header.formatVersion(), FormatVersion.DIGESTED_MANIFEST);
         List<DerivedFile> files = new ArrayList<>();
         int ownerOffset = decodeFiles(header, files);
+        int ownerEndOffset = ownerOffset + SnapshotManifestOwnerDecoder.BLOCK_LENGTH;
+        boolean hasTrailingDigests = !files.isEmpty()
+                && ownerEndOffset + files.size() * SnapshotManifestDigestDecoder.BLOCK_LENGTH <= bytes.length;
+        if (hasTrailingDigests) {
+            decodeDigests(header.buffer(), ownerEndOffset, files);
+        }
         Snapshot snapshot = new Snapshot(
                 number,
                 header.generation(),
@@ -88,7 +101,8 @@ final class ManifestCodec {
                 header.journalTimeNs(),
                 header.stateLength(),
                 header.stateChecksum(),
-                List.copyOf(files));
+                List.copyOf(files),
+                !hasTrailingDigests);
         return new Manifest(snapshot, decodeOwner(header.buffer(), ownerOffset));
     }
 
@@ -125,11 +139,10 @@ final class ManifestCodec {
     }
 
     /** Returns the offset after the digests. */
-    private static int encodeDigests(List<DerivedFile> files, ExpandableArrayBuffer buffer, int startOffset) {
+    private static int encodeDigests(List<FileDigest> digests, ExpandableArrayBuffer buffer, int startOffset) {
         SnapshotManifestDigestEncoder encoder = new SnapshotManifestDigestEncoder();
         int offset = startOffset;
-        for (DerivedFile file : files) {
-            FileDigest digest = file.digest();
+        for (FileDigest digest : digests) {
             offset += encoder.wrap(buffer, offset)
                     .digestedLength(digest.length())
                     .hash(digest.hash())

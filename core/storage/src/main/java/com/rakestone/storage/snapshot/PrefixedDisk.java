@@ -48,6 +48,11 @@ final class PrefixedDisk extends ForwardingDisk {
     }
 
     @Override
+    public boolean hasChangedSince(String name, String referenceName) {
+        return super.hasChangedSince(prefix + name, prefix + referenceName);
+    }
+
+    @Override
     public void delete(String name) {
         super.delete(prefix + name);
     }

@@ -11,6 +11,7 @@ import java.util.Set;
  *
  * @param number orders this replica's snapshots and names their files
  * @param generation the namespace of the derived files; each installed snapshot starts a new one
+ * @param allowsFileReuse whether an installation may hard-link a derived file instead of receiving it
  */
 public record Snapshot(
         long number,
@@ -19,7 +20,8 @@ public record Snapshot(
         long journalTimeNs,
         long stateLength,
         int stateChecksum,
-        List<DerivedFile> derivedFiles) {
+        List<DerivedFile> derivedFiles,
+        boolean allowsFileReuse) {
     /** Returns the length of the state and the derived files together. */
     public long getContentLength() {
         return stateLength
@@ -34,7 +36,9 @@ public record Snapshot(
         Set<Long> unusedHashes = new HashSet<>(offeredHashes);
         List<DerivedFile> reusedFiles = new ArrayList<>();
         for (DerivedFile file : derivedFiles) {
-            if (file.hasCompleteDigest() && unusedHashes.remove(file.digest().hash())) {
+            if (allowsFileReuse
+                    && file.hasCompleteDigest()
+                    && unusedHashes.remove(file.digest().hash())) {
                 reusedFiles.add(file);
             }
         }
@@ -44,6 +48,7 @@ public record Snapshot(
     Snapshot withoutFiles(List<DerivedFile> omittedFiles) {
         List<DerivedFile> files = new ArrayList<>(derivedFiles);
         files.removeAll(new HashSet<>(omittedFiles));
-        return new Snapshot(number, generation, position, journalTimeNs, stateLength, stateChecksum, files);
+        return new Snapshot(
+                number, generation, position, journalTimeNs, stateLength, stateChecksum, files, allowsFileReuse);
     }
 }

@@ -99,8 +99,22 @@ public final class SnapshotFiles {
 
     /** Compares every digested byte of the derived files with the manifest. Call it after {@link #verify}. */
     public void verifyDigests(Snapshot snapshot) throws IOException {
+        verifyDigests(snapshot, snapshot.derivedFiles());
+    }
+
+    /** As {@link #verifyDigests}, for the files that have changed since the manifest: normally only the last event file. */
+    void verifyChangedFiles(Snapshot snapshot) throws IOException {
+        String prefix = getDerivedPrefix(snapshot.generation());
+        verifyDigests(
+                snapshot,
+                snapshot.derivedFiles().stream()
+                        .filter(file -> disk.hasChangedSince(prefix + file.name(), getManifestName(snapshot.number())))
+                        .toList());
+    }
+
+    private void verifyDigests(Snapshot snapshot, List<DerivedFile> files) throws IOException {
         DigestReader reader = new DigestReader(disk, snapshot.generation(), name -> ChunkVerifier.NONE);
-        for (DerivedFile file : snapshot.derivedFiles()) {
+        for (DerivedFile file : files) {
             DerivedFile prefix = new DerivedFile(file.name(), file.digest().length());
             FileDigest digest = FileDigest.EMPTY;
             try {

@@ -80,7 +80,7 @@ public final class SnapshotReceiver extends SnapshotJob {
     @Override
     int runStep() throws IOException {
         if (reusableFiles == null) {
-            reusableFiles = localSnapshot == null
+            reusableFiles = localSnapshot == null || !localSnapshot.allowsFileReuse()
                     ? ReusableFiles.NONE
                     : ReusableFiles.findFiles(disk, localSnapshot, maxOfferedFiles);
         }
@@ -133,7 +133,8 @@ public final class SnapshotReceiver extends SnapshotJob {
                     sent.journalTimeNs(),
                     sent.stateLength(),
                     sent.stateChecksum(),
-                    sent.derivedFiles());
+                    sent.derivedFiles(),
+                    sent.allowsFileReuse());
             reusedFiles = local.listReusedFiles(localFiles.getHashes());
             content = SnapshotFiles.listContent(local.withoutFiles(reusedFiles));
             snapshot = local;

@@ -30,7 +30,7 @@ public final class SnapshotWriter extends SnapshotJob {
     private final Function<String, ChunkVerifier> verifierFactory;
     private volatile @Nullable List<DerivedFile> derivedFiles;
     private long stateLength;
-    private volatile boolean areFileDigestsEnabled;
+    private volatile boolean allowsFileReuse;
     private @Nullable DerivedFileSync fileSync;
 
     SnapshotWriter(
@@ -62,11 +62,11 @@ public final class SnapshotWriter extends SnapshotJob {
     }
 
     /**
-     * Computes the digests by which a later installation reuses files through hard links. Call it before {@link #finish},
+     * Publishes the digests by which a later installation reuses files through hard links. Call it before {@link #finish},
      * and only if no build before 0.3.0 can run on this directory again: those truncate a linked file to delete one name.
      */
     public void enableFileDigests() {
-        areFileDigestsEnabled = true;
+        allowsFileReuse = true;
     }
 
     /** Ends the state. The listed bytes of {@code files} must have been written; the agent syncs them. */
@@ -94,7 +94,14 @@ public final class SnapshotWriter extends SnapshotJob {
             return disk.getChunkLength();
         }
         commit(new Snapshot(
-                number, generation, position, journalTimeNs, stateLength, output.finishFile(), fileSync.getFiles()));
+                number,
+                generation,
+                position,
+                journalTimeNs,
+                stateLength,
+                output.finishFile(),
+                fileSync.getFiles(),
+                allowsFileReuse));
         return DONE;
     }
 
@@ -102,7 +109,7 @@ public final class SnapshotWriter extends SnapshotJob {
         Snapshot previous = catalog.getLatest();
         return new DerivedFileSync(
                 new PrefixedDisk(disk, SnapshotFiles.getDerivedPrefix(generation)),
-                areFileDigestsEnabled ? new DigestReader(disk, generation, verifierFactory) : null,
+                new DigestReader(disk, generation, verifierFactory),
                 files,
                 previous != null && previous.generation() == generation ? previous.derivedFiles() : List.of());
     }

@@ -8,6 +8,8 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -25,6 +27,21 @@ class FileSystemDiskTest {
 
         assertThat(opensDirectly(disk, "device")).isFalse();
         assertThat(opensDirectly(disk, "regular")).isTrue();
+    }
+
+    @Test
+    void copyThatPreservesTheModificationTimeIsAChange() throws IOException {
+        Path file = Files.write(directory.resolve("file"), new byte[8]);
+        Path reference = Files.write(directory.resolve("reference"), new byte[8]);
+        Instant now = Instant.now();
+        Disk disk = new FileSystemDisk(directory);
+        Files.setLastModifiedTime(file, FileTime.from(now.minusSeconds(7200)));
+
+        Files.setLastModifiedTime(reference, FileTime.from(now.minusSeconds(3600)));
+        assertThat(disk.hasChangedSince("file", "reference")).isTrue();
+
+        Files.setLastModifiedTime(reference, FileTime.from(now.plusSeconds(3600)));
+        assertThat(disk.hasChangedSince("file", "reference")).isFalse();
     }
 
     /** Only a direct channel refuses an unaligned read. */

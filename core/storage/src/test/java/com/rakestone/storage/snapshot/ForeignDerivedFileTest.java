@@ -3,11 +3,15 @@ package com.rakestone.storage.snapshot;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.rakestone.protocol.sbe.SnapshotManifestDigestEncoder;
+import com.rakestone.protocol.sbe.SnapshotManifestEncoder;
+import com.rakestone.storage.disk.Checksum;
 import com.rakestone.storage.disk.DiskFile;
 import com.rakestone.storage.disk.OpenMode;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Set;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -62,7 +66,6 @@ class ForeignDerivedFileTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a start compares only the last digested sector", withExceptions = AssertionError.class)
     void startDetectsAForeignFileWithAnEqualLastSector() {
         replica.advanceAndSnapshot(file);
         overwriteFirstBytes();
@@ -71,12 +74,98 @@ class ForeignDerivedFileTest {
     }
 
     @Test
-    @ExpectedToFail(value = "only a digest identifies a derived file", withExceptions = AssertionError.class)
     void startDetectsAForeignFileWithoutADigest() {
         takeSnapshotWithoutDigests();
         replica.createFile(FILE_NAME, FOREIGN_SEED);
 
         assertStartDiscardsSnapshots();
+    }
+
+    @Test
+    void startDetectsAForeignFileBeyondTheDigestBoundOfOneSnapshot() {
+        int length = 1025 * replica.disk.getChunkLength();
+        try (DiskFile handle = replica.derivedDisk.open("long.run", OpenMode.WRITE)) {
+            handle.write(0, ByteBuffer.allocate(length));
+        }
+        replica.advanceAndSnapshot(new DerivedFile("long.run", length), file);
+        replica.createFile(FILE_NAME, FOREIGN_SEED);
+
+        assertStartDiscardsSnapshots();
+    }
+
+    /** A flipped bit changes no timestamp, so it shows whether the start reads the file. */
+    @Test
+    void startReadsOnlyTheLastSectorOfAnUnchangedFile() {
+        Snapshot snapshot = replica.advanceAndSnapshot(file);
+        replica.disk.flipBit(SnapshotFiles.getDerivedPrefix(snapshot.generation()) + FILE_NAME, 0, 1);
+
+        replica.storage.reopen();
+
+        assertThat(replica.getStore().getSnapshots()).containsExactly(snapshot);
+    }
+
+    @Test
+    void snapshotBeforeVersion3NeitherOffersNorOmitsAFile() {
+        takeSnapshotWithoutDigests();
+        replica.storage.reopen();
+        Snapshot snapshot = replica.getStore().getLatest();
+        SnapshotReceiver receiver = replica.getStore().openReceiver(Integer.MAX_VALUE);
+        replica.storage.runUntil(() -> receiver.getOfferedHashes() != null);
+
+        assertThat(receiver.getOfferedHashes()).isEmpty();
+        assertThat(snapshot.listReusedFiles(
+                        Set.of(snapshot.derivedFiles().get(0).digest().hash())))
+                .isEmpty();
+    }
+
+    @Test
+    void startAcceptsAnOwnFileUnderAnEarlierReleasesManifest() {
+        takeSnapshotOfAnEarlierRelease();
+        replica.createFile(FILE_NAME, OWN_SEED);
+
+        replica.storage.reopen();
+
+        assertThat(replica.getStore().getSnapshots()).hasSize(1);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a manifest without digests does not identify its files",
+            withExceptions = AssertionError.class)
+    void startDetectsAForeignFileUnderAnEarlierReleasesManifest() {
+        takeSnapshotOfAnEarlierRelease();
+        replica.createFile(FILE_NAME, FOREIGN_SEED);
+
+        assertStartDiscardsSnapshots();
+    }
+
+    @Test
+    @ExpectedToFail(value = "a lagging digest covers only a prefix of its file", withExceptions = AssertionError.class)
+    void startDetectsAForeignFileThatDiffersOnlyAfterItsDigestedPrefix() {
+        int digestedLength = 1024 * replica.disk.getChunkLength();
+        try (DiskFile handle = replica.derivedDisk.open("long.run", OpenMode.WRITE)) {
+            handle.write(0, ByteBuffer.allocate(digestedLength + 1));
+            replica.advanceAndSnapshot(new DerivedFile("long.run", digestedLength + 1));
+            handle.write(digestedLength, ByteBuffer.wrap(new byte[] {1}));
+        }
+
+        assertStartDiscardsSnapshots();
+    }
+
+    /** Cuts the digests that follow the manifest's owner. */
+    private void takeSnapshotOfAnEarlierRelease() {
+        takeSnapshotWithoutDigests();
+        String name =
+                SnapshotFiles.getManifestName(replica.getStore().getLatest().number());
+        try (DiskFile handle = replica.disk.open(name, OpenMode.WRITE)) {
+            byte[] bytes = new byte[(int) handle.getLength() - SnapshotManifestDigestEncoder.BLOCK_LENGTH];
+            handle.read(0, ByteBuffer.wrap(bytes));
+            UnsafeBuffer manifest = new UnsafeBuffer(bytes);
+            new SnapshotManifestEncoder().wrap(manifest, 0).manifestLength(bytes.length);
+            new Checksum().seal(manifest, 0, bytes.length);
+            handle.write(0, ByteBuffer.wrap(bytes));
+            handle.truncate(bytes.length);
+        }
     }
 
     private void assertStartDiscardsSnapshots() {
@@ -85,6 +174,7 @@ class ForeignDerivedFileTest {
         assertThat(replica.getStore().getSnapshots()).isEmpty();
     }
 
+    /** As before version 3, when release 0.3.0 must find no digest in the manifest. */
     private void takeSnapshotWithoutDigests() {
         replica.storage.appendSynced(1, 5);
         SnapshotWriter writer =

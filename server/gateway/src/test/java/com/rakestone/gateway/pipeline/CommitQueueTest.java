@@ -32,8 +32,8 @@ class CommitQueueTest {
         assertThat(pollIndexes()).containsExactly(7L);
         offerBatch(8);
         offerBatch(9);
-        queue.sendMessage(
-                new ReplicaMessage.SnapshotInstalled(new Snapshot(1, 1, new LogPosition(1, 5), 0, 0, 0, List.of())));
+        queue.sendMessage(new ReplicaMessage.SnapshotInstalled(
+                new Snapshot(1, 1, new LogPosition(1, 5), 0, 0, 0, List.of(), false)));
         offerBatch(6);
 
         assertThat(queue.pollMessage()).isInstanceOf(ReplicaMessage.SnapshotInstalled.class);
