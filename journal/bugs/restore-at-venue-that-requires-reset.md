@@ -6,9 +6,10 @@
 
 **Cause.** The restore abandoned the backup's pending reset, and nothing could start another before the confirmation.
 
-**Fix.** After such a refusal, `session resync` resets the numbers, as it does for other refused logons.
+**Fix.** During a restore, `session resync` resets the numbers after any refusal with `sequence_reset = "logon"`, and after one below the backup's inbound number with `"scheduled"`.
+The reset raises `RECONCILIATION_NEEDED` even if the backup has no request of the session. A first fix covered only a backup with a pending reset.
 Repeating the reset automatically was rejected: a temporary refusal would then discard the lost history's reports.
 
-**Cost.** At such a venue, the restore needs one `session resync`. A backup without a pending reset is still not covered, and is a known issue: there a resync has never discarded reports.
+**Cost.** At such a venue, the restore needs one `session resync`. A resync during a temporary refusal discards the lost history's reports, with that alarm.
 
-**Test.** `RestoredResetTest.resyncRepeatsTheResetAtAVenueThatRefusesEveryOtherLogon`, which was an expected failure.
+**Test.** `RestoredResetTest`, of which two cases were expected failures.

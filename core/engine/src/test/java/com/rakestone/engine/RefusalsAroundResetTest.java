@@ -2,14 +2,16 @@ package com.rakestone.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.rakestone.engine.api.Alarm;
 import com.rakestone.engine.api.Capacities;
+import com.rakestone.engine.api.Command;
 import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.SequenceResetPolicy;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class RefusalsAroundResetTest {
     /** The venue has confirmed slot 2, and its refusals have since taken its numbers above those of that connection. */
@@ -36,7 +38,6 @@ class RefusalsAroundResetTest {
 
     /** Each refusal has consumed one number in both directions, so the new numbering has passed the previous one. */
     @Test
-    @ExpectedToFail(value = "the previous numbering resumes without an alarm", withExceptions = AssertionError.class)
     void resetBehindRefusalsThatConsumeEveryLogonRaisesAnAlarm() {
         ReportingVenue venue = new ReportingVenue(Versions.V4);
         SequencedLink link = venue.link;
@@ -58,5 +59,30 @@ class RefusalsAroundResetTest {
         link.receive(InboundType.LOGON, 0);
 
         assertThat(venue.fixture.getActiveAlarms()).isNotEmpty();
+    }
+
+    /** An open order keeps the session in its numbering, and a takeover separates the refusals from the Logon. */
+    @ParameterizedTest
+    @EnumSource(names = {"NEVER", "VENUE_SCHEDULE", "LOGON_FLAG"})
+    void resetBehindRefusalsRaisesOneAlarmWhileAnOrderIsOpen(SequenceResetPolicy policy) {
+        ReportingVenue venue = new ReportingVenue(Versions.V4);
+        SequencedLink link = venue.link;
+        venue.openOrder(1, 10);
+        link.resetPolicy = policy;
+        link.nextInboundNumber = 1;
+        for (int count = 0; count < 20; count++) {
+            link.connect();
+            link.receive(InboundType.LOGOUT, 0);
+        }
+        venue.fixture.startEpoch();
+        link.connect();
+
+        link.receive(InboundType.LOGON, 0);
+        assertThat(venue.fixture.getActiveAlarms()).containsExactly(Alarm.Kind.RECONCILIATION_NEEDED);
+
+        venue.fixture.applyCommand(new Command.ClearBreaks());
+        link.connect();
+        link.receive(InboundType.LOGON, 0);
+        assertThat(venue.fixture.getActiveAlarms()).isEmpty();
     }
 }

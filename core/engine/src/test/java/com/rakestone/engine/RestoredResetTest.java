@@ -2,6 +2,7 @@ package com.rakestone.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.rakestone.engine.api.Alarm;
 import com.rakestone.engine.api.Capacities;
 import com.rakestone.engine.api.Command;
 import com.rakestone.protocol.Versions;
@@ -13,7 +14,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restore from a backup in which a Logon with ResetSeqNumFlag is unanswered. */
 class RestoredResetTest {
@@ -64,7 +64,6 @@ class RestoredResetTest {
     }
 
     @Test
-    @ExpectedToFail(value = "only an abandoned reset is repeated in a restore", withExceptions = AssertionError.class)
     void resyncResetsTheNumbersIfTheBackupHadNoPendingReset() {
         SequencedLink link =
                 new SequencedLink(new EngineFixture(EngineFixture.createTopology(Capacities.DEFAULTS), Versions.V4));
@@ -73,6 +72,58 @@ class RestoredResetTest {
         restoreJournal(link);
 
         assertThat(refuseLogonsAndResync(link)).contains("1 LOGON 1");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"LOGON_FLAG, 3, true", "VENUE_SCHEDULE, 1, true", "VENUE_SCHEDULE, 3, false", "NEVER, 3, false"})
+    void onlyAResyncResetsTheNumbersAfterARefusal(SequenceResetPolicy policy, long refusalNumber, boolean isReset) {
+        SequencedLink link =
+                new SequencedLink(new EngineFixture(EngineFixture.createTopology(Capacities.DEFAULTS), Versions.V4));
+        link.resetPolicy = policy;
+        link.logOn();
+        restoreJournal(link);
+        link.nextInboundNumber = refusalNumber;
+        link.receive(InboundType.LOGOUT, 0);
+        link.connect();
+        assertThat(link.takeMessages()).containsExactly("4 LOGON");
+        link.receive(InboundType.LOGOUT, 0);
+
+        link.fixture.applyCommand(new Command.ResyncSessions(1));
+        link.connect();
+
+        assertThat(link.takeMessages()).containsExactly(isReset ? "1 LOGON 1" : "5 LOGON");
+    }
+
+    @Test
+    void resetRaisesAnAlarmIfTheBackupHadNoRequest() {
+        SequencedLink link =
+                new SequencedLink(new EngineFixture(EngineFixture.createTopology(Capacities.DEFAULTS), Versions.V4));
+        link.resetPolicy = SequenceResetPolicy.LOGON_FLAG;
+        link.logOn();
+        restoreJournal(link);
+        refuseLogonsAndResync(link);
+
+        link.nextInboundNumber = 1;
+        link.receive(InboundType.LOGON, 0);
+
+        assertThat(link.fixture.getActiveAlarms()).contains(Alarm.Kind.RECONCILIATION_NEEDED);
+    }
+
+    @Test
+    void resyncKeepsTheNumbersOnceTheVenueHasAcceptedALogon() {
+        SequencedLink link =
+                new SequencedLink(new EngineFixture(EngineFixture.createTopology(Capacities.DEFAULTS), Versions.V4));
+        link.resetPolicy = SequenceResetPolicy.LOGON_FLAG;
+        link.logOn();
+        restoreJournal(link);
+        link.receive(InboundType.LOGOUT, 0);
+        link.connect();
+        link.receive(InboundType.LOGON, 0);
+
+        link.fixture.applyCommand(new Command.ResyncSessions(1));
+        link.connect();
+
+        assertThat(link.takeMessages()).containsExactly("6 LOGON");
     }
 
     private static List<String> refuseLogonsAndResync(SequencedLink link) {

@@ -100,6 +100,9 @@ public final class SequencedSessionTable extends SmallTable {
     /** Since its last Logon, the venue has refused one in a way that suggests that it expects a new numbering. */
     public static final Column MAY_NEED_RESET = LAYOUT.addFlag("may_need_reset");
 
+    /** Since its last Logon, the venue has refused one with a number that only a new numbering explains. */
+    public static final Column HAS_RENUMBERED_REFUSAL = LAYOUT.addFlag("has_renumbered_refusal");
+
     /** The numbering before a scheduled reset, until a Logon of the new one is accepted; otherwise 0. */
     public static final Column PREVIOUS_NEXT_SLOT = LAYOUT.addLong("previous_next_slot");
 

@@ -1,6 +1,7 @@
 package com.rakestone.engine.venue;
 
 import static com.rakestone.engine.state.SequencedSessionTable.CONFIRMED_SLOT;
+import static com.rakestone.engine.state.SequencedSessionTable.HAS_RENUMBERED_REFUSAL;
 import static com.rakestone.engine.state.SequencedSessionTable.IS_RESET_PENDING;
 import static com.rakestone.engine.state.SequencedSessionTable.MAY_NEED_RESET;
 import static com.rakestone.engine.state.SequencedSessionTable.NEXT_INBOUND_NUMBER;
@@ -52,7 +53,12 @@ final class NumberingResets {
             reportFlaggedReset(sessionId);
         } else if (layers.isSet(sessionId, MAY_NEED_RESET) && layers.isSet(sessionId, PREVIOUS_NEXT_SLOT)) {
             reportScheduledReset(sessionId, layers.get(sessionId, PREVIOUS_INBOUND_NUMBER));
+        } else if (layers.isSet(sessionId, HAS_RENUMBERED_REFUSAL)
+                && message.sequenceNumber >= layers.get(sessionId, NEXT_INBOUND_NUMBER)) {
+            // The refusals have raised the new numbers above the previous ones. A lower Logon is a rewind.
+            raiseAlarm(sessionId, "the venue's sequence reset between refused logons may have discarded reports");
         }
+        layers.setFlag(sessionId, HAS_RENUMBERED_REFUSAL, false);
         layers.setFlag(sessionId, MAY_NEED_RESET, false);
         savePreviousNumbers(sessionId, 0, 0, 0);
     }
@@ -102,6 +108,12 @@ final class NumberingResets {
      * is the inbound number before that Logout.
      */
     boolean tryApplyRefusal(int sessionId, long expectedNumber, boolean isVenueAhead) {
+        // Some venues give every refusal number 1.
+        if (message.sequenceNumber > 1
+                && message.sequenceNumber < Math.max(expectedNumber, layers.get(sessionId, PREVIOUS_INBOUND_NUMBER))
+                && state.group.isActive(Rule.ALARM_AT_EVERY_RESET)) {
+            layers.setFlag(sessionId, HAS_RENUMBERED_REFUSAL, true);
+        }
         if (layers.isSet(sessionId, PREVIOUS_NEXT_SLOT) && !layers.isSet(sessionId, IS_RESET_PENDING)) {
             return tryApplyRefusalOfNewNumbering(sessionId, isVenueAhead);
         }
@@ -113,8 +125,8 @@ final class NumberingResets {
             layers.setFlag(sessionId, IS_RESET_PENDING, true);
             return true;
         }
-        if (layers.isSet(sessionId, SequencedSessionTable.HAS_ABANDONED_RESET)) {
-            // The venue may insist on that reset. It discards reports, so only an operator's resync repeats it.
+        if (layers.isSet(sessionId, SequencedSessionTable.HAS_ABANDONED_RESET) || mayRestoreNeedReset(sessionId)) {
+            // The venue may insist on a reset. That discards the lost history's reports, so only a resync starts it.
             layers.setFlag(sessionId, MAY_NEED_RESET, !isVenueAhead);
         }
         if (isVenueAhead
@@ -133,6 +145,18 @@ final class NumberingResets {
         }
         restartNumbering(sessionId);
         return true;
+    }
+
+    /** The backup cannot show whether the venue's day has had its reset. A scheduled one shows in the refusal's number. */
+    private boolean mayRestoreNeedReset(int sessionId) {
+        return isRestoring()
+                && (layers.hasResetPolicy(sessionId, SequenceResetPolicy.LOGON_FLAG)
+                        || message.sequenceNumber < layers.get(sessionId, SequencedSessionTable.REPLAY_END_NUMBER));
+    }
+
+    private boolean isRestoring() {
+        return state.group.isSet(GroupTable.IS_RESTORE_UNCONFIRMED)
+                && state.group.isActive(Rule.NO_PENDING_RESET_AFTER_RESTORE);
     }
 
     /** A low Logout proves no reset, because some venues give every refusal number 1. So the old numbers can return. */
@@ -264,7 +288,8 @@ final class NumberingResets {
         if (sessions.isSet(sessionId, SessionTable.IS_DETACHED)) {
             MissedFills.recordDiscardedReports(state, sessionId);
         }
-        if (layers.isSet(sessionId, SequencedSessionTable.LAST_REQUEST_DAY)) {
+        // The session's first request may be in the history that a restore has lost.
+        if (layers.isSet(sessionId, SequencedSessionTable.LAST_REQUEST_DAY) || isRestoring()) {
             services.alarms().raiseReconciliationNeeded(sessionId, problem);
         }
     }
