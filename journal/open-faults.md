@@ -75,7 +75,6 @@ and [missed targets](missed-targets.md) has the speed targets.
 | If a FIX bust overtakes a fill's report at a venue that still counts it and answers no OrderStatusRequest, a replace's OrderQty omits the busted quantity. | `CrossedBustTest.replaceKeepsItsQuantityAfterAnOvertakingBustWithoutAStatus` |
 | At a simulated venue, a detached order's final event ignores a replace that is confirmed after the detach, and can be missing. | `DetachedQuantityTest.finalEventHasTheQuantityOfASimulatedVenuesLateReplace` |
 | A detached FIX order's final event ignores a late replace whose client order ID is below the order's current one, and can be missing. | `DetachedQuantityTest.finalEventHasTheQuantityOfALateReplaceWithALowerId` |
-| In one simulated FIX run, an order gets `VENUE_BREAK` although the checker expects no break. The cause is unknown. | `OpenSeedsTest.noOrderIsDeniedWithAnUnexpectedBreak` |
 | At a FIX venue, a crossing post-only order gets `VENUE_REJECTED` instead of `VENUE_POST_ONLY`. | `OrderStateDecodingTest.rejectOfAPostOnlyOrderHasItsOwnReason` |
 | During an upgrade from 0.2.0, a retry of a denied short sale can get `ID_CONFLICT`. On the day of one from 0.1.0, a conflict can pass for a retry. | `OpenCommandIssuesTest.deniedShortSaleHasTheFingerprintThatRelease2Expects`, `Version1FingerprintTest.symbolWithTheSameShortHashIsAConflict` |
 
@@ -84,7 +83,7 @@ and [missed targets](missed-targets.md) has the speed targets.
 | Fault | Test |
 |---|---|
 | With FIX venues at 200,000 requests/s on one host, a third of the takeovers exceed one second, mostly by under 0.8 s. In 3 of 96, a request was refused or never sent. | `FixPeakTest.noRequestWaitsOverOneSecond`, which runs only with `RAKESTONE_TEST_PEAK=1`, since it depends on the host. [The benchmark](bugs/fix-peak-saturates-engine.md) has the figures. |
-| In one simulated FIX run of `per-account`, an acked replace waits 2.1 s. The cause is unknown. | `OpenSeedsTest.replaceWaitsUnderOneSecond` |
+| With `sequence_reset = "logon"`, a deposed primary's Logon that a FIX venue reads after the successor has traded resets the numbers. The session's orders are canceled, and new ones get `VENUE_BREAK` until `session resync`. | `FixScenarioTest.orderIsAckedAfterADelayedReset` |
 | A frozen or lost host stops its FIX sessions for 3 to 5 s, cancels and kills included. | `FixScenarioTest.sessionResumesWithinOneSecondOfAHostsFreeze` |
 | While a strategy thread's share of the 64 MiB backlog is full, a cancel waits behind its strategy's orders in the socket. | `OverloadTest.cancelOvertakesMoreOrdersThanTheBacklogHolds` |
 | If every replica's disk is slow, the requests behind a full queue of ID lookups, up to 65,536 old retries, wait without a limit. A cancel with a new ID passes them, unless it follows an old cancel's retry. | `RetryFilterTest.cancelAllWaitsUnderOneSecondBehindAFullQueueOfSlowRetries` |
@@ -115,7 +114,7 @@ All are from builds up to 0.3.0, at up to 200,000 requests/s. None lost or repea
 
 ## Gaps in the checks
 
-- Random FIX seeds have no lost ledger. The simulator runs without TLS.
+- Random FIX seeds have no lost ledger, and their venue refuses a delayed reset. The simulator runs without TLS.
 - The [procedure runs](../testing/simulation/README.md#procedure-runs) avoid the known issues and the restore of a group that has gained an account, have only crashes and connection resets as faults, and do not use the history checker.
 - The history checker keeps the lower band and rate, omits a detached venue's orders until the next day, and skips the open notional after a position load.
   The comparison with the venues' books covers quantities and filled notional there, but no limit. It skips the filled notional after a lost ledger.

@@ -30,6 +30,7 @@ public final class MemoryNetwork {
     private final List<MemorySocket> sockets = new ArrayList<>();
     private final NanoClock clock;
     private final int socketCapacity;
+    private long connectionCount;
     private BiFunction<String, String, StreamObserver> observerFactory = (source, destination) -> StreamObserver.NONE;
 
     public MemoryNetwork(NanoClock clock) {
@@ -45,6 +46,11 @@ public final class MemoryNetwork {
     /** Sets what creates, from the initiator's and the acceptor's hosts, the observer of each later connection. */
     public void setObserverFactory(BiFunction<String, String, StreamObserver> observerFactory) {
         this.observerFactory = observerFactory;
+    }
+
+    /** Returns the position of {@code socket}'s connection in the order of the connects. A blocked link reorders the accepts. */
+    public static long getConnectionNumber(Socket socket) {
+        return ((MemorySocket) socket).connectionNumber;
     }
 
     /** Returns the network as {@code host} sees it. */
@@ -140,8 +146,9 @@ public final class MemoryNetwork {
             StreamObserver observer = observerFactory.apply(name, listener.host);
             Pipe forward = new Pipe(getLink(name, listener.host), socketCapacity, observer);
             Pipe backward = new Pipe(getLink(listener.host, name), socketCapacity, observer.createReverseObserver());
-            MemorySocket initiator = new MemorySocket(name, listener.host, backward, forward);
-            MemorySocket acceptor = new MemorySocket(listener.host, name, forward, backward);
+            connectionCount++;
+            MemorySocket initiator = new MemorySocket(name, listener.host, connectionCount, backward, forward);
+            MemorySocket acceptor = new MemorySocket(listener.host, name, connectionCount, forward, backward);
             sockets.removeIf(MemorySocket::isClosed);
             sockets.add(initiator);
             sockets.add(acceptor);

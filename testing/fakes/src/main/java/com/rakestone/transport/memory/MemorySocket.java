@@ -8,10 +8,12 @@ import java.nio.ByteBuffer;
 final class MemorySocket implements Socket {
     final String localHost;
     final String remoteHost;
+    final long connectionNumber;
     private final Pipe inbound;
     private final Pipe outbound;
 
-    MemorySocket(String localHost, String remoteHost, Pipe inbound, Pipe outbound) {
+    MemorySocket(String localHost, String remoteHost, long connectionNumber, Pipe inbound, Pipe outbound) {
+        this.connectionNumber = connectionNumber;
         this.localHost = localHost;
         this.remoteHost = remoteHost;
         this.inbound = inbound;

@@ -10,6 +10,7 @@ import com.rakestone.transport.IntervalTimer;
 import com.rakestone.transport.Listener;
 import com.rakestone.transport.Socket;
 import com.rakestone.transport.TransportContext;
+import com.rakestone.transport.memory.MemoryNetwork;
 import com.rakestone.venue.VenueSizes;
 import com.rakestone.venue.ledger.Ledger;
 import java.io.IOException;
@@ -71,7 +72,6 @@ final class FixAcceptor {
     private final Listener listener;
     private final IntervalTimer timer;
     private final Map<SessionID, Long> latestConnectionNumbers = new HashMap<>();
-    private long connectionCount;
 
     boolean ignoresNextOrder;
 
@@ -132,7 +132,7 @@ final class FixAcceptor {
     private int pollConnections() {
         long ledgerOffset = ledger.getBlockOffset();
         for (Socket socket = listener.accept(); socket != null; socket = listener.accept()) {
-            long connectionNumber = ++connectionCount;
+            long connectionNumber = MemoryNetwork.getConnectionNumber(socket);
             connections.add(new FixConnection(socket, logon -> findSession(logon, connectionNumber)));
         }
         int workCount = 0;

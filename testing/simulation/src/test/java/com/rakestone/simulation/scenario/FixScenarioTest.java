@@ -131,6 +131,45 @@ class FixScenarioTest extends ClusterScenario {
         assertThat(listEventTypes(order)).contains(EventType.FILLED);
     }
 
+    @Test
+    @ExpectedToFail(value = "nothing fences a Logon with ResetSeqNumFlag", withExceptions = AssertionError.class)
+    void orderIsAckedAfterADelayedReset() {
+        GatewayNode successor = overtakeReset(true);
+        awaitEvent(sendOrder(), EventType.ACCEPTED);
+
+        deliverDelayedReset(successor, true);
+        cluster.runFor(Duration.ofSeconds(5));
+
+        assertThat(successor.getEngine().getSummary().alarms())
+                .extracting(Alarm::kind)
+                .doesNotContain(Alarm.Kind.VENUE_BREAK);
+        assertThat(awaitOutcome(sendOrder()).type).isEqualTo(EventType.ACKED);
+    }
+
+    /** The venue of the random runs. It accepts the deposed primary's connection after the successor's. */
+    @Test
+    void venueThatRefusesDelayedResetsRefusesOneFromItsBacklog() {
+        options.refusesDelayedResets = true;
+        startFixCluster();
+        cluster.getLink(primary, venue).setDelayNs(Duration.ofMillis(5).toNanos());
+        openNextDay();
+        awaitMessage(primary, 'A');
+        venue.setPaused(true);
+        cluster.resetConnections(primary, venue);
+        delayNextLogon();
+        venue.setPaused(false);
+        GatewayNode successor = awaitTakeover();
+        awaitEvent(sendOrder(), EventType.ACCEPTED);
+        cluster.setPartitioned(venue, List.of(standbyA, standbyB), true);
+        cluster.resetConnections(successor, venue);
+        cluster.runUntil(() -> venue.findLoggedOnHost(SESSION_ID).isEmpty());
+
+        cluster.getLink(primary, venue).setBlocked(false);
+        cluster.runFor(Duration.ofMillis(100));
+
+        assertThat(venue.findLoggedOnHost(SESSION_ID)).isEmpty();
+    }
+
     /** The simulator has no watchdog, so a pause is that of the whole host. */
     @Test
     @ExpectedToFail(
