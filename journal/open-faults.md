@@ -41,8 +41,7 @@ and [missed targets](missed-targets.md) has the speed targets.
 | In `per-venue`, a partitioned group keeps its allocation after a limit cut, and another group can ack an order just after a bust. | `OpenLimitIssuesTest.partitionedGroupAdmitsNothingAboveACutLimit`, `OpenLimitIssuesTest.bustCountsInEveryGroupAtOnce` |
 | Correcting a date that was too early, but not past in UTC, renews the day's filled notional if `--correct-date` is omitted. | `OpenAdmissionIssuesTest.correctionOfAFutureDateWithoutTheOptionKeepsTheFilledNotional` |
 | A sell that fills above its price band can exceed `max_gross_notional`. | `OpenAdmissionIssuesTest.sellThatFillsAboveTheBandStaysWithinTheGrossLimit` |
-| If a FIX bust without CumQty lowers it and overtakes a fill's report, a replace that precedes the OrderStatusRequest's answer has too high an OrderQty. | `CrossedBustTest.fillThatABustWithoutCumQtyHasOvertakenDoesNotRaiseAReplace` |
-| If a FIX bust lowers CumQty and overtakes the reports of fills of the same total quantity, a later replace has too high an OrderQty. That is a venue break, and its fills can exceed a limit. | `CrossedBustTest.bustThatOvertakesAFillOfItsQuantityDoesNotRaiseAReplace` |
+| If a FIX bust restores LeavesQty and overtakes the reports of fills of the same total quantity, that quantity works unreserved until the order's next report. Its fills can exceed a limit. | `CrossedBustTest.quantityThatAnOvertakingBustRestoresIsReserved` |
 | An idle FIX spare whose logon takes over 8 ms fetches its busts only after 100 times that duration, or a minute, so the position is wrong meanwhile. | `SpareSessionTest.spareOfADistantVenueFetchesItsBustsWithinASecond` |
 | `session resync` releases an earlier day's detached FIX order without proof of its end, if the venue answers neither its cancel nor its status request with one. | `DetachedOutcomeTest.resyncKeepsTheExposureOfAnOrderWithoutAFinalReport` |
 | After a failover or an outage, a venue can receive more than the rate limit in one second. | `OpenLimitIssuesTest.backlogForAVenueStaysWithinTheRateLimit` |
@@ -70,9 +69,7 @@ and [missed targets](missed-targets.md) has the speed targets.
 | In `per-venue`, a member group that cannot reach the home group after a bust denies reducing orders too. | `OverdraftTest.isolatedMemberAcksAReducingOrder` |
 | Sells are valued too high after a band rise that is interrupted and not retried. | `OpenCommandIssuesTest.abandonedBandRiseChangesNoValuation` |
 | After all three hosts have rebooted, earlier orders count against the rate limit until the primary's process has run for a second. | `CommitTest.rateWindowOfOneSecondEndsDuringARebootOfEveryHost` |
-| After a FIX bust without CumQty, a replace's OrderQty omits the busted quantity until a fill or the answer to an OrderStatusRequest has CumQty. A venue that still counts it rejects the replace or shrinks the order. | `ReplaceAfterBustTest.replaceKeepsItsQuantityAtAVenueThatCountsABustWithoutCumQty` |
 | Until `clear-breaks`, exposure stays reserved for a late execution after a `positions load` or a move to an added group, and for a detached FIX order whose fills the venue does not state after a reset. That can deny an order that fits. | `DoubtfulPositionTest.orderThatFitsTheTruePositionIsAcked`, `DetachedOutcomeTest.unfilledOrderThatTheVenueCallsUnknownIsReleased` |
-| If a FIX bust overtakes a fill's report at a venue that still counts it and answers no OrderStatusRequest, a replace's OrderQty omits the busted quantity. | `CrossedBustTest.replaceKeepsItsQuantityAfterAnOvertakingBustWithoutAStatus` |
 | At a simulated venue, a detached order's final event ignores a replace that is confirmed after the detach, and can be missing. | `DetachedQuantityTest.finalEventHasTheQuantityOfASimulatedVenuesLateReplace` |
 | A detached FIX order's final event ignores a late replace whose client order ID is below the order's current one, and can be missing. | `DetachedQuantityTest.finalEventHasTheQuantityOfALateReplaceWithALowerId` |
 | At a FIX venue, a crossing post-only order gets `VENUE_REJECTED` instead of `VENUE_POST_ONLY`. | `OrderStateDecodingTest.rejectOfAPostOnlyOrderHasItsOwnReason` |

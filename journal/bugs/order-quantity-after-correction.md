@@ -13,8 +13,7 @@ A bust or correction without CumQty is followed by an OrderStatusRequest and a T
 **Regression:** Independent testing found that a fill whose report a bust had overtaken raised OrderQty, and the position exceeded its limit. A later report now overrules a bust's own CumQty only if it reflects that bust:
 `CumulativeQuantityTest.fillThatABustHasOvertakenDoesNotRaiseAReplace`.
 
-**Remaining:** If the venue answers that request with no CumQty, or only after the Heartbeat and the replace, the lower OrderQty is sent, since the higher one can exceed a limit.
-A venue that rejects the request sends the same messages whether it counts the bust or not. `ReplaceAfterBustTest.replaceKeepsItsQuantityAtAVenueThatCountsABustWithoutCumQty` is expected to fail.
+**Superseded:** Without an answer, that fix sent the lower OrderQty. [A later rule](unproven-order-quantity.md) rejects the replace instead.
 
 **Cost:** Such a replace, and the requests behind it, wait up to one round trip. A reject of the whole order after that request is ignored, because it may refuse only the request.
 One lookup for the cancel of an order with fills; the replace of an order without fills has one less. Needs version 4.

@@ -9,8 +9,7 @@
 **Fix:** Unless that CumQty is below the previous one, the order's next replace waits for an OrderStatusRequest. A later fill cannot decide it:
 a venue that lowers CumQty sends the same values if the bust has overtaken that fill too, and the higher OrderQty would then exceed the reservation.
 
-**Remaining:** Without an answer, the lower OrderQty is sent. After a bust without any CumQty, a fill does decide until the answer arrives, even an overtaken one.
-`CrossedBustTest` has an expected failure for each.
+**Superseded:** That fix still guessed without an answer. [A later rule](unproven-order-quantity.md) rejects the replace instead.
 
 **Cost:** That replace, and the requests behind it, wait one round trip.
 

@@ -90,6 +90,7 @@ class Reason(IntEnum):
     PREVIOUS_DAY = 80
     CORRECTION = 81
     TARGET_ID_EVICTED = 87
+    VENUE_QUANTITY_UNKNOWN = 104
 
 
 class TerminationReason(IntEnum):

@@ -62,24 +62,18 @@ class CrossedBustTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "without a status answer, OrderQty omits an overtaking bust that the venue still counts",
-            withExceptions = AssertionError.class)
-    void replaceKeepsItsQuantityAfterAnOvertakingBustWithoutAStatus() {
+    void replaceIsRejectedAfterAnOvertakingBustWithoutAStatus() {
         sendBust(40);
         venue.sendFill(1, 72, 10, 40, 60);
 
         venue.fixture.replaceOrder(TestOrder.buy(2, 100, 19), 1);
         venue.link.confirmSlots();
 
-        assertThat(takeReplaceQuantities()).containsExactly(100L);
+        assertReplaceIsRejected(60);
     }
 
     /** The venue's CumQty is 10 after the bust. */
     @Test
-    @ExpectedToFail(
-            value = "the overtaken fill's CumQty suggests that the venue counts the bust",
-            withExceptions = AssertionError.class)
     void fillThatABustWithoutCumQtyHasOvertakenDoesNotRaiseAReplace() {
         sendBust(ABSENT);
         venue.sendFill(1, 72, 10, 40, 60);
@@ -87,14 +81,11 @@ class CrossedBustTest {
         venue.fixture.replaceOrder(TestOrder.buy(2, 100, 19), 1);
         venue.link.confirmSlots();
 
-        assertThat(takeReplaceQuantities()).containsExactly(70L);
+        assertReplaceIsRejected(60);
     }
 
     /** The venue's CumQty omits the bust, and includes the overtaken fill of 30. */
     @Test
-    @ExpectedToFail(
-            value = "the bust's CumQty equals the booked fills, which suggests that the venue counts the bust",
-            withExceptions = AssertionError.class)
     void bustThatOvertakesAFillOfItsQuantityDoesNotRaiseAReplace() {
         sendBust(30);
         venue.sendFill(1, 72, 30, 60, 40);
@@ -105,6 +96,56 @@ class CrossedBustTest {
 
         assertThat(earlyQuantities.isEmpty() ? takeReplaceQuantities() : earlyQuantities)
                 .containsExactly(70L);
+    }
+
+    @Test
+    void statusThatFollowsTheHeartbeatServesTheNextReplace() {
+        sendBust(ABSENT);
+        venue.fixture.replaceOrder(TestOrder.buy(2, 150, 20), 1);
+        venue.link.confirmSlots();
+        assertReplaceIsRejected(70);
+
+        venue.sendReport(InboundType.STATUS, 1, VenueOrderStatus.WORKING, 30, 70);
+        venue.fixture.replaceOrder(TestOrder.buy(3, 150, 20), 2);
+
+        assertThat(venue.takeRequests()).containsExactly("REPLACE 3 of 1");
+    }
+
+    @Test
+    void unwrittenReplaceIsRejectedAfterABustWithoutCumQty() {
+        venue.fixture.replaceOrder(TestOrder.buy(2, 150, 20), 1);
+
+        sendBust(ABSENT);
+
+        assertReplaceIsRejected(70);
+    }
+
+    /** The order's quantity of 40 is below its fills of 60, and OrderQty cannot be 0. */
+    @Test
+    void unwrittenReplaceThatBustsLeaveNoQuantityIsRejected() {
+        venue.fixture.replaceOrder(TestOrder.buy(2, 40, 20), 1);
+        venue.sendFill(1, 72, 30, 60, 40);
+
+        venue.sendReport(InboundType.BUSTED, 1, VenueOrderStatus.WORKING, 30, 40, venue.setTerms(80, 71, 30));
+        venue.sendReport(InboundType.BUSTED, 1, VenueOrderStatus.WORKING, 0, 40, venue.setTerms(81, 72, 30));
+
+        assertReplaceIsRejected(40);
+    }
+
+    /** The venue works 70. Its reports equal those of one that counts the bust, and then fills 30. */
+    @Test
+    @ExpectedToFail(
+            value = "a bust that restores LeavesQty and overtakes a fill of its quantity contradicts nothing",
+            withExceptions = AssertionError.class)
+    void quantityThatAnOvertakingBustRestoresIsReserved() {
+        venue.sendReport(InboundType.BUSTED, 1, VenueOrderStatus.WORKING, 30, 70, venue.setTerms(80, 71, 30));
+        venue.sendFill(1, 72, 30, 60, 40);
+
+        assertThat(venue.getWorkingNotional()).isEqualTo(70 * 20);
+    }
+
+    private void assertReplaceIsRejected(long openQuantity) {
+        venue.assertReplaceIsRejected(2, openQuantity);
     }
 
     private void crossReplaceWithBust() {

@@ -13,7 +13,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ReplaceAfterBustTest {
     /** An order for 100 fills 60, which is busted. Its replace to 90 reserves 30. */
@@ -37,24 +36,67 @@ class ReplaceAfterBustTest {
         venue.assertNothingRemains();
     }
 
-    @ParameterizedTest
-    @CsvSource({"70, 100", "10, 40"})
-    void laterFillShowsWhetherCumQtyCountsABustThatHadNone(long cumulativeQuantity, long expectedQuantity) {
+    @Test
+    void laterFillShowsThatCumQtyOmitsABustThatHadNone() {
         ReportingVenue venue = createVenueAfterBustWithoutCumQty();
-        venue.sendFill(1, 73, 10, cumulativeQuantity, 30);
+        venue.sendFill(1, 73, 10, 10, 30);
 
-        assertThat(replaceOrder(venue, 100)).isEqualTo(expectedQuantity);
+        assertThat(replaceOrder(venue, 100)).isEqualTo(40);
+    }
+
+    /** The bust may have overtaken the fill. */
+    @Test
+    void fillWhoseCumQtyCountsABustThatHadNoneNeedsTheStatus() {
+        ReportingVenue venue = createVenueAfterBustWithoutCumQty();
+        venue.sendFill(1, 73, 10, 70, 30);
+        venue.fixture.replaceOrder(TestOrder.buy(2, 100, 19), 1);
+        assertThat(venue.takeRequests()).isEmpty();
+
+        venue.sendReport(InboundType.STATUS, 1, VenueOrderStatus.WORKING, 70, 30);
+
+        assertThat(takeQuantity(venue, OutboundMessage.Type.REPLACE)).isEqualTo(100);
     }
 
     @Test
-    @ExpectedToFail(
-            value = "if no report has CumQty, a replace's OrderQty omits a bust that the venue still counts",
-            withExceptions = AssertionError.class)
-    void replaceKeepsItsQuantityAtAVenueThatCountsABustWithoutCumQty() {
+    void replaceIsRejectedIfNoReportHasCumQty() {
         ReportingVenue venue = createVenueAfterBustWithoutCumQty();
         venue.link.confirmSlots();
 
+        venue.fixture.applyEntry(venue.fixture.prepareReplace(TestOrder.buy(2, 100, 19), 1));
+
+        venue.assertReplaceIsRejected(2, 40);
+    }
+
+    @Test
+    void correctionOfAPriceNeedsNoStatus() {
+        ReportingVenue venue = new ReportingVenue(Versions.V4);
+        venue.openOrder(1, 100);
+        venue.sendFill(1, 71, 30, 30, 70);
+        venue.sendReport(
+                InboundType.CORRECTED,
+                1,
+                VenueOrderStatus.WORKING,
+                InboundMessage.ABSENT,
+                InboundMessage.ABSENT,
+                venue.setTerms(72, 71, 30).andThen(report -> report.price = 19));
+
         assertThat(replaceOrder(venue, 100)).isEqualTo(100);
+    }
+
+    /** The replace's confirmation restates the order to 90, of which 60 are open. */
+    @Test
+    void replaceKeepsTheOpenQuantityAfterAnUpwardCorrectionThatCrossesAReplace() {
+        ReportingVenue venue = new ReportingVenue(Versions.V4);
+        venue.openOrder(1, 100);
+        venue.sendFill(1, 71, 30, 30, 70);
+        assertThat(replaceOrder(venue, 100)).isEqualTo(100);
+        venue.sendReport(InboundType.CORRECTED, 1, VenueOrderStatus.WORKING, 40, 60, venue.setTerms(72, 71, 40));
+        venue.sendReport(InboundType.REPLACED, 2, VenueOrderStatus.WORKING, 40, 60);
+
+        venue.fixture.replaceOrder(TestOrder.buy(3, 90, 18), 2);
+        venue.sendReport(InboundType.STATUS, 2, VenueOrderStatus.WORKING, 40, 60);
+
+        assertThat(takeQuantity(venue, OutboundMessage.Type.REPLACE) - 40).isEqualTo(60);
     }
 
     /** The correction restates the order to 90, of which 60 are open. */
@@ -97,7 +139,7 @@ class ReplaceAfterBustTest {
     }
 
     @Test
-    void rejectOfTheStatusRequestKeepsTheOrderAndSendsTheLowerQuantity() {
+    void rejectOfTheStatusRequestKeepsTheOrderAndRejectsTheReplace() {
         ReportingVenue venue = createVenueAfterBustWithoutCumQty();
         venue.fixture.replaceOrder(TestOrder.buy(2, 100, 19), 1);
 
@@ -105,8 +147,7 @@ class ReplaceAfterBustTest {
                 .isEmpty();
         venue.link.confirmSlots();
 
-        assertThat(takeQuantity(venue, OutboundMessage.Type.REPLACE)).isEqualTo(40);
-        assertThat(venue.getWorkingNotional()).isEqualTo(40 * 20);
+        venue.assertReplaceIsRejected(2, 40);
     }
 
     @Test

@@ -9,6 +9,7 @@ import com.rakestone.protocol.FixOrderId;
 import com.rakestone.protocol.InboundMessage;
 import com.rakestone.protocol.OutboundMessage;
 import com.rakestone.protocol.RequestRecord;
+import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.protocol.sbe.Side;
@@ -131,6 +132,17 @@ final class ReportingVenue {
 
     long getWorkingNotional() {
         return fixture.getExposure().workingNotional();
+    }
+
+    /** Asserts that the replace is rejected unsent, and that its order keeps {@code openQuantity} and gets no cancel. */
+    void assertReplaceIsRejected(long replaceId, long openQuantity) {
+        assertThat(takeRequests()).isEmpty();
+        assertThat(fixture.output.events)
+                .filteredOn(event -> event.type == EventType.REPLACE_REJECTED && event.clientOrderId == replaceId)
+                .extracting(event -> event.reason)
+                .containsExactly(Reason.VENUE_QUANTITY_UNKNOWN);
+        assertThat(takeRequests()).isEmpty();
+        assertThat(getWorkingNotional()).isEqualTo(openQuantity * 20);
     }
 
     void assertNothingRemains() {

@@ -102,6 +102,7 @@ final class EventJoin {
                 && (reason == Reason.SEND_DEADLINE
                         || reason == Reason.HALTED
                         || reason == Reason.UNSENT
+                        || reason == Reason.VENUE_QUANTITY_UNKNOWN
                         || reason == Reason.UNANSWERED_REQUEST);
     }
 

@@ -34,6 +34,9 @@ public final class OrderExtensionTable extends RowTable {
     /** The order had fills before version 4, which first recorded how busts and corrections change their sum. */
     public static final Column HAS_UNTRACKED_FILLS = LAYOUT.addFlag("has_untracked_fills");
 
+    /** From version 4: the {@link SentRequestTable} had no room for a bust or a correction of the order. */
+    static final Column LACKS_ADJUSTMENT = LAYOUT.addFlag("lacks_adjustment");
+
     /** From version 4: the highest band top since a sell's admission; 0 while that equals its valuation price. A larger top saturates. */
     static final Column HIGHEST_BAND_TOP = LAYOUT.addBits("highest_band_top", 44);
 
@@ -59,6 +62,7 @@ public final class OrderExtensionTable extends RowTable {
                         + CANCEL_INTENT.set(words, offset, 0)
                         + IS_DISPUTED.set(words, offset, 0)
                         + HAS_UNTRACKED_FILLS.set(words, offset, 0)
+                        + LACKS_ADJUSTMENT.set(words, offset, 0)
                         + SETTLED_ALIASES.set(words, offset, 0));
     }
 }

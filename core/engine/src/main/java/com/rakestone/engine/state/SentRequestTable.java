@@ -62,16 +62,20 @@ public final class SentRequestTable extends KeyedTable {
     /** In a {@link #FILL_ADJUSTMENT} row: the net change at the latest {@link #recordCumulativeQuantity}. */
     private static final Column COMPARED_ADJUSTMENT = LAST_SLOT;
 
-    /** In a {@link #FILL_ADJUSTMENT} row: the lowest value that the venue's CumQty minus the order's fills may have. */
-    private static final Column CUMULATIVE_OFFSET = REQUEST_NUMBER;
-    /** In a {@link #FILL_ADJUSTMENT} row: no CumQty has followed a bust or a correction without a conclusive one. */
-    private static final Column IS_OFFSET_UNKNOWN = HAS_REPORT;
-    /** In a {@link #FILL_ADJUSTMENT} row: an OrderStatusRequest has followed the latest such report. */
+    /** In a {@link #FILL_ADJUSTMENT} row: the venue's CumQty minus the order's fills, or a lower bound while that is unknown. */
+    public static final Column CUMULATIVE_OFFSET = REQUEST_NUMBER;
+    /** In a {@link #FILL_ADJUSTMENT} row: no report has proven the offset since the latest bust or correction. */
+    public static final Column IS_OFFSET_UNKNOWN = HAS_REPORT;
+    /** In a {@link #FILL_ADJUSTMENT} row: the order has had an OrderStatusRequest. */
     private static final Column HAS_STATUS_REQUEST = IS_REFUSED;
-    /** In a {@link #FILL_ADJUSTMENT} row: that request precedes a later bust, or names a superseded ID. */
-    private static final Column IS_STATUS_REQUEST_STALE = HAS_END_CLAIM;
-    /** In a {@link #FILL_ADJUSTMENT} row: the unknown offset follows a report whose CumQty includes unbooked fills. */
-    private static final Column HAS_OVERTAKEN_FILLS = FOLLOWS_REPLACE;
+    /** In a {@link #FILL_ADJUSTMENT} row: a further request may prove more than the latest one. */
+    public static final Column IS_STATUS_REQUEST_STALE = HAS_END_CLAIM;
+    /** In a {@link #FILL_ADJUSTMENT} row: the unanswered requests, up to {@link #MAX_PENDING_STATUS_COUNT}. */
+    public static final Column PENDING_STATUS_COUNT = REPEAT_COUNT;
+    /** In a {@link #FILL_ADJUSTMENT} row: how many of those precede the latest bust or correction. */
+    public static final Column OUTDATED_STATUS_COUNT = BACKOFF_COUNT;
+
+    private static final int MAX_PENDING_STATUS_COUNT = 7;
 
     private final GroupTable group;
     private final OrderTable orders;
@@ -144,6 +148,10 @@ public final class SentRequestTable extends KeyedTable {
         if (size() < MAX_SIZE_FOR_ABSENT_ORDERS) {
             add(findOrInsertRow(packOwner(FILL_ADJUSTMENT, strategyId), orderId), PREVIOUS_ID, quantity);
         } else {
+            int extension = orders.getExtension(orders.findRow(strategyId, orderId));
+            if (extension != NO_ROW) {
+                orders.extensions.setFlag(extension, OrderExtensionTable.LACKS_ADJUSTMENT, true);
+            }
             // No order has this key.
             findOrInsertRow(packOwner(FILL_ADJUSTMENT, 0), 0);
         }
@@ -159,67 +167,31 @@ public final class SentRequestTable extends KeyedTable {
         return get(findRow(packOwner(FILL_ADJUSTMENT, strategyId), orderId), PREVIOUS_ID);
     }
 
+    /** {@code row} is from {@link #findAdjustment}. */
+    public long getFillAdjustment(int row) {
+        return get(row, PREVIOUS_ID);
+    }
+
     /**
-     * Records whether the venue's CumQty still counts the order's busted fills, as its latest bust or correction shows.
+     * Returns the net change by the busts and corrections since the previous call, and records whether it has changed CumQty.
      *
-     * @param isReplaceable false if the report shows an end that no replace can reverse, so that no OrderQty needs a change
+     * @param row the order's {@link #findAdjustment}
      */
-    public void recordCumulativeQuantity(int order, long cumulativeQuantity, boolean isReplaceable) {
-        int row = findAdjustment(order);
-        if (row == NO_ROW) {
-            return;
-        }
+    public long recordCumulativeQuantity(int order, int row, long cumulativeQuantity) {
         long latestAdjustment = get(row, PREVIOUS_ID) - get(row, COMPARED_ADJUSTMENT);
+        if (latestAdjustment == 0) {
+            return 0;
+        }
         if (cumulativeQuantity >= 0 && cumulativeQuantity == getExpectedCumulativeQuantity(order) + latestAdjustment) {
             add(row, COUNTED_ADJUSTMENT, latestAdjustment);
         }
         set(row, COMPARED_ADJUSTMENT, get(row, PREVIOUS_ID));
-        // A CumQty below the previous one proves that the bust has lowered it, even if it includes unbooked fills.
-        boolean mayCountBust = cumulativeQuantity > orders.getFilledQuantity(order) + get(row, CUMULATIVE_OFFSET);
-        add(row, CUMULATIVE_OFFSET, Math.min(0, latestAdjustment));
-        if (cumulativeQuantity < 0) {
-            setFlag(row, IS_OFFSET_UNKNOWN, true);
-            setFlag(row, HAS_STATUS_REQUEST, false);
-        }
-        if (!tryPutCumulativeOffset(order, row, isReplaceable ? cumulativeQuantity : orders.getFilledQuantity(order))
-                && cumulativeQuantity >= 0
-                && mayCountBust) {
-            setFlag(row, IS_OFFSET_UNKNOWN, true);
-            setFlag(row, HAS_OVERTAKEN_FILLS, true);
-            setFlag(row, IS_STATUS_REQUEST_STALE, true);
-        }
-    }
-
-    /**
-     * Takes a later report's CumQty. A bust may have overtaken that report, so it overrules the bust's own only if it
-     * reflects that bust, or answers a status request that has followed it.
-     */
-    public void recordCumulativeOffset(int order, long cumulativeQuantity, boolean isStatus) {
-        int row = findAdjustment(order);
-        boolean mayBeOvertaken = isSet(row, HAS_OVERTAKEN_FILLS) && !(isStatus && hasCurrentStatusRequest(order));
-        if ((isSet(row, IS_OFFSET_UNKNOWN) && !mayBeOvertaken)
-                || cumulativeQuantity == orders.getFilledQuantity(order) + get(row, PREVIOUS_ID)) {
-            tryPutCumulativeOffset(order, row, cumulativeQuantity);
-        }
+        return latestAdjustment;
     }
 
     /** Returns the part of {@link #getFillAdjustment} that the venue has applied to CumQty, as its own reports have shown. */
     public long getCountedAdjustment(int strategyId, long orderId) {
         return get(findRow(packOwner(FILL_ADJUSTMENT, strategyId), orderId), COUNTED_ADJUSTMENT);
-    }
-
-    /** A CumQty that is absent, and so negative, or that the booked executions do not explain shows nothing. */
-    private boolean tryPutCumulativeOffset(int order, int row, long cumulativeQuantity) {
-        long offset = cumulativeQuantity - orders.getFilledQuantity(order);
-        if (row != NO_ROW
-                && cumulativeQuantity >= 0
-                && (offset == 0 || offset == get(row, PREVIOUS_ID) || offset == get(row, COUNTED_ADJUSTMENT))) {
-            set(row, CUMULATIVE_OFFSET, offset);
-            setFlag(row, IS_OFFSET_UNKNOWN, false);
-            setFlag(row, HAS_OVERTAKEN_FILLS, false);
-            return true;
-        }
-        return false;
     }
 
     public boolean isCumulativeOffsetUnknown(int order) {
@@ -244,6 +216,7 @@ public final class SentRequestTable extends KeyedTable {
     public void recordStatusRequest(int order) {
         int row = findAdjustment(order);
         setFlag(row, HAS_STATUS_REQUEST, true);
+        set(row, PENDING_STATUS_COUNT, Math.min(MAX_PENDING_STATUS_COUNT, get(row, PENDING_STATUS_COUNT) + 1));
         setFlag(row, IS_STATUS_REQUEST_STALE, false);
     }
 
@@ -262,17 +235,30 @@ public final class SentRequestTable extends KeyedTable {
         return row == NO_ROW ? orders.get(order, OrderTable.QUANTITY) : get(row, PREVIOUS_ID);
     }
 
+    /** Returns the OrderQty of the order's confirmed version, for a report that omits it. */
+    public long estimateVenueQuantity(int order) {
+        long offset = get(findAdjustment(order), CUMULATIVE_OFFSET);
+        return Math.max(1, Amounts.addSaturated(orders.get(order, OrderTable.QUANTITY), offset));
+    }
+
     /** Returns the sum of the order's fills, changed by only those busts and corrections that have changed its CumQty. */
     public long getExpectedCumulativeQuantity(int order) {
         return orders.getFilledQuantity(order) + get(findAdjustment(order), COUNTED_ADJUSTMENT);
     }
 
-    /** An order's {@code quantity} counts its fills as they were first reported, but the venue works OrderQty minus its CumQty. */
+    /**
+     * Returns the OrderQty of a replace to {@code quantity}, or 0 if none is known to leave exactly its open quantity. An
+     * order's quantity counts its fills as they were first reported, but the venue works OrderQty minus its CumQty.
+     */
     public long computeOrderQuantity(int order, long quantity) {
+        if (orders.getFilledQuantity(order) == 0) {
+            return quantity;
+        }
         int row = findAdjustment(order);
-        long uncomparedAdjustment = get(row, PREVIOUS_ID) - get(row, COMPARED_ADJUSTMENT);
-        return Math.max(
-                1, Amounts.addSaturated(quantity, get(row, CUMULATIVE_OFFSET) + Math.min(0, uncomparedAdjustment)));
+        boolean isUnknown = isSet(row, IS_OFFSET_UNKNOWN)
+                || get(row, PREVIOUS_ID) != get(row, COMPARED_ADJUSTMENT)
+                || orders.extensions.isSet(orders.getExtension(order), OrderExtensionTable.LACKS_ADJUSTMENT);
+        return isUnknown ? 0 : Math.max(0, Amounts.addSaturated(quantity, get(row, CUMULATIVE_OFFSET)));
     }
 
     /** Returns false if the table is full. The row has {@link #HAS_REPORT} if the report answers the order's cancel. */
@@ -288,6 +274,11 @@ public final class SentRequestTable extends KeyedTable {
 
     public int findDeferredEnd(int order) {
         return findRow(getOwner(order, DEFERRED_END), getOrderId(order));
+    }
+
+    /** Returns {@code NO_ROW} for an order without a bust or a correction. */
+    public int findAdjustment(int order) {
+        return findRow(getOwner(order, FILL_ADJUSTMENT), getOrderId(order));
     }
 
     public int findNewOrder(int order) {
@@ -355,10 +346,6 @@ public final class SentRequestTable extends KeyedTable {
                 + FIRST_SLOT.set(words, offset, 0)
                 + LAST_SLOT.set(words, offset, 0)
                 + PREVIOUS_ID.set(words, offset, 0);
-    }
-
-    private int findAdjustment(int order) {
-        return findRow(getOwner(order, FILL_ADJUSTMENT), getOrderId(order));
     }
 
     private int findByKey(int order, int kind, long key) {

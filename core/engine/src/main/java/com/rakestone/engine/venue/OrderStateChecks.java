@@ -31,6 +31,7 @@ final class OrderStateChecks {
     private final InboundMessage message;
     private final ReportBooking booking;
     private final OrderStatusRequests statusRequests;
+    private final CumulativeOffsets offsets;
 
     OrderStateChecks(EngineServices services, InboundMessage message, ReportBooking booking) {
         this.message = message;
@@ -40,13 +41,29 @@ final class OrderStateChecks {
         heldExecutions = services.state().heldExecutions;
         lifecycle = services.lifecycle();
         statusRequests = new OrderStatusRequests(services, new Slots(services));
+        offsets = new CumulativeOffsets(services.state(), message);
     }
 
     /** Follows the booking of a report that is no repetition. {@code order} may have ended, or be {@code NO_ROW}. */
     void checkOrder(int order) {
-        if (order != NO_ROW && orders.getFilledQuantity(order) > 0) {
-            recordVenueQuantities(order);
+        int row = order != NO_ROW && orders.getFilledQuantity(order) > 0 ? sentRequests.findAdjustment(order) : NO_ROW;
+        if (row == NO_ROW) {
+            compareOrder(order);
+            return;
         }
+        long adjustment = sentRequests.recordCumulativeQuantity(order, row, message.cumulativeQuantity);
+        recordVenueQuantity(order);
+        compareOrder(order);
+        if (orders.isSet(order, OrderTable.IS_OPEN) || orders.isSet(order, OrderTable.UNANSWERED_COUNT)) {
+            offsets.applyReport(order, row, adjustment);
+            // After a report with CumQty, only the next replace requests it, so that overtaken reports can arrive.
+            if (message.changesEarlierFill() && message.cumulativeQuantity == ABSENT) {
+                statusRequests.requestStatus(order);
+            }
+        }
+    }
+
+    private void compareOrder(int order) {
         if (!orders.isSet(order, OrderTable.IS_OPEN)
                 || tryApplyDeferredEnd(order)
                 || !describesOrder()
@@ -74,21 +91,12 @@ final class OrderStateChecks {
         }
     }
 
-    /** After a bust or a correction, the venue's CumQty and OrderQty can differ from the order's quantities. */
-    private void recordVenueQuantities(int order) {
+    /** After a bust or a correction, the venue's OrderQty can differ from the order's quantity. */
+    private void recordVenueQuantity(int order) {
         if (message.changesEarlierFill()) {
-            boolean isReplaceable = !message.hasFinishedStatus() || message.orderStatus == VenueOrderStatus.FILLED;
-            sentRequests.recordCumulativeQuantity(order, message.cumulativeQuantity, isReplaceable);
             boolean hasOrderQuantity = message.orderQuantity > 0 && namesCurrentVersion(order);
             sentRequests.recordVenueQuantity(
                     order, hasOrderQuantity ? message.orderQuantity : sentRequests.getVenueQuantity(order));
-            // After a report that has overtaken fills, only the next replace requests it, so that they can arrive.
-            if (message.cumulativeQuantity == ABSENT) {
-                statusRequests.requestStatus(order);
-            }
-        } else if (message.type == InboundType.FILLED
-                || (message.type == InboundType.STATUS && message.hasOpenStatus())) {
-            sentRequests.recordCumulativeOffset(order, message.cumulativeQuantity, message.type == InboundType.STATUS);
         } else if ((message.type == InboundType.REPLACED
                         || message.type == InboundType.RESTATED
                         || message.type == InboundType.CANCELED)
@@ -97,7 +105,7 @@ final class OrderStateChecks {
                     order,
                     message.orderQuantity > 0
                             ? message.orderQuantity
-                            : sentRequests.computeOrderQuantity(order, orders.get(order, OrderTable.QUANTITY)));
+                            : sentRequests.estimateVenueQuantity(order));
             if (message.type == InboundType.REPLACED) {
                 statusRequests.recordReplace(order);
             }

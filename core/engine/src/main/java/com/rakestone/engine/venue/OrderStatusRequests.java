@@ -8,7 +8,7 @@ import com.rakestone.engine.state.SequencedSessionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.protocol.OutboundMessage;
 
-/** Asks for the CumQty of an open order whose bust or correction had no conclusive one, because a replace's OrderQty depends on it. */
+/** Requests the status of an open order whose {@link CumulativeOffsets offset} is unknown, because a replace needs it. */
 final class OrderStatusRequests {
     private final State state;
     private final SequencedSessionTable layers;

@@ -182,6 +182,11 @@ public final class SequencedQueue implements OutboundQueue {
         long quantity = target.getType() == OutboundMessage.Type.CANCEL
                 ? state.sentRequests.getVenueQuantity(order)
                 : state.sentRequests.computeOrderQuantity(order, RequestRecord.getQuantity(words, offset));
+        if (quantity == 0 && target.getType() == OutboundMessage.Type.REPLACE) {
+            // A bust or a correction has followed the assignment of its slot.
+            RequestRecord.markWithheld(words, offset);
+            return;
+        }
         RequestRecord.putTerms(
                 words,
                 offset,

@@ -79,7 +79,7 @@ final class UnsentRequests {
     /** Returns whether a request that is proven unsent has ended, because it must not be sent any more. */
     boolean tryDropRequest(int sessionId, long number) {
         int request = requests.findRow(sessionId, number);
-        endRequest(request, findEndReason(request, services.context().wallClockNs));
+        endRequest(request, findRefusalReason(request));
         return !requests.isSet(request, RequestTable.KIND);
     }
 
@@ -120,8 +120,20 @@ final class UnsentRequests {
             int order = requests.getInt(request, RequestTable.ORDER);
             return orders.isCancelable(order) ? Reason.SEND_DEADLINE : orders.getCancelReason(order);
         }
-        Reason reason = findEndReason(request, services.context().wallClockNs);
+        Reason reason = findRefusalReason(request);
         return reason == Reason.NONE ? Reason.UNSENT : reason;
+    }
+
+    /** As {@link #findEndReason}, for a request that is due now, and so cannot wait for an order's status any longer. */
+    private Reason findRefusalReason(int request) {
+        Reason reason = findEndReason(request, services.context().wallClockNs);
+        if (reason != Reason.NONE || requests.getInt(request, RequestTable.KIND) != RequestTable.REPLACE) {
+            return reason;
+        }
+        long quantity = aliases.get(requests.getInt(request, RequestTable.ARGUMENT), ReplaceChainTable.QUANTITY);
+        return state.sentRequests.computeOrderQuantity(requests.getInt(request, RequestTable.ORDER), quantity) == 0
+                ? Reason.VENUE_QUANTITY_UNKNOWN
+                : Reason.NONE;
     }
 
     /** Returns why an unsent request must not be sent any more, or NONE. */
