@@ -70,8 +70,6 @@ and [missed targets](missed-targets.md) has the speed targets.
 | Sells are valued too high after a band rise that is interrupted and not retried. | `OpenCommandIssuesTest.abandonedBandRiseChangesNoValuation` |
 | After all three hosts have rebooted, earlier orders count against the rate limit until the primary's process has run for a second. | `CommitTest.rateWindowOfOneSecondEndsDuringARebootOfEveryHost` |
 | Until `clear-breaks`, exposure stays reserved for a late execution after a `positions load` or a move to an added group, and for a detached FIX order whose fills the venue does not state after a reset. That can deny an order that fits. | `DoubtfulPositionTest.orderThatFitsTheTruePositionIsAcked`, `DetachedOutcomeTest.unfilledOrderThatTheVenueCallsUnknownIsReleased` |
-| At a simulated venue, a detached order's final event ignores a replace that is confirmed after the detach, and can be missing. | `DetachedQuantityTest.finalEventHasTheQuantityOfASimulatedVenuesLateReplace` |
-| A detached FIX order's final event ignores a late replace whose client order ID is below the order's current one, and can be missing. | `DetachedQuantityTest.finalEventHasTheQuantityOfALateReplaceWithALowerId` |
 | At a FIX venue, a crossing post-only order gets `VENUE_REJECTED` instead of `VENUE_POST_ONLY`. | `OrderStateDecodingTest.rejectOfAPostOnlyOrderHasItsOwnReason` |
 | During an upgrade from 0.2.0, a retry of a denied short sale can get `ID_CONFLICT`. On the day of one from 0.1.0, a conflict can pass for a retry. | `OpenCommandIssuesTest.deniedShortSaleHasTheFingerprintThatRelease2Expects`, `Version1FingerprintTest.symbolWithTheSameShortHashIsAConflict` |
 

@@ -10,8 +10,9 @@ One that went from 100 to 40 and filled 40 got `CANCELED` for 60. The positions 
 **Fix:** The detach keeps the terms of each unanswered replace, and its confirmation applies them to the outcome. If a FIX reset has discarded the confirmation,
 a final report with the replace's ClOrdID and OrderQty does. On the order's own day the strategy gets `REPLACED`; on a later day the IDs may belong to other orders, so it gets only the final event.
 
-**Remaining:** A simulated venue's confirmation names only a request number, which the detach discards. `DetachedQuantityTest.finalEventHasTheQuantityOfASimulatedVenuesLateReplace` is expected to fail.
+**An incomplete first fix:** It ordered an order's versions by client order ID, so independent testing found that a replace with a lower ID was ignored. They are now ordered by request number.
+A simulated venue's confirmation names only that number, so `DetachedReplaceTable` keeps the terms under it until the session's reset.
 
-**Cost:** 16 bytes for each ID of a detached FIX order.
+**Cost:** 24 bytes for each ID of a detached FIX order, 8 for each detached order, and a row for each unanswered replace at a simulated venue.
 
 **Test:** `DetachedQuantityTest`.

@@ -16,7 +16,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Order 1 buys 100 at 20 at a FIX venue, whose session is then detached. */
 class DetachedQuantityTest {
@@ -129,7 +128,6 @@ class DetachedQuantityTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the detach discards the replace's request number", withExceptions = AssertionError.class)
     void finalEventHasTheQuantityOfASimulatedVenuesLateReplace() {
         FakeVenue simulatedVenue = fixture.getVenue(2);
         fixture.submitOrder(TestOrder.buy(2, 100, 20).withVenue(2));
@@ -146,9 +144,6 @@ class DetachedQuantityTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a replace ID below the current ID counts as superseded",
-            withExceptions = AssertionError.class)
     void finalEventHasTheQuantityOfALateReplaceWithALowerId() {
         venue.openOrder(9, 100);
         fixture.replaceOrder(TestOrder.buy(5, 200, 20), 9);
@@ -167,6 +162,39 @@ class DetachedQuantityTest {
         venue.sendReport(InboundType.CANCELED, 5, VenueOrderStatus.CANCELED, 150, 0);
 
         assertThat(describeOrderChanges()).containsExactly("FILLED -5 150", "CANCELED -5 50");
+    }
+
+    @Test
+    void lateConfirmationOfASupersededReplaceWithAHigherIdIsIgnored() {
+        fixture.replaceOrder(TestOrder.buy(9, 200, 20), 1);
+        fixture.replaceOrder(TestOrder.buy(5, 40, 20), 9);
+        detachSession();
+
+        confirmReplace(5, 40);
+        confirmReplace(9, 200);
+        venue.sendReport(InboundType.CANCELED, 5, VenueOrderStatus.CANCELED, 0, 0);
+
+        assertThat(describeOrderChanges()).containsExactly("REPLACED 5 40", "CANCELED 5 40");
+    }
+
+    @Test
+    void simulatedVenuesRejectedReplaceKeepsTheConfirmedOneOnTheNextDay() {
+        FakeVenue simulatedVenue = fixture.getVenue(2);
+        fixture.submitOrder(TestOrder.buy(2, 100, 20).withVenue(2));
+        simulatedVenue.confirmRequests();
+        fixture.replaceOrder(TestOrder.buy(3, 200, 20).withVenue(2), 2);
+        fixture.replaceOrder(TestOrder.buy(4, 40, 20).withVenue(2), 3);
+        List<FakeVenue.Request> replaces = simulatedVenue.listRequests();
+        fixture.applyCommand(new Command.CloseDay());
+        fixture.applyCommand(new Command.DetachSessions(2));
+        detachSession();
+        openNextDay();
+
+        simulatedVenue.sendReport(replaces.get(0), EventType.REPLACED, Reason.NONE, EngineFixture.FIRST_DAY);
+        simulatedVenue.sendReport(replaces.get(1), EventType.REPLACE_REJECTED, Reason.VENUE_REJECTED, EngineFixture.FIRST_DAY);
+        simulatedVenue.resetSession(replaces.get(1).number());
+
+        assertThat(describeOrderChanges()).containsExactly("CANCELED -3 200");
     }
 
     private void confirmReplace(long replaceId, long quantity) {

@@ -76,6 +76,10 @@ final class FakeVenue {
     }
 
     List<Event> sendReport(Request request, EventType type, Reason reason) {
+        return sendReport(request, type, reason, fixture.engine.getTradingDay());
+    }
+
+    List<Event> sendReport(Request request, EventType type, Reason reason, int tradingDay) {
         return fixture.applyEntry(new OrderReportEntryEncoder()
                 .wrap(fixture.body, 0)
                 .sessionId(sessionId)
@@ -83,7 +87,7 @@ final class FakeVenue {
                 .requestNumber(request.number())
                 .orderId(request.orderId())
                 .strategyId(request.strategyId())
-                .tradingDay(fixture.engine.getTradingDay())
+                .tradingDay(tradingDay)
                 .type(type)
                 .reason(reason));
     }

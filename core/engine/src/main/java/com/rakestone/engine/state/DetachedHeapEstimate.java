@@ -10,10 +10,12 @@ public final class DetachedHeapEstimate {
         // An order has a row for each of its unanswered replaces too.
         long addedVersionCount =
                 hasSequencedSession && addedOrderCount > 0 ? addedOrderCount + state.sentRequests.size() : 0;
+        long addedReplaceCount = addedOrderCount > 0 ? state.replaceChains.size() : 0;
         long addedExposureCount = Math.min(
                 addedOrderCount,
                 2L * state.positions.size() * state.sessions.streamIds().count());
         long bytes = (state.detachedOutcomes.size() + addedOrderCount) * state.detachedOutcomes.getBytesPerRow()
+                + (state.detachedReplaces.size() + addedReplaceCount) * state.detachedReplaces.getBytesPerRow()
                 + (state.carriedExposure.size() + addedExposureCount) * state.carriedExposure.getBytesPerRow()
                 + (state.detachedOrders.size() + addedVersionCount)
                         * (state.detachedOrders.getBytesPerRow() + state.detachedOrders.instructions.getBytesPerRow());

@@ -45,6 +45,9 @@ public final class DetachedOrderTable extends KeyedTable {
     /** The price that belongs to {@link #REPLACE_QUANTITY}. */
     public static final Column REPLACE_PRICE = LAYOUT.addLong("replace_price");
 
+    /** That replace's request number, which orders an order's versions. Client order IDs need not ascend. */
+    public static final Column REPLACE_NUMBER = LAYOUT.addLong("replace_number");
+
     /** The row's slot is an OrderStatusRequest instead of a cancel. */
     public static final Column REQUESTS_STATUS = LAYOUT.addFlag("requests_status");
 

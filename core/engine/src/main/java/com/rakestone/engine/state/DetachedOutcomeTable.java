@@ -29,6 +29,9 @@ public final class DetachedOutcomeTable extends KeyedTable {
     public static final Column QUANTITY = LAYOUT.addLong("quantity");
     public static final Column PRICE = LAYOUT.addLong("price");
 
+    /** The request number of the latest replace that the venue has confirmed since the detach; 0 for none. */
+    public static final Column REPLACE_NUMBER = LAYOUT.addLong("replace_number");
+
     /** The sum of the order's fills, which no bust lowers. */
     public static final Column FILLED_QUANTITY = LAYOUT.addLong("filled_quantity");
 

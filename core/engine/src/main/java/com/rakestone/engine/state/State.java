@@ -30,6 +30,7 @@ public final class State {
     public final SessionAccountTable sessionAccounts = new SessionAccountTable(group);
     public final DetachedOrderTable detachedOrders = new DetachedOrderTable();
     public final DetachedOutcomeTable detachedOutcomes = new DetachedOutcomeTable();
+    public final DetachedReplaceTable detachedReplaces = new DetachedReplaceTable();
     public final CarriedExposureTable carriedExposure = new CarriedExposureTable();
     public final RouteTable routes = new RouteTable();
     public final PermissionTable permissions = new PermissionTable();
@@ -177,6 +178,7 @@ public final class State {
                 .addTable("detached_instructions", detachedOrders.instructions)
                 .addTable("identity_instructions", orderIdentities.instructions)
                 .addTable("detached_outcomes", detachedOutcomes)
+                .addTable("detached_replaces", detachedReplaces)
                 .addTable("recent_executions", recentExecutions);
         shared.addTables(tables);
     }

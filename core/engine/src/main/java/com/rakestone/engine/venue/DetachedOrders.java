@@ -3,6 +3,7 @@ package com.rakestone.engine.venue;
 import static com.rakestone.engine.state.DetachedOrderTable.HAS_END_PROOF;
 import static com.rakestone.engine.state.DetachedOrderTable.IS_REPORTED;
 import static com.rakestone.engine.state.DetachedOrderTable.REFUSED_SLOT;
+import static com.rakestone.engine.state.DetachedOrderTable.REPLACE_NUMBER;
 import static com.rakestone.engine.state.DetachedOrderTable.REPLACE_PRICE;
 import static com.rakestone.engine.state.DetachedOrderTable.REPLACE_QUANTITY;
 import static com.rakestone.engine.state.DetachedOrderTable.REQUESTS_STATUS;
@@ -19,6 +20,7 @@ import com.rakestone.engine.state.OrderTable;
 import com.rakestone.engine.state.OutboundSlotTable;
 import com.rakestone.engine.state.ReplaceChainTable;
 import com.rakestone.engine.state.RequestTable;
+import com.rakestone.engine.state.SentRequestTable;
 import com.rakestone.engine.state.SequencedSessionTable;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
@@ -92,10 +94,12 @@ final class DetachedOrders {
         if (state.orders.getPendingReplaceCount(order) > 0) {
             state.replaceChainIndex.pending.forEachAlias(order, alias -> {
                 long replaceId = state.replaceChains.get(alias, ReplaceChainTable.CLIENT_ORDER_ID);
-                if (state.sentRequests.findReplace(order, replaceId) != NO_ROW) {
+                int replace = state.sentRequests.findReplace(order, replaceId);
+                if (replace != NO_ROW) {
                     int row = recordVersion(order, replaceId);
                     marker.accept(row);
                     if (!hasEnded) {
+                        rows.set(row, REPLACE_NUMBER, state.sentRequests.get(replace, SentRequestTable.REQUEST_NUMBER));
                         rows.set(row, REPLACE_QUANTITY, state.replaceChains.get(alias, ReplaceChainTable.QUANTITY));
                         rows.set(row, REPLACE_PRICE, state.replaceChains.get(alias, ReplaceChainTable.PRICE));
                     }
@@ -185,7 +189,7 @@ final class DetachedOrders {
         long replaceQuantity = rows.get(row, REPLACE_QUANTITY);
         if (replaceQuantity > 0 && outcomes.isReplaceConfirmed(findOutcome(row), message, replaceQuantity)) {
             outcomes.confirmReplace(
-                    findOutcome(row), message.clientOrderId, replaceQuantity, rows.get(row, REPLACE_PRICE));
+                    findOutcome(row), rows.get(row, REPLACE_NUMBER), message.clientOrderId, replaceQuantity, rows.get(row, REPLACE_PRICE));
         }
         boolean isStatusRequested = rows.isSet(row, REQUESTS_STATUS);
         if (message.type == InboundType.CANCEL_REJECTED) {

@@ -13,7 +13,10 @@ import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.risk.Amounts;
 import com.rakestone.engine.state.CarriedExposureTable;
 import com.rakestone.engine.state.DetachedOutcomeTable;
+import com.rakestone.engine.state.DetachedReplaceTable;
 import com.rakestone.engine.state.OrderTable;
+import com.rakestone.engine.state.ReplaceChainTable;
+import com.rakestone.engine.state.RequestTable;
 import com.rakestone.engine.state.SequencedSessionTable;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
@@ -31,11 +34,13 @@ final class DetachedOutcomes {
     private final EngineServices services;
     private final State state;
     private final DetachedOutcomeTable rows;
+    private final DetachedReplaceTable replaces;
 
     DetachedOutcomes(EngineServices services) {
         this.services = services;
         state = services.state();
         rows = state.detachedOutcomes;
+        replaces = state.detachedReplaces;
     }
 
     /** Must precede the deletion of {@code order}. */
@@ -100,7 +105,7 @@ final class DetachedOutcomes {
 
     /** Returns whether {@code message} shows that the venue has applied the replace to {@code quantity} that it names. */
     boolean isReplaceConfirmed(int row, InboundMessage message, long quantity) {
-        if (row == NO_ROW || message.clientOrderId <= rows.get(row, CURRENT_ID)) {
+        if (row == NO_ROW) {
             return false;
         }
         // A reset may have discarded the confirmation. A reject's OrderQty can be that of the rejected request.
@@ -114,8 +119,48 @@ final class DetachedOutcomes {
         };
     }
 
-    /** An earlier day's replace gets no event, because its IDs may belong to orders of the current day. */
-    void confirmReplace(int row, long replaceId, long quantity, long price) {
+    /** Must precede the removal of {@code request} from a detached session. A sequenced one has {@link DetachedOrders}. */
+    void recordRequest(int sessionId, long number, int request) {
+        if (state.requests.getInt(request, RequestTable.KIND) != RequestTable.REPLACE
+                || state.sessions.isSequenced(sessionId)
+                || !state.group.isActive(Rule.DETACHED_ORDER_OUTCOMES)) {
+            return;
+        }
+        int alias = state.requests.getInt(request, RequestTable.ARGUMENT);
+        int row = replaces.findOrInsertRow(sessionId, number);
+        replaces.set(row, DetachedReplaceTable.CLIENT_ORDER_ID, state.getRequestId(request));
+        replaces.set(row, DetachedReplaceTable.QUANTITY, state.replaceChains.get(alias, ReplaceChainTable.QUANTITY));
+        replaces.set(row, DetachedReplaceTable.PRICE, state.replaceChains.get(alias, ReplaceChainTable.PRICE));
+    }
+
+    /** Applies a REPLACED report that names a request number, if its order is detached. */
+    void applyConfirmation(VenueReport report) {
+        int row = findOrder(report);
+        if (row == NO_ROW) {
+            return;
+        }
+        // A detach in several steps removes the requests after the orders.
+        recordRequest(report.sessionId, report.requestNumber, state.requests.findRow(report.sessionId, report.requestNumber));
+        int replace = replaces.findRow(report.sessionId, report.requestNumber);
+        if (replace != NO_ROW) {
+            confirmReplace(
+                    row,
+                    report.requestNumber,
+                    replaces.get(replace, DetachedReplaceTable.CLIENT_ORDER_ID),
+                    replaces.get(replace, DetachedReplaceTable.QUANTITY),
+                    replaces.get(replace, DetachedReplaceTable.PRICE));
+        }
+    }
+
+    /**
+     * Ignores a repeated or superseded confirmation. An earlier day's replace gets no event, because its IDs may belong
+     * to orders of the current day.
+     */
+    void confirmReplace(int row, long requestNumber, long replaceId, long quantity, long price) {
+        if (requestNumber <= rows.get(row, DetachedOutcomeTable.REPLACE_NUMBER)) {
+            return;
+        }
+        rows.set(row, DetachedOutcomeTable.REPLACE_NUMBER, requestNumber);
         rows.set(row, CURRENT_ID, replaceId);
         rows.set(row, DetachedOutcomeTable.QUANTITY, quantity);
         rows.set(row, DetachedOutcomeTable.PRICE, price);
@@ -166,7 +211,11 @@ final class DetachedOutcomes {
             }
             endOrder(row);
         }
-        return endedRows.length < maxRowCount;
+        int[] replaceRows = replaces.streamSessionRows(sessionId).limit(maxRowCount).toArray();
+        for (int row : replaceRows) {
+            replaces.deleteRow(row);
+        }
+        return endedRows.length < maxRowCount && replaceRows.length < maxRowCount;
     }
 
     private void keepExposure(int row) {

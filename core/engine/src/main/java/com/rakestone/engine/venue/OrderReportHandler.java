@@ -37,6 +37,7 @@ public final class OrderReportHandler {
     private final Alarms alarms;
     private final ColdStartCheck coldStartCheck;
     private final SessionOrders sessionOrders;
+    private final DetachedOutcomes detachedOutcomes;
 
     public OrderReportHandler(EngineServices services, SessionHandler sessionHandler) {
         this.sessionHandler = sessionHandler;
@@ -53,10 +54,13 @@ public final class OrderReportHandler {
                 services.context(),
                 services.alarms());
         sessionOrders = new SessionOrders(services);
+        detachedOutcomes = new DetachedOutcomes(services);
     }
 
     public void applyReport(VenueReport report) {
-
+        if (report.typeCode == EventRecord.REPLACED) {
+            detachedOutcomes.applyConfirmation(report);
+        }
         boolean isConsistent = report.tradingDay == state.group.getTradingDay() && bookReport(report);
         if (!isConsistent) {
             handleUnmatchedReport(report);

@@ -31,7 +31,11 @@ final class SessionOrders {
             if (number == VenueQueue.NO_REQUEST || number >= endNumber) {
                 return;
             }
-            services.lifecycle().retireRequest(state.requests.findRow(sessionId, number));
+            int request = state.requests.findRow(sessionId, number);
+            if (state.sessions.isSet(sessionId, SessionTable.IS_DETACHING)) {
+                new DetachedOutcomes(services).recordRequest(sessionId, number, request);
+            }
+            services.lifecycle().retireRequest(request);
         }
     }
 
