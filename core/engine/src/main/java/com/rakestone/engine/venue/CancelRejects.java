@@ -56,9 +56,11 @@ final class CancelRejects {
                 (lacksCancelId || booking.findNamedSlot(cancel) == sentRequests.get(cancel, LAST_SLOT))
                         && !sentRequests.isSet(cancel, IS_REFUSED);
         boolean isRepeatedClaim = answersLastSlot && sentRequests.isSet(cancel, HAS_END_CLAIM);
+        // An unknown replace ID says nothing about the order. Only the last slot's version is recorded.
+        boolean namesOrder = !orders.hasExtension(order) || (answersLastSlot && !booking.mayNameWrongVersion(cancel, order));
         if (!orders.isSet(order, OrderTable.IS_OPEN)) {
             rejectLateCancel(cancel);
-        } else if (isUnreported(order) && showsAbsence(isRepeatedClaim)) {
+        } else if (namesOrder && isUnreported(order) && showsAbsence(isRepeatedClaim)) {
             if (!booking.tryAwaitFills(order, cancel)) {
                 booking.endAbsentOrder(order, cancel, true);
             }

@@ -180,11 +180,15 @@ final class SequencedReports {
             case STATUS -> applyPendingStatus(order);
             case REPLACED ->
                 answerReplace(sentRequests.findReplace(order, message.clientOrderId), EventType.REPLACED, Reason.NONE);
-            case REPLACE_REJECTED ->
+            case REPLACE_REJECTED -> {
+                if (message.orderStatus == VenueOrderStatus.PENDING_NEW && message.reason != Reason.UNKNOWN_ORDER && hasPersistentCancels()) {
+                    markPending(sentRequests.findNewOrder(order));
+                }
                 answerReplace(
                         sentRequests.findReplace(order, message.clientOrderId),
                         EventType.REPLACE_REJECTED,
                         booking.getReason(Reason.VENUE_REJECTED));
+            }
             case RESTATED -> {
                 if (hasStateChecks()) {
                     stateChecks.restateOrder(order);
