@@ -2,6 +2,7 @@ package com.rakestone.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.rakestone.engine.api.Command;
 import com.rakestone.protocol.InboundMessage;
 import com.rakestone.protocol.OutboundMessage;
 import com.rakestone.protocol.RequestRecord;
@@ -174,6 +175,22 @@ class ReplaceAfterBustTest {
         venue.fixture.cancelOrder(2, 1);
 
         assertThat(takeQuantity(venue, OutboundMessage.Type.CANCEL)).isEqualTo(100);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 70", "30, 100"})
+    void replaceAwaitsTheStatusOfAnOrderWithFillsFromVersion3(long cumulativeQuantity, long expectedQuantity) {
+        ReportingVenue venue = new ReportingVenue(Versions.V3);
+        venue.openOrder(1, 100);
+        venue.link.receiveExecution(InboundType.FILLED, 1, 71, 0, 30);
+        venue.link.receiveExecution(InboundType.BUSTED, 1, 72, 71, 30);
+        venue.fixture.applyCommand(new Command.ActivateVersion(Versions.V4));
+
+        venue.fixture.replaceOrder(TestOrder.buy(2, 100, 19), 1);
+        assertThat(venue.link.takeMessages()).containsExactly("4 STATUS_REQUEST 1", "5 TEST_REQUEST");
+        venue.sendReport(InboundType.STATUS, 1, VenueOrderStatus.WORKING, cumulativeQuantity, 70);
+
+        assertThat(takeQuantity(venue, OutboundMessage.Type.REPLACE)).isEqualTo(expectedQuantity);
     }
 
     private static ReportingVenue createVenueAfterBustWithoutCumQty() {

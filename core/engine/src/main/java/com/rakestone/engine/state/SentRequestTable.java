@@ -145,15 +145,28 @@ public final class SentRequestTable extends KeyedTable {
     }
 
     public void addFillAdjustment(int strategyId, long orderId, long quantity) {
+        int extension = orders.getExtension(orders.findRow(strategyId, orderId));
         if (size() < MAX_SIZE_FOR_ABSENT_ORDERS) {
-            add(findOrInsertRow(packOwner(FILL_ADJUSTMENT, strategyId), orderId), PREVIOUS_ID, quantity);
+            int row = findRow(packOwner(FILL_ADJUSTMENT, strategyId), orderId);
+            if (row == NO_ROW) {
+                row = insertRow(packOwner(FILL_ADJUSTMENT, strategyId), orderId);
+                setFlag(row, IS_OFFSET_UNKNOWN, orders.extensions.isSet(extension, OrderExtensionTable.HAS_UNTRACKED_FILLS));
+            }
+            add(row, PREVIOUS_ID, quantity);
         } else {
-            int extension = orders.getExtension(orders.findRow(strategyId, orderId));
             if (extension != NO_ROW) {
                 orders.extensions.setFlag(extension, OrderExtensionTable.LACKS_ADJUSTMENT, true);
             }
             // No order has this key.
             findOrInsertRow(packOwner(FILL_ADJUSTMENT, 0), 0);
+        }
+    }
+
+    /** Must precede a replace. An order with fills from before version 4 may have had a bust, so its offset starts unknown. */
+    public void trackEarlierFills(int order) {
+        if (orders.extensions.isSet(orders.getExtension(order), OrderExtensionTable.HAS_UNTRACKED_FILLS)
+                && findAdjustment(order) == NO_ROW) {
+            addFillAdjustment(orders.getInt(order, OrderTable.STRATEGY_ID), getOrderId(order), 0);
         }
     }
 

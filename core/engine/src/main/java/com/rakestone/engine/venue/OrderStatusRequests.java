@@ -44,6 +44,7 @@ final class OrderStatusRequests {
 
     /** Returns whether the order's replace must wait, which it does until the answer or the following Heartbeat. */
     boolean pollPendingStatus(int sessionId, int order) {
+        state.sentRequests.trackEarlierFills(order);
         if (!state.sentRequests.isCumulativeOffsetUnknown(order)
                 || layers.isSet(sessionId, SequencedSessionTable.HAS_SEARCH_BACKLOG)) {
             return false;
