@@ -91,7 +91,8 @@ class BustOrderingTest {
                 cumulativeQuantity += quantity;
                 leavesQuantity -= quantity;
             }
-            reports.add(new Report(reports.size(), isBust ? argument : -1, quantity, cumulativeQuantity, leavesQuantity));
+            reports.add(
+                    new Report(reports.size(), isBust ? argument : -1, quantity, cumulativeQuantity, leavesQuantity));
         }
         return reports;
     }
@@ -125,7 +126,8 @@ class BustOrderingTest {
         }
         venue.fixture.output.events.clear();
 
-        venue.fixture.applyEntry(venue.fixture.prepareReplace(TestOrder.buy(orderId + 1, REPLACE_QUANTITY, 19), orderId));
+        venue.fixture.applyEntry(
+                venue.fixture.prepareReplace(TestOrder.buy(orderId + 1, REPLACE_QUANTITY, 19), orderId));
         List<Long> orderQuantities = new ArrayList<>();
         for (int count = 0; count < 4; count++) {
             for (OutboundMessage message : venue.link.takeOutput()) {

@@ -30,7 +30,8 @@ class CancelBehindReplaceTest {
     void unknownIdOfARefusedReplaceKeepsTheOrder(VenueOrderStatus status) {
         rejectReplace(status);
 
-        assertThat(venue.rejectCancel(VenueOrderStatus.REJECTED, Reason.UNKNOWN_ORDER)).isEmpty();
+        assertThat(venue.rejectCancel(VenueOrderStatus.REJECTED, Reason.UNKNOWN_ORDER))
+                .isEmpty();
 
         assertThat(venue.getWorkingNotional()).isEqualTo(100 * 20);
         assertThat(venue.takeRequests()).containsExactly("CANCEL 0 of 1");

@@ -191,7 +191,8 @@ class DetachedQuantityTest {
         openNextDay();
 
         simulatedVenue.sendReport(replaces.get(0), EventType.REPLACED, Reason.NONE, EngineFixture.FIRST_DAY);
-        simulatedVenue.sendReport(replaces.get(1), EventType.REPLACE_REJECTED, Reason.VENUE_REJECTED, EngineFixture.FIRST_DAY);
+        simulatedVenue.sendReport(
+                replaces.get(1), EventType.REPLACE_REJECTED, Reason.VENUE_REJECTED, EngineFixture.FIRST_DAY);
         simulatedVenue.resetSession(replaces.get(1).number());
 
         assertThat(describeOrderChanges()).containsExactly("CANCELED -3 200");

@@ -150,7 +150,10 @@ public final class SentRequestTable extends KeyedTable {
             int row = findRow(packOwner(FILL_ADJUSTMENT, strategyId), orderId);
             if (row == NO_ROW) {
                 row = insertRow(packOwner(FILL_ADJUSTMENT, strategyId), orderId);
-                setFlag(row, IS_OFFSET_UNKNOWN, orders.extensions.isSet(extension, OrderExtensionTable.HAS_UNTRACKED_FILLS));
+                setFlag(
+                        row,
+                        IS_OFFSET_UNKNOWN,
+                        orders.extensions.isSet(extension, OrderExtensionTable.HAS_UNTRACKED_FILLS));
             }
             add(row, PREVIOUS_ID, quantity);
         } else {

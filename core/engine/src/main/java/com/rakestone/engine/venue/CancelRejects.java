@@ -57,7 +57,8 @@ final class CancelRejects {
                         && !sentRequests.isSet(cancel, IS_REFUSED);
         boolean isRepeatedClaim = answersLastSlot && sentRequests.isSet(cancel, HAS_END_CLAIM);
         // An unknown replace ID says nothing about the order. Only the last slot's version is recorded.
-        boolean namesOrder = !orders.hasExtension(order) || (answersLastSlot && !booking.mayNameWrongVersion(cancel, order));
+        boolean namesOrder =
+                !orders.hasExtension(order) || (answersLastSlot && !booking.mayNameWrongVersion(cancel, order));
         if (!orders.isSet(order, OrderTable.IS_OPEN)) {
             rejectLateCancel(cancel);
         } else if (namesOrder && isUnreported(order) && showsAbsence(isRepeatedClaim)) {

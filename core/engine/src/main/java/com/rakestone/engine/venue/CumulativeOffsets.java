@@ -102,7 +102,9 @@ final class CumulativeOffsets {
     }
 
     private boolean changesTerms() {
-        return message.type == InboundType.REPLACED || message.type == InboundType.RESTATED || (message.type == InboundType.CANCELED && message.hasWorkingQuantity());
+        return message.type == InboundType.REPLACED
+                || message.type == InboundType.RESTATED
+                || (message.type == InboundType.CANCELED && message.hasWorkingQuantity());
     }
 
     private void markUnknown(int row) {

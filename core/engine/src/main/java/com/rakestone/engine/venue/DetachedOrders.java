@@ -189,7 +189,11 @@ final class DetachedOrders {
         long replaceQuantity = rows.get(row, REPLACE_QUANTITY);
         if (replaceQuantity > 0 && outcomes.isReplaceConfirmed(findOutcome(row), message, replaceQuantity)) {
             outcomes.confirmReplace(
-                    findOutcome(row), rows.get(row, REPLACE_NUMBER), message.clientOrderId, replaceQuantity, rows.get(row, REPLACE_PRICE));
+                    findOutcome(row),
+                    rows.get(row, REPLACE_NUMBER),
+                    message.clientOrderId,
+                    replaceQuantity,
+                    rows.get(row, REPLACE_PRICE));
         }
         boolean isStatusRequested = rows.isSet(row, REQUESTS_STATUS);
         if (message.type == InboundType.CANCEL_REJECTED) {

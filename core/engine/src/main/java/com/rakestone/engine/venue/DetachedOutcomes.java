@@ -140,7 +140,8 @@ final class DetachedOutcomes {
             return;
         }
         // A detach in several steps removes the requests after the orders.
-        recordRequest(report.sessionId, report.requestNumber, state.requests.findRow(report.sessionId, report.requestNumber));
+        recordRequest(
+                report.sessionId, report.requestNumber, state.requests.findRow(report.sessionId, report.requestNumber));
         int replace = replaces.findRow(report.sessionId, report.requestNumber);
         if (replace != NO_ROW) {
             confirmReplace(
@@ -211,7 +212,8 @@ final class DetachedOutcomes {
             }
             endOrder(row);
         }
-        int[] replaceRows = replaces.streamSessionRows(sessionId).limit(maxRowCount).toArray();
+        int[] replaceRows =
+                replaces.streamSessionRows(sessionId).limit(maxRowCount).toArray();
         for (int row : replaceRows) {
             replaces.deleteRow(row);
         }

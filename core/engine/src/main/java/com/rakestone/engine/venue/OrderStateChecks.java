@@ -103,9 +103,7 @@ final class OrderStateChecks {
                 && namesCurrentVersion(order)) {
             sentRequests.recordVenueQuantity(
                     order,
-                    message.orderQuantity > 0
-                            ? message.orderQuantity
-                            : sentRequests.estimateVenueQuantity(order));
+                    message.orderQuantity > 0 ? message.orderQuantity : sentRequests.estimateVenueQuantity(order));
             if (message.type == InboundType.REPLACED) {
                 statusRequests.recordReplace(order);
             }

@@ -181,7 +181,9 @@ final class SequencedReports {
             case REPLACED ->
                 answerReplace(sentRequests.findReplace(order, message.clientOrderId), EventType.REPLACED, Reason.NONE);
             case REPLACE_REJECTED -> {
-                if (message.orderStatus == VenueOrderStatus.PENDING_NEW && message.reason != Reason.UNKNOWN_ORDER && hasPersistentCancels()) {
+                if (message.orderStatus == VenueOrderStatus.PENDING_NEW
+                        && message.reason != Reason.UNKNOWN_ORDER
+                        && hasPersistentCancels()) {
                     markPending(sentRequests.findNewOrder(order));
                 }
                 answerReplace(
