@@ -108,6 +108,7 @@ public final class SequencedSessionTable extends SmallTable {
 
     public static final Column PREVIOUS_CONFIRMED_SLOT = LAYOUT.addLong("previous_confirmed_slot");
     public static final Column PREVIOUS_INBOUND_NUMBER = LAYOUT.addLong("previous_inbound_number");
+    public static final Column PREVIOUS_REPORT_HASH = LAYOUT.addLong("previous_report_hash");
 
     /** A reset or a skipped number may have discarded fills of open orders. The end of a resync or a detach clears it. */
     public static final Column HAS_DISCARDED_REPORTS = LAYOUT.addFlag("has_discarded_reports");

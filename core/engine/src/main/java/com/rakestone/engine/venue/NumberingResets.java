@@ -9,6 +9,7 @@ import static com.rakestone.engine.state.SequencedSessionTable.NEXT_SLOT;
 import static com.rakestone.engine.state.SequencedSessionTable.PREVIOUS_CONFIRMED_SLOT;
 import static com.rakestone.engine.state.SequencedSessionTable.PREVIOUS_INBOUND_NUMBER;
 import static com.rakestone.engine.state.SequencedSessionTable.PREVIOUS_NEXT_SLOT;
+import static com.rakestone.engine.state.SequencedSessionTable.PREVIOUS_REPORT_HASH;
 
 import com.rakestone.engine.api.OutboundQueue.Phase;
 import com.rakestone.engine.api.VenueQueue;
@@ -60,7 +61,7 @@ final class NumberingResets {
         }
         layers.setFlag(sessionId, HAS_RENUMBERED_REFUSAL, false);
         layers.setFlag(sessionId, MAY_NEED_RESET, false);
-        savePreviousNumbers(sessionId, 0, 0, 0);
+        savePreviousNumbers(sessionId, 0, 0, 0, 0);
     }
 
     /** Returns whether the message is the venue's own reset of the open connection, and has been answered. */
@@ -165,9 +166,10 @@ final class NumberingResets {
             slots.continueAt(sessionId, layers.get(sessionId, PREVIOUS_NEXT_SLOT));
             layers.set(sessionId, CONFIRMED_SLOT, layers.get(sessionId, PREVIOUS_CONFIRMED_SLOT));
             layers.set(sessionId, NEXT_INBOUND_NUMBER, layers.get(sessionId, PREVIOUS_INBOUND_NUMBER));
-            layers.setFlag(sessionId, SequencedSessionTable.AWAITS_FIRST_REPORT, false);
-            layers.set(sessionId, SequencedSessionTable.FIRST_REPORT_HASH, 0);
-            savePreviousNumbers(sessionId, 0, 0, 0);
+            long reportHash = layers.get(sessionId, PREVIOUS_REPORT_HASH);
+            layers.setFlag(sessionId, SequencedSessionTable.AWAITS_FIRST_REPORT, reportHash == -1);
+            layers.set(sessionId, SequencedSessionTable.FIRST_REPORT_HASH, reportHash);
+            savePreviousNumbers(sessionId, 0, 0, 0, 0);
             return true;
         }
         slots.restartInboundNumbering(sessionId);
@@ -210,12 +212,15 @@ final class NumberingResets {
                     sessionId,
                     layers.get(sessionId, NEXT_SLOT),
                     layers.get(sessionId, CONFIRMED_SLOT),
-                    layers.get(sessionId, NEXT_INBOUND_NUMBER));
+                    layers.get(sessionId, NEXT_INBOUND_NUMBER),
+                    layers.get(sessionId, SequencedSessionTable.FIRST_REPORT_HASH));
         }
         slots.restartNumbering(sessionId);
     }
 
-    private void savePreviousNumbers(int sessionId, long nextSlot, long confirmedSlot, long inboundNumber) {
+    private void savePreviousNumbers(
+            int sessionId, long nextSlot, long confirmedSlot, long inboundNumber, long reportHash) {
+        layers.set(sessionId, PREVIOUS_REPORT_HASH, reportHash);
         layers.set(sessionId, PREVIOUS_NEXT_SLOT, nextSlot);
         layers.set(sessionId, PREVIOUS_CONFIRMED_SLOT, confirmedSlot);
         layers.set(sessionId, PREVIOUS_INBOUND_NUMBER, inboundNumber);
