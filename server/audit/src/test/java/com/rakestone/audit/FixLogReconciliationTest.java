@@ -1,5 +1,6 @@
 package com.rakestone.audit;
 
+import com.rakestone.engine.api.ReferenceSnapshot.Permission;
 import static com.rakestone.audit.JournalScript.FIRST_DAY;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -25,7 +26,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The journal starts with order 1, its execution 2 of 4 at 20, replace 2 and cancel 3. Each test varies the venue's record. */
 class FixLogReconciliationTest {
@@ -44,6 +44,8 @@ class FixLogReconciliationTest {
     private int selectedDay = FIRST_DAY;
     private boolean hasConstantAccount;
     private Set<String> otherGroupCompIds = Set.of();
+    private List<Permission> selectedPermissions = List.of(new Permission(1, JournalScript.ACCOUNT));
+    private List<Permission> otherPermissions = List.of();
 
     @TempDir
     Path directory;
@@ -286,12 +288,54 @@ class FixLogReconciliationTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a CSV row names no session", withExceptions = AssertionError.class)
     void csvRowsOfAGroupThatIsNotReadAreSkipped() {
         otherGroupCompIds = Set.of("FIRM2");
+        otherPermissions = List.of(new Permission(2, "OTHER"));
         String otherRow = "FILLED,9,XYZ,BUY,4,20," + FixOrderId.format(FIRST_DAY, 2, 7);
 
         assertThat(reconcileCsv("FILLED,2,XYZ,BUY,4,20,\n" + otherRow)).isEmpty();
+    }
+
+    @Test
+    void csvRowOfAStrategyOfSeveralGroupsIsAttributedByItsAccount() {
+        otherPermissions = List.of(new Permission(1, "OTHER"));
+        String orderId = FixOrderId.format(FIRST_DAY, 1, 7);
+
+        assertThat(reconcileExtraRow(orderId, "OTHER")).isEmpty();
+        assertThat(reconcileExtraRow("", "OTHER")).isEmpty();
+        assertThat(reconcileExtraRow(orderId, JournalScript.ACCOUNT)).containsExactly(Kind.REPORT_MISSING_IN_JOURNAL);
+        assertThat(reconcileExtraRow("", "UNCONFIGURED")).containsExactly(Kind.REPORT_MISSING_IN_JOURNAL);
+        assertThat(reconcileExtraRow(orderId, "")).containsExactly(Kind.REPORT_OF_UNKNOWN_GROUP);
+        assertThat(reconcileExtraRow("", "")).containsExactly(Kind.REPORT_OF_UNKNOWN_GROUP);
+    }
+
+    @Test
+    void csvRowOfAnAccountThatHasMovedSinceIsNotSkipped() {
+        otherPermissions = selectedPermissions;
+        selectedPermissions = List.of(new Permission(2, "OTHER"));
+
+        assertThat(reconcileExtraRow(ORDER_ID, JournalScript.ACCOUNT)).containsExactly(Kind.REPORT_OF_UNKNOWN_GROUP);
+        assertThat(reconcileExtraRow("", "OTHER")).containsExactly(Kind.REPORT_OF_UNKNOWN_GROUP);
+    }
+
+    /** The first run saves a checkpoint, from which the second one starts. */
+    @Test
+    void csvBustOfAnotherGroupsEarlierOrderIsSkipped() {
+        otherPermissions = List.of(new Permission(2, "OTHER"));
+        selectSecondDay();
+        String bust = "BUSTED,9,XYZ,BUY,4,20," + FixOrderId.format(FIRST_DAY, 2, 7);
+
+        assertThat(reconcileCsv(bust)).isEmpty();
+        assertThat(reconcileCsv(bust)).isEmpty();
+    }
+
+    private List<Kind> reconcileExtraRow(String clOrdId, String account) {
+        Path file = directory.resolve("executions.csv");
+        TextFiles.write(
+                file,
+                "execution_id,symbol,side,quantity,price,cl_ord_id,account\n2,XYZ,BUY,4,20,,\n9,XYZ,BUY,4,20,%s,%s"
+                        .formatted(clOrdId, account));
+        return findBreakKinds(createStatement().addCsvFile(file));
     }
 
     private static String formatReport(String clOrdId, String fields) {
@@ -316,7 +360,7 @@ class FixLogReconciliationTest {
     }
 
     private ExecutionStatement createStatement() {
-        return new ExecutionStatement("ALPHA", Map.of()).setOtherGroupCompIds(otherGroupCompIds);
+        return new ExecutionStatement("ALPHA", Map.of()).setOtherGroupCompIds(otherGroupCompIds).setPermissions(selectedPermissions, otherPermissions);
     }
 
     private List<Kind> findBreakKinds(ExecutionStatement statement) {

@@ -1,5 +1,7 @@
 package com.rakestone.audit.reconcile;
 
+import org.jspecify.annotations.Nullable;
+import com.rakestone.engine.api.ReferenceSnapshot.Permission;
 import com.rakestone.audit.reconcile.VenueExecution.OrderKey;
 import com.rakestone.protocol.sbe.Side;
 import com.rakestone.venue.ledger.LedgerNames;
@@ -36,6 +38,10 @@ public final class ExecutionStatement {
 
     Set<String> otherGroupCompIds = Set.of();
     boolean hasCsvFile;
+
+    /** Null unless one group of several at this venue is read. */
+    @Nullable GroupSelection groupSelection;
+
     boolean hasConstantAccount;
 
     /** The executions from this index were written after the comparison began, so the journal may lack them. */
@@ -87,6 +93,12 @@ public final class ExecutionStatement {
     /** The sessions at this venue of the groups that are not read. It must precede {@link #addFixLogs}, which skips them. */
     public ExecutionStatement setOtherGroupCompIds(Set<String> compIds) {
         otherGroupCompIds = Set.copyOf(compIds);
+        return this;
+    }
+
+    /** The permissions that the configuration routes to this venue, by which the other groups' CSV rows are skipped. */
+    public ExecutionStatement setPermissions(List<Permission> ofSelectedGroup, List<Permission> ofOtherGroups) {
+        groupSelection = ofOtherGroups.isEmpty() ? null : new GroupSelection(ofSelectedGroup, ofOtherGroups);
         return this;
     }
 

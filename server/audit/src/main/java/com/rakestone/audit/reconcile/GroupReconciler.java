@@ -151,7 +151,7 @@ final class GroupReconciler implements ReplayListener, AutoCloseable {
             StatementReconciler statement = result.findStatement(session.venue());
             if (statement != null) {
                 statementsBySessionId.put(session.sessionId(), statement);
-                statement.addReplayedDay(replay.getTradingDay());
+                statement.addReplayedDay(replay.getTradingDay(), replay.getReferenceData());
                 if (statement.getOrders().hasAcceptances()) {
                     orders.add(statement.getOrders());
                 }

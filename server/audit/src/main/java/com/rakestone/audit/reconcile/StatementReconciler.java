@@ -1,5 +1,7 @@
 package com.rakestone.audit.reconcile;
 
+import com.rakestone.audit.reconcile.GroupSelection.Owner;
+import com.rakestone.engine.api.ReferenceSnapshot;
 import com.rakestone.audit.reconcile.Break.Kind;
 import com.rakestone.audit.reconcile.VenueExecution.OrderKey;
 import com.rakestone.audit.replay.Replay;
@@ -55,7 +57,10 @@ final class StatementReconciler {
         }
     }
 
-    void addReplayedDay(int day) {
+    void addReplayedDay(int day, ReferenceSnapshot referenceData) {
+        if (statement.hasCsvFile && statement.groupSelection != null) {
+            statement.groupSelection.addReferenceData(referenceData);
+        }
         if (!replayedDays.contains(selectedDay)) {
             earlierDays.add(day);
         }
@@ -153,11 +158,12 @@ final class StatementReconciler {
         String note = order != null && isSkipped(order.tradingDay())
                 ? "; the journal of its order's trading day " + order.tradingDay() + " could not be read"
                 : "";
-        if (statement.hasCsvFile && !statement.otherGroupCompIds.isEmpty()) {
-            note += "; it may belong to a group that was not read";
+        boolean isGroupUnknown = findOwner(execution) == Owner.UNKNOWN;
+        if (isGroupUnknown) {
+            note += "; its strategy and account do not show its group, so omit --group";
         }
         result.addBreak(new Break(
-                Kind.REPORT_MISSING_IN_JOURNAL,
+                isGroupUnknown ? Kind.REPORT_OF_UNKNOWN_GROUP : Kind.REPORT_MISSING_IN_JOURNAL,
                 0,
                 0,
                 statement.venue,
@@ -172,7 +178,15 @@ final class StatementReconciler {
                 .filter(index -> !matchedIndexes.get(index))
                 .mapToObj(this::getExecution)
                 .filter(execution -> execution.sessionId() == 0 || isSessionSelected.test(execution.sessionId()))
-                .filter(this::mayBeOfSelectedDay);
+                .filter(this::mayBeOfSelectedDay)
+                .filter(execution -> findOwner(execution) != Owner.OTHER_GROUP);
+    }
+
+    private Owner findOwner(VenueExecution execution) {
+        GroupSelection selection = statement.groupSelection;
+        return statement.hasCsvFile && selection != null
+                ? selection.findOwner(execution.order(), statement.hasConstantAccount ? "" : execution.account(), selectedDay)
+                : Owner.SELECTED_GROUP;
     }
 
     /** A bust can be made on any day after its order's. A fill belongs to its order's day, if the statement covers it. */

@@ -1,5 +1,7 @@
 package com.rakestone.cli.inspect;
 
+import com.rakestone.config.Routes;
+import com.rakestone.engine.api.ReferenceSnapshot.Permission;
 import com.rakestone.audit.reconcile.Break;
 import com.rakestone.audit.reconcile.ExecutionStatement;
 import com.rakestone.audit.reconcile.LedgerFile;
@@ -128,13 +130,28 @@ public final class ReconcileCommand extends ReplayCommand {
         return new ExecutionStatement(
                         venue, data.configuration.get().getVenue(venue).getFix().getVenueSymbols())
                 .setConstantAccount(hasConstantAccount(venue))
-                .setOtherGroupCompIds(collectOtherGroupCompIds(venue));
+                .setOtherGroupCompIds(collectOtherGroupCompIds(venue))
+                .setPermissions(listPermissions(venue, true), listPermissions(venue, false));
+    }
+
+    /** Returns the permissions whose session at {@code venue} is in a selected group, or those of the other groups. */
+    private List<Permission> listPermissions(String venue, boolean isGroupSelected) {
+        Routes routes = data.configuration.get().buildRoutes();
+        return data.configuration.get().strategies().stream()
+                .flatMap(strategy -> strategy.accounts().stream().map(account -> new Permission(strategy.id(), account)))
+                .filter(permission -> routes.findSession(permission.account(), venue)
+                        .filter(session -> isGroupSelected(session) == isGroupSelected)
+                        .isPresent())
+                .toList();
+    }
+
+    private boolean isGroupSelected(SessionConfiguration session) {
+        return data.groupOption.findGroupId().orElse(session.group()) == session.group();
     }
 
     private Set<String> collectOtherGroupCompIds(String venue) {
         return data.configuration.get().sessions().stream()
-                .filter(session -> session.venue().equals(venue)
-                        && data.groupOption.findGroupId().orElse(session.group()) != session.group())
+                .filter(session -> session.venue().equals(venue) && !isGroupSelected(session))
                 .map(session -> session.getFix().senderCompId())
                 .collect(Collectors.toSet());
     }
