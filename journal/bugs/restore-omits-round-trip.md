@@ -10,7 +10,10 @@
 A move before version 4 has no count, so `confirm-restore` asks for `--confirm-account` for each such account of a restored group. It also refuses while the backup lists a group
 that has been removed since. A move sends its count to the account's earlier groups too.
 
-**Still open.** A group that was added and removed since the backup leaves no trace (`restoreFromBeforeARoundTripThroughATemporaryGroupIsRefused`).
+A group that was added and removed since the backup leaves its session IDs reserved in every other group. Both commands refuse while the restored group lacks such a reservation,
+until `config apply --abandon-group` (`TemporaryGroupScenarioTest`). A reservation does not keep a removed group's ID, so any ID ends the refusal.
+
+**Still open.** If the restored group is the only one left, no journal has a trace of that group, and a backup before version 4 has no reservations to compare (`restoreFromBeforeARoundTripThroughATemporaryGroupIsRefused`).
 
 **Rejected.** Comparing the times of the move and the backup, which depends on two groups' clocks. Comparing trading days, which misses two moves on one evening.
 

@@ -28,6 +28,9 @@ record ConfigurationChecks(GroupRequests requests, GroupStates states) {
             Map<Integer, TopologyChange> changesByGroupId,
             Set<Integer> abandonedGroupIds,
             Set<String> abandonedAccounts) {
+        if (abandonedGroupIds.isEmpty()) {
+            new SessionReservations(requests, states).streamUnknownRemovals().forEach(ConfigurationChecks::refuseChange);
+        }
         requireRegisteredGroups(abandonedGroupIds);
         new SessionReservations(requests, states).findMovedSession().ifPresent(ConfigurationChecks::refuseChange);
         new HolderChecks(

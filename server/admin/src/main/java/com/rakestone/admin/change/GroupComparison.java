@@ -76,6 +76,7 @@ public final class GroupComparison {
                                 .noneMatch(current -> current.sessionId() == session.id()))
                 .map(session -> "group " + session.group() + " lacks session " + session.id() + "; run 'config apply'");
         Stream.of(
+                        new SessionReservations(requests, states).streamUnknownRemovals(),
                         removedGroups,
                         missingSessions,
                         new GroupSymbols(requests, states).streamLostSymbols(),

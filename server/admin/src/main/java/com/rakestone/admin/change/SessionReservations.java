@@ -1,5 +1,7 @@
 package com.rakestone.admin.change;
 
+import java.util.TreeSet;
+import java.util.Set;
 import com.rakestone.admin.GroupRequests;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.ResultData.GroupState;
@@ -51,6 +53,24 @@ final class SessionReservations {
                                 + (groupId == REMOVED_GROUP_ID ? "a removed group" : "group " + groupId) + " to group "
                                 + session.group() + "; give it a new id"))
                 .findFirst();
+    }
+
+    /** Describes each restored group whose backup lacks sessions of a removed group that another group has recorded. */
+    Stream<String> streamUnknownRemovals() {
+        return states.statesByGroupId().entrySet().stream()
+                .filter(group -> group.getValue().isRestoreUnconfirmed()
+                        && group.getValue().isActive(Rule.SESSION_RESERVATIONS))
+                .flatMap(group -> {
+                    Set<Integer> sessionIds = new TreeSet<>(groupIdsBySession.keySet());
+                    sessionIds.removeIf(sessionId -> groupIdsBySession.getOrDefault(sessionId, 0) != REMOVED_GROUP_ID);
+                    group.getValue().reservedSessions().forEach(known -> sessionIds.remove(known.sessionId()));
+                    return sessionIds.isEmpty()
+                            ? Stream.empty()
+                            : Stream.of("the backup of group " + group.getKey() + " predates the sessions " + sessionIds
+                                    + " of a removed group, and lacks the fills of any account that has been there"
+                                    + " since; run 'config apply --abandon-group ID' with that group's ID, and then set"
+                                    + " those accounts' positions, halts, kills and limits");
+                });
     }
 
     void reserveSessions() {

@@ -221,7 +221,7 @@ class AccountHolderScenarioTest extends GroupChangeScenario {
 
     @Test
     @ExpectedToFail(
-            value = "no remaining journal shows a group that was added and removed since the backup",
+            value = "without another group, no journal shows one that was added and removed since the backup",
             withExceptions = AssertionError.class)
     void restoreFromBeforeARoundTripThroughATemporaryGroupIsRefused() {
         startUncheckedCluster();
