@@ -25,9 +25,10 @@ and [missed targets](missed-targets.md) has the speed targets.
 |---|---|
 | After a restore, a repeated `day open --correct-date` can add the filled notional of the day before the wrong date, if the wrong date had no orders. It then denies orders that fit. | `OpenProcedureIssuesScenarioTest.repeatedCorrectionOfAnIdleDateAddsNoFilledNotional` |
 | A restore of an account's former group, from before the move, does not transfer the busts that it recovers. `confirm-restore` waits for the operator's correction. | `OpenProcedureIssuesScenarioTest.restoredFormerGroupTransfersABustThatFollowedTheMove` |
-| A restore silently lacks an account's fills in a group that was both added and removed since the backup. | `AccountHolderScenarioTest.restoreFromBeforeARoundTripThroughATemporaryGroupIsRefused` |
+| A restore silently lacks an account's fills in a group that was both added and removed since the backup, if no other group has remained or the backup predates version 4. | `AccountHolderScenarioTest.restoreFromBeforeARoundTripThroughATemporaryGroupIsRefused` |
 | After a restore, a repeated `positions load` or `positions set` erases the recovered executions that followed the lost command. `confirm-restore` waits for the operator's correction. | `RepeatedCommandsTest.repeatedLoadKeepsABustThatFollowedTheLostOne` |
 | A FIX restore over a corrected date can omit that date's fills from its events, if a slower session reports the wrong date after them, and a venue omits TransactTime or the venues' clocks disagree. | `RestoredFixDateTest.correctedDateKeepsItsEventsWithoutTransactTime`, `RestoredFixDateTest.correctedDateKeepsItsEventsIfTheSlowerVenuesClockIsAhead` |
+| If a FIX venue has reset its numbers since a backup whose numbering began before version 4, a restore skips the new numbering's first fills of the backup's day, and its first busts of fills before the last 131,072 executions, with an alarm. If the backup predates version 4, it skips any such fill or bust silently. | `UnidentifiedReplayTest.fillOfTheBackupsDayThatFollowedTheVenuesResetIsBooked`, `UnidentifiedReplayTest.bustThatFollowedTheVenuesResetIsBookedUnderVersion3` |
 | A FIX restore recovers no fill from before the venue's last sequence reset. | `LostFixOrderTest.fillBeforeTheVenuesLastResetIsRecovered` |
 | A FIX restore cannot book a lost order's fill if the venue does not echo Account and its strategy has several. `confirm-restore` waits for the operator's correction. | `LostFixOrderTest.fillWithoutAccountIsBookedIfItsStrategyHasSeveral` |
 | The cancel of a FIX order lacks its tags if only a search of the history has shown it, or a restore without an acceptance that echoes them. A venue that requires them leaves it working. | `LostFixOrderTest.cancelOfALostOrderHasItsHeaderTags` |
@@ -63,7 +64,6 @@ and [missed targets](missed-targets.md) has the speed targets.
 | After a FIX Logon that is unanswered or takes a second, the first order that the venue requests again is canceled, even if the venue never had it. | `HiddenVenueCrashTest.orderThatTheVenueNeverReceivedIsResentAfterALateLogon` |
 | The Java client's `close` sends queued orders after an exception outside the listener, unless `discardUnsentOrders` was called. | `DiscardTest.closeAfterAnExceptionSendsNoQueuedOrder` |
 | `drop-copy` cannot read a strategy that `config apply` has removed after `day close`, because that revokes its key. It exits with 1; `audit export` has the events. | `DropCopyTest.removedStrategyWithARevokedKeyIsObserved` |
-| `reconcile --group` lists the other groups' rows of a venue's CSV file as missing in the journal, with a note. | `FixLogReconciliationTest.csvRowsOfAGroupThatIsNotReadAreSkipped` |
 | Most denials of shed orders are in no replay, and another order under a shed ID gets that denial instead of `ID_CONFLICT`. | `ShedDenialEventsTest.everyShedOrderHasASequencedDenial`, `ShedRunTest.otherOrderUnderAShedIdIsAConflict` |
 | In `per-venue`, a slow transfer denies an order that fits, and the breaker can halt a strategy whose identical orders alternate between venues. | `OpenAdmissionIssuesTest.orderWithinTheSharedLimitIsAckedAfterASlowTransfer`, `OpenCommandIssuesTest.ordersThatAlternateBetweenGroupsAreNotIdentical` |
 | In `per-venue`, a member group that cannot reach the home group after a bust denies reducing orders too. | `OverdraftTest.isolatedMemberAcksAReducingOrder` |

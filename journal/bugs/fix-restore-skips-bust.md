@@ -8,6 +8,6 @@
 
 **Fix:** The session keeps a hash of its numbering's first report. If the replay starts with another, nothing is skipped.
 
-**Cost:** None. A backup of a numbering that started before version 4 has no hash, and behaves as before.
+**Cost:** None. A backup of a numbering that started before version 4 has no hash, and [relies on the recent executions](fix-restore-of-unidentified-numbering.md).
 
 **Test:** `SequenceRecoveryTest.restoreBooksABustThatFollowedTheVenuesReset`.

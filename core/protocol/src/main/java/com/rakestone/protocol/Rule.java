@@ -177,7 +177,7 @@ public enum Rule {
     /** A resend of orders awaits the unread reports. After a venue's outage, the first requested order is canceled instead. */
     NO_RESEND_OF_INTERRUPTED_SLOT(Versions.V4),
 
-    /** A restore's replay skips reports only if the venue's first report is that of the backup's numbering. */
+    /** A restore's replay skips reports only if the venue's first report is that of the backup's numbering. If that is unknown, it books the busts and corrections that the backup lacks. */
     REPLAY_NUMBERING_CHECK(Versions.V4),
 
     /** A restore abandons the backup's unanswered reset, which would discard the venue's reports of the lost history. */

@@ -1,6 +1,5 @@
 package com.rakestone.audit;
 
-import com.rakestone.engine.api.ReferenceSnapshot.Permission;
 import static com.rakestone.audit.JournalScript.FIRST_DAY;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -10,6 +9,7 @@ import com.rakestone.audit.reconcile.Break.Kind;
 import com.rakestone.audit.reconcile.ExecutionStatement;
 import com.rakestone.audit.reconcile.Reconciliation;
 import com.rakestone.config.TextFiles;
+import com.rakestone.engine.api.ReferenceSnapshot.Permission;
 import com.rakestone.protocol.FixOrderId;
 import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.storage.disk.Disk;
@@ -360,7 +360,9 @@ class FixLogReconciliationTest {
     }
 
     private ExecutionStatement createStatement() {
-        return new ExecutionStatement("ALPHA", Map.of()).setOtherGroupCompIds(otherGroupCompIds).setPermissions(selectedPermissions, otherPermissions);
+        return new ExecutionStatement("ALPHA", Map.of())
+                .setOtherGroupCompIds(otherGroupCompIds)
+                .setPermissions(selectedPermissions, otherPermissions);
     }
 
     private List<Kind> findBreakKinds(ExecutionStatement statement) {

@@ -38,6 +38,7 @@ final class InboundSequence {
     private final SequencedReports reports;
     private final MissedFills missedFills;
     private final Resends resends;
+    private final UnidentifiedReplays unidentifiedReplays;
     private final HeldExecutions heldExecutions;
 
     /** {@code message} holds each message while it is applied. */
@@ -55,6 +56,7 @@ final class InboundSequence {
         layers = state.sequencedSessions;
         slots = new Slots(services);
         resends = new Resends(services);
+        unidentifiedReplays = new UnidentifiedReplays(services, message);
         heldExecutions = new HeldExecutions(state);
         missedFills = new MissedFills(services, reportEntries, restore, slots);
         resets = new NumberingResets(services, message, connections);
@@ -203,7 +205,7 @@ final class InboundSequence {
         if (!isRepeated) {
             layers.set(sessionId, SequencedSessionTable.REPLAY_END_NUMBER, 0);
         }
-        return isRepeated;
+        return isRepeated && !unidentifiedReplays.checkExecution(sessionId);
     }
 
     /** A numbering's first report identifies it, so another one in a replay shows that the venue has reset since the backup. */

@@ -29,7 +29,9 @@ record ConfigurationChecks(GroupRequests requests, GroupStates states) {
             Set<Integer> abandonedGroupIds,
             Set<String> abandonedAccounts) {
         if (abandonedGroupIds.isEmpty()) {
-            new SessionReservations(requests, states).streamUnknownRemovals().forEach(ConfigurationChecks::refuseChange);
+            new SessionReservations(requests, states)
+                    .streamUnknownRemovals()
+                    .forEach(ConfigurationChecks::refuseChange);
         }
         requireRegisteredGroups(abandonedGroupIds);
         new SessionReservations(requests, states).findMovedSession().ifPresent(ConfigurationChecks::refuseChange);

@@ -1,7 +1,5 @@
 package com.rakestone.admin.change;
 
-import java.util.TreeSet;
-import java.util.Set;
 import com.rakestone.admin.GroupRequests;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.ResultData.GroupState;
@@ -9,7 +7,9 @@ import com.rakestone.engine.api.Topology;
 import com.rakestone.protocol.Rule;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 

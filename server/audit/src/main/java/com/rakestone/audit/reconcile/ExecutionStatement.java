@@ -1,8 +1,7 @@
 package com.rakestone.audit.reconcile;
 
-import org.jspecify.annotations.Nullable;
-import com.rakestone.engine.api.ReferenceSnapshot.Permission;
 import com.rakestone.audit.reconcile.VenueExecution.OrderKey;
+import com.rakestone.engine.api.ReferenceSnapshot.Permission;
 import com.rakestone.protocol.sbe.Side;
 import com.rakestone.venue.ledger.LedgerNames;
 import com.rakestone.venue.ledger.LedgerReader;
@@ -15,6 +14,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A FIX venue's own record of its executions and, unless it is CSV, its orders. FIX has neither the request numbers nor the report sequence of the
@@ -40,7 +40,8 @@ public final class ExecutionStatement {
     boolean hasCsvFile;
 
     /** Null unless one group of several at this venue is read. */
-    @Nullable GroupSelection groupSelection;
+    @Nullable
+    GroupSelection groupSelection;
 
     boolean hasConstantAccount;
 

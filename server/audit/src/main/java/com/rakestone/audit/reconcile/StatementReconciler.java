@@ -1,10 +1,10 @@
 package com.rakestone.audit.reconcile;
 
-import com.rakestone.audit.reconcile.GroupSelection.Owner;
-import com.rakestone.engine.api.ReferenceSnapshot;
 import com.rakestone.audit.reconcile.Break.Kind;
+import com.rakestone.audit.reconcile.GroupSelection.Owner;
 import com.rakestone.audit.reconcile.VenueExecution.OrderKey;
 import com.rakestone.audit.replay.Replay;
+import com.rakestone.engine.api.ReferenceSnapshot;
 import com.rakestone.protocol.TradingDays;
 import com.rakestone.protocol.VenueReport;
 import com.rakestone.protocol.sbe.EventType;
@@ -185,7 +185,8 @@ final class StatementReconciler {
     private Owner findOwner(VenueExecution execution) {
         GroupSelection selection = statement.groupSelection;
         return statement.hasCsvFile && selection != null
-                ? selection.findOwner(execution.order(), statement.hasConstantAccount ? "" : execution.account(), selectedDay)
+                ? selection.findOwner(
+                        execution.order(), statement.hasConstantAccount ? "" : execution.account(), selectedDay)
                 : Owner.SELECTED_GROUP;
     }
 

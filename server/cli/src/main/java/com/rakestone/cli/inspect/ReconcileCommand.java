@@ -1,7 +1,5 @@
 package com.rakestone.cli.inspect;
 
-import com.rakestone.config.Routes;
-import com.rakestone.engine.api.ReferenceSnapshot.Permission;
 import com.rakestone.audit.reconcile.Break;
 import com.rakestone.audit.reconcile.ExecutionStatement;
 import com.rakestone.audit.reconcile.LedgerFile;
@@ -14,7 +12,9 @@ import com.rakestone.cli.Report;
 import com.rakestone.cli.Table;
 import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.config.InvalidInputException;
+import com.rakestone.config.Routes;
 import com.rakestone.config.SessionConfiguration;
+import com.rakestone.engine.api.ReferenceSnapshot.Permission;
 import com.rakestone.protocol.TradingDays;
 import com.rakestone.venue.ledger.LedgerReader;
 import java.nio.file.Files;
@@ -138,7 +138,8 @@ public final class ReconcileCommand extends ReplayCommand {
     private List<Permission> listPermissions(String venue, boolean isGroupSelected) {
         Routes routes = data.configuration.get().buildRoutes();
         return data.configuration.get().strategies().stream()
-                .flatMap(strategy -> strategy.accounts().stream().map(account -> new Permission(strategy.id(), account)))
+                .flatMap(
+                        strategy -> strategy.accounts().stream().map(account -> new Permission(strategy.id(), account)))
                 .filter(permission -> routes.findSession(permission.account(), venue)
                         .filter(session -> isGroupSelected(session) == isGroupSelected)
                         .isPresent())

@@ -2,17 +2,17 @@ package com.rakestone.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.rakestone.config.Layout;
-import com.rakestone.gateway.Backup;
-import com.rakestone.simulation.cluster.GatewayNode;
-import com.rakestone.simulation.cluster.StrategyNode;
 import com.rakestone.admin.change.ConfigurationChange;
 import com.rakestone.admin.change.GroupComparison;
 import com.rakestone.config.Address;
 import com.rakestone.config.ClusterBuilder;
 import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.config.GroupConfiguration;
+import com.rakestone.config.Layout;
 import com.rakestone.config.SessionConfiguration;
+import com.rakestone.gateway.Backup;
+import com.rakestone.simulation.cluster.GatewayNode;
+import com.rakestone.simulation.cluster.StrategyNode;
 import com.rakestone.simulation.procedure.GroupRestores;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -81,8 +81,8 @@ class TemporaryGroupScenarioTest extends GroupChangeScenario {
     private List<SessionConfiguration> addSessions(ClusterConfiguration base, List<String> accounts) {
         List<SessionConfiguration> sessions = new ArrayList<>(base.sessions());
         base.venues()
-                .forEach(destination -> sessions.add(
-                        new SessionConfiguration(100 + destination.id(), destination.name(), TEMPORARY_GROUP_ID, accounts)));
+                .forEach(destination -> sessions.add(new SessionConfiguration(
+                        100 + destination.id(), destination.name(), TEMPORARY_GROUP_ID, accounts)));
         return sessions;
     }
 
