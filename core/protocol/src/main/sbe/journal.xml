@@ -592,6 +592,7 @@
         <field name="clientOrderId" id="7" type="int64"/>
         <field name="executionId" id="8" type="int64"/>
         <field name="price" id="9" type="int64"/>
+        <field name="tradingDay" id="12" type="int32" description="The order's"/>
         <field name="strategyId" id="10" type="uint16" description="0 if the strategy has got the event in the former group"/>
         <field name="groupId" id="5" type="uint16" description="The sender"/>
         <field name="isBooked" id="6" type="uint8"/>

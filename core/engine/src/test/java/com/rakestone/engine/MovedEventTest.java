@@ -9,6 +9,7 @@ import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.CommandResult;
 import com.rakestone.engine.api.ResultData;
 import com.rakestone.engine.api.Topology;
+import com.rakestone.protocol.EventRecord;
 import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Reason;
@@ -43,6 +44,7 @@ class MovedEventTest {
                 .extracting(
                         event -> List.of(event.type, event.reason, event.clientOrderId, event.quantity, event.price))
                 .containsExactly(List.of(EventType.BUSTED, Reason.PREVIOUS_DAY, -7L, 10L, 20L));
+        assertThat(holder.output.events.get(0).getOrderDayCode()).isEqualTo(EventRecord.computeOrderDayCode(FIRST_DAY));
     }
 
     static Topology createTopologyWithoutMain() {

@@ -6,6 +6,7 @@ import com.rakestone.engine.state.CounterTable;
 import com.rakestone.engine.state.PositionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.protocol.Event;
+import com.rakestone.protocol.EventRecord;
 import com.rakestone.protocol.OrderKeys;
 import com.rakestone.protocol.OrderTerms;
 import com.rakestone.protocol.sbe.EventType;
@@ -59,6 +60,7 @@ final class TransferHandler {
                 isFill ? EventType.FILLED : EventType.BUSTED, -entry.clientOrderId(), Reason.PREVIOUS_DAY);
         event.setOrderKey(
                 OrderKeys.packKey(accountId, state.positions.getInt(position, PositionTable.SYMBOL_ID), entry.side()));
+        event.setOrderDayCode(EventRecord.computeOrderDayCode(entry.tradingDay()));
         event.executionId = entry.executionId();
         event.quantity = Math.abs(entry.positionChange());
         event.price = entry.price();

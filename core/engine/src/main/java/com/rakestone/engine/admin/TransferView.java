@@ -54,6 +54,7 @@ public final class TransferView {
                 .account(execution.change().account())
                 .symbol(execution.change().symbol())
                 .strategyId(event.strategyId())
+                .tradingDay(event.tradingDay())
                 .clientOrderId(event.clientOrderId())
                 .executionId(event.executionId())
                 .price(event.price())

@@ -145,8 +145,8 @@ public sealed interface ResultData {
             implements ResultData {}
 
     /** The event of a moved execution whose strategy has left the group too. A {@code strategyId} of 0 stands for none. */
-    record MovedEvent(int strategyId, long clientOrderId, long executionId, long price, Side side) {
-        public static final MovedEvent NONE = new MovedEvent(0, 0, 0, 0, Side.BUY);
+    record MovedEvent(int strategyId, int tradingDay, long clientOrderId, long executionId, long price, Side side) {
+        public static final MovedEvent NONE = new MovedEvent(0, 0, 0, 0, 0, Side.BUY);
     }
 
     record Transfers(List<MovedExecution> executions) implements ResultData {}

@@ -30,6 +30,7 @@ public final class MovedExecutionTable extends KeyedTable {
 
     private static final Column STRATEGY_ID = LAYOUT.addBits("strategy_id", Short.SIZE);
     private static final Column SIDE = LAYOUT.addBits("side", Byte.SIZE);
+    private static final Column TRADING_DAY = LAYOUT.addBits("trading_day", Integer.SIZE);
     private static final Column CLIENT_ORDER_ID = LAYOUT.addLong("client_order_id");
     private static final Column EXECUTION_ID = LAYOUT.addLong("execution_id");
     private static final Column PRICE = LAYOUT.addLong("price");
@@ -66,6 +67,7 @@ public final class MovedExecutionTable extends KeyedTable {
         set(row, POSITION_CHANGE, positionChange);
         if (!isPublished) {
             set(row, STRATEGY_ID, report.strategyId);
+            set(row, TRADING_DAY, report.tradingDay);
             set(row, SIDE, report.sideCode);
             set(row, CLIENT_ORDER_ID, report.clientOrderId);
             set(row, EXECUTION_ID, report.executionId);
@@ -84,6 +86,7 @@ public final class MovedExecutionTable extends KeyedTable {
                 isSet(row, STRATEGY_ID)
                         ? new ResultData.MovedEvent(
                                 getInt(row, STRATEGY_ID),
+ getInt(row, TRADING_DAY),
                                 get(row, CLIENT_ORDER_ID),
                                 get(row, EXECUTION_ID),
                                 get(row, PRICE),

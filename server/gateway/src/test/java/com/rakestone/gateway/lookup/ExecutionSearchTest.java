@@ -165,7 +165,7 @@ class ExecutionSearchTest {
         assertThat(runSearch().isLatestBusted()).as("isLatestBusted").isEqualTo(expectedFlag);
     }
 
-    /** The bust is of the day before the order's. It was stored before version 4, or transferred by another group. */
+    /** The bust is of the day before the order's. It was stored before version 4. */
     @Test
     @ExpectedToFail(
             value = "a stored event with the day code 0 does not state its order's day",
