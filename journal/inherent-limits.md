@@ -61,4 +61,4 @@ also among the README's known issues. Not every limit is inherent: a row says so
 | A restore of the only remaining group precedes an account's stay in a group that was added and removed since | The backup does not know that group, and its journal is gone. The restored group and its venue sessions are as if the account had never left. | 1 and 3, outside the fault model |
 | A gateway's clock is beyond a peer's certificate, but not beyond its own | By its own clock, it cannot tell that from a certificate that has really expired, and accepting those would leave a leaked TLS key valid for ever. Taking the time from a peer that passes the keyed challenge is possible, and is not built. See [the clock](bugs/clock-beyond-certificate.md). | That any clock offset is tolerated |
 | A repeated `--correct-date` continues the day before a wrong date without orders | The venues' reports are the same whether that date was opened as a new day or as a correction, and only the second continues the earlier day. Omitting its filled notional would break promise 3 in that case. The operator knows which it was; an option that states it is possible, and is not built. | No; the filled notional is too high for one day |
-| A restore's cancel of a lost FIX order lacks the header tags that the venue does not echo | Only the lost journal and the venue had them. For an order that a search of the history finds, a fix is possible, and is not built. | 3, outside the fault model, if the venue requires them |
+| A restore's cancel of a lost FIX order lacks the header tags that the venue does not echo | Only the lost journal and the venue had them. An old order that a bust reopens has the same limit: the event store has no tags, and reading them from the archived journal is possible, and is not built. | 3, outside the fault model, if the venue requires them |

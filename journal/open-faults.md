@@ -9,7 +9,7 @@ and [missed targets](missed-targets.md) has the speed targets.
 |---|---|
 | A FIX venue's sequence reset discards a bust or correction that it made while disconnected. The position stays wrong, with an alarm. | `SequenceRecoveryTest.bustBetweenTheLogoutAndAScheduledResetIsBooked` |
 | After a reset, a FIX order ends without its discarded fills, with an alarm, if the venue does not answer its OrderStatusRequest with a CumQty. | `DetachedOutcomeTest.discardedFillOfAnOrderThatTheVenueCallsUnknownIsBooked` |
-| A FIX bust that needs a search of the history is dropped as a repetition if another day's order had the same IDs, account, symbol and side, and its bust was stored before version 4 or transferred by another group. | `ExecutionSearchTest.bustOfAnotherDaysOrderWithoutADayCodeIsIgnored` |
+| A FIX bust that needs a search of the history is dropped as a repetition if another day's order had the same IDs, account, symbol and side, and its bust was stored earlier that day, before version 4 was active. | `ExecutionSearchTest.bustOfAnotherDaysOrderWithoutADayCodeIsIgnored` |
 | A FIX venue that loses both an executed order's number and its report in a crash gets that order again, with PossDupFlag, if it is back within a second or the primary fails too. | `HiddenVenueCrashTest.orderIsNotResentAfterACrashThatLeavesNoEvidence` |
 | A FIX execution without Account, of an order from before the previous trading day, is a venue break and is not booked if its strategy traded several accounts on that session and day, or before version 4 or a restore. | `EarlierOrderReportTest.fillWithoutAccountOfAnOldOrderIsBookedIfItsStrategyTradedSeveral`, `ExecutionByOrderTest.fillWithoutAccountOfAnOrderThatTheHistoryLacksIsBooked` |
 | A removed FIX session gets no busts, with an alarm, while no replica that can be primary has its saved settings, as after disk replacements or a removal before 0.4.0. | `FixAdapterTest.removedSessionConnectsFromAReplicaWithANewDisk` |
@@ -31,7 +31,7 @@ and [missed targets](missed-targets.md) has the speed targets.
 | If a FIX venue has reset its numbers since a backup whose numbering began before version 4, a restore skips the new numbering's first fills of the backup's day, and its first busts of fills before the last 131,072 executions, with an alarm. If the backup predates version 4, it skips any such fill or bust silently. | `UnidentifiedReplayTest.fillOfTheBackupsDayThatFollowedTheVenuesResetIsBooked`, `UnidentifiedReplayTest.bustThatFollowedTheVenuesResetIsBookedUnderVersion3` |
 | A FIX restore recovers no fill from before the venue's last sequence reset. | `LostFixOrderTest.fillBeforeTheVenuesLastResetIsRecovered` |
 | A FIX restore cannot book a lost order's fill if the venue does not echo Account and its strategy has several. `confirm-restore` waits for the operator's correction. | `LostFixOrderTest.fillWithoutAccountIsBookedIfItsStrategyHasSeveral` |
-| The cancel of a FIX order lacks its tags if only a search of the history has shown it, or a restore without an acceptance that echoes them. A venue that requires them leaves it working. | `LostFixOrderTest.cancelOfALostOrderHasItsHeaderTags` |
+| The cancel of a FIX order that a restore has lost, or that a bust reopens after 131,072 later ClOrdIDs, lacks the tags that its acceptance or that bust does not echo. A venue that requires them leaves it working. | `LostFixOrderTest.cancelOfALostOrderHasItsHeaderTags` |
 | After a restore, an ID whose denial was lost can trade. | `LostHistoryTest.retryOfLostDenialIsNotAcked` |
 | If the lost history corrected a wrong date that had orders, a restore can open the wrong one. `confirm-restore` waits for the operator to name the date. | `LostHistoryTest.correctDayOpensIfNoSessionHasOrdersOfBothDates` |
 

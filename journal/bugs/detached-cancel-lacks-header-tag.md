@@ -11,6 +11,9 @@
 A restore takes them from the order's resent acceptance, if the venue echoes them in the header, such as SenderSubID in TargetSubID
 (`LostFixOrderTest.cancelOfALostOrderHasTheTagsThatItsAcceptanceEchoes`). That adds a byte, and the tags, to the entry of a resent acceptance.
 
-**Remaining:** An order without such an acceptance, or that only a search of the history has shown, has no known tags.
+An older order that a bust or a correction reopens takes them from that report's echo in the same way, since the event store has none (`OrderInstructionsTest.cancelOfASearchedOrderHasTheTagsThatItsBustEchoes`).
+The entry keeps its maximum length, so such a report's text is shortened by the tags. A search also erased the tags of an order whose identity was still known (`searchKeepsTheInstructionsOfARecentOrder`).
+
+**Remaining:** If the venue does not echo them, such an order has no known tags.
 
 **Cost:** One row of instructions for each such order that has any; the heap estimate with FIX grows by about 11 MiB. Needs version 4. **Test:** `OrderInstructionsTest.cancelOfADeletedOrderHasItsInstructions`.

@@ -10,12 +10,14 @@ import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.InvalidOrders;
 import com.rakestone.protocol.OrderInstructions;
 import com.rakestone.protocol.OrderInstructions.Field;
+import com.rakestone.protocol.OrderKeys;
 import com.rakestone.protocol.OrderTerms;
 import com.rakestone.protocol.OutboundMessage;
 import com.rakestone.protocol.RequestRecord;
 import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.sbe.EventType;
+import com.rakestone.protocol.sbe.ExecutionLookupEntryEncoder;
 import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.NewOrderEntryEncoder;
 import com.rakestone.protocol.sbe.Reason;
@@ -81,16 +83,91 @@ class OrderInstructionsTest {
                 bust.leavesQuantity = 10;
             });
         }
-        link.fireTimer(200);
 
+        assertThat(takeCancelInstructions(link)).isEqualTo(TAGS);
+    }
+
+    /** Version 3 keeps no identity of a deleted order. The search finds it only if {@code orderId} is not 0. */
+    @ParameterizedTest
+    @ValueSource(longs = {0, 1})
+    void cancelOfASearchedOrderHasTheTagsThatItsBustEchoes(long orderId) {
+        fixture = new EngineFixture(EngineFixture.createTopology(Capacities.DEFAULTS), Versions.V3);
+        SequencedLink link = fillOrder();
+        fixture.applyCommand(new Command.ActivateVersion(Versions.V4));
+        OrderInstructions echoedTags = OrderInstructions.NONE.withText(Field.TRADER_TAG, "ana");
+
+        reopenOrder(link, echoedTags);
+        applySearchResult(orderId);
+
+        assertThat(takeCancelInstructions(link)).isEqualTo(echoedTags);
+    }
+
+    /** A held bust of an unknown order makes the next one wait for a search too. */
+    @Test
+    void searchKeepsTheInstructionsOfARecentOrder() {
+        SequencedLink link = fillOrder();
+        link.tradingDay--;
+        link.receiveExecution(InboundType.BUSTED, 1, 61, 60, 10);
+        link.tradingDay++;
+        reopenOrder(link, OrderInstructions.NONE.withText(Field.TRADER_TAG, "other"));
+
+        applySearchResult(0);
+        applySearchResult(1);
+
+        assertThat(takeCancelInstructions(link)).isEqualTo(TAGS);
+    }
+
+    private SequencedLink fillOrder() {
+        SequencedLink link = new SequencedLink(fixture);
+        link.logOn();
+        applyOrder(encodeOrder(1));
+        link.receiveExecution(InboundType.FILLED, 1, 71, 0, 10);
+        return link;
+    }
+
+    private void reopenOrder(SequencedLink link, OrderInstructions echoedTags) {
+        link.receive(InboundType.BUSTED, 1, bust -> {
+            bust.referencedExecutionId = 70;
+            bust.quantity = 10;
+            bust.price = 20;
+            bust.side = Side.BUY;
+            bust.accountId = fixture.output.referenceData.accounts().findId("MAIN");
+            bust.symbolId = fixture.output.referenceData.symbols().findId("XYZ");
+            bust.hasOrderState = true;
+            bust.orderStatus = VenueOrderStatus.WORKING;
+            bust.leavesQuantity = 10;
+            bust.hasInstructions = true;
+            echoedTags.copyTo(bust.instructions, 0);
+        });
+    }
+
+    private void applySearchResult(long orderId) {
+        assertThat(fixture.engine.getHeldExecutionNumber()).isPositive();
+        fixture.body.setMemory(0, ExecutionLookupEntryEncoder.BLOCK_LENGTH, (byte) 0);
+        fixture.applyEntry(new ExecutionLookupEntryEncoder()
+                .wrap(fixture.body, 0)
+                .number(fixture.engine.getHeldExecutionNumber())
+                .strategyId(1)
+                .orderId(orderId)
+                .currentId(orderId)
+                .orderKey(OrderKeys.packKey(
+                        fixture.output.referenceData.accounts().findId("MAIN"),
+                        fixture.output.referenceData.symbols().findId("XYZ"),
+                        Side.BUY))
+                .latestExecutionId(70)
+                .latestQuantity(10)
+                .latestPrice(20));
+    }
+
+    private static OrderInstructions takeCancelInstructions(SequencedLink link) {
+        link.fireTimer(200);
         OutboundMessage cancel = link.takeOutput().stream()
                 .filter(message -> message.getType() == OutboundMessage.Type.CANCEL)
                 .findFirst()
                 .orElseThrow();
         byte[] bytes = new byte[OrderInstructions.LENGTH];
         RequestRecord.copyInstructions(cancel.getWords(), cancel.getOffset(), bytes, 0);
-
-        assertThat(OrderInstructions.copyOf(bytes, 0)).isEqualTo(TAGS);
+        return OrderInstructions.copyOf(bytes, 0);
     }
 
     @Test

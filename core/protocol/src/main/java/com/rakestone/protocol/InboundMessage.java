@@ -61,7 +61,7 @@ public final class InboundMessage {
     /** The venue's Unix time; 0 if the message has none. */
     public long transactTimeNs;
 
-    /** Of a resent acceptance: whether {@link #instructions} has header tags of its order that the venue has echoed. */
+    /** If {@link #mayHaveInstructions}: whether {@link #instructions} has header tags of its order that the venue has echoed. */
     public boolean hasInstructions;
 
     public final byte[] instructions = new byte[OrderInstructions.LENGTH];
@@ -231,6 +231,11 @@ public final class InboundMessage {
     /** Such a report has the order's account, symbol and side, because a restore may have to cancel that order. */
     public boolean isResentAcceptance() {
         return type == InboundType.ACCEPTED && isPossibleDuplicate && hasOrderState;
+    }
+
+    /** Returns whether the message can show a working order that the state machine has no record of. */
+    public boolean mayHaveInstructions() {
+        return isResentAcceptance() || (hasOrderState && changesEarlierFill() && leavesQuantity > 0);
     }
 
     public boolean changesEarlierFill() {

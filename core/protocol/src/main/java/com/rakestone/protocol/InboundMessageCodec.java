@@ -80,11 +80,7 @@ public final class InboundMessageCodec {
             }
             end += Short.BYTES + getLength(buffer, offset + end);
         }
-        boolean isResentAcceptance = entryType == InboundReportEntryDecoder.TEMPLATE_ID
-                && buffer.getByte(offset + InboundMessageEntryDecoder.typeEncodingOffset())
-                        == InboundType.ACCEPTED.value()
-                && buffer.getByte(offset + InboundMessageEntryDecoder.isPossibleDuplicateEncodingOffset()) != 0;
-        if (isResentAcceptance) {
+        if (entryType == InboundReportEntryDecoder.TEMPLATE_ID && hasSuffix(buffer, bodyOffset, offset)) {
             return end < length
                     && end + 1 + (buffer.getByte(offset + end) == 0 ? 0 : OrderInstructions.LENGTH) == length;
         }
@@ -126,7 +122,7 @@ public final class InboundMessageCodec {
         textOffset = putText(message.text, getMaxTextLength(message), buffer, textOffset);
         textOffset = putText(message.unknownAccount, Names.LENGTH, buffer, textOffset);
         textOffset = putText(message.unknownSymbol, Names.LENGTH, buffer, textOffset);
-        if (message.isResentAcceptance()) {
+        if (message.mayHaveInstructions()) {
             buffer.putByte(textOffset, (byte) (message.hasInstructions ? 1 : 0));
             buffer.putBytes(textOffset + 1, message.instructions, 0, getSuffixLength(message) - 1);
         }
@@ -162,7 +158,7 @@ public final class InboundMessageCodec {
                 wrapText(text, buffer),
                 wrapText(unknownAccount, buffer),
                 wrapText(unknownSymbol, buffer));
-        if (message.isResentAcceptance() && buffer.getByte(decoder.limit()) != 0) {
+        if (message.mayHaveInstructions() && buffer.getByte(decoder.limit()) != 0) {
             message.hasInstructions = true;
             buffer.getBytes(decoder.limit() + 1, message.instructions);
         }
@@ -221,9 +217,20 @@ public final class InboundMessageCodec {
         return view;
     }
 
-    /** A resent acceptance ends with a flag and, if that is set, its order's instructions. */
+    /** Returns {@link InboundMessage#mayHaveInstructions} for the body of an InboundReportEntry. */
+    private static boolean hasSuffix(DirectBuffer buffer, int bodyOffset, int messageOffset) {
+        int typeCode = buffer.getByte(messageOffset + InboundMessageEntryDecoder.typeEncodingOffset());
+        if (typeCode == InboundType.ACCEPTED.value()) {
+            return buffer.getByte(messageOffset + InboundMessageEntryDecoder.isPossibleDuplicateEncodingOffset()) != 0;
+        }
+        return (typeCode == InboundType.BUSTED.value() || typeCode == InboundType.CORRECTED.value())
+                && buffer.getLong(bodyOffset + InboundReportEntryDecoder.leavesQuantityEncodingOffset(), LITTLE_ENDIAN)
+                        > 0;
+    }
+
+    /** The suffix is a flag and, if that is set, the order's instructions. */
     private static int getSuffixLength(InboundMessage message) {
-        return message.isResentAcceptance() ? 1 + (message.hasInstructions ? OrderInstructions.LENGTH : 0) : 0;
+        return message.mayHaveInstructions() ? 1 + (message.hasInstructions ? OrderInstructions.LENGTH : 0) : 0;
     }
 
     private static int getMaxTextLength(InboundMessage message) {

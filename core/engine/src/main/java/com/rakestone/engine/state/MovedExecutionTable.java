@@ -86,7 +86,7 @@ public final class MovedExecutionTable extends KeyedTable {
                 isSet(row, STRATEGY_ID)
                         ? new ResultData.MovedEvent(
                                 getInt(row, STRATEGY_ID),
- getInt(row, TRADING_DAY),
+                                getInt(row, TRADING_DAY),
                                 get(row, CLIENT_ORDER_ID),
                                 get(row, EXECUTION_ID),
                                 get(row, PRICE),

@@ -35,6 +35,9 @@ public final class OrderIdentityTable extends EvictingTable {
 
     static final Column HAS_INSTRUCTIONS = LAYOUT.addFlag("has_instructions");
 
+    /** The row is from a search of the event history, which has no instructions. */
+    public static final Column IS_FROM_SEARCH = LAYOUT.addFlag("is_from_search");
+
     /** For the cancel of an order that works again after its end. */
     final OrderInstructionTable instructions = new OrderInstructionTable(0);
 
@@ -131,6 +134,21 @@ public final class OrderIdentityTable extends EvictingTable {
         int row = putId(strategyId, tradingDay, orderId, strategyId, orderId);
         set(row, CURRENT_ID, currentId);
         return row;
+    }
+
+    /** Restores the reference from the current ID of the order in {@code row}, which may evict that row. Returns its new one. */
+    public int renewOrder(int row, int tradingDay) {
+        long filledQuantity = get(row, FILLED_QUANTITY);
+        boolean isFromSearch = isSet(row, IS_FROM_SEARCH);
+        boolean hasInstructions = isSet(row, HAS_INSTRUCTIONS);
+        int newRow = putOrder(getInt(row, STRATEGY_ID), tradingDay, get(row, ORDER_ID), get(row, CURRENT_ID));
+        set(newRow, FILLED_QUANTITY, filledQuantity);
+        setFlag(newRow, IS_FROM_SEARCH, isFromSearch);
+        if (hasInstructions) {
+            instructions.copyRowFrom(instructions, row, newRow);
+            setFlag(newRow, HAS_INSTRUCTIONS, true);
+        }
+        return newRow;
     }
 
     @Override

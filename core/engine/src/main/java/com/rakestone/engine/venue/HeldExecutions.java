@@ -125,13 +125,18 @@ public final class HeldExecutions {
     /** Returns the order's current ID. A row that the table still has is at least as recent as the result. */
     private long restoreOrder(ExecutionLookupEntryDecoder result, int tradingDay) {
         OrderIdentityTable identities = state.orderIdentities;
-        int oldRow = identities.findOrder(result.strategyId(), tradingDay, result.orderId());
-        long currentId = oldRow == NO_ROW ? result.currentId() : identities.get(oldRow, OrderIdentityTable.CURRENT_ID);
-        long filledQuantity =
-                Math.max(result.filledQuantity(), identities.get(oldRow, OrderIdentityTable.FILLED_QUANTITY));
-        int row = identities.putOrder(result.strategyId(), tradingDay, result.orderId(), currentId);
+        int row = identities.findOrder(result.strategyId(), tradingDay, result.orderId());
+        if (row == NO_ROW) {
+            row = identities.putOrder(result.strategyId(), tradingDay, result.orderId(), result.currentId());
+            identities.setFlag(row, OrderIdentityTable.IS_FROM_SEARCH, true);
+        } else {
+            row = identities.renewOrder(row, tradingDay);
+        }
         identities.set(row, OrderIdentityTable.ORDER_KEY, result.orderKey());
-        identities.set(row, OrderIdentityTable.FILLED_QUANTITY, filledQuantity);
-        return currentId;
+        identities.set(
+                row,
+                OrderIdentityTable.FILLED_QUANTITY,
+                Math.max(result.filledQuantity(), identities.get(row, OrderIdentityTable.FILLED_QUANTITY)));
+        return identities.get(row, OrderIdentityTable.CURRENT_ID);
     }
 }

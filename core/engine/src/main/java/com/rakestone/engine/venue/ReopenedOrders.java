@@ -5,6 +5,7 @@ import static com.rakestone.engine.table.SlotTable.NO_ROW;
 import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.state.DetachedOrderTable;
 import com.rakestone.engine.state.GroupTable;
+import com.rakestone.engine.state.OrderIdentityTable;
 import com.rakestone.engine.state.OrderTable;
 import com.rakestone.engine.state.SequencedSessionTable;
 import com.rakestone.engine.state.SessionTable;
@@ -130,15 +131,23 @@ final class ReopenedOrders {
         rows.set(row, DetachedOrderTable.ATTRIBUTES, attributes);
         rows.set(row, DetachedOrderTable.ORDER_ID, identity.orderId);
         if (order == NO_ROW) {
-            rows.copyInstructions(
-                    row,
-                    state.orderIdentities,
-                    state.orderIdentities.findOrder(message.strategyId, message.tradingDay, identity.orderId));
+            copyInstructionsOfDeletedOrder(row);
         } else {
             rows.copyInstructions(row, orders, order);
         }
         state.sequencedSessions.setFlag(sessionId, SequencedSessionTable.HAS_REOPENED_ORDERS, true);
         return row;
+    }
+
+    /** Without the order's own record, only the header tags that the venue echoes are known. */
+    private void copyInstructionsOfDeletedOrder(int row) {
+        OrderIdentityTable identities = state.orderIdentities;
+        int identityRow = identities.findOrder(message.strategyId, message.tradingDay, identity.orderId);
+        if (identityRow != NO_ROW && !identities.isSet(identityRow, OrderIdentityTable.IS_FROM_SEARCH)) {
+            rows.copyInstructions(row, identities, identityRow);
+        } else if (message.hasInstructions) {
+            rows.setInstructions(row, message.instructions);
+        }
     }
 
     /** A fill has released its own quantity. Only a change of the order or of its fills can raise the rest. */

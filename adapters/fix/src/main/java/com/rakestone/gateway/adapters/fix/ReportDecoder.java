@@ -268,6 +268,9 @@ final class ReportDecoder {
             decodeExecutionPrice();
         }
         decodeOrderKey(referenceData);
+        if (type != InboundType.FILLED && message.hasWorkingQuantity()) {
+            message.hasInstructions = passThroughTags.decodeEchoedTags(fields, message.instructions);
+        }
         return decodeId(type, selectOrderTag());
     }
 

@@ -203,6 +203,17 @@ class MessageDecoderTest {
     }
 
     @Test
+    void bustThatLeavesQuantityHasTheEchoedHeaderTags() {
+        MessageDecoder tagDecoder = new MessageDecoder(CodecFixture.createProfile("trader_tag=50"), testRequestIds);
+        String bust = createInbound("8", "57=ANA|150=H|11=#1|17=8|19=7|39=0|151=10|");
+
+        InboundMessage message = tagDecoder.decodeMessage(toBuffer(bust), REFERENCE_DATA);
+
+        assertThat(message.hasInstructions).isTrue();
+        assertThat(OrderInstructions.copyOf(message.instructions, 0)).hasToString("trader_tag=ANA");
+    }
+
+    @Test
     void resentAcceptanceHasTheEchoedHeaderTags() {
         MessageDecoder tagDecoder =
                 new MessageDecoder(CodecFixture.createProfile("trader_tag=50", "user_tag=58"), testRequestIds);
