@@ -55,8 +55,6 @@ and [missed targets](missed-targets.md) has the speed targets.
 | Fault | Test |
 |---|---|
 | With 2,000,000 replace IDs of open orders, a cancel that names an evicted one is denied, with `TARGET_ID_EVICTED`. | `OpenCommandIssuesTest.cancelFindsItsOrderByAnEvictedId` |
-| While the slow lookup of a replace with a used ID is pending, a cancel or replace that names this ID acts on that replace's target, instead of getting `UNKNOWN_ORDER`. | `OvertakenRequestTest.cancelOfAnEndedOrderIgnoresAnOvertakenReplaceWithItsId` |
-| If its slow ID lookup delays another request, a new cancel-all gets `ORDER_TOO_OLD` after 0.25 s, and a replace that only lowers a quantity after 0.6 s. | `OvertakenRequestTest.overtakenCancelAllIsNotDenied`, `OvertakenRequestTest.overtakenReplaceThatLowersTheQuantityIsNotDenied` |
 | By default, an acked order that cannot be sent within 3 s is canceled, and never reaches its venue. | `OpenAdmissionIssuesTest.ackedOrderIsSentAfterAnOutageOfFourSeconds` |
 | A forward step of the primary's clock, or of its successor's just before a takeover, can end queued requests unsent. | `StaleRequestScenarioTest.forwardStepOfThePrimaryClockEndsNoRequest` |
 | A backward step of the primary's clock in the 2 s before a takeover can end queued requests unsent. | `StaleRequestScenarioTest.backwardStepOfThePrimaryClockJustBeforeATakeoverEndsNoRequest` |
@@ -81,6 +79,7 @@ and [missed targets](missed-targets.md) has the speed targets.
 | With `sequence_reset = "logon"`, a deposed primary's Logon that a FIX venue reads after the successor has traded resets the numbers. The session's orders are canceled, and new ones get `VENUE_BREAK` until `session resync`. | `FixScenarioTest.orderIsAckedAfterADelayedReset` |
 | A frozen or lost host stops its FIX sessions for 3 to 5 s, cancels and kills included. | `FixScenarioTest.sessionResumesWithinOneSecondOfAHostsFreeze` |
 | While a strategy thread's share of the 64 MiB backlog is full, a cancel waits behind its strategy's orders in the socket. | `OverloadTest.cancelOvertakesMoreOrdersThanTheBacklogHolds` |
+| If every replica's disk is slow, a cancel or replace that names the ID of an unanswered replace waits for the lookup of that ID without a limit. | `RetryFilterTest.cancelThatNamesASlowReplaceWaitsUnderOneSecond` |
 | If every replica's disk is slow, the requests behind a full queue of ID lookups, up to 65,536 old retries, wait without a limit. A cancel with a new ID passes them, unless it follows an old cancel's retry. | `RetryFilterTest.cancelAllWaitsUnderOneSecondBehindAFullQueueOfSlowRetries` |
 | While 4,096 FIX executions await a search of the history, their session is down unless it has a spare, and its other reports wait. | `HeldExecutionOverflowTest.pausedSessionWithoutASpareAcksOrders` |
 | A path that accepts TCP connections and carries nothing keeps a FIX session down for 11 s, and its orders wait 3 s for their denial. | `FixAdapterTest.pathThatCarriesNothingCausesAHandoverWithinOneSecond` |

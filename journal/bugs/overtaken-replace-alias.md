@@ -4,12 +4,15 @@
 
 **Cause.** The `OvertakenRequestEntry` made the ID a name of the target for the rest of the day, whatever the lookup found. No release has that entry.
 
-**Fix.** The alias lasts only until the replace's answer, and only in its logon. If the ID is used, the primary withdraws it with a second entry before it answers. If the replace is new,
-its denial records the ID like that of any denied replace. A later logon sends an unanswered replace again before the requests that name it.
+**First fix.** The primary withdrew the alias with a second entry once the lookup had found the ID. Until then, a request that named the ID still acted on the replace's target.
 
-Before the answer, a request that names the ID still acts on the replace's target, which is the last meaning that the strategy gave it. Otherwise it would have to wait for the disk.
-That part is open: `OvertakenRequestTest.cancelOfAnEndedOrderIgnoresAnOvertakenReplaceWithItsId` is expected to fail.
+**Fix.** The state machine has no such alias. A cancel or replace that names an overtaken replace is recorded as overtaken too, and is journaled after that replace's lookup.
+It delays no other request. A later logon sends both again, in the same order.
 
-**Cost.** One more entry for each overtaken retry of a replace.
+**Rejected by reasoning.** Denying the request at once would leave the order working whenever the replace is new, although a cancel may name any ID of its order.
 
-**Test.** `RetryFilterTest.overtakenReplaceThatProvesAConflictWithdrawsItsTarget` and `OvertakenRequestTest`.
+**Cost.** That request waited 0.6 s at most, and now waits for the disk or a handover, even if the replace is a retry. With one slow disk the handover comes first.
+`RetryFilterTest.cancelThatNamesASlowReplaceWaitsUnderOneSecond` is expected to fail.
+
+**Test.** `OvertakenRequestTest.cancelOfAnEndedOrderIgnoresAnOvertakenReplaceWithItsId`, `RetryFilterTest.cancelOfAUsedIdAwaitsTheConflictOfAnOvertakenReplace` and
+`requestThatNamesAnOvertakenReplaceFollowsItAndDelaysNoOther`.

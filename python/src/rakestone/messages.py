@@ -91,6 +91,7 @@ class Reason(IntEnum):
     CORRECTION = 81
     TARGET_ID_EVICTED = 87
     VENUE_QUANTITY_UNKNOWN = 104
+    REPLACE_SUPERSEDED = 111
 
 
 class TerminationReason(IntEnum):

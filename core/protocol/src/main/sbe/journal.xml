@@ -287,12 +287,13 @@
     <field name="maxAgeMs" id="8" type="int32"/>
   </sbe:message>
 
-  <!-- From version 4: later requests overtake this one, whose ID may be used. If it is journaled later, it is denied, unless it is a cancel. -->
+  <!-- From version 4: later requests overtake this one, whose ID may be used. If it is journaled later, an order is denied, a replace does not undo a later one, and a cancel-all omits later orders. -->
   <sbe:message name="OvertakenRequestEntry" id="244">
     <field name="clientOrderId" id="1" type="int64"/>
     <field name="strategyId" id="2" type="uint16"/>
     <field name="logonNumber" id="3" type="uint16"/>
-    <field name="origClientOrderId" id="4" type="int64" description="The target of a replace, until a second entry reports its ID as used; otherwise 0"/>
+    <field name="origClientOrderId" id="4" type="int64" description="The target of a replace; otherwise 0"/>
+    <field name="isCancelAll" id="5" type="uint8"/>
   </sbe:message>
 
   <!-- From version 4: later requests overtake a ShedRun, whose last ID may be used. Its unused IDs are denied from now on. -->

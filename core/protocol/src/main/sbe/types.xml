@@ -107,6 +107,7 @@
     <validValue name="CORRECTION">81</validValue>
     <validValue name="TARGET_ID_EVICTED">87</validValue>
     <validValue name="VENUE_QUANTITY_UNKNOWN">104</validValue>
+    <validValue name="REPLACE_SUPERSEDED">111</validValue>
   </enum>
   <enum name="LogoutReason" encodingType="uint8">
     <validValue name="NOT_PRIMARY">1</validValue>

@@ -88,7 +88,6 @@ final class EntryDecoders {
     final LogonEntryDecoder logon = registerDecoder(new LogonEntryDecoder());
     final DisconnectEntryDecoder disconnect = registerDecoder(new DisconnectEntryDecoder());
     final RetryCountsEntryDecoder retryCounts = registerDecoder(new RetryCountsEntryDecoder());
-    final OvertakenRequestEntryDecoder overtakenRequest = registerDecoder(new OvertakenRequestEntryDecoder());
     final ExecutionReportEntryDecoder execution = registerDecoder(new ExecutionReportEntryDecoder());
     final SessionReconciledEntryDecoder reconciled = registerDecoder(new SessionReconciledEntryDecoder());
     final SessionDownEntryDecoder sessionDown = registerDecoder(new SessionDownEntryDecoder());
@@ -124,6 +123,7 @@ final class EntryDecoders {
                         new ReplaceEntryDecoder(),
                         new CancelAllEntryDecoder(),
                         new ShedRunEntryDecoder(),
+                        new OvertakenRequestEntryDecoder(),
                         new OvertakenShedRunEntryDecoder(),
                         new OrderReportEntryDecoder(),
                         new ReportRunEntryDecoder(),

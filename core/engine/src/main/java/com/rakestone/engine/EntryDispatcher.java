@@ -257,6 +257,10 @@ final class EntryDispatcher implements RequestProcessor {
                         bytes[offset + ShedRunEntryDecoder.endsWithOrderEncodingOffset()] != 0);
             case OvertakenShedRunEntryDecoder.TEMPLATE_ID ->
                 requests.applyOvertakenShedRun(request.decodeCancel(bytes, offset));
+            case OvertakenRequestEntryDecoder.TEMPLATE_ID ->
+                requests.applyOvertakenRequest(
+                        request.decodeCancel(bytes, offset),
+                        bytes[offset + OvertakenRequestEntryDecoder.isCancelAllEncodingOffset()] != 0);
             case OrderReportEntryDecoder.TEMPLATE_ID -> reports.applyOrderReport(bytes, offset);
             default -> {
                 return false;
@@ -292,7 +296,6 @@ final class EntryDispatcher implements RequestProcessor {
                                         UnknownNameOrderEntryDecoder.BLOCK_LENGTH),
                         false);
             case RetryCountsEntryDecoder.TEMPLATE_ID -> requests.applyRetryCounts(decoders.retryCounts);
-            case OvertakenRequestEntryDecoder.TEMPLATE_ID -> requests.applyOvertakenRequest(decoders.overtakenRequest);
             case SessionReconciledEntryDecoder.TEMPLATE_ID -> {
                 restore.checkSession(decoders.reconciled.sessionId(), decoders.reconciled.lastRequestNumber());
                 sessions.applyReconciled(decoders.reconciled);
@@ -387,6 +390,7 @@ final class EntryDispatcher implements RequestProcessor {
         return (type >= NewOrderEntryDecoder.TEMPLATE_ID && type <= CancelAllEntryDecoder.TEMPLATE_ID)
                 || type == ExpiredReplaceEntryDecoder.TEMPLATE_ID
                 || type == ShedRunEntryDecoder.TEMPLATE_ID
+                || type == OvertakenRequestEntryDecoder.TEMPLATE_ID
                 || type == OvertakenShedRunEntryDecoder.TEMPLATE_ID;
     }
 

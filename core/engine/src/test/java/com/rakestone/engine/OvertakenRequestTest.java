@@ -1,9 +1,13 @@
 package com.rakestone.engine;
 
+import static com.rakestone.engine.EventAssertions.assertAcked;
+import static com.rakestone.engine.EventAssertions.assertDenied;
+import static com.rakestone.engine.EventAssertions.assertEvents;
 import static com.rakestone.engine.TestOrder.buy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.engine.api.Capacities;
+import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.OvertakenRequestEntryEncoder;
 import com.rakestone.protocol.sbe.OvertakenShedRunEntryEncoder;
@@ -12,7 +16,6 @@ import org.agrona.ExpandableArrayBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OvertakenRequestTest {
     private EngineFixture fixture = new EngineFixture();
@@ -29,22 +32,114 @@ class OvertakenRequestTest {
     }
 
     @Test
-    void overtakenReplacesAreDeniedAtAnyQuantityAndStayValidTargets() {
+    void overtakenReplacesAreAppliedInTheirOrder() {
         fixture.openOrder(buy(10, 10, 20));
         recordOvertaking(5, 10);
         recordOvertaking(6, 5);
 
-        assertThat(fixture.replaceOrder(buy(5, 9, 20), 10).reason).isEqualTo(Reason.ORDER_TOO_OLD);
-        assertThat(fixture.cancelOrder(11, 6).type).isEqualTo(EventType.ACKED);
+        assertAcked(fixture.replaceOrder(buy(5, 9, 20), 10));
+        assertAcked(fixture.replaceOrder(buy(6, 12, 20), 5));
+        assertAcked(fixture.cancelOrder(11, 6));
     }
 
     @Test
-    void overtakenCancelAllCancelsNoLaterOrder() {
-        recordOvertaking(5, 0);
+    void overtakenReplacesDoNotUndoALaterOneUnderTheNextLogon() {
         fixture.openOrder(buy(10, 10, 20));
+        recordOvertaking(5, 10);
+        recordOvertaking(6, 5);
+        assertAcked(fixture.replaceOrder(buy(11, 15, 20), 10));
+        fixture.applyEntry(fixture.prepareLogon(1).instanceId(9));
+        recordOvertaking(5, 10);
+        recordOvertaking(7, 11);
 
-        assertThat(fixture.cancelAll(1, 5).reason).isEqualTo(Reason.ORDER_TOO_OLD);
-        assertThat(fixture.cancelOrder(11, 10).type).isEqualTo(EventType.ACKED);
+        assertDenied(fixture.replaceOrder(buy(5, 9, 20), 10), Reason.REPLACE_SUPERSEDED);
+        assertDenied(fixture.replaceOrder(buy(6, 8, 20), 5), Reason.REPLACE_SUPERSEDED);
+        assertAcked(fixture.replaceOrder(buy(7, 7, 20), 11));
+        assertAcked(fixture.cancelOrder(12, 6));
+    }
+
+    @Test
+    void deniedReplaceAndOneOfAnotherOrderSupersedeNothing() {
+        fixture.openOrder(buy(10, 10, 20));
+        fixture.openOrder(buy(11, 10, 20));
+        recordOvertaking(5, 10);
+        assertDenied(fixture.replaceOrder(buy(12, 0, 20), 10), Reason.INVALID_ORDER);
+        assertAcked(fixture.replaceOrder(buy(13, 15, 20), 11));
+
+        assertAcked(fixture.replaceOrder(buy(5, 9, 20), 10));
+    }
+
+    @Test
+    void orderBelowTheIdOfAnotherOvertakenRequestIsDenied() {
+        recordOvertaking(20, 0);
+        recordOvertaking(5, 0);
+
+        assertDenied(fixture.submitOrder(buy(5, 10, 20)), Reason.ORDER_TOO_OLD);
+    }
+
+    @Test
+    void overtakenCancelAllCancelsNoLaterOrderUnderTheNextLogon() {
+        fixture.openOrder(buy(9, 10, 20));
+        recordCancelAll(5);
+        fixture.openOrder(buy(10, 10, 20));
+        fixture.applyEntry(fixture.prepareLogon(1).instanceId(9));
+        recordCancelAll(5);
+
+        assertAcked(fixture.cancelAll(1, 5));
+        assertEvents(fixture.getVenue(1).confirmRequests(), "CANCELED 9 CANCEL_ALL");
+        fixture.openOrder(buy(11, 10, 20));
+        fixture.cancelAll(1, 12);
+        assertEvents(fixture.getVenue(1).confirmRequests(), "CANCELED 11 CANCEL_ALL", "CANCELED 10 CANCEL_ALL");
+    }
+
+    @Test
+    void eachOvertakenCancelAllCoversTheOrdersBeforeIt() {
+        fixture.openOrder(buy(9, 10, 20));
+        recordCancelAll(5);
+        fixture.openOrder(buy(10, 10, 20));
+        recordCancelAll(6);
+
+        fixture.cancelAll(1, 5);
+        assertEvents(fixture.getVenue(1).confirmRequests(), "CANCELED 9 CANCEL_ALL");
+        fixture.openOrder(buy(11, 10, 20));
+        fixture.cancelAll(1, 6);
+        assertEvents(fixture.getVenue(1).confirmRequests(), "CANCELED 10 CANCEL_ALL");
+    }
+
+    @Test
+    void laterCancelAllCoversTheOrdersThatOvertookAnEarlierOne() {
+        recordCancelAll(5);
+        fixture.openOrder(buy(10, 10, 20));
+        fixture.cancelAll(1, 11);
+        assertEvents(fixture.getVenue(1).confirmRequests(), "CANCELED 10 CANCEL_ALL");
+        fixture.openOrder(buy(12, 10, 20));
+
+        assertAcked(fixture.cancelAll(1, 5));
+        assertEvents(fixture.getVenue(1).confirmRequests());
+    }
+
+    @Test
+    void overtakenCancelAllCoversAnOrderThatAwaitsItsAllocation() {
+        GroupsFixture groups = createGroups();
+        groups.sendOrder(2, buy(9, 300, 20));
+        recordCancelAll(5);
+        groups.sendOrder(2, buy(10, 1, 20));
+        groups.exchangeMessages();
+
+        fixture.cancelAll(1, 5);
+
+        assertEvents(fixture.getVenue(1).confirmRequests(), "ACCEPTED 9", "ACCEPTED 10", "CANCELED 9 CANCEL_ALL");
+    }
+
+    @Test
+    void earlierReplaceThatAwaitsItsAllocationSupersedesNothing() {
+        GroupsFixture groups = createGroups();
+        fixture.submitOrder(buy(9, 10, 20));
+        fixture.applyEntry(fixture.prepareReplace(buy(10, 300, 20), 9));
+        recordOvertaking(5, 9);
+        groups.exchangeMessages();
+
+        assertAcked(fixture.replaceOrder(buy(5, 9, 20), 9));
     }
 
     @Test
@@ -60,19 +155,10 @@ class OvertakenRequestTest {
     void deniedReplaceStaysATargetUnderTheNextLogon() {
         fixture.openOrder(buy(10, 10, 20));
         recordOvertaking(5, 10);
-        fixture.replaceOrder(buy(5, 9, 20), 10);
+        assertDenied(fixture.replaceOrder(buy(5, 0, 20), 10), Reason.INVALID_ORDER);
         fixture.applyEntry(fixture.prepareLogon(1).instanceId(9));
 
         assertThat(fixture.cancelOrder(11, 5).type).isEqualTo(EventType.ACKED);
-    }
-
-    @Test
-    void replaceWithAUsedIdIsNoTarget() {
-        fixture.openOrder(buy(10, 10, 20));
-        recordOvertaking(5, 10);
-        recordOvertaking(5, 0);
-
-        assertThat(fixture.cancelOrder(11, 5).reason).isEqualTo(Reason.UNKNOWN_ORDER);
     }
 
     @ParameterizedTest
@@ -95,9 +181,6 @@ class OvertakenRequestTest {
 
     /** The lookup has yet to show that the replace's ID 5 belongs to an order that has ended. */
     @Test
-    @ExpectedToFail(
-            value = "an overtaken replace's ID names its target until the lookup ends",
-            withExceptions = AssertionError.class)
     void cancelOfAnEndedOrderIgnoresAnOvertakenReplaceWithItsId() {
         fixture.getVenue(1).fillOrder(fixture.openOrder(buy(5, 10, 20)), 10, 20);
         fixture.openOrder(buy(10, 10, 20));
@@ -107,16 +190,14 @@ class OvertakenRequestTest {
     }
 
     @Test
-    @ExpectedToFail(value = "an overtaken cancel-all gets ORDER_TOO_OLD", withExceptions = AssertionError.class)
     void overtakenCancelAllIsNotDenied() {
         fixture.openOrder(buy(10, 10, 20));
-        recordOvertaking(5, 0);
+        recordCancelAll(5);
 
         assertThat(fixture.cancelAll(1, 5).reason).isEqualTo(Reason.NONE);
     }
 
     @Test
-    @ExpectedToFail(value = "an overtaken replace gets ORDER_TOO_OLD", withExceptions = AssertionError.class)
     void overtakenReplaceThatLowersTheQuantityIsNotDenied() {
         fixture.openOrder(buy(10, 10, 20));
         recordOvertaking(5, 10);
@@ -133,12 +214,27 @@ class OvertakenRequestTest {
                 .firstClientOrderId(firstId));
     }
 
+    /** Selects a member group in which an order for 300 waits until messages are exchanged. */
+    private GroupsFixture createGroups() {
+        GroupsFixture groups = new GroupsFixture();
+        groups.setLimit(LimitType.MAX_LONG_POSITION, 400);
+        fixture = groups.getGroup(2);
+        return groups;
+    }
+
     private void recordOvertaking(long clientOrderId, long targetId) {
-        fixture.applyEntry(new OvertakenRequestEntryEncoder()
+        fixture.applyEntry(prepareRecord(clientOrderId).origClientOrderId(targetId));
+    }
+
+    private void recordCancelAll(long clientOrderId) {
+        fixture.applyEntry(prepareRecord(clientOrderId).isCancelAll((short) 1));
+    }
+
+    private OvertakenRequestEntryEncoder prepareRecord(long clientOrderId) {
+        return new OvertakenRequestEntryEncoder()
                 .wrap(new ExpandableArrayBuffer(), 0)
                 .clientOrderId(clientOrderId)
                 .strategyId(1)
-                .logonNumber(fixture.getLogonNumber(1))
-                .origClientOrderId(targetId));
+                .logonNumber(fixture.getLogonNumber(1));
     }
 }

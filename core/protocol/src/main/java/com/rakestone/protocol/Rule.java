@@ -342,7 +342,10 @@ public enum Rule {
     GRACE_PERIOD_AWAITS_SERVICE(Versions.V4),
     /** An earlier day's execution for an account that its strategy has lost counts as a loss of the current day. */
     FORMER_ACCOUNT_EXECUTIONS(Versions.V4),
-    /** A request that others may have overtaken during a slow lookup of its ID is denied, if it proves to be new. */
+    /**
+     * If a request that was overtaken during a slow lookup of its ID proves to be new, an order is denied, a replace is
+     * denied if a later one of its order was admitted, and a cancel-all omits the later orders.
+     */
     OVERTAKEN_REQUEST_DENIAL(Versions.V4),
     /** An observer can log on as a removed strategy that has events of the current day. */
     REMOVED_STRATEGY_OBSERVERS(Versions.V4),

@@ -7,6 +7,7 @@ import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.sbe.CancelAllEntryDecoder;
 import com.rakestone.protocol.sbe.CancelEntryDecoder;
 import com.rakestone.protocol.sbe.ExpiredReplaceEntryDecoder;
+import com.rakestone.protocol.sbe.OvertakenRequestEntryDecoder;
 import com.rakestone.protocol.sbe.OvertakenShedRunEntryDecoder;
 import com.rakestone.protocol.sbe.ReplaceEntryDecoder;
 import com.rakestone.protocol.sbe.ShedRunEntryDecoder;
@@ -14,7 +15,8 @@ import org.agrona.DirectBuffer;
 
 /**
  * Decides which requests must stay behind a waiting one: those that name one of its IDs or its order, a cancel-all or
- * shed run of its strategy, and everything after one of these two. Unrelated requests proceed.
+ * shed run of its strategy, and everything after one of these two. Unrelated requests proceed. The record of an overtaken
+ * replace or cancel-all takes that request's position.
  */
 final class RequestDependencies {
     // Markers in the set of blocked IDs. A valid client order ID is positive.
@@ -71,13 +73,15 @@ final class RequestDependencies {
     private boolean isBarrier() {
         return type == CancelAllEntryDecoder.TEMPLATE_ID
                 || type == ShedRunEntryDecoder.TEMPLATE_ID
-                || type == OvertakenShedRunEntryDecoder.TEMPLATE_ID;
+                || type == OvertakenShedRunEntryDecoder.TEMPLATE_ID
+ || (type == OvertakenRequestEntryDecoder.TEMPLATE_ID && fields.buffer().getByte(fields.offset() + OvertakenRequestEntryDecoder.isCancelAllEncodingOffset()) != 0);
     }
 
     private boolean hasTarget() {
         return type == CancelEntryDecoder.TEMPLATE_ID
                 || type == ReplaceEntryDecoder.TEMPLATE_ID
-                || type == ExpiredReplaceEntryDecoder.TEMPLATE_ID;
+                || type == ExpiredReplaceEntryDecoder.TEMPLATE_ID
+ || (type == OvertakenRequestEntryDecoder.TEMPLATE_ID && fields.origClientOrderId() != 0);
     }
 
     private long resolveOrderId() {

@@ -55,13 +55,35 @@ public final class BulkCancels {
 
     /** Takes the first step. It replaces an unfinished bulk cancel of the strategy, whose reason version 2 keeps. */
     public void startCancel(int strategyId, Reason reason) {
+        startCancel(strategyId, reason, strategies.getNextBulkCancelNumber(strategyId));
+    }
+
+    /** Returns the number of a cancel-all that may start later, and then covers only the orders that exist now. */
+    public long reserveNumber(int strategyId) {
+        long number = strategies.getNextBulkCancelNumber(strategyId);
+        strategies.set(strategyId, StrategyTable.RESERVED_BULK_CANCEL_NUMBER, number);
+        strategies.setFlag(strategyId, StrategyTable.HAS_RESERVED_BULK_CANCEL, true);
+        return number;
+    }
+
+    /** {@code number} is a result of {@link #reserveNumber}. A bulk cancel with a higher one has covered its orders. */
+    public void startReservedCancel(int strategyId, long number) {
+        if (number > strategies.get(strategyId, BULK_CANCEL_NUMBER)) {
+            startCancel(strategyId, Reason.CANCEL_ALL, number);
+        }
+    }
+
+    private void startCancel(int strategyId, Reason reason, long number) {
+        if (number >= strategies.get(strategyId, StrategyTable.RESERVED_BULK_CANCEL_NUMBER)) {
+            strategies.setFlag(strategyId, StrategyTable.HAS_RESERVED_BULK_CANCEL, false);
+        }
         boolean wasPending = isPending(strategyId);
         if (group.isActive(Rule.PERSISTENT_CANCELS)) {
             strategies.set(strategyId, StrategyTable.LAST_BULK_CANCEL_REASON, reason.value());
         }
         if (group.isActive(Rule.CONCURRENT_BULK_CANCEL)) {
             strategies.set(strategyId, BULK_CANCEL_REASON, reason.value());
-            strategies.add(strategyId, BULK_CANCEL_NUMBER, 1);
+            strategies.set(strategyId, BULK_CANCEL_NUMBER, number);
             cancelableOrders.restoreSkippedOrders(strategyId);
         } else if (!wasPending) {
             strategies.set(strategyId, BULK_CANCEL_REASON, reason.value());

@@ -57,7 +57,9 @@ public final class OrderLifecycle {
         }
         state.indexOpenOrder(order);
         images.excludeOrder(order);
-        excludeFromBulkCancel(candidate.strategyId, order);
+        if (hasConcurrentBulkCancel(candidate.strategyId) || hasReservedBulkCancel(candidate.strategyId)) {
+            orders.setFirstBulkCancelNumber(order, strategies.getNextBulkCancelNumber(candidate.strategyId));
+        }
         countOpenOrder(candidate.strategyId, candidate.sessionId, 1);
         exposure.addReservation(
                 candidate.accountId,
@@ -236,7 +238,7 @@ public final class OrderLifecycle {
     private void recordFirstBulkCancel(int order) {
         int strategyId = orders.getInt(order, OrderTable.STRATEGY_ID);
         if (!strategies.hasBulkCancel(strategyId)) {
-            orders.setFirstBulkCancelNumber(order, 1 + strategies.get(strategyId, StrategyTable.BULK_CANCEL_NUMBER));
+            excludeFromStartedBulkCancels(strategyId, order);
         }
     }
 
@@ -281,16 +283,27 @@ public final class OrderLifecycle {
         orders.set(order, OrderTable.CANCEL_REASON, Reason.NONE.value());
         int strategyId = orders.getInt(order, OrderTable.STRATEGY_ID);
         state.cancelableOrders.addOrder(strategyId, order);
-        excludeFromBulkCancel(strategyId, order);
+        if (hasConcurrentBulkCancel(strategyId)) {
+            excludeFromStartedBulkCancels(strategyId, order);
+        }
     }
 
     /** A bulk cancel covers the orders that were cancelable at its start, however many steps it takes. */
-    private void excludeFromBulkCancel(int strategyId, int order) {
-        if (group.isSet(GroupTable.BULK_CANCEL_COUNT)
+    private boolean hasConcurrentBulkCancel(int strategyId) {
+        return group.isSet(GroupTable.BULK_CANCEL_COUNT)
                 && strategies.hasBulkCancel(strategyId)
-                && group.isActive(Rule.CONCURRENT_BULK_CANCEL)) {
-            orders.setFirstBulkCancelNumber(order, strategies.get(strategyId, StrategyTable.BULK_CANCEL_NUMBER) + 1);
-        }
+                && group.isActive(Rule.CONCURRENT_BULK_CANCEL);
+    }
+
+    private boolean hasReservedBulkCancel(int strategyId) {
+        return state.overtakenRequests.size() > 0
+                && strategies.isSet(strategyId, StrategyTable.HAS_RESERVED_BULK_CANCEL);
+    }
+
+    /** An order stays excluded from a reserved bulk cancel that it has overtaken. */
+    private void excludeFromStartedBulkCancels(int strategyId, int order) {
+        long number = 1 + strategies.get(strategyId, StrategyTable.BULK_CANCEL_NUMBER);
+        orders.setFirstBulkCancelNumber(order, Math.max(number, orders.getFirstBulkCancelNumber(order)));
     }
 
     /** Finishes an open order with a CANCELED or REJECTED event. */

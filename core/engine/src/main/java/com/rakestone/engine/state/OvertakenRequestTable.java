@@ -6,7 +6,8 @@ import com.rakestone.engine.table.RowLayout;
 
 /**
  * The latest requests that were overtaken during the lookup of their ID, keyed by (strategy ID, client order ID). Nearly
- * all are retries, which never reach the state machine. See journal/bugs/cancel-all-waits-for-lookup.md.
+ * all are retries, which never reach the state machine. An order with an overtaken replace has a row too, under its
+ * negated order ID. See journal/bugs/cancel-all-waits-for-lookup.md.
  */
 public final class OvertakenRequestTable extends EvictingTable {
     public static final int MAX_ROW_COUNT = 1 << 16;
@@ -14,49 +15,90 @@ public final class OvertakenRequestTable extends EvictingTable {
     private static final RowLayout LAYOUT = createKeyedLayout();
     private static final Column TRADING_DAY = LAYOUT.addBits("trading_day", Integer.SIZE);
 
-    /** Only the logon that sent a replace can name it before its answer. A later one sends it again first. */
-    private static final Column LOGON_NUMBER = LAYOUT.addBits("logon_number", Short.SIZE);
+    /** The order that a replace would change if its ID is unused; otherwise 0. */
+    private static final Column ORDER_ID = LAYOUT.addLong("order_id");
 
-    /** 0 unless the request is a replace without an answer. */
-    private static final Column TARGET_ID = LAYOUT.addLong("target_id");
+    /** A cancel-all's bulk cancel number, a replace's number among its order's overtaken ones, or an order's count of them. */
+    private static final Column NUMBER = LAYOUT.addBits("number", 38);
+
+    /** In an order's row: its overtaken replaces up to this number precede an admitted replace. */
+    private static final Column SUPERSEDED_NUMBER = LAYOUT.addBits("superseded_number", 26);
 
     private final GroupTable group;
-    private final StrategyTable strategies;
 
-    OvertakenRequestTable(GroupTable group, StrategyTable strategies) {
+    OvertakenRequestTable(GroupTable group) {
         super(LAYOUT, MAX_ROW_COUNT, group, GroupTable.LAST_EVICTED_OVERTAKEN_REQUEST);
         this.group = group;
-        this.strategies = strategies;
     }
 
-    public void addRequest(int strategyId, long clientOrderId, long targetId) {
-        long resolvedId = resolveTarget(strategyId, targetId);
-        int row = findRow(strategyId, clientOrderId);
-        row = row == NO_ROW ? putRow(strategyId, clientOrderId) : row;
-        set(row, TRADING_DAY, group.getTradingDay());
-        set(row, LOGON_NUMBER, strategies.get(strategyId, StrategyTable.LOGON_NUMBER));
-        set(row, TARGET_ID, resolvedId);
+    public void addRequest(int strategyId, long clientOrderId) {
+        findOrPutRow(strategyId, clientOrderId);
     }
 
-    /** The row of {@code clientOrderId} must exist. */
-    public void clearTarget(int strategyId, long clientOrderId) {
-        set(findRow(strategyId, clientOrderId), TARGET_ID, 0);
+    public void addCancelAll(int strategyId, long clientOrderId, long bulkCancelNumber) {
+        setRequest(strategyId, clientOrderId, 0, bulkCancelNumber);
+    }
+
+    /** A resent replace keeps the number of its first record. */
+    public void addReplace(int strategyId, long clientOrderId, long orderId) {
+        if (getOrderId(strategyId, clientOrderId) != orderId) {
+            int orderRow = findOrPutRow(strategyId, -orderId);
+            add(orderRow, NUMBER, 1);
+            setRequest(strategyId, clientOrderId, orderId, get(orderRow, NUMBER));
+        }
     }
 
     public boolean containsId(int strategyId, long clientOrderId) {
         return findCurrentRow(strategyId, clientOrderId) != NO_ROW;
     }
 
-    /** Returns {@code targetId}, or the target of the current logon's unanswered replace with that ID. */
-    public long resolveTarget(int strategyId, long targetId) {
-        int row = findCurrentRow(strategyId, targetId);
-        return isSet(row, TARGET_ID) && strategies.isCurrentLogon(strategyId, getInt(row, LOGON_NUMBER))
-                ? get(row, TARGET_ID)
-                : targetId;
+    /** Returns 0 unless {@code clientOrderId} is that of an overtaken cancel-all. */
+    public long getBulkCancelNumber(int strategyId, long clientOrderId) {
+        int row = findCurrentRow(strategyId, clientOrderId);
+        return isSet(row, ORDER_ID) ? 0 : get(row, NUMBER);
     }
 
-    private int findCurrentRow(int strategyId, long clientOrderId) {
-        int row = size() == 0 ? NO_ROW : findRow(strategyId, clientOrderId);
+    /** Returns 0 unless {@code clientOrderId} is that of an overtaken replace. */
+    public long getOrderId(int strategyId, long clientOrderId) {
+        return get(findCurrentRow(strategyId, clientOrderId), ORDER_ID);
+    }
+
+    /** Returns whether a later replace of the order has been admitted, or may have been if the order's row is evicted. */
+    public boolean isReplaceSuperseded(int strategyId, long clientOrderId, long orderId) {
+        if (size() == 0 || getOrderId(strategyId, clientOrderId) != orderId) {
+            return false;
+        }
+        int orderRow = findCurrentRow(strategyId, -orderId);
+        return orderRow == NO_ROW
+                || get(findCurrentRow(strategyId, clientOrderId), NUMBER) <= get(orderRow, SUPERSEDED_NUMBER);
+    }
+
+    /** Follows the admission of the replace {@code clientOrderId}. */
+    public void supersedeEarlierReplaces(int strategyId, long clientOrderId, long orderId) {
+        int orderRow = findCurrentRow(strategyId, -orderId);
+        if (orderRow != NO_ROW) {
+            int row = findCurrentRow(strategyId, clientOrderId);
+            set(orderRow, SUPERSEDED_NUMBER, get(get(row, ORDER_ID) == orderId ? row : orderRow, NUMBER));
+        }
+    }
+
+    private void setRequest(int strategyId, long clientOrderId, long orderId, long number) {
+        int row = findOrPutRow(strategyId, clientOrderId);
+        set(row, ORDER_ID, orderId);
+        set(row, NUMBER, number);
+    }
+
+    private int findOrPutRow(int strategyId, long key) {
+        int row = findCurrentRow(strategyId, key);
+        if (row == NO_ROW) {
+            row = putRow(strategyId, key);
+            set(row, TRADING_DAY, group.getTradingDay());
+        }
+        return row;
+    }
+
+    private int findCurrentRow(int strategyId, long key) {
+        int row = size() == 0 ? NO_ROW : findRow(strategyId, key);
         return getInt(row, TRADING_DAY) == group.getTradingDay() ? row : NO_ROW;
     }
 }

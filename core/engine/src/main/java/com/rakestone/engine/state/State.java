@@ -108,7 +108,7 @@ public final class State {
         sentRequests = new SentRequestTable(orders, requests, replaceChains, group);
         heldRequests = new HeldRequestTable(strategies);
         shedRanges = new ShedRangeTable(strategies);
-        overtakenRequests = new OvertakenRequestTable(group, strategies);
+        overtakenRequests = new OvertakenRequestTable(group);
         rateWindow = new RateWindowTable(preallocation.maxOrdersPerSecond(), group, accounts, strategies);
         limits = new Limits(this, HeapEstimate.countFileRows(preallocation));
         ownBooks = new OwnBooks(this, preallocation.maxOpenOrders());

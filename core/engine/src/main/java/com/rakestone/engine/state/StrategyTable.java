@@ -66,7 +66,7 @@ public final class StrategyTable extends TopologyTable {
     /** From version 4: the reason code of the latest cancel-all or cancel-on-disconnect. */
     public static final Column LAST_BULK_CANCEL_REASON = LAYOUT.addBits("last_bulk_cancel_reason", Byte.SIZE);
 
-    /** Increases with each cancel-all or cancel-on-disconnect. */
+    /** The highest number of a cancel-all or cancel-on-disconnect that has started. */
     public static final Column BULK_CANCEL_NUMBER = LAYOUT.addLong("bulk_cancel_number");
 
     /** In version 2: the ends of the queue of requests that wait for a bulk cancel. */
@@ -114,6 +114,12 @@ public final class StrategyTable extends TopologyTable {
     /** The journal time until which the instance whose logon a takeover has ended counts as running; 0 for none. */
     public static final Column RECONNECT_DEADLINE_NS = LAYOUT.addLong("reconnect_deadline_ns");
 
+    /** The bulk cancel number of the latest overtaken cancel-all, which starts only if its ID proves to be unused. */
+    public static final Column RESERVED_BULK_CANCEL_NUMBER = LAYOUT.addLong("reserved_bulk_cancel_number");
+
+    /** That cancel-all can still start, so new orders must be excluded from it. */
+    public static final Column HAS_RESERVED_BULK_CANCEL = LAYOUT.addFlag("has_reserved_bulk_cancel");
+
     StrategyTable(int initialCapacity) {
         super(LAYOUT, initialCapacity + 1);
     }
@@ -126,6 +132,10 @@ public final class StrategyTable extends TopologyTable {
 
     public boolean hasBulkCancel(int strategyId) {
         return strategyId < getRowLimit() && isSet(strategyId, BULK_CANCEL_REASON);
+    }
+
+    public long getNextBulkCancelNumber(int strategyId) {
+        return 1 + Math.max(get(strategyId, BULK_CANCEL_NUMBER), get(strategyId, RESERVED_BULK_CANCEL_NUMBER));
     }
 
     public boolean isSuperseded(int strategyId, long instanceId, long instanceNumber) {
@@ -156,6 +166,7 @@ public final class StrategyTable extends TopologyTable {
         set(strategyId, LOWEST_EVICTED_ID, 0);
         set(strategyId, HIGHEST_EVICTED_ID, 0);
         setFlag(strategyId, HAS_UNINDEXED_ALIAS, false);
+        setFlag(strategyId, HAS_RESERVED_BULK_CANCEL, false);
     }
 
     public void startInstance(int strategyId, long instanceId) {

@@ -51,35 +51,45 @@ final class OrderAmendment {
         if (!checkOpen(entry, order) || (isVersion1() && !checkVersion1AliasCapacity(order))) {
             return;
         }
-        boolean isAdmitted = admission.checkReplaceAge(entry, order)
+        long orderId = orders.get(order, OrderTable.ORDER_ID);
+        boolean isAdmitted = checkNotSuperseded(entry, orderId)
+                && admission.checkReplaceAge(entry, order)
                 && checkNoCancelPending(order)
                 && checkChainLength(order)
                 && checkAliasCapacity(entry.strategyId)
                 && admission.admitReplace(entry, order);
-        if (!isAdmitted && !outcome.isDeferred()) {
+        if (isAdmitted) {
+            state.overtakenRequests.supersedeEarlierReplaces(entry.strategyId, entry.clientOrderId, orderId);
+        } else if (!outcome.isDeferred()) {
             lifecycle.recordDeniedReplace(order, entry.clientOrderId);
         }
     }
 
-    /** The replace's ID stays a valid target, like that of any denied one. */
-    void denyOvertakenReplace(RequestEntry entry) {
-        state.overtakenRequests.clearTarget(entry.strategyId, entry.clientOrderId);
-        int order = findOrder(entry.strategyId, entry.origClientOrderId);
-        if (orders.isSet(order, OrderTable.IS_OPEN)) {
-            lifecycle.recordDeniedReplace(order, entry.clientOrderId);
+    /** A replace whose own ID names an order is a retry or a conflict, so it is never applied. */
+    void recordOvertakenReplace(RequestEntry entry) {
+        long orderId = resolveOrderId(entry.strategyId, entry.origClientOrderId);
+        if (orders.findRow(entry.strategyId, orderId) != NO_ROW
+                && findOrder(entry.strategyId, entry.clientOrderId) == NO_ROW) {
+            state.overtakenRequests.addReplace(entry.strategyId, entry.clientOrderId, orderId);
         }
-        outcome.deny(Reason.ORDER_TOO_OLD);
     }
 
     boolean hasTarget(RequestEntry entry) {
         return findOrder(entry.strategyId, entry.origClientOrderId) != NO_ROW;
     }
 
+    /** Follows an overtaken replace, whose ID may prove to be used. So the result can order requests, but is no target. */
     long resolveOrderId(int strategyId, long targetId) {
         int order = findOrder(strategyId, targetId);
-        return order == NO_ROW
-                ? state.overtakenRequests.resolveTarget(strategyId, targetId)
+        long orderId = order == NO_ROW
+                ? state.overtakenRequests.getOrderId(strategyId, targetId)
                 : orders.get(order, OrderTable.ORDER_ID);
+        return orderId == 0 ? targetId : orderId;
+    }
+
+    private boolean checkNotSuperseded(RequestEntry entry, long orderId) {
+        return !state.overtakenRequests.isReplaceSuperseded(entry.strategyId, entry.clientOrderId, orderId)
+                || outcome.deny(Reason.REPLACE_SUPERSEDED);
     }
 
     private boolean checkOpen(RequestEntry entry, int order) {
@@ -125,15 +135,7 @@ final class OrderAmendment {
                 Reason.REPLACE_CAPACITY, capacity, state.replaceChains.size(), orders.get(order, OrderTable.ORDER_ID));
     }
 
-    /** The ID of an overtaken replace is a valid target until its answer. */
     private int findOrder(int strategyId, long targetId) {
-        int order = findOrderInChains(strategyId, targetId);
-        return order == NO_ROW && state.overtakenRequests.containsId(strategyId, targetId)
-                ? findOrderInChains(strategyId, state.overtakenRequests.resolveTarget(strategyId, targetId))
-                : order;
-    }
-
-    private int findOrderInChains(int strategyId, long targetId) {
         int order = orders.findRow(strategyId, targetId);
         if (order == NO_ROW) {
             order = state.replaceChainIndex.resolveAlias(strategyId, targetId);

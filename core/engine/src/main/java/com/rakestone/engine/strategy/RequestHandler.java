@@ -10,6 +10,7 @@ import com.rakestone.engine.order.EventPublisher;
 import com.rakestone.engine.risk.Outcome;
 import com.rakestone.engine.state.Alarms;
 import com.rakestone.engine.state.CounterTable;
+import com.rakestone.engine.state.OvertakenRequestTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.state.StrategyTable;
 import com.rakestone.protocol.Event;
@@ -19,7 +20,6 @@ import com.rakestone.protocol.OrderKeys;
 import com.rakestone.protocol.OrderTerms;
 import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.sbe.EventType;
-import com.rakestone.protocol.sbe.OvertakenRequestEntryDecoder;
 import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.protocol.sbe.RetryCountsEntryDecoder;
 
@@ -80,19 +80,16 @@ public final class RequestHandler {
     public void applyReplace(RequestEntry entry, boolean isIdKnownUnused) {
         long hash = Fingerprints.hashReplace(entry.origClientOrderId, entry.quantity, entry.price);
         if (beginRequest(entry, hash, isIdKnownUnused) && !answerShedAmendment(entry)) {
-            if (isOvertaken(entry)) {
-                amendment.denyOvertakenReplace(entry);
-            } else {
-                amendment.replaceOrder(entry);
-            }
+            amendment.replaceOrder(entry);
             publishOutcome(entry, false, state.group.isActive(Rule.REPLACE_QUANTITY_IN_ACKS) ? entry.quantity : 0);
         }
     }
 
     public void applyCancelAll(RequestEntry entry) {
         if (beginRequest(entry, Fingerprints.CANCEL_ALL, false) && !refuseShedId(entry)) {
-            if (isOvertaken(entry)) {
-                outcome.deny(Reason.ORDER_TOO_OLD);
+            long reservedNumber = state.overtakenRequests.getBulkCancelNumber(entry.strategyId, entry.clientOrderId);
+            if (reservedNumber != 0) {
+                bulkCancels.startReservedCancel(entry.strategyId, reservedNumber);
             } else {
                 bulkCancels.startCancel(entry.strategyId, Reason.CANCEL_ALL);
             }
@@ -111,23 +108,39 @@ public final class RequestHandler {
 
     /** As {@link #applyShedRun}, but without an answer, because the run's last ID may be used. */
     public void applyOvertakenShedRun(RequestEntry entry) {
-        if (state.group.isActive(Rule.OVERTAKEN_REQUEST_DENIAL)
-                && strategies.isCurrentLogon(entry.strategyId, entry.logonNumber)
-                && entry.clientOrderId > 0) {
-            long highestId = strategies.get(entry.strategyId, HIGHEST_CLIENT_ORDER_ID);
-            strategies.set(entry.strategyId, HIGHEST_CLIENT_ORDER_ID, Math.max(highestId, entry.clientOrderId));
+        if (beginOvertaking(entry)) {
             addShedRange(entry);
         }
     }
 
-    /** An ID in a shed range needs no row, because it cannot trade. */
-    public void applyOvertakenRequest(OvertakenRequestEntryDecoder entry) {
-        if (state.group.isActive(Rule.OVERTAKEN_REQUEST_DENIAL)
-                && strategies.isCurrentLogon(entry.strategyId(), entry.logonNumber())
-                && (state.overtakenRequests.containsId(entry.strategyId(), entry.clientOrderId())
-                        || !state.shedRanges.containsId(entry.strategyId(), entry.clientOrderId()))) {
-            state.overtakenRequests.addRequest(entry.strategyId(), entry.clientOrderId(), entry.origClientOrderId());
+    /** An ID in a shed range needs no row, because it cannot trade. A resent request keeps its first record's position. */
+    public void applyOvertakenRequest(RequestEntry entry, boolean isCancelAll) {
+        OvertakenRequestTable overtaken = state.overtakenRequests;
+        int strategyId = entry.strategyId;
+        long clientOrderId = entry.clientOrderId;
+        if (!beginOvertaking(entry)
+                || (!overtaken.containsId(strategyId, clientOrderId)
+                        && state.shedRanges.containsId(strategyId, clientOrderId))) {
+            return;
         }
+        overtaken.addRequest(strategyId, clientOrderId);
+        if (isCancelAll && overtaken.getBulkCancelNumber(strategyId, clientOrderId) == 0) {
+            overtaken.addCancelAll(strategyId, clientOrderId, bulkCancels.reserveNumber(strategyId));
+        } else if (entry.origClientOrderId != 0) {
+            amendment.recordOvertakenReplace(entry);
+        }
+    }
+
+    /** Returns false if the record of an overtaken request is ignored. */
+    private boolean beginOvertaking(RequestEntry entry) {
+        boolean isValid = state.group.isActive(Rule.OVERTAKEN_REQUEST_DENIAL)
+                && strategies.isCurrentLogon(entry.strategyId, entry.logonNumber)
+                && entry.clientOrderId > 0;
+        if (isValid) {
+            long highestId = strategies.get(entry.strategyId, HIGHEST_CLIENT_ORDER_ID);
+            strategies.set(entry.strategyId, HIGHEST_CLIENT_ORDER_ID, Math.max(highestId, entry.clientOrderId));
+        }
+        return isValid;
     }
 
     public void applyRetryCounts(RetryCountsEntryDecoder entry) {

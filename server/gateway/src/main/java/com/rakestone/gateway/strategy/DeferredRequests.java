@@ -22,6 +22,9 @@ final class DeferredRequests {
     private final LongHashSet deferredIds = new LongHashSet();
     private int replaceCount;
 
+    /** The IDs of the overtaken replaces. Only its lookup shows whether such an ID names the replace's order. */
+    private final LongHashSet overtakenReplaceIds = new LongHashSet();
+
     /** The requests that may act on an earlier one. */
     private int dependentCount;
 
@@ -62,7 +65,7 @@ final class DeferredRequests {
     /** Returns whether the new {@code request} may be journaled now. If so, the caller must journal it. */
     boolean tryOvertake(Request request) {
         if (requests.isEmpty()) {
-            return true;
+            return !namesOvertakenReplace(request);
         }
         if (isBarrier(request) || mayActOnDeferredRequest(request)) {
             return false;
@@ -91,12 +94,27 @@ final class DeferredRequests {
         }
     }
 
+    void onOvertaken(Request request) {
+        if (request.isReplace()) {
+            overtakenReplaceIds.add(request.getClientOrderId());
+        }
+    }
+
+    void onOvertakenRequestDispatched(Request request) {
+        overtakenReplaceIds.remove(request.getClientOrderId());
+    }
+
+    boolean namesOvertakenReplace(Request request) {
+        return !overtakenReplaceIds.isEmpty() && request.hasTarget() && overtakenReplaceIds.contains(request.getTargetId());
+    }
+
     void cancelLookups() {
         requests.forEach(request -> request.lookup.cancel());
     }
 
     private boolean mayActOnDeferredRequest(Request request) {
         return (request.hasTarget() && deferredIds.contains(request.getTargetId()))
+                || namesOvertakenReplace(request)
                 || (request.isReplace() && replaceCount > 0 && !independentIds.contains(request.getTargetId()));
     }
 

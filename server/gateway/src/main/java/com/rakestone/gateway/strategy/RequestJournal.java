@@ -12,6 +12,7 @@ import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.Names;
 import com.rakestone.protocol.OrderInstructions;
 import com.rakestone.protocol.Versions;
+import com.rakestone.protocol.sbe.CancelAllDecoder;
 import com.rakestone.protocol.sbe.CancelAllEntryEncoder;
 import com.rakestone.protocol.sbe.CancelEntryEncoder;
 import com.rakestone.protocol.sbe.CancelOrderDecoder;
@@ -97,21 +98,13 @@ final class RequestJournal {
                     .logonNumber(scope.logonNumber())
                     .firstClientOrderId(request.getLong(ShedRunDecoder.firstClientOrderIdEncodingOffset()));
         } else {
-            appendOvertakenId(scope, request, request.isReplace() ? request.getTargetId() : 0);
+            entries.claimMessage(new OvertakenRequestEntryEncoder())
+                    .clientOrderId(request.getClientOrderId())
+                    .strategyId(scope.strategyId())
+                    .logonNumber(scope.logonNumber())
+                    .origClientOrderId(request.isReplace() ? request.getTargetId() : 0)
+                    .isCancelAll((short) (request.type == CancelAllDecoder.TEMPLATE_ID ? 1 : 0));
         }
-    }
-
-    /** The ID of the overtaken {@code replace} has an earlier use, so it no longer stands for the replace's target. */
-    void appendTargetWithdrawal(LogonScope scope, Request replace) {
-        appendOvertakenId(scope, replace, 0);
-    }
-
-    private void appendOvertakenId(LogonScope scope, Request request, long targetId) {
-        entries.claimMessage(new OvertakenRequestEntryEncoder())
-                .clientOrderId(request.getClientOrderId())
-                .strategyId(scope.strategyId())
-                .logonNumber(scope.logonNumber())
-                .origClientOrderId(targetId);
     }
 
     void appendDisconnect(LogonScope scope) {

@@ -53,7 +53,7 @@ final class RetryFilter {
 
     private final DeferredRequests deferredRequests = new DeferredRequests();
 
-    /** Requests that delay no other, because the journal has recorded that they are denied if they are new. */
+    /** Requests whose position the journal has recorded. They delay only those that name one of their replaces. */
     private final Queue<QueuedRequest> overtakenRequests = new ArrayDeque<>();
 
     private final Deque<QueuedRequest> freeRequests = new ArrayDeque<>();
@@ -130,14 +130,15 @@ final class RetryFilter {
         int initialCount = queuedCount;
         while (!overtakenRequests.isEmpty() && isDispatchable(overtakenRequests.element())) {
             QueuedRequest request = overtakenRequests.remove();
-            if (request.isReplace() && request.isIdUsed()) {
-                stage.journal.appendTargetWithdrawal(scope, request);
-            }
+            deferredRequests.onOvertakenRequestDispatched(request);
             dispatchRequest(request);
         }
         while (!deferredRequests.isEmpty()) {
             QueuedRequest request = deferredRequests.getOldest();
-            if (isDispatchable(request)) {
+            if (deferredRequests.namesOvertakenReplace(request) && (request.isLookupPending() || !request.isIdUsed())) {
+                deferredRequests.removeOldest();
+                markOvertaken(request);
+            } else if (isDispatchable(request)) {
                 deferredRequests.removeOldest();
                 dispatchRequest(request);
             } else if (isBlockedByDeferredRequests() && tryMarkOvertaken(request)) {
@@ -204,17 +205,22 @@ final class RetryFilter {
                 >= (request.isCancel() || request.isShedRun() ? MIN_BLOCKING_TIME_NS : CANCEL_ALL_BLOCKING_TIME_NS);
     }
 
-    /** A shed run takes effect with its record, so that must follow the deferred requests, whose IDs its range covers. */
+    /** The record of a shed run or a cancel-all determines what it covers, so it must follow the deferred requests. */
     private boolean tryMarkOvertaken(QueuedRequest request) {
         if (!request.isLookupPending()
                 || !hasBlockedTooLong(request)
-                || (request.isShedRun() && !deferredRequests.isEmpty())
+                || (DeferredRequests.isBarrier(request) && !deferredRequests.isEmpty())
                 || !stage.supportsOvertakenRequests()) {
             return false;
         }
+        markOvertaken(request);
+        return true;
+    }
+
+    private void markOvertaken(QueuedRequest request) {
         stage.journal.appendOvertakenRequest(scope, request);
         overtakenRequests.add(request);
-        return true;
+        deferredRequests.onOvertaken(request);
     }
 
     private boolean isDispatchable(QueuedRequest request) {

@@ -155,7 +155,7 @@ class RetryFilterTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"ORDER, CANCEL, 3500", "REPLACE, CANCEL, 3500", "REPLACE, REPLACE, 4001"})
+    @CsvSource({"ORDER, CANCEL, 3500", "REPLACE, REPLACE, 4001"})
     void dependentRequestFollowsTheRecordThatItOvertakesASlowOne(String slowAction, String action, long targetId) {
         stallLookupsOfUnusedIds();
         sendRequest(slowAction, 3_500, 4_000);
@@ -169,20 +169,68 @@ class RetryFilterTest {
                 .endsWith(true, false, false);
     }
 
+    @ParameterizedTest
+    @CsvSource({"CANCEL, 0", "REPLACE, 0", "CANCEL, 700", "REPLACE, 700"})
+    void requestThatNamesAnOvertakenReplaceFollowsItAndDelaysNoOther(String action, int delayMs) {
+        stallLookupsOfUnusedIds();
+        fixture.sendReplace(3_500, 4_000);
+        if (delayMs > 0) {
+            fixture.sendCancelAlls(7_001);
+            fixture.runCycles(delayMs);
+        }
+        sendRequest(action, 8_000, 3_500);
+        fixture.sendCancelAlls(8_001);
+        fixture.runCycles(710 - delayMs);
+        assertThat(fixture.listJournaledIds()).endsWith(8_001L).doesNotContain(8_000L);
+
+        completeLookupsAfter(0);
+
+        assertThat(fixture.listJournaledIds()).endsWith(8_001L, 3_500L, 8_000L);
+    }
+
     @Test
-    void overtakenReplaceThatProvesAConflictWithdrawsItsTarget() {
+    void cancelOfAUsedIdAwaitsTheConflictOfAnOvertakenReplace() {
         fixture.areDiskLookupsStalled = true;
         fixture.sendReplace(1, 2_000);
-        fixture.sendCancelAlls(8_000);
+        fixture.sendCancel(8_000, 1);
+        fixture.runCycles(700);
+        assertThat(fixture.listJournaledIds()).isEmpty();
 
-        completeLookupsAfter(700);
+        completeLookupsAfter(0);
+        fixture.sendCancel(8_001, 1);
+        fixture.runCycles(1);
 
         assertThat(listAnswers()).containsExactly("ID_CONFLICT 1 #0");
+        assertThat(fixture.listJournaledIds()).containsExactly(8_000L, 8_001L);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a request that names a replace waits for the lookup of that ID",
+            withExceptions = AssertionError.class)
+    void cancelThatNamesASlowReplaceWaitsUnderOneSecond() {
+        stallLookupsOfUnusedIds();
+        fixture.sendReplace(3_500, 4_000);
+        fixture.sendCancel(8_000, 3_500);
+        fixture.runCycles(1_000);
+
+        assertThat(fixture.listJournaledIds()).contains(8_000L);
+    }
+
+    @Test
+    void recordOfAnOvertakenCancelAllFollowsThatOfADeferredOrder() {
+        stallLookupsOfUnusedIds();
+        fixture.sendOrder(3_400);
+        fixture.sendCancelAlls(3_500);
+        fixture.sendOrder(8_000);
+        fixture.runCycles(700);
+
         assertThat(fixture.entries)
                 .filteredOn(entry -> entry.type() == OvertakenRequestEntryDecoder.TEMPLATE_ID)
-                .map(entry ->
-                        entry.decodeWith(new OvertakenRequestEntryDecoder()).origClientOrderId())
-                .containsExactly(2_000L, 0L);
+                .map(entry -> entry.decodeWith(new OvertakenRequestEntryDecoder()))
+                .map(entry -> entry.clientOrderId() + " " + entry.isCancelAll())
+                .containsExactly("3400 0", "3500 1");
+        assertThat(fixture.listJournaledIds()).containsExactly(7_000L, 8_000L);
     }
 
     @Test
