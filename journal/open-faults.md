@@ -57,7 +57,6 @@ and [missed targets](missed-targets.md) has the speed targets.
 | With 2,000,000 replace IDs of open orders, a cancel that names an evicted one is denied, with `TARGET_ID_EVICTED`. | `OpenCommandIssuesTest.cancelFindsItsOrderByAnEvictedId` |
 | By default, an acked order that cannot be sent within 3 s is canceled, and never reaches its venue. | `OpenAdmissionIssuesTest.ackedOrderIsSentAfterAnOutageOfFourSeconds` |
 | A forward step of the primary's clock, or of its successor's just before a takeover, can end queued requests unsent. | `StaleRequestScenarioTest.forwardStepOfThePrimaryClockEndsNoRequest` |
-| A backward step of the primary's clock in the 2 s before a takeover can end queued requests unsent. | `StaleRequestScenarioTest.backwardStepOfThePrimaryClockJustBeforeATakeoverEndsNoRequest` |
 | If a new primary and its voter have both just restarted, a clock that is ahead of the previous primary's, or behind it by more than the outage, can end queued requests unsent. | `StaleRequestScenarioTest.clockOffsetAfterAShortRestartOfTheGroupEndsNoRequest` |
 | After a FIX Logon that is unanswered or takes a second, the first order that the venue requests again is canceled, even if the venue never had it. | `HiddenVenueCrashTest.orderThatTheVenueNeverReceivedIsResentAfterALateLogon` |
 | The Java client's `close` sends queued orders after an exception outside the listener, unless `discardUnsentOrders` was called. | `DiscardTest.closeAfterAnExceptionSendsNoQueuedOrder` |

@@ -31,6 +31,9 @@ final class ClockOffsetMeter {
     private long minimumNs;
     private long previousMinimumNs;
 
+    /** The primary's wall clock minus the journal time, to which both minima refer. */
+    private long sampledBaseNs;
+
     /** The minimum of the wall clock minus the monotonic clock in each window. Only a step or a suspension changes it. */
     private long clockDifferenceNs;
 
@@ -65,6 +68,12 @@ final class ClockOffsetMeter {
         if (epoch != appendedEpoch.getAsLong()) {
             return;
         }
+        if (epoch == sampledEpoch) {
+            long setbackNs = computePrimarySetbackNs();
+            minimumNs += setbackNs;
+            previousMinimumNs += previousMinimumNs == UNKNOWN ? 0 : setbackNs;
+        }
+        sampledBaseNs = wallClockBaseNs.getAsLong();
         if (epoch != sampledEpoch || nowNs - windowStartNs >= WINDOW_NS) {
             previousMinimumNs = epoch == sampledEpoch ? minimumNs : Long.MAX_VALUE;
             minimumNs = Long.MAX_VALUE;
@@ -127,11 +136,20 @@ final class ClockOffsetMeter {
         return Math.abs(stepNs) >= MIN_OFFSET_NS ? stepNs : 0;
     }
 
+    /**
+     * Returns how far the primary's wall clock has stepped back since the last sample, or 0 if that is insignificant. A
+     * forward step lowers the next sample instead, unless it was a suspension of both hosts.
+     */
+    private long computePrimarySetbackNs() {
+        long setbackNs = sampledBaseNs - wallClockBaseNs.getAsLong();
+        return setbackNs >= MIN_OFFSET_NS ? setbackNs : 0;
+    }
+
     /** A single window may hold only a backlog of old heartbeats, so a short epoch uses the measurement of the one before. */
     private long getMeasuredOffsetNs(long stepNs) {
         long offsetNs;
         if (sampledEpoch != 0 && sampledEpoch == appendedEpoch.getAsLong() && previousMinimumNs != UNKNOWN) {
-            offsetNs = Math.min(minimumNs, previousMinimumNs);
+            offsetNs = Math.min(minimumNs, previousMinimumNs) + computePrimarySetbackNs();
         } else if (localBaseNs != UNKNOWN && Math.abs(wallClock.nanoTime() - localBaseTimeNs) <= MAX_CARRIED_AGE_NS) {
             offsetNs = localBaseNs - wallClockBaseNs.getAsLong();
         } else {

@@ -263,9 +263,6 @@ class StaleRequestScenarioTest extends ClusterScenario {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a standby measures its offset from the primary's clock before the step for up to 2 s",
-            withExceptions = AssertionError.class)
     void backwardStepOfThePrimaryClockJustBeforeATakeoverEndsNoRequest() {
         assertOrderIsSentAfterBackwardStepAndTakeover(Duration.ofMillis(400));
     }
