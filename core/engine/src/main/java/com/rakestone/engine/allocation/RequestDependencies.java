@@ -74,14 +74,18 @@ final class RequestDependencies {
         return type == CancelAllEntryDecoder.TEMPLATE_ID
                 || type == ShedRunEntryDecoder.TEMPLATE_ID
                 || type == OvertakenShedRunEntryDecoder.TEMPLATE_ID
- || (type == OvertakenRequestEntryDecoder.TEMPLATE_ID && fields.buffer().getByte(fields.offset() + OvertakenRequestEntryDecoder.isCancelAllEncodingOffset()) != 0);
+                || (type == OvertakenRequestEntryDecoder.TEMPLATE_ID
+                        && fields.buffer()
+                                        .getByte(fields.offset()
+                                                + OvertakenRequestEntryDecoder.isCancelAllEncodingOffset())
+                                != 0);
     }
 
     private boolean hasTarget() {
         return type == CancelEntryDecoder.TEMPLATE_ID
                 || type == ReplaceEntryDecoder.TEMPLATE_ID
                 || type == ExpiredReplaceEntryDecoder.TEMPLATE_ID
- || (type == OvertakenRequestEntryDecoder.TEMPLATE_ID && fields.origClientOrderId() != 0);
+                || (type == OvertakenRequestEntryDecoder.TEMPLATE_ID && fields.origClientOrderId() != 0);
     }
 
     private long resolveOrderId() {

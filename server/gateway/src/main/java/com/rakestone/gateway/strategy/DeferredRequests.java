@@ -105,7 +105,9 @@ final class DeferredRequests {
     }
 
     boolean namesOvertakenReplace(Request request) {
-        return !overtakenReplaceIds.isEmpty() && request.hasTarget() && overtakenReplaceIds.contains(request.getTargetId());
+        return !overtakenReplaceIds.isEmpty()
+                && request.hasTarget()
+                && overtakenReplaceIds.contains(request.getTargetId());
     }
 
     void cancelLookups() {
