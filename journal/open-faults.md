@@ -13,8 +13,7 @@ and [missed targets](missed-targets.md) has the speed targets.
 | A FIX venue that loses both an executed order's number and its report in a crash gets that order again, with PossDupFlag, if it is back within a second or the primary fails too. | `HiddenVenueCrashTest.orderIsNotResentAfterACrashThatLeavesNoEvidence` |
 | A FIX execution without Account, of an order from before the previous trading day, is a venue break and is not booked if its strategy traded several accounts on that session and day, or before version 4 or a restore. | `EarlierOrderReportTest.fillWithoutAccountOfAnOldOrderIsBookedIfItsStrategyTradedSeveral`, `ExecutionByOrderTest.fillWithoutAccountOfAnOrderThatTheHistoryLacksIsBooked` |
 | A removed FIX session gets no busts, with an alarm, while no replica that can be primary has its saved settings, as after disk replacements or a removal before 0.4.0. | `FixAdapterTest.removedSessionConnectsFromAReplicaWithANewDisk` |
-| After a `positions load`, the position that is shown can count a late fill or bust twice, or omit it, with an alarm. The limits count both cases. | `LateExecutionTest.bustThatALoadIncludesBesideAnotherChangeIsCountedOnce`, `LateExecutionTest.bustThatEqualsAnUnrelatedChangeIsAdded`, `LateExecutionTest.bustInAMemberGroupThatALoadIncludesIsCountedOnce` |
-| If `positions set` includes an execution of the open day that the venue has yet to report, the position counts it twice, without an alarm. | `PositionLoadScenarioTest.unreportedFillThatASetPositionIncludesIsCountedOnceOrRaisesAnAlarm` |
+| After a `positions load` or `positions set`, the position that is shown can count a late fill or bust twice, or omit it, with an alarm. The limits count both cases. | `LateExecutionTest.bustThatALoadIncludesBesideAnotherChangeIsCountedOnce`, `LateExecutionTest.bustThatEqualsAnUnrelatedChangeIsAdded`, `LateExecutionTest.bustInAMemberGroupThatALoadIncludesIsCountedOnce`, `SetPositionTest.bustThatTheSetPositionIncludesIsShownOnce` |
 | A new client instance without a resume point that retries after the day has rolled trades again, as does an ID that is reused in another group. | `OpenDeliveryIssuesScenarioTest.newInstancesRetryAfterADayRollDoesNotReachTheVenue`, `OpenLimitIssuesTest.idThatAnotherGroupHasAckedIsNotAckedAgain` |
 | A start does not detect another group's `derived-*` file that was copied over its own if an earlier release wrote the manifest without digests, or if the files differ only after a digest that lags. Retries can then trade twice. | `ForeignDerivedFileTest.startDetectsAForeignFileUnderAnEarlierReleasesManifest`, `ForeignDerivedFileTest.startDetectsAForeignFileThatDiffersOnlyAfterItsDigestedPrefix` |
 | With `durability = "memory"`, two overlapping crashes stop the group until `force-join`, which can lose acked orders. | `OpenDeliveryIssuesScenarioTest.ackedOrderIsServedAfterTwoCrashesWithMemoryDurability` |
@@ -66,7 +65,7 @@ and [missed targets](missed-targets.md) has the speed targets.
 | In `per-venue`, a member group that cannot reach the home group after a bust denies reducing orders too. | `OverdraftTest.isolatedMemberAcksAReducingOrder` |
 | Sells are valued too high after a band rise that is interrupted and not retried. | `OpenCommandIssuesTest.abandonedBandRiseChangesNoValuation` |
 | After all three hosts have rebooted, earlier orders count against the rate limit until the primary's process has run for a second. | `CommitTest.rateWindowOfOneSecondEndsDuringARebootOfEveryHost` |
-| Until `clear-breaks`, exposure stays reserved for a late execution after a `positions load` or a move to an added group, and for a detached FIX order whose fills the venue does not state after a reset. That can deny an order that fits. | `DoubtfulPositionTest.orderThatFitsTheTruePositionIsAcked`, `DetachedOutcomeTest.unfilledOrderThatTheVenueCallsUnknownIsReleased` |
+| Until `clear-breaks`, exposure stays reserved for a late execution after a `positions load`, a `positions set`, the activation of version 4 or a move to an added group, and for a detached FIX order whose fills the venue does not state after a reset. That can deny an order that fits. | `DoubtfulPositionTest.orderThatFitsTheTruePositionIsAcked`, `AssumedLoadTest.bustOfADayBeforeTheActivationIsNotReserved`, `DetachedOutcomeTest.unfilledOrderThatTheVenueCallsUnknownIsReleased` |
 | At a FIX venue, a crossing post-only order gets `VENUE_REJECTED` instead of `VENUE_POST_ONLY`. | `OrderStateDecodingTest.rejectOfAPostOnlyOrderHasItsOwnReason` |
 | During an upgrade from 0.2.0, a retry of a denied short sale can get `ID_CONFLICT`. On the day of one from 0.1.0, a conflict can pass for a retry. | `OpenCommandIssuesTest.deniedShortSaleHasTheFingerprintThatRelease2Expects`, `Version1FingerprintTest.symbolWithTheSameShortHashIsAConflict` |
 

@@ -27,7 +27,11 @@ It also missed a load before the activation, and let the bust of a reopened day'
 ever had a load, or was added later. A transferred correction arrives as a bust and a fill, and both are reserved. The table takes about 1 MB of heap.
 
 **What remains.** The number that is shown can be wrong until the operator has answered the alarm.
-An unreported execution of the open day that `positions set` includes is not in doubt: it counts twice, without an alarm. No fix was built; `PositionLoadScenarioTest` has its expected failure.
+
+**An upgraded group that never had a load** also reserves a late execution of a day that had closed at the activation. Independent testing suspected it, and `AssumedLoadTest`
+confirms it; a group that started with version 4 reserves nothing. It stays, because a state of version 3 has no evidence of a load: its applied commands have
+a hash and no type, the staged rows are erased, and no column can be added while a replica of 0.3.0 compares digests. The only other choice is to assume no load. That was the earlier behaviour, with which
+`DoubtfulPositionTest.loadOfVersion3PutsABustAfterTheActivationInDoubt` fails and an order can exceed a limit.
 
 **Rejected, on reading.** Absorbing every execution up to the size of the change skips busts at a firm whose files always differ. Refusing a load while a
 session is down leaves the other venues trading on old positions. The execution's time does not show whether the file's author knew of it.

@@ -541,6 +541,15 @@
     <field name="position" id="3" type="int64"/>
   </sbe:message>
 
+  <!-- From version 4: a row of LOAD_POSITIONS that 'positions set' has derived. It starts with the fields of a StagedPosition. -->
+  <sbe:message name="StagedCurrentPosition" id="194">
+    <field name="account" id="1" type="Name"/>
+    <field name="symbol" id="2" type="Name"/>
+    <field name="position" id="3" type="int64" description="The opening quantity"/>
+    <field name="filledQuantity" id="4" type="int64" description="The sum of the day's executions in this group when the client read it"/>
+    <field name="isKept" id="5" type="uint8" description="Another group books the change, so position is ignored"/>
+  </sbe:message>
+
   <!-- Follows the last staged row. Adds the names and positions that the next rowCount rows need, unless a row is invalid. -->
   <sbe:message name="StagePrepareEntry" id="39">
     <field name="rowCount" id="1" type="uint8"/>

@@ -89,7 +89,9 @@ public final class CommandEncoder {
                 || command instanceof Command.QueryAccountCopy
                 || command instanceof Command.QueryTransfers
                 || command instanceof Command.QueryBookedTransfer
-                || command instanceof Command.DerivedLoad;
+                || command instanceof Command.LoadCurrentPositions
+                || command instanceof Command.DerivedLoad
+                || (command instanceof Command.PackedFile file && PackedFrames.hasVersion4Row(file.frames()));
     }
 
     private static boolean hasValuation(Command command) {
@@ -227,6 +229,10 @@ public final class CommandEncoder {
             return encodePositions(CommandType.LOAD_POSITIONS, load.positions(), load.tradingDay());
         } else if (command instanceof Command.LoadClosingPositions load) {
             return encodePositions(CommandType.LOAD_CLOSING_POSITIONS, load.positions(), load.tradingDay());
+        } else if (command instanceof Command.LoadCurrentPositions load) {
+            load.positions().forEach(rows::stageCurrentPosition);
+            precondition = load.tradingDay();
+            return encodeId(CommandType.LOAD_POSITIONS, precondition);
         } else if (command instanceof Command.QueryTopologyChange query) {
             rows.stageTopology(query.topology());
             return CommandType.QUERY_TOPOLOGY_CHANGE;

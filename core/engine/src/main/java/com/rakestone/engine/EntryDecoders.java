@@ -44,6 +44,7 @@ import com.rakestone.protocol.sbe.ShedRunEntryDecoder;
 import com.rakestone.protocol.sbe.StageBeginEntryDecoder;
 import com.rakestone.protocol.sbe.StagePrepareEntryDecoder;
 import com.rakestone.protocol.sbe.StagedAccountGroupDecoder;
+import com.rakestone.protocol.sbe.StagedCurrentPositionDecoder;
 import com.rakestone.protocol.sbe.StagedExchangeRateDecoder;
 import com.rakestone.protocol.sbe.StagedKeyDecoder;
 import com.rakestone.protocol.sbe.StagedLimitsDecoder;
@@ -148,7 +149,8 @@ final class EntryDecoders {
                         new StagedExchangeRateDecoder(),
                         new StagedLimitsDecoder(),
                         new StagedScopeLimitDecoder(),
-                        new StagedPositionDecoder())
+                        new StagedPositionDecoder(),
+                        new StagedCurrentPositionDecoder())
                 .forEach(this::registerDecoder);
     }
 

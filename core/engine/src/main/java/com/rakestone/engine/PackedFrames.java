@@ -5,6 +5,7 @@ import com.rakestone.engine.state.StagedLimitsLayout;
 import com.rakestone.engine.state.StagingTable;
 import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.sbe.StagePrepareEntryEncoder;
+import com.rakestone.protocol.sbe.StagedCurrentPositionEncoder;
 import com.rakestone.protocol.sbe.StagedPositionEncoder;
 import com.rakestone.protocol.sbe.StagedSymbolEncoder;
 import com.rakestone.protocol.sbe.StagedValuedSymbolEncoder;
@@ -34,6 +35,8 @@ final class PackedFrames {
             StagedValuedSymbolEncoder.BLOCK_LENGTH,
             StagedPositionEncoder.TEMPLATE_ID,
             StagedPositionEncoder.BLOCK_LENGTH,
+            StagedCurrentPositionEncoder.TEMPLATE_ID,
+            StagedCurrentPositionEncoder.BLOCK_LENGTH,
             StagePrepareEntryEncoder.TEMPLATE_ID,
             StagePrepareEntryEncoder.BLOCK_LENGTH);
 
@@ -67,6 +70,11 @@ final class PackedFrames {
         return unpackFrames(text)
                 .anyMatch(frame -> Frame.getType(new UnsafeBuffer(frame), 0) == StagedValuedSymbolEncoder.TEMPLATE_ID
                         || StagedLimitsLayout.hasOptionalLimit(frame));
+    }
+
+    static boolean hasVersion4Row(String text) {
+        return unpackFrames(text)
+                .anyMatch(frame -> Frame.getType(new UnsafeBuffer(frame), 0) == StagedCurrentPositionEncoder.TEMPLATE_ID);
     }
 
     private static Optional<byte[]> readFrame(DataInputStream input) {

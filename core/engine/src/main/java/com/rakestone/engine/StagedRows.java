@@ -1,6 +1,7 @@
 package com.rakestone.engine;
 
 import com.rakestone.engine.api.Capacities;
+import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.KeyIdentity;
 import com.rakestone.engine.api.LimitValues;
 import com.rakestone.engine.api.Topology;
@@ -17,6 +18,7 @@ import com.rakestone.protocol.reference.Valuation;
 import com.rakestone.protocol.sbe.CommandType;
 import com.rakestone.protocol.sbe.StagePrepareEntryEncoder;
 import com.rakestone.protocol.sbe.StagedAccountGroupEncoder;
+import com.rakestone.protocol.sbe.StagedCurrentPositionEncoder;
 import com.rakestone.protocol.sbe.StagedExchangeRateEncoder;
 import com.rakestone.protocol.sbe.StagedKeyEncoder;
 import com.rakestone.protocol.sbe.StagedLimitsEncoder;
@@ -211,6 +213,18 @@ final class StagedRows {
                 .account(position.account())
                 .symbol(position.symbol())
                 .position(position.position()));
+    }
+
+    void stageCurrentPosition(Command.CurrentPosition row) {
+        OpeningPosition opening = row.opening();
+        requireNewKey(opening.account(), opening.symbol());
+        stageRow(new StagedCurrentPositionEncoder()
+                .wrap(buffer, 0)
+                .account(opening.account())
+                .symbol(opening.symbol())
+                .position(opening.position())
+                .filledQuantity(row.filledQuantity())
+                .isKept((short) (row.isKept() ? 1 : 0)));
     }
 
     /** The state machine has no index of the staged rows, and would let the last of two equal keys win. */

@@ -47,6 +47,7 @@ public sealed interface AdminRequest {
                 Command.SetExchangeRate.class,
                 Command.LoadPositions.class,
                 Command.LoadClosingPositions.class,
+                Command.LoadCurrentPositions.class,
                 Command.DerivedLoad.class,
                 Command.AdjustPosition.class,
                 Command.EndExecutionTransfer.class,

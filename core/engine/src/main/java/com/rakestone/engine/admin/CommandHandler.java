@@ -15,6 +15,7 @@ import com.rakestone.engine.strategy.LogonHandler;
 import com.rakestone.protocol.sbe.CommandEntryDecoder;
 import com.rakestone.protocol.sbe.CommandType;
 import com.rakestone.protocol.sbe.MovedExecutionEntryDecoder;
+import com.rakestone.protocol.sbe.StagedCurrentPositionDecoder;
 import com.rakestone.protocol.sbe.StagedLimitsDecoder;
 import com.rakestone.protocol.sbe.StagedPositionDecoder;
 import com.rakestone.protocol.sbe.StagedSymbolDecoder;
@@ -87,6 +88,8 @@ public final class CommandHandler {
                         symbols,
                         StagedLimitsDecoder.TEMPLATE_ID,
                         limits,
+                        StagedCurrentPositionDecoder.TEMPLATE_ID,
+                        positions,
                         StagedPositionDecoder.TEMPLATE_ID,
                         positions));
         sessions = new SessionCommands(services);

@@ -250,6 +250,10 @@ final class DayCommands {
         for (int symbolId = 0; symbolId < state.symbols.size(); symbolId++) {
             state.symbols.set(symbolId, SymbolTable.BUST_FACTOR, state.symbols.get(symbolId, SymbolTable.FACTOR));
         }
+        if (state.group.isSet(GroupTable.HAS_SET_POSITION)) {
+            state.group.setFlag(GroupTable.HAS_SET_POSITION, false);
+            state.group.set(GroupTable.LAST_LOADED_DAY, state.group.getTradingDay());
+        }
         state.positions.carryPositionsOver(state.limits.getActiveOverrides());
         // Prepared rows may refer to the positions that were just deleted.
         staging.discardRows();

@@ -8,6 +8,7 @@ import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.risk.OpenNotionals;
 import com.rakestone.engine.state.AccountTable;
 import com.rakestone.engine.state.Alarms;
+import com.rakestone.engine.state.EntryContext;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.LoadChangeTable;
 import com.rakestone.engine.state.PositionTable;
@@ -31,17 +32,23 @@ final class PositionCommands implements RowHandler {
             StagingTable.getFieldColumn(StagedPositionDecoder.positionEncodingOffset());
 
     private final State state;
+    private final EntryContext context;
     private final StagingTable staging;
     private final OpenNotionals openNotionals;
     private final Alarms alarms;
     private final DoubtfulPositions doubtfulPositions;
+    private final SetPositions setPositions;
+
+    /** Also reads the first fields of a StagedCurrentPosition. */
     private final StagedPositionDecoder decoder = new StagedPositionDecoder();
 
     PositionCommands(EngineServices services) {
         state = services.state();
+        context = services.context();
         alarms = services.alarms();
         openNotionals = services.exposure().getOpenNotionals();
         doubtfulPositions = new DoubtfulPositions(services);
+        setPositions = new SetPositions(services);
         staging = state.staging;
     }
 
@@ -52,6 +59,11 @@ final class PositionCommands implements RowHandler {
             staging.status.add(StagingStatusTable.NEW_POSITION_COUNT, 1);
         }
         Validation.requireRange("position", decoder.position(), -MAX_OPENING_QUANTITY, MAX_OPENING_QUANTITY);
+        if (setPositions.isCurrentPosition(row)) {
+            Validation.requireActive(state.group, Rule.LOAD_INCLUDES_LATE_EXECUTIONS);
+            Validation.requireRange(
+                    "filledQuantity", setPositions.getFilledQuantity(row), -Long.MAX_VALUE, Long.MAX_VALUE);
+        }
     }
 
     @Override
@@ -73,6 +85,11 @@ final class PositionCommands implements RowHandler {
         }
         Column loadedColumn = isClosingPosition ? PositionTable.NET_QUANTITY : PositionTable.OPENING_QUANTITY;
         int rowCount = staging.size();
+        for (int row = 1; row <= rowCount; row++) {
+            if (setPositions.isKept(row)) {
+                staging.set(row, STAGED_QUANTITY, state.positions.get(staging.getInt(row, StagingTable.TARGET), loadedColumn));
+            }
+        }
         RepeatedLoads.reportReplacedExecutions(state, alarms, STAGED_QUANTITY, loadedColumn);
         if (state.group.isActive(Rule.LOAD_INCLUDES_LATE_EXECUTIONS)) {
             recordLoad(loadedColumn, isClosingPosition, !entry.targetName().isEmpty());
@@ -81,8 +98,11 @@ final class PositionCommands implements RowHandler {
             loadPosition(row, loadedColumn, 1);
         }
         for (int row = 1; row <= rowCount && state.doubtfulPositions.size() > 0; row++) {
-            doubtfulPositions.releasePosition(staging.getInt(row, StagingTable.TARGET));
+            if (!setPositions.isKept(row)) {
+                doubtfulPositions.releasePosition(staging.getInt(row, StagingTable.TARGET));
+            }
         }
+        setPositions.markPositions();
         for (int accountId = 0; accountId < state.accounts.size(); accountId++) {
             if (state.accounts.isSet(accountId, AccountTable.HAS_STAGED_CHANGE)) {
                 state.scheduleReview(accountId, AccountTable.HAS_NEW_POSITIONS);
@@ -146,6 +166,9 @@ final class PositionCommands implements RowHandler {
                 state.loadChanges.recordChange(accountId, symbolId, lastTradedDay, lastIncludedDay, change);
                 changeCount++;
             }
+        }
+        if (isFirmWide && state.group.isSet(GroupTable.IS_RESTORING)) {
+            state.group.set(GroupTable.RESTORE_LOAD_INDEX, context.index);
         }
         if (mayIncludeExecutions) {
             int earlierDay = state.group.getInt(GroupTable.LAST_LOADED_DAY);

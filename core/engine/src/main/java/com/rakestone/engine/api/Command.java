@@ -80,6 +80,17 @@ public sealed interface Command {
     /** As {@link LoadPositions}, for positions that include the day's fills. Refused unless the day is closed. */
     record LoadClosingPositions(List<OpeningPosition> positions, int tradingDay) implements Command {}
 
+    /** As {@link LoadPositions}, for positions that may include unreported executions of the open day. It needs version 4. */
+    record LoadCurrentPositions(List<CurrentPosition> positions, int tradingDay) implements Command {}
+
+    /**
+     * One group's part of a position that includes the open day's executions.
+     *
+     * @param filledQuantity the sum of those executions in the group when the client derived {@code opening}
+     * @param isKept whether another group books the change, so that the quantity of {@code opening} is ignored
+     */
+    record CurrentPosition(OpeningPosition opening, long filledQuantity, boolean isKept) {}
+
     /**
      * A command with symbols, limits or positions, whose entries the client has encoded. A gateway journals them as it
      * reads them, without holding an object for each row.

@@ -158,6 +158,12 @@ public final class GroupTable extends ScalarTable {
     /** The last trading day whose executions a loaded position may include; 0 for none, and before version 4. */
     public static final Column LAST_LOADED_DAY = LAYOUT.addBits("last_loaded_day", Integer.SIZE);
 
+    /** Some position has {@link PositionTable#IS_SET_TODAY}. */
+    public static final Column HAS_SET_POSITION = LAYOUT.addFlag("has_set_position");
+
+    /** The index of the operator's latest position load during {@link #IS_RESTORING}. */
+    public static final Column RESTORE_LOAD_INDEX = LAYOUT.addLong("restore_load_index");
+
     /** A row of the {@link LoadChangeTable}. */
     static final Column LAST_EVICTED_LOAD_CHANGE = LAYOUT.addRowNumber("last_evicted_load_change");
 

@@ -60,6 +60,7 @@ public final class ExecutionHandler {
         boolean isFill = report.getType() == EventType.FILLED;
         boolean isCurrentDay = report.tradingDay == state.group.getTradingDay();
         boolean mayBeLoaded = mayBeInLoadedPosition(report);
+        boolean mayBeSet = !mayBeLoaded && (mayBeInSetPosition(report, position) || followsLoadDuringRestore());
         // The reservation is released first, so that the fill is never counted twice in the over-limit review.
         boolean isConsistent = !isFill || !isCurrentDay || report.isCorrection || fillOrder(report, position);
         if (isFill && !report.isCorrection && hasCarriedExposure(report)) {
@@ -85,10 +86,13 @@ public final class ExecutionHandler {
             // This fill follows the closing load of its reopened day, and a later bust may be its own.
             state.loadChanges.forgetChange(report.accountId, report.symbolId);
         }
-        long lateQuantity = mayBeLoaded ? computeLateQuantity(report) : 0;
+        long lateQuantity = mayBeLoaded || mayBeSet ? computeLateQuantity(report) : 0;
         if (lateQuantity != 0) {
-            applyLateExecution(
-                    report, position, report.getSide() == Side.BUY ? lateQuantity : -lateQuantity, isTransferred);
+            long lateChange = report.getSide() == Side.BUY ? lateQuantity : -lateQuantity;
+            long includedQuantity = mayBeLoaded
+                    ? state.loadChanges.addLateExecution(report.accountId, report.symbolId, report.tradingDay, lateChange)
+                    : 0;
+            applyLateExecution(report, position, lateChange, includedQuantity, isTransferred);
         }
         services.exposure().bookExecution(position, positionChange, sign * notional);
         if (!isPartOfCurrentDay
@@ -150,11 +154,31 @@ public final class ExecutionHandler {
         if (!state.dates.isPartOfCurrentDay(report.tradingDay)) {
             return report.tradingDay <= loadedDay;
         }
-        return state.group.getTradingDay() <= loadedDay
-                && (report.getType() != EventType.FILLED
-                        || report.isCorrection
-                        || report.tradingDay != state.group.getTradingDay()
-                        || !orders.isSet(orders.findRow(report.strategyId, report.orderId), OrderTable.IS_OPEN));
+        return state.group.getTradingDay() <= loadedDay && !orders.isSet(findFilledOrder(report), OrderTable.IS_OPEN);
+    }
+
+    /** Only the fill of an order that was admitted after 'positions set' is known to follow it. */
+    private boolean mayBeInSetPosition(VenueReport report, int position) {
+        if (!state.positions.isSet(position, PositionTable.IS_SET_TODAY)) {
+            return false;
+        }
+        int order = findFilledOrder(report);
+        return !orders.isSet(order, OrderTable.IS_OPEN) || orders.isSet(order, OrderTable.PRECEDES_POSITION_SET);
+    }
+
+    /** Such a load may be of any day of the lost history. */
+    private boolean followsLoadDuringRestore() {
+        return state.group.isSet(GroupTable.IS_RESTORING)
+                && state.group.get(GroupTable.RESTORE_LOAD_INDEX) > state.group.get(GroupTable.GENERATION_START_INDEX);
+    }
+
+    /** Returns {@code NO_ROW} for a bust, a correction or another day's execution. */
+    private int findFilledOrder(VenueReport report) {
+        return report.getType() == EventType.FILLED
+                        && !report.isCorrection
+                        && report.tradingDay == state.group.getTradingDay()
+                ? orders.findRow(report.strategyId, report.orderId)
+                : NO_ROW;
     }
 
     /** A file has both parts of a correction or neither, so its fill counts for their difference. */
@@ -166,9 +190,7 @@ public final class ExecutionHandler {
     }
 
     /** Reverts the change of a position load that equals the late executions, and reserves what remains in doubt. */
-    private void applyLateExecution(VenueReport report, int position, long positionChange, boolean isTransferred) {
-        long includedQuantity = state.loadChanges.addLateExecution(
-                report.accountId, report.symbolId, report.tradingDay, positionChange);
+    private void applyLateExecution(VenueReport report, int position, long positionChange, long includedQuantity, boolean isTransferred) {
         if (!isTransferred && !state.accounts.hasLeftGroup(report.accountId)) {
             new DoubtfulPositions(services).reserveLateExecution(position, positionChange, includedQuantity);
         }

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** One group's positions. A load replaces the opening quantities while its day is open, and the net ones after that. */
 record GroupPositions(GroupState state, List<BookedPosition> rows) {
@@ -52,6 +53,20 @@ record GroupPositions(GroupState state, List<BookedPosition> rows) {
         return state.isDayOpen()
                 ? new Command.LoadPositions(positions, state.tradingDay())
                 : new Command.LoadClosingPositions(positions, state.tradingDay());
+    }
+
+    /** As {@link #buildLoad} for 'positions set' in an open day. Another group books the change of {@code keptKeys}. */
+    Command buildCurrentLoad(Map<PositionKey, Long> quantities, List<PositionKey> keptKeys) {
+        Map<PositionKey, Long> filledQuantities = rows.stream()
+                .collect(Collectors.toMap(PositionKey::of, row -> row.netQuantity() - row.openingQuantity(), Long::sum));
+        return new Command.LoadCurrentPositions(
+                Stream.concat(quantities.keySet().stream(), keptKeys.stream())
+                        .map(key -> new Command.CurrentPosition(
+                                key.toPosition(quantities.getOrDefault(key, 0L)),
+                                filledQuantities.getOrDefault(key, 0L),
+                                !quantities.containsKey(key)))
+                        .toList(),
+                state.tradingDay());
     }
 
     private long getLoadedQuantity(BookedPosition row) {

@@ -57,6 +57,9 @@ public final class PositionLoad {
 
     private long inputFingerprint;
 
+    /** The rows of {@link Mode#SET}; empty in the other modes. */
+    private List<PositionKey> setKeys = List.of();
+
     public PositionLoad(GroupRequests requests) {
         this(requests, false);
     }
@@ -117,6 +120,7 @@ public final class PositionLoad {
         if (mode == Mode.LOAD) {
             oldLoadedQuantities.keySet().forEach(key -> quantities.putIfAbsent(key, 0L));
         }
+        setKeys = mode == Mode.SET ? List.copyOf(quantities.keySet()) : List.of();
         assignQuantities(quantities);
         return quantities.entrySet().stream()
                 .filter(entry -> findHolderId(entry.getKey().account())
@@ -166,7 +170,7 @@ public final class PositionLoad {
         positionsByGroupId.forEach((groupId, group) -> {
             if (group.state().isActive(Rule.INPUT_FINGERPRINTS)) {
                 commands.put(
-                        groupId, new Command.DerivedLoad(group.buildLoad(getNewQuantities(groupId)), inputFingerprint));
+                        groupId, new Command.DerivedLoad(buildVersion4Load(groupId, group), inputFingerprint));
             } else if (isRetry && isLoaded(group, getNewQuantities(groupId))) {
                 results.add(new GroupResult(groupId, Outcome.DONE, "", 0, 0, true, new ResultData.None()));
             } else {
@@ -175,6 +179,19 @@ public final class PositionLoad {
         });
         results.addAll(requests.executeCommands(commands, origin));
         return states.mergeFailures(results);
+    }
+
+    /** A set position may include an execution that a member group has yet to receive, so that group gets a row too. */
+    private Command buildVersion4Load(int groupId, GroupPositions group) {
+        Map<PositionKey, Long> quantities = getNewQuantities(groupId);
+        if (setKeys.isEmpty() || !group.state().isDayOpen()) {
+            return group.buildLoad(quantities);
+        }
+        return group.buildCurrentLoad(
+                quantities,
+                setKeys.stream()
+                        .filter(key -> holders.isSharedWith(key.account(), groupId) && !quantities.containsKey(key))
+                        .toList());
     }
 
     private void requireConsistentParts() {

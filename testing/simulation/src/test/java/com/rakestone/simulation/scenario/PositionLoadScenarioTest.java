@@ -9,6 +9,8 @@ import com.rakestone.admin.Outcome;
 import com.rakestone.admin.change.PositionLoad;
 import com.rakestone.admin.change.PositionLoad.Mode;
 import com.rakestone.config.Layout;
+import com.rakestone.engine.api.Command;
+import com.rakestone.engine.api.ResultData;
 import com.rakestone.protocol.reference.OpeningPosition;
 import com.rakestone.venue.ledger.LedgerRowType;
 import java.time.Duration;
@@ -18,7 +20,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** ACCOUNT1 starts with one fill at each venue. */
 class PositionLoadScenarioTest extends GroupChangeScenario {
@@ -111,9 +112,6 @@ class PositionLoadScenarioTest extends GroupChangeScenario {
 
     /** The operator copies the position from the venue, whose report of the fill is still on its way. */
     @Test
-    @ExpectedToFail(
-            value = "positions set puts no execution of the open day in doubt",
-            withExceptions = AssertionError.class)
     void unreportedFillThatASetPositionIncludesIsCountedOnceOrRaisesAnAlarm() {
         startUncheckedCluster();
         group.replicas().forEach(replica -> cluster.getLink(venue, replica).setDelayNs(50_000_000));
@@ -126,6 +124,50 @@ class PositionLoadScenarioTest extends GroupChangeScenario {
         if (primary.getEngine().getSummary().alarms().isEmpty()) {
             assertThat(queryFirmPosition()).as("the position without an alarm").isEqualTo(QUANTITY);
         }
+    }
+
+    /** In {@code PER_VENUE}, a member group receives the fill. */
+    @ParameterizedTest
+    @EnumSource(Layout.class)
+    void unreportedFillIsReservedByTheGroupOfItsVenue(Layout layout) {
+        options.builder.layout(layout);
+        startUncheckedCluster();
+        cluster.getGroups()
+                .forEach(replicas -> replicas.replicas()
+                        .forEach(replica -> cluster.getLink(otherVenue, replica).setDelayNs(50_000_000)));
+        sendOrder(strategy, otherVenue, CROSSING_PRICE);
+        cluster.runUntil(() -> !otherVenue.listRows(LedgerRowType.FILLED).isEmpty());
+
+        applyPositions(createPositions(QUANTITY), Mode.SET);
+        cluster.runFor(Duration.ofSeconds(1));
+
+        assertThat(sumWorkingSells()).isEqualTo(QUANTITY);
+        assertThat(queryFirmPosition()).isEqualTo(2 * QUANTITY);
+    }
+
+    @ParameterizedTest
+    @EnumSource(Layout.class)
+    void fillsBeforeAndAfterASetPositionAreNotReserved(Layout layout) {
+        startWithFills(layout);
+
+        applyPositions(createPositions(15), Mode.SET);
+        fillOrder(venue);
+        fillOrder(otherVenue);
+
+        assertThat(sumWorkingSells()).isZero();
+        assertThat(queryFirmPosition()).isEqualTo(15 + 2 * QUANTITY);
+    }
+
+    private long sumWorkingSells() {
+        return cluster.getGroups().stream()
+                .flatMap(replicas -> createRequests()
+                        .executeStep(replicas.id(), new Command.QueryExposure("", true))
+                        .getData(ResultData.Exposures.class)
+                        .accounts()
+                        .stream())
+                .flatMap(account -> account.positions().stream())
+                .mapToLong(position -> position.workingSellQuantity())
+                .sum();
     }
 
     private void startWithFills(Layout layout) {
