@@ -6,4 +6,4 @@
 
 **Fix:** It repeats the query. If a group's state is still missing and no other group has a break, it prints a warning and exits with 3.
 
-**Cost:** One more status query in that case. **Test:** None covers a group that applies the command and then reports no state.
+**Cost:** One more status query in that case. **Test:** `ClearBreaksCommandTest`, for the exit code. The repeated query has none.

@@ -74,7 +74,8 @@ final class PackedFrames {
 
     static boolean hasVersion4Row(String text) {
         return unpackFrames(text)
-                .anyMatch(frame -> Frame.getType(new UnsafeBuffer(frame), 0) == StagedCurrentPositionEncoder.TEMPLATE_ID);
+                .anyMatch(
+                        frame -> Frame.getType(new UnsafeBuffer(frame), 0) == StagedCurrentPositionEncoder.TEMPLATE_ID);
     }
 
     private static Optional<byte[]> readFrame(DataInputStream input) {

@@ -36,7 +36,9 @@ class AssumedLoadTest {
         scenario.rollDay(FIRST_DAY + 1);
         scenario.fixture.applyCommand(new Command.ActivateVersion(Versions.V4));
 
-        assertThat(bustAndGetReservedQuantity(scenario)).as("the reserved quantity").isZero();
+        assertThat(bustAndGetReservedQuantity(scenario))
+                .as("the reserved quantity")
+                .isZero();
     }
 
     private static DayScenario startWithFill(int version) {

@@ -64,13 +64,17 @@ class SetPositionTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the position that is shown adds an execution in doubt", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "the position that is shown adds an execution in doubt",
+            withExceptions = AssertionError.class)
     void bustThatTheSetPositionIncludesIsShownOnce() {
         setPosition(6);
 
         fixture.getVenue(1).bustFill(FILLED_BUY, 4, 20);
 
-        assertThat(fixture.getExposure().positions().get(0).position()).as("the position").isEqualTo(6);
+        assertThat(fixture.getExposure().positions().get(0).position())
+                .as("the position")
+                .isEqualTo(6);
     }
 
     @Test
@@ -192,7 +196,8 @@ class SetPositionTest {
     private void assertPositionRange(long lowestPosition, long highestPosition) {
         assertThat(fixture.getExposure().positions())
                 .filteredOn(row -> row.symbol().equals("XYZ"))
-                .map(row -> List.of(row.position() - row.workingSellQuantity(), row.position() + row.workingBuyQuantity()))
+                .map(row ->
+                        List.of(row.position() - row.workingSellQuantity(), row.position() + row.workingBuyQuantity()))
                 .containsExactly(List.of(lowestPosition, highestPosition));
     }
 }

@@ -87,7 +87,10 @@ final class PositionCommands implements RowHandler {
         int rowCount = staging.size();
         for (int row = 1; row <= rowCount; row++) {
             if (setPositions.isKept(row)) {
-                staging.set(row, STAGED_QUANTITY, state.positions.get(staging.getInt(row, StagingTable.TARGET), loadedColumn));
+                staging.set(
+                        row,
+                        STAGED_QUANTITY,
+                        state.positions.get(staging.getInt(row, StagingTable.TARGET), loadedColumn));
             }
         }
         RepeatedLoads.reportReplacedExecutions(state, alarms, STAGED_QUANTITY, loadedColumn);

@@ -90,7 +90,8 @@ public final class ExecutionHandler {
         if (lateQuantity != 0) {
             long lateChange = report.getSide() == Side.BUY ? lateQuantity : -lateQuantity;
             long includedQuantity = mayBeLoaded
-                    ? state.loadChanges.addLateExecution(report.accountId, report.symbolId, report.tradingDay, lateChange)
+                    ? state.loadChanges.addLateExecution(
+                            report.accountId, report.symbolId, report.tradingDay, lateChange)
                     : 0;
             applyLateExecution(report, position, lateChange, includedQuantity, isTransferred);
         }
@@ -190,7 +191,8 @@ public final class ExecutionHandler {
     }
 
     /** Reverts the change of a position load that equals the late executions, and reserves what remains in doubt. */
-    private void applyLateExecution(VenueReport report, int position, long positionChange, long includedQuantity, boolean isTransferred) {
+    private void applyLateExecution(
+            VenueReport report, int position, long positionChange, long includedQuantity, boolean isTransferred) {
         if (!isTransferred && !state.accounts.hasLeftGroup(report.accountId)) {
             new DoubtfulPositions(services).reserveLateExecution(position, positionChange, includedQuantity);
         }

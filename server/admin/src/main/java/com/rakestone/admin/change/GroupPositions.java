@@ -58,7 +58,8 @@ record GroupPositions(GroupState state, List<BookedPosition> rows) {
     /** As {@link #buildLoad} for 'positions set' in an open day. Another group books the change of {@code keptKeys}. */
     Command buildCurrentLoad(Map<PositionKey, Long> quantities, List<PositionKey> keptKeys) {
         Map<PositionKey, Long> filledQuantities = rows.stream()
-                .collect(Collectors.toMap(PositionKey::of, row -> row.netQuantity() - row.openingQuantity(), Long::sum));
+                .collect(
+                        Collectors.toMap(PositionKey::of, row -> row.netQuantity() - row.openingQuantity(), Long::sum));
         return new Command.LoadCurrentPositions(
                 Stream.concat(quantities.keySet().stream(), keptKeys.stream())
                         .map(key -> new Command.CurrentPosition(

@@ -169,8 +169,7 @@ public final class PositionLoad {
         Map<Integer, Command> commands = new TreeMap<>();
         positionsByGroupId.forEach((groupId, group) -> {
             if (group.state().isActive(Rule.INPUT_FINGERPRINTS)) {
-                commands.put(
-                        groupId, new Command.DerivedLoad(buildVersion4Load(groupId, group), inputFingerprint));
+                commands.put(groupId, new Command.DerivedLoad(buildVersion4Load(groupId, group), inputFingerprint));
             } else if (isRetry && isLoaded(group, getNewQuantities(groupId))) {
                 results.add(new GroupResult(groupId, Outcome.DONE, "", 0, 0, true, new ResultData.None()));
             } else {

@@ -25,6 +25,11 @@ public final class ClearBreaksCommand extends ChangeCommand {
         if (status.groups().stream().anyMatch(group -> group.findCurrentEngine().isEmpty())) {
             status = session.client().getStatus(timeout);
         }
+        return reportRemainingBreaks(status, exitCode, report);
+    }
+
+    /** Returns the command's exit code, given the {@code exitCode} of its journal entries and the later {@code status}. */
+    static int reportRemainingBreaks(ClusterStatus status, int exitCode, Report report) {
         List<String> brokenVenues = SessionCommand.listBrokenVenues(status);
         if (brokenVenues.isEmpty()
                 && status.groups().stream()
