@@ -13,7 +13,7 @@ also among the README's known issues. Not every limit is inherent: a row says so
 | Another group acks an order just after a bust | See [allocations](allocations.md#a-bust-in-another-group). | 3 |
 | After a delay, a venue receives more than the rate limit in one second | Acked orders would have to wait or be canceled. Pacing them is possible, and is not built. | The rate limit, at the venue |
 | A group denies by its fixed share of a strategy's or the firm's limit while another has headroom, and the breaker halts a strategy in one group | A documented choice: `per-account` groups exchange nothing on the order path, and the shares never exceed the limit. `--weights` moves them. | No |
-| A member group with an unanswered overdraft denies reducing orders while it cannot reach the home group | The member holds only a part of the position, so it [cannot tell](open-notional.md#a-bust-in-a-member-group) that an order reduces it. Admitting it could break promise 3. It is the partition case of `ALLOCATION_UNAVAILABLE`. | That a reducing order passes the open notional limit |
+| A member group with an unanswered overdraft denies reducing orders while it cannot reach the home group | The member holds only a part of the position, so it [cannot tell](open-notional.md#a-bust-in-a-member-group) that an order reduces it. Admitting it could break promise 3, and [an attempt](bugs/open-limit-faults.md#attempts) admitted an order over the limit that was not reducing. It is the partition case of `ALLOCATION_UNAVAILABLE`. | That a reducing order passes the open notional limit |
 | A group that is formatted under a removed group's ID, while no other group answers, starts with the file's routes | The manual requires an unused ID. On that host, the command and the files equal those of a new cluster's first group, which has no other group to ask. See [the reused ID](bugs/reused-group-id.md). | No; `format` of an existing group is outside the fault model |
 | `exposure` and `limits show` above 1,024 rows are not from one journal index | A documented choice: one step for a million rows would stall the orders. Each row was in force while the command ran. | No |
 | A file command that is interrupted leaves its new names, which use capacity | A name's ID is in the journal and on other threads, so it is never freed. The repeated command uses the same names, and a name alone permits no order. | No |
