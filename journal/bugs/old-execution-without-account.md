@@ -11,4 +11,9 @@ The strategy's current permissions were not used, because they may have changed 
 
 **Not fixed:** If the strategy traded several accounts there on that day, only a record of each order would tell, and that grows without a bound. The table also has nothing from before version 4, and is not trusted for a restored day.
 
+**A failed attempt:** The row also kept a second account, and three 64-bit masks of symbols and sides: for the first account, the second, and all others. A fill was then booked if one account had only bought and the other only sold.
+`EarlierOrderReportTest.fillWithoutAccountOfAnOldOrderIsBookedIfItsStrategyTradedSeveral`, whose accounts buy the same symbol, still failed, as did the test of an order from before version 4.
+It was dropped: the masks repeat after 32 symbols, each FIX order would write to the row, and a report with the wrong side would be booked to the wrong account instead of raising a break.
+Ranges of client order IDs were not built, because a strategy can alternate between its accounts. Only the archived journal has every order's account, and a scan of a whole day would delay every held execution.
+
 **Cost:** One lookup for each FIX order, not measured. **Test:** `EarlierOrderReportTest.fillWithoutAccountOfAnOrderThatTheHistoryLacksIsBooked`.
