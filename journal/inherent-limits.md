@@ -45,7 +45,7 @@ also among the README's known issues. Not every limit is inherent: a row says so
 | A detached session with a break is reset only by a resync | A choice: a break means that the venue's answers contradict the journal, so they release nothing without an operator. The exposure stays reserved. | No |
 | A new session that reuses a removed one's CompID starts with a venue break | The venue expects a number that this session never assigned, exactly as after a lost journal. The session has no order yet, and `session resync` resets the numbers. | No |
 | A FIX venue that refuses every logon causes two handovers | A standby cannot test a logon, so only a handover shows whether the fault is the primary's. See [the failed logons](bugs/fix-logon-fails-only-on-primary.md). Cancel-on-disconnect at other venues is their documented reaction to any failover. | No |
-| A path that accepts TCP connections and carries nothing keeps a FIX session down for 11 s | A choice: the primary sees what a stalled venue shows, and a shorter timeout would move the role twice at each stall. That does not explain the 3 s that its orders wait: a denial needs no handover. See [the attempt](bugs/fix-logon-fails-only-on-primary.md). | 5 |
+| A path that accepts TCP connections and carries nothing keeps a FIX session down for 11 s | A choice: the primary sees what a stalled venue shows, and a shorter timeout would move the role twice at each stall. New orders are [denied after a second](bugs/silent-fix-venue-acks-orders.md). See [the attempt](bugs/fix-logon-fails-only-on-primary.md). | 5 |
 | After a late or unanswered Logon, an order that the FIX venue never had is canceled | Every message equals that of a venue that has executed the order and crashed, where a resend would execute it twice. `HiddenVenueCrashTest` has this one history with both assertions. That holds while an order has one sequence number: a gap fill, a query and a new number would serve both, and need other fencing. See [the resend](bugs/fix-resend-after-hidden-crash.md). | Exactly once. Promise 2, at most once, holds |
 | The idle spare of a distant FIX venue fetches its busts late | A choice: only a logon fetches them, and a frozen host keeps a logon. A logon in each second blocked the spare 11.7% of the time. See [the attempt](bugs/spare-fetches-busts-late.md). | 3, through the wrong position |
 | With TLS 1.3, a venue on MINA 2.1.4 can leave a Logon unread | The fault is the venue's. The gateway reconnects after 3 s of silence, and cannot tell that from a slow venue sooner. | No; the venue is down |

@@ -114,6 +114,8 @@
       <validValue name="TIMER">3</validValue>
       <validValue name="REFUSED" description="From version 4. The port of the venue is closed, as during its restart">4</validValue>
       <validValue name="NO_RESENDS" description="From version 4. The connection gap-fills every order and replace of a resend">5</validValue>
+      <validValue name="PROBE" description="From version 4. No input has followed a written request for one timer interval">6</validValue>
+      <validValue name="SILENT_TIMER" description="From version 4. Replaces TIMER while no input has followed a written request for a second">7</validValue>
     </enum>
     <!-- The messages of a sequenced session, in no wire encoding. The types from PENDING on name an order. -->
     <enum name="InboundType" encodingType="uint8">

@@ -189,7 +189,7 @@ public enum Rule {
     /** A gap fill in a full slot window is followed by a TestRequest. */
     TEST_REQUEST_AFTER_GAP_FILL(Versions.V4),
 
-    /** A replace that is gap-filled before any connection has written it is rejected, and its order stays. */
+    /** A replace that is gap-filled before any connection has written it is rejected, as is one whose order has ended. */
     UNWRITTEN_REPLACE_REJECTION(Versions.V4),
 
     /** A request that follows a cold start can end unsent, or move to a spare, before its session has logged on. */
@@ -206,6 +206,9 @@ public enum Rule {
 
     /** A session whose recoveries have not ended within 5 s is down. */
     STALLED_RECOVERY_TIMEOUT(Versions.V4),
+
+    /** An open session is down while its venue has sent nothing for a second after a request, despite a TestRequest. */
+    SILENT_VENUE_TIMEOUT(Versions.V4),
 
     /** A Logout that refuses a logon consumes no inbound number. */
     UNCONSUMED_REFUSAL_NUMBER(Versions.V4),

@@ -63,7 +63,9 @@ public final class SequencedSessions {
         spares.pairSessions(sessionId, entry.mainSessionId());
         switch (entry.type()) {
             case CONNECT -> connections.startConnection(sessionId, entry.logonNumber());
-            case TIMER -> timers.applyTimer(sessionId);
+            case TIMER -> timers.applyTimer(sessionId, false);
+            case SILENT_TIMER -> timers.applyTimer(sessionId, state.group.isActive(Rule.SILENT_VENUE_TIMEOUT));
+            case PROBE -> timers.applyProbe(sessionId);
             case NO_RESENDS ->
                 layers.setFlag(
                         sessionId,

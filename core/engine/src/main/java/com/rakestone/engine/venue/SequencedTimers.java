@@ -55,10 +55,17 @@ final class SequencedTimers {
         resets = new SessionResets(services);
     }
 
-    void applyTimer(int sessionId) {
+    /** A venue may be slow to answer a request, so only an unanswered TestRequest shows that it is unreachable. */
+    void applyProbe(int sessionId) {
+        if (layers.getPhase(sessionId) == Phase.OPEN && state.group.isActive(Rule.SILENT_VENUE_TIMEOUT)) {
+            slots.sendTestRequest(sessionId);
+        }
+    }
+
+    void applyTimer(int sessionId, boolean isVenueSilent) {
         slots.dropStaleRequests(sessionId);
         boolean hasBacklog = new HeldExecutions(state).updateBacklog(sessionId);
-        if (hasBacklog || isRecoveryOverdue(sessionId)) {
+        if (hasBacklog || isVenueSilent || isRecoveryOverdue(sessionId)) {
             // A new order would not be sent, or its answer not read.
             sessionHandler.applyDown(sessionId);
         }
@@ -77,7 +84,7 @@ final class SequencedTimers {
         }
         if (layers.getPhase(sessionId) == Phase.OPEN) {
             // A SessionDownEntry can follow the entry that opened the session.
-            if (!hasBacklog) {
+            if (!hasBacklog && !isVenueSilent) {
                 sessionHandler.markSessionUp(sessionId);
             }
             expireRequests(sessionId);

@@ -19,6 +19,11 @@ import org.jspecify.annotations.Nullable;
 public final class SequencedSession {
     private static final long TIMER_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(200);
 
+    /** The first tick can directly follow a request, so these are 0.2 to 0.4 s and 1 to 1.2 s after it. */
+    private static final int PROBE_TICK_COUNT = 2;
+
+    private static final int SILENCE_TICK_COUNT = 6;
+
     private final SessionJournal journal;
     private final SequencedSessionSettings settings;
     private final IntervalTimer timer;
@@ -30,6 +35,11 @@ public final class SequencedSession {
     private boolean hasLogonReply;
     private boolean hasRefusal;
     private boolean hasReadExecution;
+
+    /** Whether a request has been written since the connection's last input, and the timer's ticks since the first such request. */
+    private boolean isAwaitingInput;
+
+    private int silentTickCount;
     private @Nullable OutboundStream stream;
 
     public SequencedSession(SessionContext context, SessionJournal journal, SequencedSessionSettings settings) {
@@ -51,7 +61,13 @@ public final class SequencedSession {
     /** Drives the state machine's heartbeats and timeouts. Called in each duty cycle, connected or not. */
     public void poll(long nowNs) {
         if (isServing() && journal.hasCapacity() && timer.pollTick(nowNs)) {
-            appendControl(SessionControlType.TIMER, 0);
+            updateSilence();
+            if (silentTickCount == PROBE_TICK_COUNT) {
+                appendControl(SessionControlType.PROBE, 0);
+            }
+            appendControl(
+                    silentTickCount < SILENCE_TICK_COUNT ? SessionControlType.TIMER : SessionControlType.SILENT_TIMER,
+                    0);
         }
     }
 
@@ -138,6 +154,7 @@ public final class SequencedSession {
         }
         if (isSentRequest(message)) {
             throttle.recordRequests(1);
+            isAwaitingInput = true;
         } else if (message.hasRequest()) {
             journal.appendWithheldRequest(RequestRecord.getNumber(message.getWords(), message.getOffset()));
         }
@@ -156,6 +173,7 @@ public final class SequencedSession {
 
     /** Takes every message of the connection in arrival order, whatever its number. */
     public void appendMessage(InboundMessage message) {
+        resetSilence();
         if (stream != null) {
             if (message.type == InboundType.LOGON && !message.isPossibleDuplicate) {
                 // A later Logon restarts the numbers. Unless it has number 1, only the state machine knows the next.
@@ -181,6 +199,23 @@ public final class SequencedSession {
             journal.appendMessage(message);
         }
         return message != null;
+    }
+
+    /** Paused input is no silence. The other phases have their own timeouts. */
+    private void updateSilence() {
+        if (isAwaitingInput
+                && getPhase() == VenueAdapter.Phase.SENDING
+                && hasCapacity()
+                && journal.getReferenceData().activeVersion() >= Rule.SILENT_VENUE_TIMEOUT.getVersion()) {
+            silentTickCount++;
+        } else {
+            resetSilence();
+        }
+    }
+
+    private void resetSilence() {
+        isAwaitingInput = false;
+        silentTickCount = 0;
     }
 
     private boolean isServing() {
