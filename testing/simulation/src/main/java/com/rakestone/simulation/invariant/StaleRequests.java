@@ -2,6 +2,7 @@ package com.rakestone.simulation.invariant;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.rakestone.checker.history.Action;
 import com.rakestone.config.StrategyConfiguration;
 import com.rakestone.protocol.FixOrderId;
 import com.rakestone.protocol.Frame;
@@ -124,6 +125,7 @@ final class StaleRequests implements Invariant {
             long targetId = frame.getFixOrderId(OrigClOrdID.FIELD).getClientOrderId();
             orderId = orderIdsByFixReplace.getOrDefault(frame.getFixField(OrigClOrdID.FIELD), targetId);
             orderIdsByFixReplace.put(frame.getFixField(ClOrdID.FIELD), orderId);
+            recordSkippedOrder(new RequestId(gateway.getGroupId(), id.getStrategyId(), orderId));
         }
         long sendingTimeNs = MILLISECONDS.toNanos(LocalDateTime.parse(frame.getFixField(SendingTime.FIELD), FIX_TIME)
                 .toInstant(ZoneOffset.UTC)
@@ -137,6 +139,20 @@ final class StaleRequests implements Invariant {
                         Long.parseLong(frame.getFixField(MsgSeqNum.FIELD)),
                         Long.parseLong(frame.getFixField(OrderQty.FIELD)),
                         Prices.parse(frame.getFixField(Price.FIELD))));
+    }
+
+    /** A gap fill does not prove an order unsent, so a replace that lowers its quantity may still follow it. */
+    private void recordSkippedOrder(RequestId orderId) {
+        if (sentVersionsByOrderId.containsKey(orderId)) {
+            return;
+        }
+        cluster.getStrategies().stream()
+                .filter(strategy -> strategy.getStrategyId() == orderId.strategyId())
+                .flatMap(strategy -> strategy.getLog().findRequest(orderId.clientOrderId()).stream())
+                .filter(request -> request.action == Action.NEW)
+                .findFirst()
+                .ifPresent(order -> sentVersionsByOrderId.put(
+                        orderId, new HashSet<>(Set.of(new Version(0, order.quantity, order.price)))));
     }
 
     /** The rest of a partly written frame cannot be withheld, so a request counts as sent at {@code startTimeNs}. */

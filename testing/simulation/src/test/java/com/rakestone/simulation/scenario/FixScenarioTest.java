@@ -2,6 +2,7 @@ package com.rakestone.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.rakestone.checker.history.Action;
 import com.rakestone.checker.history.TraceRow;
 import com.rakestone.engine.api.Alarm;
 import com.rakestone.engine.api.Command;
@@ -301,6 +302,30 @@ class FixScenarioTest extends ClusterScenario {
         int nextDay = group.findPrimary().orElseThrow().getEngine().getTradingDay() + 1;
         executeCommand(new Command.OpenDay(nextDay));
         cluster.announceTradingDay(nextDay);
+    }
+
+    /** A gap fill does not prove the order unsent, so its reduction still leaves after the deadline. */
+    @Test
+    void reductionOfASkippedOrderIsNoStaleRequest() {
+        startFixCluster();
+        AtomicLong replaceCount = countFrames(frame -> frame.hasType(WireFrame.Schema.FIX, 'G'));
+        cluster.setPartitioned(venue, List.of(standbyA, standbyB), true);
+        List.of(standbyA, standbyB).forEach(standby -> cluster.getLink(standby, primary).setBlocked(true));
+        TraceRow order = sendOrder(strategy, venue, CROSSING_PRICE);
+        TraceRow reduction = createRequest(Action.REPLACE, order.venue);
+        reduction.origClientOrderId = order.clientOrderId;
+        reduction.quantity = order.quantity / 2;
+        reduction.price = order.price;
+        strategy.sendRequest(reduction);
+        cluster.runFor(Duration.ofMillis(10));
+        primary.kill();
+        cluster.runFor(Duration.ofMillis(3500));
+        cluster.setPartitioned(venue, List.of(standbyA, standbyB), false);
+        settleAndCheck();
+
+        assertThat(replaceCount).hasPositiveValue();
+        assertArrivedOrders();
+        assertThat(listEventTypes(order)).containsExactly(EventType.ACKED, EventType.CANCELED);
     }
 
     private void startFixCluster(String... fixSettings) {
