@@ -73,7 +73,7 @@ and [missed targets](missed-targets.md) has the speed targets.
 
 | Fault | Test |
 |---|---|
-| With FIX venues at 200,000 requests/s on one host, a third of the takeovers exceed one second, mostly by under 0.8 s. In 3 of 96, a request was refused or never sent. | `FixPeakTest.noRequestWaitsOverOneSecond`, which runs only with `RAKESTONE_TEST_PEAK=1`, since it depends on the host. [The benchmark](bugs/fix-peak-saturates-engine.md) has the figures. |
+| With FIX venues at 200,000 requests/s on one host, a third of the takeovers exceed one second, mostly by under 0.8 s. In 3 of 96, orders were refused. | `FixPeakTest.noRequestWaitsOverOneSecond`, which runs only with `RAKESTONE_TEST_PEAK=1`, since it depends on the host. [The benchmark](bugs/fix-peak-saturates-engine.md) has the figures. |
 | With `sequence_reset = "logon"`, a deposed primary's Logon that a FIX venue reads after the successor has traded resets the numbers. The session's orders are canceled, and new ones get `VENUE_BREAK` until `session resync`. | `FixScenarioTest.orderIsAckedAfterADelayedReset` |
 | A frozen or lost host stops its FIX sessions for 3 to 5 s, cancels and kills included. | `FixScenarioTest.sessionResumesWithinOneSecondOfAHostsFreeze` |
 | While a strategy thread's share of the 64 MiB backlog is full, a cancel waits behind its strategy's orders in the socket. | `OverloadTest.cancelOvertakesMoreOrdersThanTheBacklogHolds` |

@@ -70,6 +70,6 @@ With network faults, whose proxy takes CPU time, both builds exceeded one second
 | `STALL_THEN_PAUSE`, with 59,000 to 73,000 requests in doubt | 20 | 1,442 | All: eighteen from 1,116 to 1,758; 13,808; 40,991 |
 
 The three longest waits end with their run. The checker assigns that end to a refusal, such as `SESSION_DOWN`, and to an acked request that was never sent although its order was not canceled.
-A session that is down for over a second causes the first, which is therefore likely. The runs' denials were not recorded, so the second is not ruled out.
+The second also violates `LOST_REQUEST` (`NoLossTest.ackedOrderThatNeverArrivesIsReportedWithItsEvidence`), which these runs did not, so they were refusals. Their reasons were not recorded.
 
 **Test:** `FixPeakTest`, which is expected to fail, and runs only with `RAKESTONE_TEST_PEAK=1`, because it needs the whole host. No test fails without the changes above, which alter no result; the benchmark is their evidence.

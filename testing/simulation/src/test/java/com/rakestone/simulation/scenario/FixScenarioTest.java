@@ -310,7 +310,8 @@ class FixScenarioTest extends ClusterScenario {
         startFixCluster();
         AtomicLong replaceCount = countFrames(frame -> frame.hasType(WireFrame.Schema.FIX, 'G'));
         cluster.setPartitioned(venue, List.of(standbyA, standbyB), true);
-        List.of(standbyA, standbyB).forEach(standby -> cluster.getLink(standby, primary).setBlocked(true));
+        List.of(standbyA, standbyB)
+                .forEach(standby -> cluster.getLink(standby, primary).setBlocked(true));
         TraceRow order = sendOrder(strategy, venue, CROSSING_PRICE);
         TraceRow reduction = createRequest(Action.REPLACE, order.venue);
         reduction.origClientOrderId = order.clientOrderId;
