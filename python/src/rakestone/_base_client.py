@@ -198,7 +198,11 @@ class BaseClient:
                 call_uninterrupted(self._update_sessions, self._flush_sessions)
                 return
 
-    def _has_started(self) -> bool:
+    def _is_connect_complete(self) -> bool:
+        """A group can refuse the logon for a day that has ended, while another has sent its last events of that day."""
+        has_day_ended = self._termination and self._termination.reason is TerminationReason.WRONG_TRADING_DAY
+        if has_day_ended and self._undelivered_events:
+            return True
         return all(session.stream.has_started for session in self._sessions.values())
 
     def _list_pending_ids(self) -> list[int]:

@@ -50,12 +50,12 @@ class AsyncGatewayClient(BaseClient):
         timeout_s: float = 10.0,
         key_path: str | PathLike[str] | None = None,
     ) -> Self:
-        """Return a client that has logged on to every group, or raise TimeoutError."""
+        """Return a client that has logged on to every group or holds an ended day's events, or raise TimeoutError."""
         client = cls(ClientConfiguration.read(configuration_path, strategy_id, key_path), options)
         client._is_bounded = False
         try:
-            await client._wait_until(client._has_started, timeout_s)
-            if not client._has_started():
+            await client._wait_until(client._is_connect_complete, timeout_s)
+            if not client._is_connect_complete():
                 client._require_open()
                 raise TimeoutError(f"no logon within {timeout_s} s: {client.describe_status()}")
         except BaseException:

@@ -33,11 +33,11 @@ class GatewayClient(BaseClient):
         timeout_s: float = 10.0,
         key_path: str | PathLike[str] | None = None,
     ) -> Self:
-        """Return a client that has logged on to every group, or raise TimeoutError."""
+        """Return a client that has logged on to every group or holds an ended day's events, or raise TimeoutError."""
         client = cls(ClientConfiguration.read(configuration_path, strategy_id, key_path), options)
         deadline_s = time.monotonic() + timeout_s
         try:
-            while not client._has_started():
+            while not client._is_connect_complete():
                 client._require_open()
                 if time.monotonic() > deadline_s:
                     raise TimeoutError(f"no logon within {timeout_s} s: {client.describe_status()}")
