@@ -59,7 +59,7 @@ and [missed targets](missed-targets.md) has the speed targets.
 | If a new primary and its voter have both just restarted, a clock that is ahead of the previous primary's, or behind it by more than the outage, can end queued requests unsent. | `StaleRequestScenarioTest.clockOffsetAfterAShortRestartOfTheGroupEndsNoRequest` |
 | After a FIX Logon that is unanswered or takes a second, the first order that the venue requests again is canceled, even if the venue never had it. | `HiddenVenueCrashTest.orderThatTheVenueNeverReceivedIsResentAfterALateLogon` |
 | The Java client's `close` sends queued orders after an exception outside the listener, unless `discardUnsentOrders` was called. | `DiscardTest.closeAfterAnExceptionSendsNoQueuedOrder` |
-| `drop-copy` cannot read a strategy that `config apply` has removed after `day close`, because that revokes its key. It exits with 1; `audit export` has the events. | `DropCopyTest.removedStrategyWithARevokedKeyIsObserved` |
+| `drop-copy` refuses an account whose only strategy `config apply` has removed, and cannot find a removed strategy in a group where no other trades the account. `audit export` has the events. | `DropCopyTest.onlyStrategyOfAnAccountIsObservedAfterItsRemoval` |
 | Most denials of shed orders are in no replay, and another order under a shed ID gets that denial instead of `ID_CONFLICT`. | `ShedDenialEventsTest.everyShedOrderHasASequencedDenial`, `ShedRunTest.otherOrderUnderAShedIdIsAConflict` |
 | In `per-venue`, a slow transfer denies an order that fits, and the breaker can halt a strategy whose identical orders alternate between venues. | `OpenAdmissionIssuesTest.orderWithinTheSharedLimitIsAckedAfterASlowTransfer`, `OpenCommandIssuesTest.ordersThatAlternateBetweenGroupsAreNotIdentical` |
 | In `per-venue`, a member group that cannot reach the home group after a bust denies reducing orders too. | `OverdraftTest.isolatedMemberAcksAReducingOrder` |

@@ -71,6 +71,21 @@ public final class KeyDirectory {
         return writtenFiles;
     }
 
+    /**
+     * Replaces the observer key file of a strategy that the configuration omits. Returns false, with no effect, unless the
+     * file has a generation below {@code generation}.
+     */
+    public boolean reissueObserverKey(int strategyId, int generation) {
+        Path file = getObserverKeyFile(strategyId);
+        if (Files.notExists(file) || loadKey(file).getPrincipal().keyGeneration() >= generation) {
+            return false;
+        }
+        Principal principal = new Principal(Role.OBSERVER, strategyId, generation);
+        TextFiles.writeSecret(
+                file, loadClusterSecret().deriveCredential(principal).format() + "\n");
+        return true;
+    }
+
     public Optional<ClusterSecret> findClusterSecret() {
         return Files.isReadable(getClusterSecretFile()) ? Optional.of(loadClusterSecret()) : Optional.empty();
     }

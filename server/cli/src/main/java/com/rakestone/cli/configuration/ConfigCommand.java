@@ -13,6 +13,7 @@ import com.rakestone.config.AdminRole;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.engine.api.ResultData;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import picocli.CommandLine;
@@ -65,22 +66,21 @@ public final class ConfigCommand {
                     return ExitCodes.UNKNOWN_OUTCOME;
                 }
                 report.addValue("revoked_key_count", keyResults.results().get(0).affectedCount());
+                List<Command.RevokeKeys> revocations = queryRevocations(session);
                 if (keyResults.results().stream().anyMatch(result -> result.affectedCount() > 0)) {
-                    announceRevocations(session, report);
+                    new Announcements(session, report).announceRevocations(revocations);
                 }
+                RemovedStrategyKeys.reissueObserverKeys(configuration.get(), revocations, report);
             }
             return results.reportOutcomes(report);
         }
 
-        private static void announceRevocations(AdminSession session, Report report) {
-            new Announcements(session, report)
-                    .announceRevocations(
-                            session.query(HaltTarget.FIRM, new Command.QueryGroupState()).results().stream()
-                                    .filter(result -> result.outcome() == Outcome.DONE)
-                                    .flatMap(result ->
-                                            result.getData(ResultData.GroupState.class).revocations().stream())
-                                    .distinct()
-                                    .toList());
+        private static List<Command.RevokeKeys> queryRevocations(AdminSession session) {
+            return session.query(HaltTarget.FIRM, new Command.QueryGroupState()).results().stream()
+                    .filter(result -> result.outcome() == Outcome.DONE)
+                    .flatMap(result -> result.getData(ResultData.GroupState.class).revocations().stream())
+                    .distinct()
+                    .toList();
         }
     }
 }

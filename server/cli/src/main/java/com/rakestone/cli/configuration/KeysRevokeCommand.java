@@ -43,8 +43,8 @@ final class KeysRevokeCommand extends ChangeCommand {
         String adminName;
     }
 
-    /** A key as this host knows it, and the JSON pointer of its table in the configuration. */
-    private record LocalKey(KeyIdentity identity, String jsonPointer) {}
+    /** A key as this host knows it, and the JSON pointer of its table in the configuration, which a removed strategy lacks. */
+    private record LocalKey(KeyIdentity identity, @Nullable String jsonPointer) {}
 
     @ArgGroup(multiplicity = "1")
     KeyOptions key = new KeyOptions();
@@ -77,6 +77,13 @@ final class KeysRevokeCommand extends ChangeCommand {
                     .announceRevocations(List.of(new Command.RevokeKeys(identity.role(), identity.id(), generation)));
         }
         report.addValue("key_generation", generation);
+        if (localKey.jsonPointer() == null) {
+            RemovedStrategyKeys.reissueObserverKeys(
+                    configuration.get(),
+                    List.of(new Command.RevokeKeys(identity.role(), identity.id(), generation)),
+                    report);
+            return new GroupResults(finalResults).reportOutcomes(report);
+        }
         Toml.updateKey(configuration.getFile(), localKey.jsonPointer(), "key_generation", generation);
         KeyDirectory keys = new KeyDirectory(ClusterConfiguration.read(configuration.getFile()));
         if (Files.isReadable(keys.getClusterSecretFile())) {
@@ -111,6 +118,10 @@ final class KeysRevokeCommand extends ChangeCommand {
             return new LocalKey(
                     new KeyIdentity(admin.role().getConnectionRole(), admin.id(), generation, admin.name()),
                     "/admin_keys/" + cluster.adminKeys().indexOf(admin));
+        }
+        int observerGeneration = readGeneration(keys, keys.getObserverKeyFile(key.strategyId));
+        if (observerGeneration > 0 && RemovedStrategyKeys.isRemoved(cluster, key.strategyId)) {
+            return new LocalKey(new KeyIdentity(Role.STRATEGY, key.strategyId, observerGeneration, ""), null);
         }
         StrategyConfiguration strategy = cluster.getStrategy(key.strategyId);
         int generation =

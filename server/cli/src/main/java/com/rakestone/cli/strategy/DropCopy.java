@@ -179,7 +179,8 @@ final class DropCopy implements AutoCloseable {
                         isRequired && !mustExist && termination.getReason() == TerminationReason.KEY_REVOKED;
                 if (isRevoked) {
                     printer.recordGap(
-                            "the events of strategy " + strategyId + " are missing, because its key is revoked");
+                            "the events of strategy " + strategyId
+                                    + " are missing, because its observer key is revoked; use the one that 'config apply' or 'keys revoke' has written");
                 }
                 if (isRevoked || (follower != null && follower.isRemoved())) {
                     isRequired = false;

@@ -25,7 +25,9 @@ import com.rakestone.transport.TransportContext;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.ObjLongConsumer;
 import java.util.function.UnaryOperator;
@@ -43,6 +45,7 @@ final class DropCopyFixture implements ClusterListener {
     boolean isPaused;
     DropCopyPrinter printer;
     final StringWriter errors = new StringWriter();
+    final Map<Integer, Integer> keyGenerationsByStrategy = new HashMap<>();
 
     private final StringWriter output = new StringWriter();
     private ClusterConfiguration configuration;
@@ -115,7 +118,10 @@ final class DropCopyFixture implements ClusterListener {
     }
 
     ClientOptions.Builder createClientOptions(Role role, int strategyId, List<GroupRoute> routes) {
-        return ClientOptions.builder(cluster.deriveCredential(new Principal(role, strategyId, 1)), routes);
+        return ClientOptions.builder(
+                cluster.deriveCredential(
+                        new Principal(role, strategyId, keyGenerationsByStrategy.getOrDefault(strategyId, 1))),
+                routes);
     }
 
     TransportContext createContext(String host) {

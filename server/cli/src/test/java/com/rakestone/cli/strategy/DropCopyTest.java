@@ -307,9 +307,31 @@ class DropCopyTest {
     }
 
     @Test
-    @ExpectedToFail(value = "'config apply' revokes a removed strategy's key", withExceptions = AssertionError.class)
-    void removedStrategyWithARevokedKeyIsObserved() {
-        assertThat(listFills(copyDayOfRevokedStrategy())).containsExactly("FILLED 7");
+    void removedStrategyWithARevokedKeyIsObservedWithItsNextKey() {
+        DropCopyFixture fixture = removeStrategyAfterItsFill();
+        fixture.cluster.getOperator().executeCommand(1, new Command.RevokeKeys(Role.STRATEGY, 2, 2));
+        fixture.keyGenerationsByStrategy.put(2, 2);
+
+        fixture.startDropCopy();
+
+        assertThat(listFills(fixture)).containsExactly("FILLED 7");
+        assertThat(fixture.printer.listOmissions()).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(value = "no observer announces the removed strategy", withExceptions = AssertionError.class)
+    void onlyStrategyOfAnAccountIsObservedAfterItsRemoval() {
+        options.builder.strategies(List.of(
+                new StrategyConfiguration(1, List.of("ACCOUNT2")), new StrategyConfiguration(2, List.of(ACCOUNT))));
+        DropCopyFixture fixture = new DropCopyFixture(1, options);
+        fixture.submitOrder(2, ACCOUNT, 7, CROSSING_PRICE);
+        fixture.closeDay();
+        ClusterConfiguration old = fixture.cluster.getConfiguration();
+        fixture.applyConfiguration(old.strategies().subList(0, 1), old.sessions());
+
+        fixture.startDropCopy();
+
+        assertThat(listFills(fixture)).containsExactly("FILLED 7");
     }
 
     private DropCopyFixture copyDayOfRevokedStrategy() {
