@@ -33,6 +33,9 @@ confirms it; a group that started with version 4 reserves nothing. It stays, bec
 a hash and no type, the staged rows are erased, and no column can be added while a replica of 0.3.0 compares digests. The only other choice is to assume no load. That was the earlier behaviour, with which
 `DoubtfulPositionTest.loadOfVersion3PutsABustAfterTheActivationInDoubt` fails and an order can exceed a limit.
 
+**A day that was reopened before the activation** did not count as loaded. Independent testing of upgrades showed a position of -100 instead of 0, without an alarm, and a buy of 200 acked under a limit of 100.
+The activation now finds that command among the last 4,096 by its fingerprint, which it can compute because a reopen has no rows. `AssumedLoadTest` shows it.
+
 **Rejected, on reading.** Absorbing every execution up to the size of the change skips busts at a firm whose files always differ. Refusing a load while a
 session is down leaves the other venues trading on old positions. The execution's time does not show whether the file's author knew of it.
 

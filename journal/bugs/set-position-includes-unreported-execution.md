@@ -22,6 +22,6 @@ Omitting an execution that equals the change would show a wrong position for an 
 Each execution tests two flags in rows that it reads anyway.
 
 **What remains.** The position that is shown adds the execution until the operator corrects it. Executions between the query and the command count by their sum.
-A `positions set` from before the activation marks nothing.
+A `positions set` from before the activation marks nothing, because its entry equals that of an opening load; `AssumedLoadTest` has that expected failure.
 
 **Test.** `SetPositionTest`, and `PositionLoadScenarioTest` for the client in each layout.

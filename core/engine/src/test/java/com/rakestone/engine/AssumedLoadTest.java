@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.engine.api.Command;
 import com.rakestone.protocol.Versions;
+import com.rakestone.protocol.reference.OpeningPosition;
 import com.rakestone.protocol.sbe.EventType;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A late bust in a group that has never had a position load. */
+/** Which busts the activation of version 4 puts in doubt, since earlier versions record no position load. */
 class AssumedLoadTest {
     @Test
     void groupThatStartedWithVersion4ReservesNoBust() {
@@ -27,6 +29,40 @@ class AssumedLoadTest {
         scenario.rollDay(FIRST_DAY + 1);
 
         assertThat(bustAndGetReservedQuantity(scenario)).isZero();
+    }
+
+    @Test
+    void bustOfADayThatWasReopenedBeforeTheActivationIsReserved() {
+        DayScenario scenario = startWithFill(Versions.V3);
+        scenario.closeDay();
+        scenario.fixture.applyCommand(
+                new Command.LoadClosingPositions(List.of(new OpeningPosition("MAIN", "XYZ", 6)), FIRST_DAY));
+        scenario.fixture.applyCommand(new Command.ReopenDay(FIRST_DAY));
+        scenario.fixture.applyCommand(new Command.ActivateVersion(Versions.V4));
+
+        assertThat(bustAndGetReservedQuantity(scenario)).isEqualTo(4);
+    }
+
+    @Test
+    void reopenOfAnOpenDayReservesNoBust() {
+        DayScenario scenario = startWithFill(Versions.V3);
+        scenario.fixture.applyCommand(new Command.ReopenDay(FIRST_DAY));
+        scenario.fixture.applyCommand(new Command.ActivateVersion(Versions.V4));
+
+        assertThat(bustAndGetReservedQuantity(scenario)).isZero();
+    }
+
+    @Test
+    @ExpectedToFail(value = "version 3 does not record 'positions set'", withExceptions = AssertionError.class)
+    void bustThatASetPositionOfVersion3IncludesIsReserved() {
+        DayScenario scenario = startWithFill(Versions.V3);
+        scenario.fixture.applyCommand(
+                new Command.LoadPositions(List.of(new OpeningPosition("MAIN", "XYZ", -4)), FIRST_DAY));
+        scenario.fixture.applyCommand(new Command.ActivateVersion(Versions.V4));
+
+        assertThat(bustAndGetReservedQuantity(scenario))
+                .as("the reserved quantity")
+                .isEqualTo(4);
     }
 
     @Test

@@ -12,11 +12,15 @@ import com.rakestone.engine.state.State;
 import com.rakestone.engine.table.Hashes;
 import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.sbe.CommandEntryDecoder;
+import com.rakestone.protocol.sbe.CommandEntryEncoder;
 import com.rakestone.protocol.sbe.CommandType;
+import com.rakestone.protocol.sbe.HaltScope;
+import com.rakestone.protocol.sbe.Role;
 import com.rakestone.protocol.sbe.StagedSessionAddressDecoder;
 import com.rakestone.protocol.sbe.StagedSessionDecoder;
 import java.util.OptionalInt;
 import java.util.Set;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the results of the latest changes, so that a retry gets its original result and changes nothing. */
@@ -81,6 +85,23 @@ final class AppliedCommands {
             hash = Hashes.combineHash(hash, entry.buffer().getByte(entry.offset() + index));
         }
         return hash;
+    }
+
+    /** Returns whether a stored command from before {@link Rule#INPUT_FINGERPRINTS} has reopened {@code tradingDay}. */
+    boolean hasLegacyReopen(int tradingDay) {
+        UnsafeBuffer body = new UnsafeBuffer(new byte[CommandEntryEncoder.BLOCK_LENGTH]);
+        CommandEntryEncoder reopen = new CommandEntryEncoder()
+                .wrap(body, 0)
+                .type(CommandType.REOPEN_DAY)
+                .scope(HaltScope.NULL_VAL)
+                .role(Role.NULL_VAL)
+                .targetId(tradingDay);
+        CommandEntryDecoder entry = new CommandEntryDecoder().wrap(body, 0, CommandEntryDecoder.BLOCK_LENGTH, 0);
+        return commands.streamRows().anyMatch(row -> {
+            reopen.commandId(commands.get(row, CommandTable.COMMAND_ID));
+            return commands.isSet(row, CommandTable.AFFECTED_COUNT)
+                    && commands.get(row, CommandTable.FINGERPRINT) == hashEntry(entry);
+        });
     }
 
     /** Returns null for a new {@code commandId}. Refuses one that was used with another {@code fingerprint}. */

@@ -93,10 +93,12 @@ public final class VersionActivation {
                 });
     }
 
-    /** Earlier versions do not record a load, so one may have covered every closed day with trading. */
+    /** Earlier versions do not record a load, so one may have covered every closed or reopened day with trading. */
     private void assumePositionLoad() {
-        boolean hasClosedTrading = !state.group.isSet(GroupTable.IS_DAY_OPEN) && state.counters.hasRequestOrExecution();
         int currentDay = state.group.getTradingDay();
+        boolean hasClosedTrading = state.counters.hasRequestOrExecution()
+                && (!state.group.isSet(GroupTable.IS_DAY_OPEN)
+                        || new AppliedCommands(state).hasLegacyReopen(currentDay));
         state.group.set(
                 GroupTable.LAST_LOADED_DAY,
                 hasClosedTrading
