@@ -1,8 +1,8 @@
-"""An observer's order while a larger replace is pending."""
+"""An observer's order while a larger replace is pending, and after a correction."""
 
 import unittest
 
-from rakestone import Event, EventType, Side, TimeInForce, _wire
+from rakestone import Event, EventType, Reason, Side, TimeInForce, _wire
 from rakestone._observed_orders import ObservedOrders
 from rakestone._wire import MessageType
 
@@ -20,6 +20,13 @@ class ObservedReplaceTest(unittest.TestCase):
 
         self.assertEqual([event.order and event.order.status.name for event in (fill, reject)], ["WORKING", "FILLED"])
         self.assertEqual(replace_ack.quantity, 0)
+
+    def test_fill_with_a_negated_id_changes_no_order_and_only_a_correction_has_one(self) -> None:
+        ack = self.apply_ack(1, quantity=7, order_id=0)
+        fill = ack._replace(type=EventType.FILLED, client_order_id=-1, quantity=4)
+
+        self.assertEqual(self.observed.apply_event(fill._replace(reason=Reason.CORRECTION)).order, ack.order)
+        self.assertIsNone(self.observed.apply_event(fill._replace(reason=Reason.PREVIOUS_DAY)).order)
 
     def apply_ack(self, request_id: int, quantity: int, order_id: int) -> Event:
         layout = _wire.EVENT_LAYOUTS[MessageType.NAMED_ACK_EVENT]

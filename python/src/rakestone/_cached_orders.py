@@ -5,7 +5,7 @@ from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from .messages import Event, EventType, Order, OrderStatus, StateImage
+from .messages import Event, EventType, Order, OrderStatus, Reason, StateImage
 
 RETAINED_ID_COUNT = 65_536
 """How many IDs of finished orders and completed requests stay in the index, for late events."""
@@ -134,7 +134,8 @@ class CachedOrders:
             return self.find_order(request_id)
         entry = self._entries.get(event.order_id or request_id)
         if entry is None:
-            return None
+            # A correction's ID is negated, because it changes no order.
+            return self.find_order(-request_id) if event.reason is Reason.CORRECTION else None
         was_open = entry.order.is_open
         if event.is_answer:
             self._apply_outcome(entry, request_id, event.type is EventType.ACKED)

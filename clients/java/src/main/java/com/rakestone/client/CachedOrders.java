@@ -4,6 +4,7 @@ import com.rakestone.protocol.Event;
 import com.rakestone.protocol.OrderState;
 import com.rakestone.protocol.OrderState.Status;
 import com.rakestone.protocol.sbe.EventType;
+import com.rakestone.protocol.sbe.Reason;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -173,6 +174,10 @@ final class CachedOrders {
             // Without an outcome of its own, the request has repeated an ID of an earlier instance.
             discardRequest(id);
             return findOrder(id);
+        }
+        if (event.type == EventType.FILLED && event.reason == Reason.CORRECTION) {
+            // Its ID is negated, because it changes no order.
+            return findOrder(-id);
         }
         Entry entry = entriesById.get(event.type == EventType.REPLACED ? event.orderId : id);
         if (entry == null) {

@@ -6,6 +6,7 @@ import com.rakestone.protocol.Event;
 import com.rakestone.protocol.OrderState;
 import com.rakestone.protocol.OrderState.Status;
 import com.rakestone.protocol.sbe.EventType;
+import com.rakestone.protocol.sbe.Reason;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -74,6 +75,19 @@ class CachedOrdersTest {
         orders.discardRequest(3);
 
         assertThat(orders.streamOpenOrders()).containsExactly(expected);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"CORRECTION", "PREVIOUS_DAY"})
+    void fillWithANegatedIdChangesNoOrderAndOnlyACorrectionHasOne(Reason reason) {
+        OrderState expected = applyEvent(EventType.FILLED, 1, 4);
+        Event fill = new Event().reset(EventType.FILLED, -1);
+        fill.sequence = ++lastSequence;
+        fill.quantity = 4;
+        fill.reason = reason;
+
+        assertThat(orders.applyEvent(fill)).isEqualTo(reason == Reason.CORRECTION ? expected : null);
+        assertThat(orders.findOrder(1)).isEqualTo(expected);
     }
 
     private void addOrder(long clientOrderId) {
