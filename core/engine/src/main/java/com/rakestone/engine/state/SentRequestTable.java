@@ -54,7 +54,7 @@ public final class SentRequestTable extends KeyedTable {
     public static final Column FIRST_SLOT = LAYOUT.addLong("first_slot");
     /** Only a cancel can have more than one slot. */
     public static final Column LAST_SLOT = LAYOUT.addLong("last_slot");
-    /** The version of the order that a replace, or the last slot of a cancel, names. */
+    /** The version of the order that a replace, or the last slot of a cancel, names. A replace skips answered ones once it has its slot. */
     public static final Column PREVIOUS_ID = LAYOUT.addLong("previous_id");
 
     /** In a {@link #FILL_ADJUSTMENT} row: the part of the net change that the venue has applied to CumQty. */
@@ -121,9 +121,25 @@ public final class SentRequestTable extends KeyedTable {
                 } else {
                     deleteRow(latestRow);
                 }
+            } else if (latestRow != NO_ROW && group.isActive(Rule.UNCONFIRMED_ORDER_VERSIONS)) {
+                unlinkReplace(order, row);
             }
         }
         deleteRow(row);
+    }
+
+    /** Keeps an earlier unanswered replace reachable from the later ones. Answers in request order need no search. */
+    private void unlinkReplace(int order, int row) {
+        if (findReplace(order, get(row, PREVIOUS_ID)) == NO_ROW) {
+            return;
+        }
+        int nextRow = findLatestReplace(order);
+        while (nextRow != NO_ROW && get(nextRow, PREVIOUS_ID) != get(row, KEY)) {
+            nextRow = findReplace(order, get(nextRow, PREVIOUS_ID));
+        }
+        if (nextRow != NO_ROW) {
+            set(nextRow, PREVIOUS_ID, get(row, PREVIOUS_ID));
+        }
     }
 
     /** Returns {@code NO_ROW} unless the request is unanswered and has a row. */
