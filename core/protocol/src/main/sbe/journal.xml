@@ -691,7 +691,7 @@
   </sbe:message>
 
   <!-- From version 4. The order's state in a report, followed by the body of an InboundMessageEntry.
-       A resent acceptance ends with one flag byte and, if that is not 0, OrderInstructions. -->
+       A resent acceptance or Pending New ends with one flag byte and, if that is not 0, OrderInstructions. -->
   <sbe:message name="InboundReportEntry" id="200">
     <field name="requestClientOrderId" id="1" type="int64"/>
     <field name="originalClientOrderId" id="2" type="int64"/>

@@ -1,5 +1,6 @@
 package com.rakestone.engine;
 
+import com.rakestone.protocol.sbe.VenueOrderStatus;
 import static com.rakestone.protocol.sbe.VenueOrderStatus.CANCELED;
 import static com.rakestone.protocol.sbe.VenueOrderStatus.WORKING;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -62,6 +63,57 @@ class LostFixOrderTest {
         venue.sendFill(1, 71, 4, 4, 6);
 
         assertThat(finishReplay(venue)).containsExactly("CANCEL 0 of 1");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"10", "0"})
+    void pendingNewOrderIsCanceledBeforeTheRestoreEnds(long leavesQuantity) {
+        ReportingVenue venue = startReplay(Versions.V4);
+        sendPendingNew(venue, 1, leavesQuantity);
+        sendPendingNew(venue, 2, leavesQuantity);
+        venue.sendReport(InboundType.REJECTED, 2, VenueOrderStatus.REJECTED, 0, 0);
+        sendPendingNew(venue, 3, leavesQuantity);
+        acceptOrder(venue, 3);
+        venue.sendFill(3, 71, 10, 10, 0);
+
+        assertThat(finishReplay(venue)).containsExactly("CANCEL 0 of 1");
+        assertRestoreEndsWithTheCancel(venue);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"BUSTED, 10, 0", "CORRECTED, 4, 4"})
+    void orderThatABustOrCorrectionReopensIsCanceled(InboundType type, long quantity, long cumulativeQuantity) {
+        ReportingVenue venue = startReplay(Versions.V4);
+        acceptOrder(venue, 1);
+        venue.sendFill(1, 71, 10, 10, 0);
+        venue.sendReport(type, 1, WORKING, cumulativeQuantity, 10 - cumulativeQuantity, venue.setTerms(72, 71, quantity));
+
+        assertThat(finishReplay(venue)).containsExactly("CANCEL 0 of 1");
+        assertRestoreEndsWithTheCancel(venue);
+    }
+
+    @Test
+    void reopenedOrderThatHasFilledAgainIsNotCanceled() {
+        ReportingVenue venue = startReplay(Versions.V4);
+        venue.sendFill(1, 71, 10, 10, 0);
+        venue.sendReport(InboundType.BUSTED, 1, WORKING, 0, 10, venue.setTerms(72, 71, 10));
+        venue.sendFill(1, 73, 10, 10, 0);
+
+        assertThat(finishReplay(venue)).isEmpty();
+        assertThat(hasBreak(venue)).isFalse();
+        assertThat(venue.getWorkingNotional()).isZero();
+    }
+
+    @Test
+    void orderThatABustReopensBetweenTheReplayAndTheConfirmationIsCanceled() {
+        ReportingVenue venue = startReplay(Versions.V4);
+        venue.sendFill(1, 71, 10, 10, 0);
+        finishReplay(venue);
+
+        venue.sendReport(InboundType.BUSTED, 1, WORKING, 0, 10, venue.setTerms(72, 71, 10));
+        venue.link.fireTimer(200);
+
+        assertThat(venue.takeRequests()).containsExactly("CANCEL 0 of 1");
     }
 
     @ParameterizedTest
@@ -175,6 +227,23 @@ class LostFixOrderTest {
         venue.link.confirmSlots();
         venue.link.fireTimer(200);
         return venue.takeRequests();
+    }
+
+    private static void assertRestoreEndsWithTheCancel(ReportingVenue venue) {
+        assertThat(hasBreak(venue)).isTrue();
+        venue.confirmCancel();
+        venue.link.fireTimer(200);
+        venue.link.fireTimer(200);
+        assertThat(hasBreak(venue)).isFalse();
+        assertThat(venue.getWorkingNotional()).isZero();
+    }
+
+    private static void sendPendingNew(ReportingVenue venue, long orderId, long leavesQuantity) {
+        Consumer<InboundMessage> terms = venue.setTerms(0, 0, 0).andThen(message -> {
+            message.isPossibleDuplicate = true;
+            message.orderQuantity = 10;
+        });
+        venue.sendReport(InboundType.PENDING, orderId, VenueOrderStatus.PENDING_NEW, 0, leavesQuantity, terms);
     }
 
     private static void acceptOrder(ReportingVenue venue, long orderId) {

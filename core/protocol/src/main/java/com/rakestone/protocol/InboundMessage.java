@@ -230,7 +230,7 @@ public final class InboundMessage {
 
     /** Such a report has the order's account, symbol and side, because a restore may have to cancel that order. */
     public boolean isResentAcceptance() {
-        return type == InboundType.ACCEPTED && isPossibleDuplicate && hasOrderState;
+        return (type == InboundType.ACCEPTED || type == InboundType.PENDING) && isPossibleDuplicate && hasOrderState;
     }
 
     /** Returns whether the message can show a working order that the state machine has no record of. */

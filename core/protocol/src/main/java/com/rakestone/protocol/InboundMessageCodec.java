@@ -220,7 +220,7 @@ public final class InboundMessageCodec {
     /** Returns {@link InboundMessage#mayHaveInstructions} for the body of an InboundReportEntry. */
     private static boolean hasSuffix(DirectBuffer buffer, int bodyOffset, int messageOffset) {
         int typeCode = buffer.getByte(messageOffset + InboundMessageEntryDecoder.typeEncodingOffset());
-        if (typeCode == InboundType.ACCEPTED.value()) {
+        if (typeCode == InboundType.ACCEPTED.value() || typeCode == InboundType.PENDING.value()) {
             return buffer.getByte(messageOffset + InboundMessageEntryDecoder.isPossibleDuplicateEncodingOffset()) != 0;
         }
         return (typeCode == InboundType.BUSTED.value() || typeCode == InboundType.CORRECTED.value())

@@ -1,5 +1,6 @@
 package com.rakestone.engine.venue;
 
+import java.util.stream.Stream;
 import static com.rakestone.engine.state.DetachedOrderTable.ACCOUNT_ID;
 import static com.rakestone.engine.state.DetachedOrderTable.ATTRIBUTES;
 import static com.rakestone.engine.state.DetachedOrderTable.QUANTITY;
@@ -54,7 +55,7 @@ final class RestoredOrders {
     /** The ID of {@code message} must name no order of the session. */
     void applyReport(int sessionId, InboundMessage message) {
         if (!state.group.isSet(GroupTable.IS_RESTORE_UNCONFIRMED)
-                || !state.sessions.isSet(sessionId, SessionTable.IS_RESYNC_REQUESTED)
+                || !(state.sessions.isSet(sessionId, SessionTable.IS_RESYNC_REQUESTED) || message.changesEarlierFill())
                 || !message.hasOrderState
                 || message.strategyId == 0
                 || message.isPossibleResend) {
@@ -76,22 +77,42 @@ final class RestoredOrders {
                 rows.copyInstructions(replacedRow, originalRow);
                 deleteRow(originalRow);
             }
-        } else if (row == NO_ROW && isFirstReportOfWorkingOrder(message)) {
+        } else if (row == NO_ROW
+                ? isFirstReportOfWorkingOrder(message) || reopensOrder(message)
+                : message.type == InboundType.ACCEPTED && isReplayedOrder(row)) {
             addOrder(sessionId, message);
         }
     }
 
+    /** Such a row may be from a Pending New, which can have fewer fields than the acceptance. */
+    private boolean isReplayedOrder(int row) {
+        return Stream.of(DetachedOrderTable.SLOT, DetachedOrderTable.ORDER_ID, DetachedOrderTable.OUTCOME_ID, DetachedOrderTable.LEAVES_QUANTITY)
+                .noneMatch(column -> rows.isSet(row, column));
+    }
+
+    /** {@link ReopenedOrders} cancels an order of the current day that the backup has. */
+    private boolean reopensOrder(InboundMessage message) {
+        return message.changesEarlierFill()
+                && message.hasWorkingQuantity()
+                && (message.tradingDay != state.group.getTradingDay()
+                        || state.orderIdentities.findOrder(message.strategyId, message.tradingDay, message.clientOrderId) == NO_ROW);
+    }
+
     /** Some venues send no acceptance before an order's first fill. */
     private static boolean isFirstReportOfWorkingOrder(InboundMessage message) {
+        if (message.type == InboundType.PENDING) {
+            return message.hasOpenStatus() && Math.max(message.orderQuantity, message.leavesQuantity) > 0;
+        }
         return message.hasWorkingQuantity()
-                && message.side != Side.NULL_VAL
-                && message.side != Side.SBE_UNKNOWN
                 && (message.type == InboundType.ACCEPTED
                         || (message.type == InboundType.FILLED && message.cumulativeQuantity == message.quantity));
     }
 
     /** A venue that omits the account in its reports is assumed to ignore it in a cancel. */
     private void addOrder(int sessionId, InboundMessage message) {
+        if (message.side == Side.NULL_VAL || message.side == Side.SBE_UNKNOWN) {
+            return;
+        }
         names.unknownAccount = message.unknownAccount.toString();
         names.unknownSymbol = message.unknownSymbol.toString();
         names.accountId = resolveId(state.accounts, message.accountId, names.unknownAccount);
@@ -101,6 +122,7 @@ final class RestoredOrders {
             int venueId = state.sessions.getInt(sessionId, SessionTable.VENUE_ID);
             int accountId =
                     names.accountId >= 0 ? names.accountId : findOnlyAccount(state, sessionId, message.strategyId);
+            deleteRow(findRow(sessionId, message, message.clientOrderId));
             int row = addRow(
                     sessionId,
                     message,

@@ -76,8 +76,8 @@ final class ReportDecoder {
         decodeVenueDetails();
         decodeOrderState(referenceData, FIX42Tags.OrdRejReason);
         return switch (getExecutionType()) {
-            case NEW -> decodeAcceptance(referenceData);
-            case PENDING_NEW -> decodeId(InboundType.PENDING, FIX42Tags.ClOrdID);
+            case NEW -> decodeAcceptance(InboundType.ACCEPTED, referenceData);
+            case PENDING_NEW -> decodeAcceptance(InboundType.PENDING, referenceData);
             case REPLACED -> decodeId(InboundType.REPLACED, FIX42Tags.ClOrdID);
             case REJECTED -> decodeReject();
             case CANCELED -> decodeCancel(findCancelReason());
@@ -274,12 +274,12 @@ final class ReportDecoder {
         return decodeId(type, selectOrderTag());
     }
 
-    private InboundType decodeAcceptance(ReferenceSnapshot referenceData) throws InvalidFieldException {
+    private InboundType decodeAcceptance(InboundType type, ReferenceSnapshot referenceData) throws InvalidFieldException {
         if (message.hasOrderState && fields.hasFlag(FIX42Tags.PossDupFlag)) {
             decodeOrderKey(referenceData);
             message.hasInstructions = passThroughTags.decodeEchoedTags(fields, message.instructions);
         }
-        return decodeId(InboundType.ACCEPTED, FIX42Tags.ClOrdID);
+        return decodeId(type, FIX42Tags.ClOrdID);
     }
 
     private void decodeOrderKey(ReferenceSnapshot referenceData) {

@@ -214,6 +214,14 @@ class MessageDecoderTest {
     }
 
     @Test
+    void resentPendingNewHasItsOrdersSide() {
+        InboundMessage message = decodeMessage(createInbound("8", "43=Y|150=A|39=A|11=#1|54=2|"));
+
+        assertThat(message.type).isEqualTo(InboundType.PENDING);
+        assertThat(message.side).isEqualTo(Side.SELL);
+    }
+
+    @Test
     void resentAcceptanceHasTheEchoedHeaderTags() {
         MessageDecoder tagDecoder =
                 new MessageDecoder(CodecFixture.createProfile("trader_tag=50", "user_tag=58"), testRequestIds);
