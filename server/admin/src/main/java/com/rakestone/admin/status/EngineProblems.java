@@ -106,6 +106,14 @@ final class EngineProblems {
         ownAlarm.ifPresent(alarms::remove);
         String detail =
                 ownAlarm.map(Alarm::detail).filter(text -> !text.isEmpty()).orElse(summary);
+        if (hasBreak && isFix && ownAlarm.isEmpty() && alarms.stream().anyMatch(Alarm::isUnconfirmedRestore)) {
+            // The restore has requested the resync itself. An operator's may reset the numbers.
+            return new Problem(
+                    CRITICAL,
+                    session + " has not finished its restore",
+                    "wait until the venue accepts a logon and has canceled the orders; a resync after a refused logon"
+                            + " discards the lost fills");
+        }
         Problem problem = describeAlarm(new Alarm(kind, detail), venue);
         // A lost connection raises its alarm only after a second.
         return new Problem(

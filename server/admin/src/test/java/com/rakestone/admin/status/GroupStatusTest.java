@@ -136,6 +136,16 @@ class GroupStatusTest {
     }
 
     @Test
+    void restoresOwnBreakOfAFixSessionRecommendsNoResync() {
+        StatusBuilder primary = new StatusBuilder(0, PRIMARY).withFixSession().withRestoreBreak();
+
+        assertThat(evaluateGroup(primary).problems())
+                .map(Problem::nextStep)
+                .anyMatch(step -> step.contains("discards the lost fills"))
+                .noneMatch(step -> step.contains("rakestone session resync"));
+    }
+
+    @Test
     void nextStepQuotesTheTargetForAShell() {
         GroupStatus group = evaluateGroup(new StatusBuilder(0, PRIMARY).withKill(HaltTarget.ofSymbol("A'$B")));
 

@@ -69,6 +69,11 @@ public final class StatusBuilder {
         return this;
     }
 
+    StatusBuilder withRestoreBreak() {
+        hasBreak = true;
+        return withAlarm(new Alarm(Alarm.Kind.HISTORY_IN_DOUBT, Alarm.RESTORE_SUFFIX));
+    }
+
     StatusBuilder withAlarm(Alarm alarm) {
         alarms.add(alarm);
         return this;
