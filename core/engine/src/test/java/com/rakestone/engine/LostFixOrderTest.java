@@ -1,6 +1,5 @@
 package com.rakestone.engine;
 
-import com.rakestone.protocol.sbe.VenueOrderStatus;
 import static com.rakestone.protocol.sbe.VenueOrderStatus.CANCELED;
 import static com.rakestone.protocol.sbe.VenueOrderStatus.WORKING;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,6 +12,7 @@ import com.rakestone.protocol.RequestRecord;
 import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.RestoreEntryEncoder;
+import com.rakestone.protocol.sbe.VenueOrderStatus;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -86,7 +86,8 @@ class LostFixOrderTest {
         ReportingVenue venue = startReplay(Versions.V4);
         acceptOrder(venue, 1);
         venue.sendFill(1, 71, 10, 10, 0);
-        venue.sendReport(type, 1, WORKING, cumulativeQuantity, 10 - cumulativeQuantity, venue.setTerms(72, 71, quantity));
+        venue.sendReport(
+                type, 1, WORKING, cumulativeQuantity, 10 - cumulativeQuantity, venue.setTerms(72, 71, quantity));
 
         assertThat(finishReplay(venue)).containsExactly("CANCEL 0 of 1");
         assertRestoreEndsWithTheCancel(venue);

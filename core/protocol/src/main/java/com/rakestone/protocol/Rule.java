@@ -313,6 +313,10 @@ public enum Rule {
     RECOVERED_FILL_REVALUATION(Versions.V4),
     /** A restore publishes the executions of a strategy that its backup lacks. */
     RECOVERED_FILL_EVENTS(Versions.V4),
+    /** A session that 'accept-journal' has excused from a restore starts its replay at its first logon, also after the confirmation. */
+    EXCUSED_SESSION_REPLAY(Versions.V4),
+    /** When a restore opens a later day, it reserves and cancels the open orders of the FIX sessions that have not shown that day. */
+    RESTORE_CANCELS_EARLIER_ORDERS(Versions.V4),
     /** A session that 'accept-journal' has excused from a restore can be removed, although its break remains. */
     EXCUSED_SESSION_REMOVAL(Versions.V4),
     /** A restore books an execution without an account or an order to its strategy's only account on that session. */

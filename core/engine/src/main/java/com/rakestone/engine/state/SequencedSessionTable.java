@@ -206,6 +206,10 @@ public final class SequencedSessionTable extends SmallTable {
         return FixOrderId.computeGatewayCancelId(sessionId, slot, get(sessionId, INTRADAY_RESET_COUNT));
     }
 
+    public boolean isReplayingBackup(int sessionId) {
+        return get(sessionId, NEXT_INBOUND_NUMBER) < get(sessionId, REPLAY_END_NUMBER);
+    }
+
     public boolean isLoggedOn(int sessionId) {
         return getPhase(sessionId) == Phase.RECOVERING || getPhase(sessionId) == Phase.OPEN;
     }

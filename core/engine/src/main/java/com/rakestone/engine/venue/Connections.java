@@ -279,18 +279,21 @@ final class Connections {
     }
 
     private boolean isFirstLogonOfRestore(int sessionId) {
-        return group.isSet(GroupTable.IS_RESTORE_UNCONFIRMED)
+        return (group.isSet(GroupTable.IS_RESTORE_UNCONFIRMED) || restore.isSessionExcused(sessionId))
                 && layers.get(sessionId, SequencedSessionTable.REPLAY_GENERATION)
                         != group.get(GroupTable.JOURNAL_GENERATION);
     }
 
     private void startReplay(int sessionId) {
         layers.set(sessionId, SequencedSessionTable.REPLAY_GENERATION, group.get(GroupTable.JOURNAL_GENERATION));
-        layers.set(sessionId, SequencedSessionTable.REPLAY_END_NUMBER, layers.get(sessionId, NEXT_INBOUND_NUMBER));
-        layers.set(
-                sessionId,
-                SequencedSessionTable.REPLAY_DAY,
-                layers.get(sessionId, SequencedSessionTable.LAST_REQUEST_DAY));
+        // An excused venue's refusal starts another generation before the replay has skipped the backup's reports.
+        if (!layers.isReplayingBackup(sessionId) || !group.isActive(Rule.EXCUSED_SESSION_REPLAY)) {
+            layers.set(sessionId, SequencedSessionTable.REPLAY_END_NUMBER, layers.get(sessionId, NEXT_INBOUND_NUMBER));
+            layers.set(
+                    sessionId,
+                    SequencedSessionTable.REPLAY_DAY,
+                    layers.get(sessionId, SequencedSessionTable.LAST_REQUEST_DAY));
+        }
         layers.set(sessionId, NEXT_INBOUND_NUMBER, 1);
         layers.setFlag(
                 sessionId,

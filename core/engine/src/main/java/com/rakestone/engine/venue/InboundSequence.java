@@ -338,7 +338,8 @@ final class InboundSequence {
     }
 
     private boolean isRestoring(int sessionId) {
-        return state.group.isSet(GroupTable.IS_RESTORE_UNCONFIRMED)
+        return (state.group.isSet(GroupTable.IS_RESTORE_UNCONFIRMED)
+                        || (restore.isSessionExcused(sessionId) && layers.isReplayingBackup(sessionId)))
                 && !layers.hasResetPolicy(sessionId, SequenceResetPolicy.NEVER)
                 && layers.getPhase(sessionId) == Phase.RECOVERING;
     }

@@ -9,6 +9,8 @@ import static com.rakestone.engine.state.SessionTable.IS_RESYNC_REQUESTED;
 import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.state.DateTable;
 import com.rakestone.engine.state.GroupTable;
+import com.rakestone.engine.state.OrderTable;
+import com.rakestone.engine.state.SequencedSessionTable;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.state.StrategyTable;
@@ -109,6 +111,15 @@ public final class JournalRestore {
         }
     }
 
+    /** Returns whether the latest restore has requested the session's reset, and its venue has not been checked since. */
+    boolean isSessionExcused(int sessionId) {
+        return sessions.isSet(sessionId, IS_RESYNC_REQUESTED)
+                && sessions.isSet(sessionId, SessionTable.FIRST_UNKNOWN_NUMBER)
+                && sessions.isSet(sessionId, SessionTable.JOURNAL_GENERATION)
+                && sessions.get(sessionId, SessionTable.JOURNAL_GENERATION) == group.get(JOURNAL_GENERATION)
+                && group.isActive(Rule.EXCUSED_SESSION_REPLAY);
+    }
+
     /** Precedes the booking of each report. */
     void inspectReport(VenueReport report) {
         if (mayReportLostHistory(report.sessionId)) {
@@ -149,7 +160,7 @@ public final class JournalRestore {
             state.dates.raiseValue(report.tradingDay, DateTable.LOST_GENERATION, group.get(JOURNAL_GENERATION));
         }
         if (isNextDay) {
-            adoptDay(report.tradingDay);
+            adoptDay(report.tradingDay, report.sessionId);
         } else if (isUnknownDay) {
             // Sessions replay at their own pace, so one may reach a day that another has passed.
             state.usedDays.addId(report.tradingDay);
@@ -281,8 +292,13 @@ public final class JournalRestore {
         sessions.setFlag(sessionId, IS_RESYNC_REQUESTED, true);
     }
 
-    private void adoptDay(int tradingDay) {
+    private void adoptDay(int tradingDay, int reportingSessionId) {
         sessions.streamIds().forEach(sessionId -> {
+            if (sessionId != reportingSessionId
+                    && sessions.isSequenced(sessionId)
+                    && group.isActive(Rule.RESTORE_CANCELS_EARLIER_ORDERS)) {
+                sessionOrders.finishOrders(sessionId, Integer.MAX_VALUE, order -> keepOrder(sessionId, order));
+            }
             sessionOrders.retireRequests(sessionId, Long.MAX_VALUE, Integer.MAX_VALUE);
             sessionOrders.finishOrders(
                     sessionId,
@@ -294,6 +310,19 @@ public final class JournalRestore {
         dayStarter.accept(tradingDay);
         group.raiseLastRestoredDay(tradingDay);
         recoveredFills.revalueFills();
+    }
+
+    /** The lost history may have detached the session, whose order then still works at its venue. */
+    private void keepOrder(int sessionId, int order) {
+        OrderTable orders = state.orders;
+        new DetachedOrders(services).recordOrder(order, false);
+        int accountId = orders.getInt(order, OrderTable.ACCOUNT_ID);
+        long attributes = orders.get(order, OrderTable.ATTRIBUTES);
+        long quantity = orders.get(order, OrderTable.RESERVED_QUANTITY);
+        long price = orders.get(order, OrderTable.PRICE);
+        services.lifecycle().endOrder(order, EventType.CANCELED, Reason.DAY_EXPIRED);
+        new CarriedExposure(services).addOrder(sessionId, accountId, attributes, quantity, price);
+        state.sequencedSessions.setFlag(sessionId, SequencedSessionTable.HAS_REOPENED_ORDERS, true);
     }
 
     private void fenceRequestId(FixOrderId requestId) {

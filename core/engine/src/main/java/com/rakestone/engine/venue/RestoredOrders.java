@@ -1,6 +1,5 @@
 package com.rakestone.engine.venue;
 
-import java.util.stream.Stream;
 import static com.rakestone.engine.state.DetachedOrderTable.ACCOUNT_ID;
 import static com.rakestone.engine.state.DetachedOrderTable.ATTRIBUTES;
 import static com.rakestone.engine.state.DetachedOrderTable.QUANTITY;
@@ -20,6 +19,7 @@ import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.Side;
 import com.rakestone.protocol.sbe.TimeInForce;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Follows the orders that a backup lacks through a sequenced session's replay. Those that still work at its end are
@@ -86,7 +86,11 @@ final class RestoredOrders {
 
     /** Such a row may be from a Pending New, which can have fewer fields than the acceptance. */
     private boolean isReplayedOrder(int row) {
-        return Stream.of(DetachedOrderTable.SLOT, DetachedOrderTable.ORDER_ID, DetachedOrderTable.OUTCOME_ID, DetachedOrderTable.LEAVES_QUANTITY)
+        return Stream.of(
+                        DetachedOrderTable.SLOT,
+                        DetachedOrderTable.ORDER_ID,
+                        DetachedOrderTable.OUTCOME_ID,
+                        DetachedOrderTable.LEAVES_QUANTITY)
                 .noneMatch(column -> rows.isSet(row, column));
     }
 
@@ -95,7 +99,9 @@ final class RestoredOrders {
         return message.changesEarlierFill()
                 && message.hasWorkingQuantity()
                 && (message.tradingDay != state.group.getTradingDay()
-                        || state.orderIdentities.findOrder(message.strategyId, message.tradingDay, message.clientOrderId) == NO_ROW);
+                        || state.orderIdentities.findOrder(
+                                        message.strategyId, message.tradingDay, message.clientOrderId)
+                                == NO_ROW);
     }
 
     /** Some venues send no acceptance before an order's first fill. */

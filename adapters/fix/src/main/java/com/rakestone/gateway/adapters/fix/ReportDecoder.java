@@ -274,7 +274,8 @@ final class ReportDecoder {
         return decodeId(type, selectOrderTag());
     }
 
-    private InboundType decodeAcceptance(InboundType type, ReferenceSnapshot referenceData) throws InvalidFieldException {
+    private InboundType decodeAcceptance(InboundType type, ReferenceSnapshot referenceData)
+            throws InvalidFieldException {
         if (message.hasOrderState && fields.hasFlag(FIX42Tags.PossDupFlag)) {
             decodeOrderKey(referenceData);
             message.hasInstructions = passThroughTags.decodeEchoedTags(fields, message.instructions);
