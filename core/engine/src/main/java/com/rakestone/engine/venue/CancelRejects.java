@@ -82,7 +82,10 @@ final class CancelRejects {
         int cancel = sentRequests.findCancel(order);
         if (cancel != NO_ROW && booking.namesCancel(cancel)) {
             booking.confirmRequest(cancel);
-            retries.postponeCancel(booking.getSessionId(), cancel);
+            // Such a report may have been made before a refusal.
+            if (!message.isPossibleResend && !sentRequests.isSet(cancel, IS_REFUSED)) {
+                retries.postponeCancel(booking.getSessionId(), cancel);
+            }
         }
     }
 
