@@ -9,6 +9,7 @@ Reviews of the journal and independent testing of the limits found them. The tab
 | A sell is valued too high after an abandoned band rise | With over 8,192 open orders, they are revalued in steps before the retry stores the band. | Reverting needs each order's earlier value, and a rule for when no retry will come. The command's outcome was `UNKNOWN`, and repeating it ends the error. |
 | The breaker halts a strategy that alternates between venues | A group sees only its own orders. | It gets the same messages from a strategy that alternates as from one that loops with IDs 1, 3, 5, which it must halt. Only the client can tell them apart, so a fix needs a field in the protocol and in both clients. |
 | A slow transfer denies an order | An order waits at most 200 ms. | Admitting it can exceed the limit, and any longer wait has the same end. |
+| A broken link between two primaries denies orders | Allocation messages travel only from primary to primary, and that link is no part of a replica's reachability. | A relay needs a new kind of connection. A handover needs the standbys to probe the other groups, and a rule that keeps both groups from moving at once. Neither is built. |
 | Retries across the upgrades from 0.1.0 and 0.2.0 | A released build has stored or compares the fingerprint. | Version 1 did not store the missing bits. The `ID_CONFLICT` is a defect of 0.2.0: in one run, three replicas of that release gave it for their own denial. Journaling the side as 0.2.0 decodes it would cover only the denials of a newer primary, and by reading would move the conflict to a primary of 0.3.0. Neither sends an order twice. |
 
 ## Attempts

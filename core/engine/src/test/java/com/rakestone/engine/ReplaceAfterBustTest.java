@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ReplaceAfterBustTest {
     /** An order for 100 fills 60, which is busted. Its replace to 90 reserves 30. */
@@ -56,6 +57,17 @@ class ReplaceAfterBustTest {
         venue.sendReport(InboundType.STATUS, 1, VenueOrderStatus.WORKING, 70, 30);
 
         assertThat(takeQuantity(venue, OutboundMessage.Type.REPLACE)).isEqualTo(100);
+    }
+
+    @Test
+    @ExpectedToFail(value = "no report determines the replace's OrderQty", withExceptions = AssertionError.class)
+    void ackedReplaceIsSentIfNoReportHasCumQty() {
+        ReportingVenue venue = createVenueAfterBustWithoutCumQty();
+        venue.link.confirmSlots();
+
+        venue.fixture.applyEntry(venue.fixture.prepareReplace(TestOrder.buy(2, 100, 19), 1));
+
+        assertThat(venue.takeRequests()).as("the requests").containsExactly("REPLACE 2 of 1");
     }
 
     @Test

@@ -302,6 +302,9 @@ public enum Rule {
     /** A member answers a recall for the firm's open notional only after it has visited every account. */
     COMPLETE_FIRM_RECALL(Versions.V4),
 
+    /** A member that has not journaled an account's reduce-only mode learns of it from its home group's answer. */
+    REDUCE_ONLY_IN_ANSWERS(Versions.V4),
+
     // Version 4: trading days and restores.
     /** A report of a mistyped date is one of an ended day, and its execution counts in the corrected day's notional. */
     CORRECTED_DATE_RECORD(Versions.V4),

@@ -18,6 +18,7 @@ import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.OpenNotionalAnswerTable;
 import com.rakestone.engine.state.PositionCapacity;
 import com.rakestone.engine.state.State;
+import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.sbe.AllocationKind;
 import com.rakestone.protocol.sbe.Reason;
@@ -158,7 +159,7 @@ final class AllocationChecks implements SharedLimitChecks {
         if (answers.hasKind(answer, AllocationKind.GRANT_REMAINDER)) {
             long firmUsage = addSaturated(usage, answers.get(answer, AnswerTable.USAGE_ELSEWHERE));
             long limit = answers.get(answer, AnswerTable.LIMIT);
-            Reason reason = limit == 0 && balances.isZeroedByReduceOnly(row)
+            Reason reason = limit == 0 && (balances.isZeroedByReduceOnly(row) || hasReduceOnlyNotice(row))
                     ? Reason.REDUCE_ONLY
                     : getDenialReason(allocations.getType(row));
             if (!checkCap(row, limit, addSaturated(firmUsage, requested), outcome)
@@ -182,6 +183,12 @@ final class AllocationChecks implements SharedLimitChecks {
         }
         needsTransfer = true;
         return true;
+    }
+
+    private boolean hasReduceOnlyNotice(int row) {
+        return group.isActive(Rule.REDUCE_ONLY_IN_ANSWERS)
+                && capAnswers.get(capAnswers.findAnswer(row), OpenNotionalAnswerTable.TERM)
+                        == OpenNotionalAnswerTable.REDUCE_ONLY_TERM;
     }
 
     /** Denies the order if the open notional has lowered the position limit to {@code cap}, below {@code quantity}. */

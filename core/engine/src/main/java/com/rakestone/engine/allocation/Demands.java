@@ -125,6 +125,9 @@ final class Demands {
                     holders.getInt(holder, HolderTable.GROUP_ID),
                     shared.mailbox());
         }
+        if (isComplete && !holders.isHome(holder) && caps.needsReduceOnlyNotice(row)) {
+            caps.sendReduceOnlyNotice(row, holders.getInt(holder, HolderTable.GROUP_ID), shared.mailbox());
+        }
         sendAnswer(
                 row, holder, isComplete ? AllocationKind.GRANT_REMAINDER : AllocationKind.GRANT_REACHABLE, remainder);
         if (remainder > 0 && !holders.isHome(holder) && hasDemand(row)) {

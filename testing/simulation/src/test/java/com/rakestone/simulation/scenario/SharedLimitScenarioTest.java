@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two groups share a long position limit of two orders. Group 1 is the home group. */
 class SharedLimitScenarioTest extends ClusterScenario {
@@ -59,6 +60,21 @@ class SharedLimitScenarioTest extends ClusterScenario {
 
         assertThat(awaitOutcome(sendOrder()).reason).isEqualTo(Reason.POSITION_LIMIT);
         invariants.settleAndCheck();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "allocation messages travel only between the primaries",
+            withExceptions = AssertionError.class)
+    void orderThatFitsIsAckedWhileOnlyTheLinkBetweenThePrimariesIsBroken() {
+        cluster.setPartitioned(
+                primary, List.of(cluster.getGroup(2).findPrimary().orElseThrow()), true);
+        cluster.runFor(Duration.ofSeconds(2));
+        awaitOutcome(sendOrder());
+
+        assertThat(awaitOutcome(sendOrder()).reason)
+                .as("the second order's reason")
+                .isEqualTo(Reason.NONE);
     }
 
     /** The group has sent no order, so only the other group's confirmations show that its disks are old. */
