@@ -12,6 +12,7 @@ import com.rakestone.engine.api.Capacities;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.Topology;
 import com.rakestone.protocol.Event;
+import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.Reason;
@@ -69,6 +70,33 @@ class SpareSessionTest {
         assertThat(spare.queue.isStandingBy()).isTrue();
         spare.fireTimer(60_000);
         assertThat(spare.queue.mayConnect()).isTrue();
+    }
+
+    @Test
+    void openSpareTakesTheNewOrdersWhileItsMainSessionIsSilent() {
+        EngineFixture current = new EngineFixture(createTopology(), Versions.V4);
+        SequencedLink silentMain = new SequencedLink(current);
+        SequencedLink openSpare = new SequencedLink(current, SPARE_ID);
+        openSpare.mainSessionId = silentMain.sessionId;
+        silentMain.logOn();
+        silentMain.applyControl(SessionControlType.DISCONNECT);
+        openSpare.logOn();
+        current.submitOrder(buy(9, 10, 20));
+        assertThat(openSpare.takeMessages()).containsExactly("3 NEW_ORDER 9");
+        silentMain.logOn();
+        current.submitOrder(buy(1, 10, 20));
+        silentMain.takeMessages();
+
+        silentMain.applyControl(SessionControlType.SILENT_TIMER);
+        current.submitOrder(buy(2, 10, 20));
+        current.cancelOrder(3, 1);
+        current.cancelOrder(4, 2);
+        assertThat(openSpare.takeMessages()).containsExactly("4 NEW_ORDER 2", "5 CANCEL 4 of 2");
+        assertThat(silentMain.takeMessages()).containsExactly("6 CANCEL 3 of 1");
+
+        silentMain.fireTimer(200);
+        current.submitOrder(buy(5, 10, 20));
+        assertThat(silentMain.takeMessages()).containsExactly("7 NEW_ORDER 5");
     }
 
     @Test

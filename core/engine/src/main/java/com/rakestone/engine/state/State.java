@@ -291,6 +291,8 @@ public final class State {
         return hasOpenSpare(sessionId)
                 && (sequencedSessions.getPhase(sessionId) != OutboundQueue.Phase.OPEN
                         || sequencedSessions.isSet(sessionId, SequencedSessionTable.HAS_SEARCH_BACKLOG)
+                        || (sessions.isSet(sessionId, SessionTable.IS_DOWN)
+                                && group.isActive(Rule.SILENT_VENUE_TIMEOUT))
                         || sessions.isSet(sessionId, SessionTable.IS_DETACHED));
     }
 

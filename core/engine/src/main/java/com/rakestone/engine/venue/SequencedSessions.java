@@ -130,7 +130,8 @@ public final class SequencedSessions {
     }
 
     private void sendWaitingRequests(int sessionId) {
-        if (layers.isSet(sessionId, SequencedSessionTable.HAS_SEARCH_BACKLOG)) {
+        if (layers.isSet(sessionId, SequencedSessionTable.HAS_SEARCH_BACKLOG)
+                || sessions.isSet(sessionId, SessionTable.IS_DOWN)) {
             // The session still assigns slots, so its spare must take the new orders first.
             spares.moveWaitingOrders(sessionId);
         }
