@@ -78,6 +78,7 @@ and [missed targets](missed-targets.md) has the speed targets.
 |---|---|
 | With FIX venues at 200,000 requests/s on one host, a third of the takeovers exceed one second, mostly by under 0.8 s. In 3 of 96, orders were refused. | `FixPeakTest.noRequestWaitsOverOneSecond`, which runs only with `RAKESTONE_TEST_PEAK=1`, since it depends on the host. [The benchmark](bugs/fix-peak-saturates-engine.md) has the figures. |
 | With `sequence_reset = "logon"`, a deposed primary's Logon that a FIX venue reads after the successor has traded resets the numbers. The session's orders are canceled, and new ones get `VENUE_BREAK` until `session resync`. | `FixScenarioTest.orderIsAckedAfterADelayedReset` |
+| With under two cores for each gateway, the warm-up is off by default, and the first orders after a start can wait for seconds, as with `per-venue` on one host of 8 CPUs. | `ColdClusterTest.firstRequestsWaitUnderOneSecond`, which runs only with `RAKESTONE_TEST_SMALL_HOST=1`. [The benchmark](bugs/cold-cluster-on-small-host.md) has the figures. |
 | A frozen or lost host stops its FIX sessions for 3 to 5 s, cancels and kills included. | `FixScenarioTest.sessionResumesWithinOneSecondOfAHostsFreeze` |
 | While a strategy thread's share of the 64 MiB backlog is full, a cancel waits behind its strategy's orders in the socket. | `OverloadTest.cancelOvertakesMoreOrdersThanTheBacklogHolds` |
 | If every replica's disk is slow, a cancel or replace that names the ID of an unanswered replace waits for the lookup of that ID without a limit. | `RetryFilterTest.cancelThatNamesASlowReplaceWaitsUnderOneSecond` |
@@ -97,14 +98,14 @@ and [missed targets](missed-targets.md) has the speed targets.
 
 ## Waits over one second that are not reproduced
 
-All are from builds up to 0.3.0, at up to 200,000 requests/s. None lost or repeated an order.
+All are from builds up to 0.3.0, at up to 200,000 requests/s. None lost or repeated an order. [Runs on a quiet host](performance-0.4.0.md#earlier-waits-on-a-quiet-host) repeated some of the cases.
 
 - Without idle CPU time, orders waited up to 1,767 ms after all three replicas had restarted, and the primary changed five times in 5 s ([the run](promise-check.md#the-failed-run)).
 - A restarting gateway's JVM delayed the primary beside it by over 2 s at a load average of 65. `demo` and `tools/promise-check` each had waits of about 2.5 s on a saturated machine.
 - A cold JVM had a p99 of 1.58 s at the peak ([warm-up](warm-up.md)), and a restarted replica warms up only after it has rejoined.
 - Single runs had waits of 1.9 to 6 s without an established cause ([memory bounds](memory-bounds.md), [failover time](failover-time.md), [write pacing](write-pacing.md)).
   Replicas twice stayed behind for 35 and 59 s ([promise check](promise-check.md)).
-- A `per-venue` cluster on one 8-vCPU host waited 4.4 s at 10,000 requests/s ([scale](scale.md)). After a stall with 600 strategies, `kill` took up to 7.6 s ([partitions](partial-partitions.md)).
+- After a stall with 600 strategies on a saturated host, `kill` took up to 7.6 s ([partitions](partial-partitions.md)).
 - Before Linux 6.15, 5% [packet loss](packet-loss.md) on every host breaks the limit, unless the operator lowers `rto_min`.
 
 ## Gaps in the checks

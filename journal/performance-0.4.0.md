@@ -13,3 +13,18 @@ The ranges overlap, so these runs show no cost.
 The same rate with `--venue-protocol fix`, a crash and a freeze of 5 s, compared 307d4428 with 35d2874b. It decided nothing: the vCPUs waited 183 to 705 s for their host in each run of about 70 s,
 and all six runs had waits of over one second before the first fault. The whole run took 17% more CPU time with the fixes (medians of 1,191 and 1,017 s).
 The watchdog killed a stalled primary in each of its three runs. Later runs found [the engine saturated](bugs/fix-peak-saturates-engine.md).
+
+## Earlier waits on a quiet host
+
+Commits 307d4428 and 143e6e72 alternated on the same kind of host, three runs each. No run had a violation, or a takeover without a fault.
+
+| Case | 0.3.0 | 0.4.0 |
+|---|---|---|
+| `bench --rate 200000 --duration 25 --chaos-actions KILL`: six crashes, each as soon as the last replica has rejoined. Longest wait (ms) | 61; 109; 95 | 153; 131; 127 |
+| The same: median wait of the crashes (ms) | 54; 38; 46 | 82; 83; 65 |
+| The same: longest rejoin (s) | 4.8; 4.3; 3.9 | 5.1; 4.2; 4.3 |
+| The same: p99 to the venue (ms) | 22; 12; 14 | 28; 21; 21 |
+| A stall of 170 ms with 600 strategies at 50,000 requests/s, on 12 CPUs: the longest `kill` after it, with its JVM's start (s) | 1.0; 1.2; 1.1 | 1.1; 1.0; 1.1 |
+| 60 strategies request state images of 180,000 positions: takeovers | 0; 0; 0 | 0; 0; 0 |
+
+So the fixes add about 35 ms to a crash in such a series. The wait of a [cold cluster on a small host](bugs/cold-cluster-on-small-host.md) did repeat.
