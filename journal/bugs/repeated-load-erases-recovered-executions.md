@@ -9,6 +9,10 @@ Keeping the executions instead would count those twice that the file includes.
 
 **Cost.** The operator also confirms a load that erased nothing, because the state machine cannot tell `positions load` from `positions set`. It needs version 4 in the backup.
 
+**Failed attempt.** A load kept the recovered busts if its quantity equaled the position without them. The expected failure then passed, with 11. But if the bust had preceded the lost load,
+and the file had it beside another change of +4, the position was 11 instead of 15. Both histories have the same backup, venue reports and repeated command, so no rule is right for both.
+The same holds for `positions set`, whose repetition also looks like the operator's correction.
+
 **Still open.** The load still erases them. `RepeatedCommandsTest.repeatedLoadKeepsABustThatFollowedTheLostOne` is expected to fail.
 
 **Test.** `RepeatedCommandsTest.loadThatReplacesRecoveredExecutionsBlocksTheConfirmation`.

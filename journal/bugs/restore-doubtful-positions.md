@@ -10,6 +10,10 @@
 
 **Rejected.** Comparing the restored position with the one that moved: it lacks the lost position loads.
 
+**Failed attempt.** The repeated move transferred every recovered bust. `restoredFormerGroupTransfersABustThatFollowedTheMove` then passed, but a bust from before the move counted twice,
+and the position was -10 instead of 0 (`restoredFormerGroupDoesNotTransferABustThatPrecededTheMove`). A fix is possible, and is not built: a move would store in the new holder a count and a hash
+of the account's busts so far, and the restored group would keep each recovered bust and transfer those beyond that count.
+
 **Cost.** The filled notional of the possible accounts is too high for that day.
 
 **Test.** `restoredGroupTakesOnlyAnAccountOfTheFileForAnAddedOne` in the FIX adapter, `LostFixOrderTest.fillWithoutAccountRaisesAlarmIfItsStrategyHasSeveral` and

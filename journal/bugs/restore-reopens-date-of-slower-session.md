@@ -12,6 +12,9 @@ FIX has no close. There the evidence is a TransactTime of the later date's repor
 **Cost.** It compares two venues' clocks. If they differ by more than the time between the two days' orders, or a venue omits TransactTime, the wrong date can open;
 `confirm-restore` then [waits for the operator](restore-doubtful-date.md) unless a session has orders of both dates.
 
+**Failed attempt.** Without the clocks, a later date counted as mistyped whenever its session had not shown the current day. Both expected failures then passed, but a slower session's real next day
+no longer opened. At that report the two histories look the same. A fix is possible, and is not built: the event store would have to continue its retained day when a restore returns to that date.
+
 **Still open.** In those two cases, the corrected date's events still start anew. Two tests of `RestoredFixDateTest` are expected to fail.
 
 **Test.** `OpenProcedureIssuesScenarioTest.restoreKeepsTheCorrectedDatesFillsAfterASlowerSessionReportsTheWrongDate` and `restoreFromFixVenuesKeepsTheCorrectedDatesFills`.

@@ -7,6 +7,6 @@
 **Fix.** For a FIX session's break without an alarm in an unconfirmed restore, `status` says to wait for the logon, and that a resync would discard the lost fills.
 
 **Still open.** An operator who runs `session resync` all the same loses those fills, with `RECONCILIATION_NEEDED`. Only a Logout's text tells a temporary refusal from a venue that requires the reset,
-and without the reset such a venue never accepts a Logon.
+and without the reset such a venue never accepts a Logon. `RestoredResetTest.resyncAfterATemporaryRefusalKeepsTheLostReports` is expected to fail.
 
 **Test.** `GroupStatusTest.restoresOwnBreakOfAFixSessionRecommendsNoResync`.

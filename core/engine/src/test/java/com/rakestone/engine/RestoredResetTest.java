@@ -14,6 +14,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restore from a backup in which a Logon with ResetSeqNumFlag is unanswered. */
 class RestoredResetTest {
@@ -124,6 +125,25 @@ class RestoredResetTest {
         link.connect();
 
         assertThat(link.takeMessages()).containsExactly("6 LOGON");
+    }
+
+    /** The venue refuses one Logon outside its hours, and would accept the next. */
+    @Test
+    @ExpectedToFail(
+            value = "a resync cannot tell a temporary refusal from a required reset",
+            withExceptions = AssertionError.class)
+    void resyncAfterATemporaryRefusalKeepsTheLostReports() {
+        SequencedLink link =
+                new SequencedLink(new EngineFixture(EngineFixture.createTopology(Capacities.DEFAULTS), Versions.V4));
+        link.resetPolicy = SequenceResetPolicy.LOGON_FLAG;
+        link.connect();
+        restoreJournal(link);
+        link.receive(InboundType.LOGOUT, 0);
+
+        link.fixture.applyCommand(new Command.ResyncSessions(1));
+        link.connect();
+
+        assertThat(link.takeMessages()).doesNotContain("1 LOGON 1");
     }
 
     private static List<String> refuseLogonsAndResync(SequencedLink link) {

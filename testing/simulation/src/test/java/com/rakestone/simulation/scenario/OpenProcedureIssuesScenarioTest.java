@@ -90,6 +90,23 @@ class OpenProcedureIssuesScenarioTest extends GroupChangeScenario {
                 .hasMessageContaining("MOVED_ACCOUNT_EXECUTION");
     }
 
+    @Test
+    void restoredFormerGroupDoesNotTransferABustThatPrecededTheMove() {
+        options.builder.layout(Layout.PER_ACCOUNT);
+        startUncheckedCluster();
+        fillOrder(venue);
+        closeDay();
+        Backup backup = cluster.getOperator().takeBackup(primary);
+        venue.bustFill(getFirstFill());
+        cluster.runFor(Duration.ofMillis(100));
+        moveAccount(2);
+
+        restoreFirstGroup(backup);
+        moveAccount(2);
+
+        assertThat(queryPosition(2)).isZero();
+    }
+
     private void restoreAfterMoveAndBust() {
         options.builder.layout(Layout.PER_ACCOUNT);
         startUncheckedCluster();
