@@ -69,6 +69,7 @@ and [missed targets](missed-targets.md) has the speed targets.
 | Sells are valued too high after a band rise that is interrupted and not retried. | `OpenCommandIssuesTest.abandonedBandRiseChangesNoValuation` |
 | After all three hosts have rebooted, earlier orders count against the rate limit until the primary's process has run for a second. | `CommitTest.rateWindowOfOneSecondEndsDuringARebootOfEveryHost` |
 | Until `clear-breaks`, exposure stays reserved for a late execution after a `positions load`, a `positions set`, the activation of version 4 or a move to an added group, and for a detached FIX order whose fills the venue does not state after a reset. That can deny an order that fits. | `DoubtfulPositionTest.orderThatFitsTheTruePositionIsAcked`, `AssumedLoadTest.bustOfADayBeforeTheActivationIsNotReserved`, `DetachedOutcomeTest.unfilledOrderThatTheVenueCallsUnknownIsReleased` |
+| After a FIX bust, a report that a later fill's report has overtaken can count as a contradiction. That is a venue break, and cancels the order. | `CrossedBustTest.fillThatABustAndAFillHaveOvertakenIsNoContradiction` |
 | At a FIX venue, a crossing post-only order gets `VENUE_REJECTED` instead of `VENUE_POST_ONLY`. | `OrderStateDecodingTest.rejectOfAPostOnlyOrderHasItsOwnReason` |
 | After a FIX bust or correction, an acked replace is rejected unsent, with `VENUE_QUANTITY_UNKNOWN`, until the venue's reports or its answer to an OrderStatusRequest determine the order's CumQty. | `ReplaceAfterBustTest.ackedReplaceIsSentIfNoReportHasCumQty` |
 | During an upgrade from 0.2.0, a retry of a denied short sale can get `ID_CONFLICT`. On the day of one from 0.1.0, a conflict can pass for a retry. | `OpenCommandIssuesTest.deniedShortSaleHasTheFingerprintThatRelease2Expects`, `Version1FingerprintTest.symbolWithTheSameShortHashIsAConflict` |

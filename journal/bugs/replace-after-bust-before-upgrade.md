@@ -8,6 +8,9 @@
 
 **Fix:** The offset of an order with fills from before the activation starts unknown, so its first replace waits for an OrderStatusRequest. The row is added at that replace, so the activation fills no table.
 
-**Cost:** One round trip for each such order that is replaced. At a venue that answers no status request, those replaces are rejected.
+**Regression:** Independent testing repriced 400 such orders. Their requests took one round trip each, so 272 replaces missed their deadline, and a takeover meanwhile ended all status requests for the day.
+The queued replaces now share one round trip, and a takeover does not count against the venue: `StatusRequestTest`.
+
+**Cost:** One status request for each such order that is replaced. At a venue that answers no status request, those replaces are rejected.
 
 **Test:** `ReplaceAfterBustTest.replaceAwaitsTheStatusOfAnOrderWithFillsFromVersion3`.

@@ -18,6 +18,9 @@ A replace without a proof is rejected unsent, with `VENUE_QUANTITY_UNKNOWN`. So 
 
 **Rejected without being built:** A status request after every bust that leaves CumQty unchanged. A venue that supports none would then get no replace after a bust that it had reported correctly.
 
+**Regressions:** Independent testing found that one inconclusive answer, such as Pending Replace, made every later replace of the order fail without a further request.
+Each replace now repeats it: `StatusRequestTest.nextReplaceRepeatsAnInconclusiveRequest`. An answer that kept the order's OrigClOrdID proved nothing: `CrossedBustTest.statusWithAnOriginalIdDecidesOrderQuantity`.
+
 **Remaining:** A bust that restores LeavesQty and overtakes fills of its own quantity sends the same reports as a venue that counts the bust and then fills.
 That needs no replace, and the order's next report is a contradiction. `CrossedBustTest.quantityThatAnOvertakingBustRestoresIsReserved` is expected to fail.
 
@@ -25,4 +28,5 @@ That needs no replace, and the order's next report is a contradiction. `CrossedB
 A replace of an order with fills has one more lookup.
 
 **Test:** `BustOrderingTest` delivers eleven histories in every order, for each convention of each bust, with and without quantities, and with absent, prompt and late status answers.
+In 1,239 of its 4,967 cases, all with reports out of order, a [false contradiction](outdated-fill-after-bust.md) cancels the order before the replace.
 `CrossedBustTest` and `ReplaceAfterBustTest` have the single cases.

@@ -144,6 +144,59 @@ class CrossedBustTest {
         assertThat(venue.getWorkingNotional()).isEqualTo(70 * 20);
     }
 
+    /** The adapter takes a status report's order from its OrigClOrdID. */
+    @Test
+    void statusWithAnOriginalIdDecidesOrderQuantity() {
+        crossReplaceWithBust();
+        venue.fixture.replaceOrder(TestOrder.buy(3, 100, 18), 2);
+
+        venue.sendReport(InboundType.STATUS, 2, VenueOrderStatus.WORKING, 30, 70, status -> {
+            status.clientOrderId = 1;
+            status.originalId.setId(venue.link.tradingDay, 1, 1);
+        });
+
+        assertThat(takeReplaceQuantities()).containsExactly(100L);
+    }
+
+    /** Only the bust of 30 lowers CumQty. */
+    @Test
+    void restatementUsesTheCumQtyThatAStatusHasProven() {
+        venue.sendFill(1, 72, 10, 40, 60);
+        sendBust(ABSENT);
+        venue.sendReport(InboundType.STATUS, 1, VenueOrderStatus.WORKING, 10, 60);
+        venue.sendReport(InboundType.BUSTED, 1, VenueOrderStatus.WORKING, ABSENT, ABSENT, venue.setTerms(81, 72, 10));
+        venue.sendReport(InboundType.STATUS, 1, VenueOrderStatus.WORKING, 10, 60);
+
+        venue.sendReport(InboundType.RESTATED, 1, VenueOrderStatus.WORKING, 10, 55);
+
+        assertThat(venue.getWorkingNotional()).isEqualTo(55 * 20);
+    }
+
+    @Test
+    void restatementKeepsItsLeavesQuantityReservedWithoutAStatus() {
+        venue.sendFill(1, 72, 10, 40, 60);
+        sendBust(ABSENT);
+        venue.sendReport(InboundType.BUSTED, 1, VenueOrderStatus.WORKING, ABSENT, ABSENT, venue.setTerms(81, 72, 10));
+
+        venue.sendReport(InboundType.RESTATED, 1, VenueOrderStatus.WORKING, 10, 55);
+
+        assertThat(venue.getWorkingNotional()).isEqualTo(55 * 20);
+    }
+
+    /** The venue fills 10, busts the 30 and lowers CumQty, and fills 10 more. */
+    @Test
+    @ExpectedToFail(
+            value = "the overtaken fill's CumQty is not below the net fills, so its LeavesQty counts as current",
+            withExceptions = AssertionError.class)
+    void fillThatABustAndAFillHaveOvertakenIsNoContradiction() {
+        venue.sendReport(InboundType.BUSTED, 1, VenueOrderStatus.WORKING, 10, 60, venue.setTerms(80, 71, 30));
+        venue.sendFill(1, 73, 10, 20, 50);
+
+        venue.sendFill(1, 72, 10, 40, 60);
+
+        assertThat(venue.fixture.getActiveAlarms()).isEmpty();
+    }
+
     private void assertReplaceIsRejected(long openQuantity) {
         venue.assertReplaceIsRejected(2, openQuantity);
     }

@@ -65,7 +65,8 @@ class ReplaceAfterBustTest {
         ReportingVenue venue = createVenueAfterBustWithoutCumQty();
         venue.link.confirmSlots();
 
-        venue.fixture.applyEntry(venue.fixture.prepareReplace(TestOrder.buy(2, 100, 19), 1));
+        venue.fixture.replaceOrder(TestOrder.buy(2, 100, 19), 1);
+        venue.link.confirmSlots();
 
         assertThat(venue.takeRequests()).as("the requests").containsExactly("REPLACE 2 of 1");
     }
@@ -75,7 +76,8 @@ class ReplaceAfterBustTest {
         ReportingVenue venue = createVenueAfterBustWithoutCumQty();
         venue.link.confirmSlots();
 
-        venue.fixture.applyEntry(venue.fixture.prepareReplace(TestOrder.buy(2, 100, 19), 1));
+        venue.fixture.replaceOrder(TestOrder.buy(2, 100, 19), 1);
+        venue.link.confirmSlots();
 
         venue.assertReplaceIsRejected(2, 40);
     }

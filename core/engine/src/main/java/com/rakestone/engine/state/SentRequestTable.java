@@ -58,7 +58,7 @@ public final class SentRequestTable extends KeyedTable {
     public static final Column PREVIOUS_ID = LAYOUT.addLong("previous_id");
 
     /** In a {@link #FILL_ADJUSTMENT} row: the part of the net change that the venue has applied to CumQty. */
-    private static final Column COUNTED_ADJUSTMENT = FIRST_SLOT;
+    public static final Column COUNTED_ADJUSTMENT = FIRST_SLOT;
     /** In a {@link #FILL_ADJUSTMENT} row: the net change at the latest {@link #recordCumulativeQuantity}. */
     private static final Column COMPARED_ADJUSTMENT = LAST_SLOT;
 

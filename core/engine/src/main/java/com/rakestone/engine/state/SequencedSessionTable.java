@@ -182,6 +182,9 @@ public final class SequencedSessionTable extends SmallTable {
     /** From version 4: the TestRequest after the latest status request of an open order. */
     public static final Column STATUS_END_SLOT = LAYOUT.addLong("status_end_slot");
 
+    /** From version 4: this connection has requested the statuses that the replaces up to this request number need. */
+    public static final Column LAST_STATUS_NUMBER = LAYOUT.addLong("last_status_number");
+
     /** From version 4: the latest trading day on which a connection has ended before that slot's confirmation. */
     public static final Column STATUS_FAILURE_DAY = LAYOUT.addBits("status_failure_day", Integer.SIZE);
 

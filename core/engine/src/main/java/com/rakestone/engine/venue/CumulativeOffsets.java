@@ -63,6 +63,9 @@ final class CumulativeOffsets {
             if ((hasBookedFills && (isAnswer || continuesOffset))
                     || (isLowerBound && (isAnswer || offset == rows.getFillAdjustment(row)))) {
                 putOffset(row, offset);
+                if (hasBookedFills) {
+                    rows.set(row, SentRequestTable.COUNTED_ADJUSTMENT, offset);
+                }
             } else if (wasKnown && !isLowerBound && changesTerms()) {
                 markUnknown(row);
             }
@@ -97,8 +100,15 @@ final class CumulativeOffsets {
         }
         return message.changesEarlierFill()
                 ? rows.findReplace(order, message.clientOrderId) == NO_ROW
-                : message.clientOrderId == orders.getCurrentId(order)
+                : namesCurrentId(order)
                         && (message.type == InboundType.FILLED || message.type == InboundType.STATUS || changesTerms());
+    }
+
+    /** A status report can keep the OrigClOrdID of the order's last replace, which is then its {@code clientOrderId}. */
+    private boolean namesCurrentId(int order) {
+        return message.clientOrderId == orders.getCurrentId(order)
+                || (message.requestId.isStrategyId()
+                        && message.requestId.getClientOrderId() == orders.getCurrentId(order));
     }
 
     private boolean changesTerms() {

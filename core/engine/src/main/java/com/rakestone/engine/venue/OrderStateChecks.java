@@ -218,7 +218,11 @@ final class OrderStateChecks {
     /** Some venues lower LeavesQty and keep OrderQty. The result counts busted fills, as the order's quantity does. */
     private long computeRestatedQuantity(int order) {
         if (message.leavesQuantity > 0 || (message.leavesQuantity == 0 && message.hasFinishedStatus())) {
-            long filledQuantity = hasBookedFills(order) ? orders.getFilledQuantity(order) : message.cumulativeQuantity;
+            boolean mayOmitBusts = message.precedesFills(orders.getFilledQuantity(order))
+                    && sentRequests.isCumulativeOffsetUnknown(order);
+            long filledQuantity = hasBookedFills(order) || mayOmitBusts
+                    ? orders.getFilledQuantity(order)
+                    : message.cumulativeQuantity;
             return Amounts.addSaturated(filledQuantity, message.leavesQuantity);
         }
         return message.quantity > 0 ? message.quantity : orders.get(order, OrderTable.QUANTITY);

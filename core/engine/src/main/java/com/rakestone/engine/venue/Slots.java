@@ -143,7 +143,7 @@ final class Slots {
             int kind = state.requests.getInt(request, RequestTable.KIND);
             if (kind == RequestTable.REPLACE
                     && statusRequests.pollPendingStatus(
-                            sessionId, state.requests.getInt(request, RequestTable.ORDER))) {
+                            sessionId, number, state.requests.getInt(request, RequestTable.ORDER))) {
                 return;
             }
             layers.set(sessionId, LAST_ASSIGNED_NUMBER, number);
