@@ -18,6 +18,9 @@ reserved like any other in doubt, with an alarm:
 **Rejected, on reading.** Refusing the command while the position has working orders misses a bust that the operator has learned of before its report, and prevents a correction while a venue is down.
 Omitting an execution that equals the change would show a wrong position for an unrelated change of the size of a working order.
 
+**Failed attempt.** At first these executions could fill the table of positions in doubt, whose overflow halts an account. Independent testing set 18,000 positions with resting orders, and their ordinary
+fills halted every account. They now use at most half of the table, and further ones only raise an alarm.
+
 **Cost.** A working order's fill raises the alarm and stays reserved until `clear-breaks`, even if it came long after the command. A command whose positions have working orders visits every open order of the group once.
 Each execution tests two flags in rows that it reads anyway.
 

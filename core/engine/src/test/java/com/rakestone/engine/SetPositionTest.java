@@ -7,10 +7,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.rakestone.engine.api.Alarm;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.CommandResult;
+import com.rakestone.engine.state.DoubtfulPositionTable;
 import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.reference.OpeningPosition;
+import com.rakestone.protocol.reference.SymbolDefinition;
 import com.rakestone.protocol.sbe.EventType;
+import com.rakestone.protocol.sbe.Reason;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -173,12 +177,53 @@ class SetPositionTest {
     }
 
     @Test
+    void fillsOfMoreSetPositionsThanTheTableHoldsHaltNoAccount() {
+        fillSetPositions(DoubtfulPositionTable.MAX_ROW_COUNT + 1);
+
+        assertThat(fixture.submitOrder(buy(2, 1, 20)).reason).isEqualTo(Reason.NONE);
+        assertThat(fixture.engine.getSummary().alarms())
+                .extracting(Alarm::kind)
+                .contains(Alarm.Kind.RECONCILIATION_NEEDED);
+    }
+
+    @Test
+    @ExpectedToFail(value = "only 8,192 set positions are reserved", withExceptions = AssertionError.class)
+    void everySetPositionInDoubtIsReserved() {
+        int positionCount = DoubtfulPositionTable.MAX_ROW_COUNT / 2 + 1;
+        fillSetPositions(positionCount);
+
+        assertThat(fixture.engine.getExposure("MAIN").positions().stream()
+                        .mapToLong(row -> row.workingSellQuantity())
+                        .sum())
+                .as("the reserved quantity")
+                .isEqualTo(positionCount);
+    }
+
+    @Test
     void version3RefusesTheRows() {
         Command load = createLoad(0, 0, false);
 
         assertThat(new DayScenario(Versions.V3).fixture.sendCommand(load).status())
                 .isEqualTo(CommandResult.Status.REFUSED);
         assertThat(List.of(load, CommandEncoder.packFile(load))).allMatch(CommandEncoder::needsVersion4);
+    }
+
+    /** Each position has a working buy of 1 at the command, which then fills. */
+    private void fillSetPositions(int positionCount) {
+        List<TestOrder> orders = IntStream.range(0, positionCount)
+                .mapToObj(index -> buy(index + 10, 1, 20).withNames("MAIN", "S" + index))
+                .toList();
+        fixture.applyCommand(new Command.ApplySymbols(orders.stream()
+                .map(order -> new SymbolDefinition(order.symbol(), 20, 1, 1, 5000))
+                .toList()));
+        orders.forEach(fixture::openOrder);
+        fixture.applyCommand(new Command.LoadCurrentPositions(
+                orders.stream()
+                        .map(order ->
+                                new Command.CurrentPosition(new OpeningPosition("MAIN", order.symbol(), 0), 0, false))
+                        .toList(),
+                FIRST_DAY));
+        orders.forEach(order -> fixture.getVenue(1).fillOrder(order, 1, 20));
     }
 
     /** The client has read the first fill only. */

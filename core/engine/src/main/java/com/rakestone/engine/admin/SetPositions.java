@@ -69,7 +69,7 @@ final class SetPositions {
                 -positions.get(position, PositionTable.OPENING_QUANTITY));
         if (filledQuantity != queriedFilledQuantity) {
             new DoubtfulPositions(services)
-                    .reserveLateExecution(position, addSaturated(filledQuantity, -queriedFilledQuantity), 0);
+                    .reserveCurrentExecution(position, addSaturated(filledQuantity, -queriedFilledQuantity));
             services.exposure()
                     .getOpenNotionals()
                     .updatePosition(positions.getInt(position, PositionTable.ACCOUNT_ID), position);

@@ -5,6 +5,7 @@ import static com.rakestone.engine.state.DoubtfulPositionTable.RESERVED_BUYS;
 import static com.rakestone.engine.state.DoubtfulPositionTable.RESERVED_SELLS;
 import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
+import com.rakestone.engine.api.Alarm;
 import com.rakestone.engine.api.Attribution;
 import com.rakestone.engine.state.DoubtfulPositionTable;
 import com.rakestone.engine.state.HaltTable;
@@ -19,6 +20,9 @@ import com.rakestone.protocol.sbe.HaltScope;
 public final class DoubtfulPositions {
     /** Leaves the working quantities far from the range of a long. */
     private static final long MAX_RESERVED_QUANTITY = Long.MAX_VALUE / 8;
+
+    /** Leaves half of the rows to late executions, whose overflow halts an account. */
+    private static final int MAX_ROW_COUNT_FOR_SET_POSITIONS = DoubtfulPositionTable.MAX_ROW_COUNT / 2;
 
     private final EngineServices services;
     private final State state;
@@ -52,6 +56,20 @@ public final class DoubtfulPositions {
         services.alarms()
                 .raiseDoubtfulPosition(
                         accountId, state.positions.getInt(position, PositionTable.SYMBOL_ID), buys, sells);
+    }
+
+    /** As {@link #reserveLateExecution}, for what may be an ordinary fill. A full table then only raises an alarm. */
+    public void reserveCurrentExecution(int position, long change) {
+        if (rows.size() < MAX_ROW_COUNT_FOR_SET_POSITIONS
+                || rows.findRow(state.positions.getInt(position, PositionTable.ACCOUNT_ID), position) != NO_ROW) {
+            reserveLateExecution(position, change, 0);
+        } else {
+            services.alarms()
+                    .raiseOnce(
+                            Alarm.Kind.RECONCILIATION_NEEDED,
+                            "more than " + MAX_ROW_COUNT_FOR_SET_POSITIONS
+                                    + " positions are in doubt, so further ones are not reserved; compare the positions with the venues");
+        }
     }
 
     /** Follows a load that has replaced the position. */

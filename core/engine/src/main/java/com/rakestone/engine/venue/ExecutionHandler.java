@@ -89,11 +89,11 @@ public final class ExecutionHandler {
         long lateQuantity = mayBeLoaded || mayBeSet ? computeLateQuantity(report) : 0;
         if (lateQuantity != 0) {
             long lateChange = report.getSide() == Side.BUY ? lateQuantity : -lateQuantity;
-            long includedQuantity = mayBeLoaded
-                    ? state.loadChanges.addLateExecution(
-                            report.accountId, report.symbolId, report.tradingDay, lateChange)
-                    : 0;
-            applyLateExecution(report, position, lateChange, includedQuantity, isTransferred);
+            if (mayBeLoaded) {
+                applyLateExecution(report, position, lateChange, isTransferred);
+            } else if (!isTransferred && !state.accounts.hasLeftGroup(report.accountId)) {
+                new DoubtfulPositions(services).reserveCurrentExecution(position, lateChange);
+            }
         }
         services.exposure().bookExecution(position, positionChange, sign * notional);
         if (!isPartOfCurrentDay
@@ -191,8 +191,9 @@ public final class ExecutionHandler {
     }
 
     /** Reverts the change of a position load that equals the late executions, and reserves what remains in doubt. */
-    private void applyLateExecution(
-            VenueReport report, int position, long positionChange, long includedQuantity, boolean isTransferred) {
+    private void applyLateExecution(VenueReport report, int position, long positionChange, boolean isTransferred) {
+        long includedQuantity = state.loadChanges.addLateExecution(
+                report.accountId, report.symbolId, report.tradingDay, positionChange);
         if (!isTransferred && !state.accounts.hasLeftGroup(report.accountId)) {
             new DoubtfulPositions(services).reserveLateExecution(position, positionChange, includedQuantity);
         }
