@@ -8,6 +8,9 @@ The order got `DAY_EXPIRED` without a cancel, and the position reached 200 at a 
 **Fix.** The other FIX sessions' orders keep a reservation and a row for their cancel (`Rule.RESTORE_CANCELS_EARLIER_ORDERS`). A replayed report of the order's end deletes the row,
 and the restore waits for the cancels of the rest.
 
+The first fix kept that reservation for ever if the venue had been removed since the backup, and refused its removal, as independent testing showed.
+Removing a session that `accept-journal` has excused now releases it (`removalOfAnExcusedSessionReleasesTheOrderOfTheBackup`).
+
 **Cost.** After a venue's sequence reset, such a restore also cancels the backup's orders that have long ended. A venue that neither confirms that nor calls them unknown causes a break, which needs `session resync`.
 
 **Test.** `AbsentSessionRestoreTest.orderOfTheBackupIsReservedAndCanceledAfterAnotherSessionShowsTheNextDay` and `orderWhoseEndTheReplayShowsIsNotCanceled`.

@@ -1,5 +1,7 @@
 package com.rakestone.engine;
 
+import com.rakestone.engine.api.Topology;
+import com.rakestone.engine.api.Capacities;
 import static com.rakestone.protocol.sbe.VenueOrderStatus.CANCELED;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -80,6 +82,28 @@ class AbsentSessionRestoreTest {
         venue.link.receiveExecution(InboundType.FILLED, 2, 72, 0, 7);
 
         assertThat(venue.fixture.getExposure().positions().get(0).position()).isEqualTo(17);
+    }
+
+    @Test
+    void removalOfAnExcusedSessionReleasesTheOrderOfTheBackup() {
+        ReportingVenue venue = restoreOrderIntoNextDay(Versions.V4);
+        venue.fixture.applyCommand(new Command.AcceptJournal());
+        venue.fixture.applyCommand(new Command.CloseDay());
+        for (int venueId = 1; venueId <= 4; venueId++) {
+            venue.fixture.applyCommand(new Command.DetachSessions(venueId));
+        }
+        assertThat(venue.getWorkingNotional()).isEqualTo(200);
+        Topology base = EngineFixture.createTopology(Capacities.DEFAULTS);
+
+        venue.fixture.applyCommand(new Command.ApplyTopology(new Topology(
+                base.rulesVersion(),
+                base.capacities(),
+                base.sessions().subList(1, 4),
+                base.routes().stream().filter(route -> route.sessionId() != 1).toList(),
+                base.strategies(),
+                base.sharing())));
+
+        assertThat(venue.getWorkingNotional()).isZero();
     }
 
     private static ReportingVenue restoreOrderIntoNextDay(int version) {

@@ -1,5 +1,6 @@
 package com.rakestone.engine.admin;
 
+import com.rakestone.engine.state.SequencedSessionTable;
 import com.rakestone.engine.api.Topology;
 import com.rakestone.engine.state.CarriedExposureTable;
 import com.rakestone.engine.state.GroupTable;
@@ -85,16 +86,16 @@ final class SessionChanges {
         for (Topology.Route route : current.routes()) {
             if (!plannedRoutes.contains(route)) {
                 String subject = "the route of account '" + route.account() + "'";
-                requireNoCarriedExposure(state, route.sessionId(), subject);
+                requireNoCarriedExposure(state, route.sessionId(), plannedIds, subject);
                 requireNoCarriedExposure(
-                        state, sessions.getInt(route.sessionId(), SessionTable.SPARE_SESSION_ID), subject);
+                        state, sessions.getInt(route.sessionId(), SessionTable.SPARE_SESSION_ID), plannedIds, subject);
                 requireNoUnreconciledExposure(state, route.account());
             }
         }
         sessions.streamTopologyIds()
                 .filter(sessionId ->
                         sessions.isSet(sessionId, SessionTable.MAIN_SESSION_ID) && !plannedIds.contains(sessionId))
-                .forEach(spareId -> requireNoCarriedExposure(state, spareId, "it"));
+                .forEach(spareId -> requireNoCarriedExposure(state, spareId, plannedIds, "it"));
     }
 
     private static void requireNoUnreconciledExposure(State state, String account) {
@@ -109,8 +110,16 @@ final class SessionChanges {
         }
     }
 
-    private static void requireNoCarriedExposure(State state, int sessionId, String subject) {
+    /** Returns whether the session's removal releases the orders that a restore has kept for its venue's answer. */
+    static boolean hasExcusedOrders(State state, int sessionId) {
+        return isExcusedFromRestore(state, sessionId)
+                && state.sessions.isSequenced(sessionId)
+                && state.sequencedSessions.isSet(sessionId, SequencedSessionTable.HAS_REOPENED_ORDERS);
+    }
+
+    private static void requireNoCarriedExposure(State state, int sessionId, Set<Integer> plannedIds, String subject) {
         if (state.sessions.isSet(sessionId, SessionTable.IS_DETACHED)
+                && (plannedIds.contains(sessionId) || !hasExcusedOrders(state, sessionId))
                 && state.carriedExposure.streamSessionRows(sessionId).findAny().isPresent()) {
             throw new CommandRefusal(state.sessions.describeSession(sessionId)
                     + " is detached with reserved exposure, so " + subject + " must stay until the venue answers");

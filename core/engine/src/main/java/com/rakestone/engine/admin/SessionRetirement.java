@@ -1,5 +1,6 @@
 package com.rakestone.engine.admin;
 
+import com.rakestone.engine.venue.SessionResets;
 import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
@@ -29,6 +30,9 @@ final class SessionRetirement {
     void omitSession(int sessionId) {
         if (sessions.isRetired(sessionId)) {
             return;
+        }
+        if (SessionChanges.hasExcusedOrders(state, sessionId)) {
+            new SessionResets(services).abandonOrders(sessionId);
         }
         if (state.group.isActive(Rule.RETIRED_SESSIONS)
                 && sessions.isSet(sessionId, SessionTable.LAST_REPORT_SEQUENCE)) {

@@ -87,6 +87,14 @@ public final class SessionResets {
         carriedExposure.releaseSession(CarriedExposureTable.UNRECONCILED, Integer.MAX_VALUE);
     }
 
+    /** Releases the deleted orders of a session whose venue's answer the operator has given up. */
+    public void abandonOrders(int sessionId) {
+        carriedExposure.releaseSession(sessionId, Integer.MAX_VALUE);
+        IntStream.of(state.detachedOrders.streamSessionRows(sessionId).toArray())
+                .forEach(state.detachedOrders::deleteRow);
+        state.sequencedSessions.setFlag(sessionId, SequencedSessionTable.HAS_REOPENED_ORDERS, false);
+    }
+
     /** Takes one bounded step. The primary repeats the entry while a reset is due. */
     public void applyReset(SessionResetEntryDecoder entry) {
         if (!sessions.isSequenced(entry.sessionId())) {
