@@ -31,6 +31,7 @@ and [missed targets](missed-targets.md) has the speed targets.
 | A FIX restore over a corrected date can omit that date's fills from its events, if a slower session reports the wrong date after them, and a venue omits TransactTime or the venues' clocks disagree. | `RestoredFixDateTest.correctedDateKeepsItsEventsWithoutTransactTime`, `RestoredFixDateTest.correctedDateKeepsItsEventsIfTheSlowerVenuesClockIsAhead` |
 | If a FIX venue has reset its numbers since a backup whose numbering began before version 4, a restore skips the new numbering's first fills of the backup's day, and its first busts of fills before the last 131,072 executions, with an alarm. If the backup predates version 4, it skips any such fill or bust silently. | `UnidentifiedReplayTest.fillOfTheBackupsDayThatFollowedTheVenuesResetIsBooked`, `UnidentifiedReplayTest.bustThatFollowedTheVenuesResetIsBookedUnderVersion3` |
 | In a restore, `session resync` after a FIX venue's temporary refusal of a Logon resets the numbers, which discards the lost fills, with an alarm. | `RestoredResetTest.resyncAfterATemporaryRefusalKeepsTheLostReports` |
+| If a bust reopens a lost, replaced FIX order under an earlier ClOrdID, a restore cancels only that ID. If the venue calls it unknown, the order works on without a reservation or an alarm; if it refuses otherwise, the restore waits until the order ends or `accept-journal`. | `LostFixOrderTest.replacedOrderThatABustReopensUnderItsFirstIdIsCanceled` |
 | A FIX restore recovers no fill from before the venue's last sequence reset. | `LostFixOrderTest.fillBeforeTheVenuesLastResetIsRecovered` |
 | A FIX restore cannot book a lost order's fill if the venue does not echo Account and its strategy has several. `confirm-restore` waits for the operator's correction. | `LostFixOrderTest.fillWithoutAccountIsBookedIfItsStrategyHasSeveral` |
 | The cancel of a FIX order that a restore has lost, or that a bust reopens after 131,072 later ClOrdIDs, lacks the tags that its acceptance or that bust does not echo. A venue that requires them leaves it working. | `LostFixOrderTest.cancelOfALostOrderHasItsHeaderTags` |

@@ -10,4 +10,7 @@ also between the replay and `confirm-restore`. The restore then cancels it like 
 
 **Cost.** The restore also waits for a venue that refuses to cancel an order while it is pending. The entry of a resent Pending New is longer from version 4.
 
+**Still open.** A bust under an earlier ClOrdID of a replaced order cancels only that ID, because the replay keeps no IDs after the order's last fill. No code was tried.
+`LostFixOrderTest.replacedOrderThatABustReopensUnderItsFirstIdIsCanceled` is expected to fail.
+
 **Test.** `LostFixOrderTest.pendingNewOrderIsCanceledBeforeTheRestoreEnds`, `orderThatABustOrCorrectionReopensIsCanceled` and `orderThatABustReopensBetweenTheReplayAndTheConfirmationIsCanceled`.

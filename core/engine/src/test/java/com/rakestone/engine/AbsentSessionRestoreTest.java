@@ -1,12 +1,12 @@
 package com.rakestone.engine;
 
-import com.rakestone.engine.api.Topology;
-import com.rakestone.engine.api.Capacities;
 import static com.rakestone.protocol.sbe.VenueOrderStatus.CANCELED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.rakestone.engine.api.Capacities;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.KeyIdentity;
+import com.rakestone.engine.api.Topology;
 import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.RestoreEntryEncoder;

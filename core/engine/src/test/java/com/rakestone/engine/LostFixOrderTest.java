@@ -94,6 +94,26 @@ class LostFixOrderTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "a restore forgets a lost order's IDs at its last fill",
+            withExceptions = AssertionError.class)
+    void replacedOrderThatABustReopensUnderItsFirstIdIsCanceled() {
+        ReportingVenue venue = startReplay(Versions.V4);
+        acceptOrder(venue, 1);
+        venue.sendReport(
+                InboundType.REPLACED,
+                2,
+                WORKING,
+                0,
+                10,
+                message -> message.originalId.setId(venue.link.tradingDay, 1, 1));
+        venue.sendFill(2, 71, 10, 10, 0);
+        venue.sendReport(InboundType.BUSTED, 1, WORKING, 0, 10, venue.setTerms(72, 71, 10));
+
+        assertThat(finishReplay(venue)).contains("CANCEL 0 of 2");
+    }
+
+    @Test
     void reopenedOrderThatHasFilledAgainIsNotCanceled() {
         ReportingVenue venue = startReplay(Versions.V4);
         venue.sendFill(1, 71, 10, 10, 0);

@@ -1,10 +1,10 @@
 package com.rakestone.engine.admin;
 
-import com.rakestone.engine.state.SequencedSessionTable;
 import com.rakestone.engine.api.Topology;
 import com.rakestone.engine.state.CarriedExposureTable;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.PositionTable;
+import com.rakestone.engine.state.SequencedSessionTable;
 import com.rakestone.engine.state.SessionAddressTable;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.StagingTable;

@@ -1,9 +1,9 @@
 package com.rakestone.engine.admin;
 
-import com.rakestone.engine.venue.SessionResets;
 import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
+import com.rakestone.engine.venue.SessionResets;
 import com.rakestone.protocol.Rule;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
