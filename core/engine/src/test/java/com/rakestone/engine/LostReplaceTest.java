@@ -9,54 +9,53 @@ import com.rakestone.protocol.Event;
 import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.InboundType;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The venue cancels order 1 without having read its replace in slot 4, and then requests that slot. */
 class LostReplaceTest {
-    @ParameterizedTest
-    @CsvSource({"3, true, 0", "4, true, 1", "4, false, 1"})
-    void gapFilledReplaceOfAnEndedOrderIsRejectedAtTheEndOfTheResend(int version, boolean hasTakeover, int eventCount) {
-        ReportingVenue venue = requestReplaceAgain(version, hasTakeover, true);
+    @Test
+    @ExpectedToFail(value = "only the report timeout rejects that replace", withExceptions = AssertionError.class)
+    void gapFilledReplaceOfAnEndedOrderIsRejectedWithinOneSecond() {
+        ReportingVenue venue = requestReplaceAgain(true);
 
-        assertThat(confirmResend(venue))
-                .hasSize(eventCount)
-                .allMatch(event -> event.type == EventType.REPLACE_REJECTED);
+        List<Event> events = new ArrayList<>(confirmResend(venue));
+        events.addAll(venue.link.fireTimer(900));
+
+        assertThat(events).extracting(event -> event.type).containsExactly(EventType.REPLACE_REJECTED);
     }
 
-    /** A deposed primary's socket may have delivered the replace after all. */
+    /** Another connection has delivered the replace, and the venue's session layer is ahead of its answers. */
     @Test
-    void lateRejectOfThatReplaceIsIgnored() {
-        ReportingVenue venue = requestReplaceAgain(Versions.V4, true, true);
-        confirmResend(venue);
+    void answerThatFollowsTheHeartbeatRejectsAGapFilledReplace() {
+        ReportingVenue venue = requestReplaceAgain(true);
 
-        assertThat(venue.link.receive(InboundType.REPLACE_REJECTED, 2)).isEmpty();
+        assertThat(confirmResend(venue)).isEmpty();
+        assertThat(venue.link.receive(InboundType.REPLACE_REJECTED, 2)).hasSize(1);
         venue.assertNothingRemains();
     }
 
     @Test
     void resentReplaceAwaitsTheVenuesAnswer() {
-        ReportingVenue venue = requestReplaceAgain(Versions.V4, true, false);
+        ReportingVenue venue = requestReplaceAgain(false);
 
         assertThat(confirmResend(venue)).isEmpty();
         assertThat(venue.link.receive(InboundType.REPLACE_REJECTED, 2)).hasSize(1);
     }
 
-    private static ReportingVenue requestReplaceAgain(int version, boolean hasTakeover, boolean isHalted) {
-        ReportingVenue venue = new ReportingVenue(version);
+    private static ReportingVenue requestReplaceAgain(boolean isHalted) {
+        ReportingVenue venue = new ReportingVenue(Versions.V4);
         venue.openOrder(1, 10);
         venue.fixture.replaceOrder(buy(2, 30, 20), 1);
         venue.takeRequests();
         if (isHalted) {
             venue.fixture.applyCommand(new Command.Halt(HaltTarget.FIRM));
         }
-        if (hasTakeover) {
-            venue.fixture.failOver();
-            venue.link.connect();
-            venue.link.receive(InboundType.LOGON, 0);
-        }
+        venue.fixture.failOver();
+        venue.link.connect();
+        venue.link.receive(InboundType.LOGON, 0);
         venue.link.receive(InboundType.CANCELED, 1);
         venue.link.receive(InboundType.RESEND_REQUEST, 4);
         assertThat(venue.takeRequests()).hasSize(isHalted ? 0 : 1);

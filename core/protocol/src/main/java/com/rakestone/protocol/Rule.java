@@ -189,7 +189,7 @@ public enum Rule {
     /** A gap fill in a full slot window is followed by a TestRequest. */
     TEST_REQUEST_AFTER_GAP_FILL(Versions.V4),
 
-    /** A replace that is gap-filled before any connection has written it is rejected, as is one whose order has ended. */
+    /** A replace that is gap-filled before any connection has written it is rejected, and its order stays. */
     UNWRITTEN_REPLACE_REJECTION(Versions.V4),
 
     /** A request that follows a cold start can end unsent, or move to a spare, before its session has logged on. */

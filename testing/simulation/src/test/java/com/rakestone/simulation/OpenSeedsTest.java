@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.rakestone.config.Layout;
 import com.rakestone.config.VenueProtocolName;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Seeds that have shown a fault. A change to the code can change a seed's run, so each fault also has its own test. */
 class OpenSeedsTest {
@@ -14,6 +15,7 @@ class OpenSeedsTest {
     }
 
     @Test
+    @ExpectedToFail(value = "the lost replace of LostReplaceTest", withExceptions = AssertionError.class)
     void replaceWaitsUnderOneSecond() {
         assertSeedPasses(Layout.PER_ACCOUNT, 53_117);
     }

@@ -227,12 +227,7 @@ final class InboundSequence {
                 && state.outboundSlots.getType(state.outboundSlots.findRow(sessionId, slot))
                         == OutboundMessage.Type.TEST_REQUEST) {
             slots.confirmSlot(sessionId, slot);
-            boolean endsRecoveryOrResend = layers.getPhase(sessionId) == Phase.RECOVERING
-                    || slot == layers.get(sessionId, SequencedSessionTable.RESEND_END_SLOT);
             connections.openSession(sessionId);
-            if (endsRecoveryOrResend) {
-                new LostRequests(services, slots).rejectLostReplacesOfEndedOrders(sessionId);
-            }
             if (connections.mayStartReset(sessionId)) {
                 connections.startReset(sessionId);
             }

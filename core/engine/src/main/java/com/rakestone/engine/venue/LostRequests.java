@@ -71,29 +71,6 @@ final class LostRequests {
         }
     }
 
-    /**
-     * Follows the confirmation of a recovery or a resend. An order that had ended before its replace was gap-filled gets no
-     * cancel, whose answer would reject that replace.
-     */
-    void rejectLostReplacesOfEndedOrders(int sessionId) {
-        if (!state.group.isActive(Rule.UNWRITTEN_REPLACE_REJECTION)) {
-            return;
-        }
-        long lastNumber = state.sequencedSessions.get(sessionId, SequencedSessionTable.LAST_ASSIGNED_NUMBER);
-        long confirmedSlot = state.sequencedSessions.get(sessionId, SequencedSessionTable.CONFIRMED_SLOT);
-        for (long number = state.requests.findNextNumber(sessionId, 0);
-                number != VenueQueue.NO_REQUEST && number <= lastNumber;
-                number = state.requests.findNextNumber(sessionId, number)) {
-            int sentRequest = sentRequests.findByNumber(sessionId, number);
-            if (sentRequests.isSet(sentRequest, SentRequestTable.IS_PRESUMED_LOST)
-                    && sentRequests.getKind(sentRequest) == RequestTable.REPLACE
-                    && sentRequests.get(sentRequest, SentRequestTable.LAST_SLOT) <= confirmedSlot
-                    && !orders.isSet(sentRequests.getOrder(sentRequest), OrderTable.IS_OPEN)) {
-                rejectRequest(sentRequest);
-            }
-        }
-    }
-
     void recordHaltedRequests(int sessionId) {
         long lastNumber = state.sequencedSessions.get(sessionId, SequencedSessionTable.LAST_ASSIGNED_NUMBER);
         for (long number = state.requests.findNextNumber(sessionId, 0);
