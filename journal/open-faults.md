@@ -80,7 +80,7 @@ and [missed targets](missed-targets.md) has the speed targets.
 
 | Fault | Test |
 |---|---|
-| With FIX venues at 200,000 requests/s on one host, a third of the takeovers exceed one second, mostly by under 0.8 s. In 3 of 96, orders were refused. | `FixPeakTest.noRequestWaitsOverOneSecond`, which runs only with `RAKESTONE_TEST_PEAK=1`, since it depends on the host. [The benchmark](bugs/fix-peak-saturates-engine.md) has the figures. |
+| With FIX venues at 200,000 requests/s on one host, a third of the takeovers exceed one second, mostly by under 0.8 s. In 3 of 96, orders were refused. Without a fault, waits reach 0.9 s, and a backlog can add denials. | `FixPeakTest.noRequestWaitsOverOneSecond`, which runs only with `RAKESTONE_TEST_PEAK=1`, since it depends on the host. [The benchmark](bugs/fix-peak-saturates-engine.md) has the figures. |
 | With `sequence_reset = "logon"`, a deposed primary's Logon that a FIX venue reads after the successor has traded resets the numbers. The session's orders are canceled, and new ones get `VENUE_BREAK` until `session resync`. | `FixScenarioTest.orderIsAckedAfterADelayedReset` |
 | If a FIX order ends before its replace is gap-filled, the replace is rejected only after one or two report timeouts, 2 to 4 s by default. | `LostReplaceTest.gapFilledReplaceOfAnEndedOrderIsRejectedWithinOneSecond`, `OpenSeedsTest.replaceWaitsUnderOneSecond` |
 | With under two cores for each gateway, the warm-up is off by default, and the first orders after a start can wait for seconds, as with `per-venue` on one host of 8 CPUs. | `ColdClusterTest.firstRequestsWaitUnderOneSecond`, which runs only with `RAKESTONE_TEST_SMALL_HOST=1`. [The benchmark](bugs/cold-cluster-on-small-host.md) has the figures. |
@@ -121,5 +121,7 @@ All are from builds up to 0.3.0, at up to 200,000 requests/s. None lost or repea
   The comparison with the venues' books covers quantities and filled notional there, but no limit. It skips the filled notional after a lost ledger.
 - The checkers exempt FIX arrivals for 6 s after a broken path, a power loss or a stall without the watchdog. `tools/quickfix-check` checks no wait.
 - The simulator applies the one-second limit to the faults of one replica, but not to a link delay, to slow disks on a whole group, or to its random fault phase.
+- The simulator's operator can make a partial load without rows, which the command refuses. The comparison with the venues' books then allows no reservation, so seed 203456 of `per-account` fails at commit f5c135c8 with `EXPOSURE_MISMATCH`.
+- The random runs' FIX venue refuses a deposed primary's delayed reset, which is a known issue.
 - No random run has a `force-join`, an upgrade, a diverged replica or an exhausted capacity.
 - `FixAdapterTest` has no TLS case. `tools/multi-host-namespaces --promise-check` needs `--load-hosts 192.0.2.5`.

@@ -14,6 +14,22 @@ The same rate with `--venue-protocol fix`, a crash and a freeze of 5 s, compared
 and all six runs had waits of over one second before the first fault. The whole run took 17% more CPU time with the fixes (medians of 1,191 and 1,017 s).
 The watchdog killed a stalled primary in each of its three runs. Later runs found [the engine saturated](bugs/fix-peak-saturates-engine.md).
 
+## The final code
+
+Commits 307d4428 and 79d435f5 alternated, three runs each. The runs with simulated venues are as above. No run had a violation.
+
+| To the venue | 0.3.0 | 0.4.0 |
+|---|---|---|
+| Simulated venues: p50, undisturbed (µs) | 581; 508; 495 | 573; 484; 517 |
+| Simulated venues: p99, undisturbed (µs) | 2,882; 1,124; 1,288 | 3,286; 1,002; 1,036 |
+| Simulated venues: longest wait in the crash (ms) | 46; 41; 28 | 45; 48; 38 |
+| FIX, 14 s without a fault: p50 (ms) | 8.9; 2.7; 2.9 | 9.5; 4.2; 8.4 |
+| FIX: p99 (ms) | 109; 31; 39 | 385; 135; 685 |
+| FIX: longest latency (ms) | 211; 127; 127 | 679; 340; 880 |
+| FIX: denials among 2.79 million requests | 26,626; 26,478; 26,437 | 99,728; 26,085; 136,248 |
+
+With FIX venues the fixes have a clear cost. The added denials came in the two runs with the longest backlogs. Their reason was not recorded; the checker counted none as a refusal of service.
+
 ## Earlier waits on a quiet host
 
 Commits 307d4428 and 143e6e72 alternated on the same kind of host, three runs each. No run had a violation, or a takeover without a fault.
