@@ -6,7 +6,7 @@
 
 **Fix.** With `Rule.REMOVED_STRATEGY_OBSERVERS`, it can be observed while it has events of the current day. After the roll, the drop copy checks the retained day for a gap, and then drops that source. If none remains, it exits with 1.
 
-**Second fix.** A tester showed that this helped only a strategy that had moved to another group: `config apply` also revokes a removed strategy's keys, which the first test had omitted.
+**Second fix.** Independent testing showed that this helped only a strategy that had moved to another group: `config apply` also revokes a removed strategy's keys, which the first test had omitted.
 A revoked key must not read, and the copy exits with 1 if it has only that. So `config apply` now replaces the host's observer key file with the next generation, as `keys revoke` does.
 It issues no trading key. `keys revoke` accepts a removed strategy, so the new key can be revoked too.
 
