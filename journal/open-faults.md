@@ -35,6 +35,8 @@ and [missed targets](missed-targets.md) has the speed targets.
 | A FIX restore recovers no fill from before the venue's last sequence reset. | `LostFixOrderTest.fillBeforeTheVenuesLastResetIsRecovered` |
 | A FIX restore cannot book a lost order's fill if the venue does not echo Account and its strategy has several. `confirm-restore` waits for the operator's correction. | `LostFixOrderTest.fillWithoutAccountIsBookedIfItsStrategyHasSeveral` |
 | The cancel of a FIX order that a restore has lost, or that a bust reopens after 131,072 later ClOrdIDs, lacks the tags that its acceptance or that bust does not echo. A venue that requires them leaves it working. | `LostFixOrderTest.cancelOfALostOrderHasItsHeaderTags` |
+| If a restore keeps its date, the backup's open orders at a venue that has been removed since stay reserved, and `config apply` refuses that removal until the venue answers. | `AbsentSessionRestoreTest.removalOfAnExcusedSessionReleasesAnOrderOfTheCurrentDay` |
+| If a restore has opened a later day, removing a FIX session that `accept-journal` has excused leaves the backup's orders uncanceled when its venue returns. They work without a reservation, so cancel them at the venue. | `AbsentSessionRestoreTest.orderOfARemovedExcusedSessionIsCanceledWhenItsVenueReturns` |
 | After a restore, an ID whose denial was lost can trade. | `LostHistoryTest.retryOfLostDenialIsNotAcked` |
 | If the lost history corrected a wrong date that had orders, a restore can open the wrong one. `confirm-restore` waits for the operator to name the date. | `LostHistoryTest.correctDayOpensIfNoSessionHasOrdersOfBothDates` |
 
@@ -64,6 +66,8 @@ and [missed targets](missed-targets.md) has the speed targets.
 | After a FIX Logon that is unanswered or takes a second, the first order that the venue requests again is canceled, even if the venue never had it. | `HiddenVenueCrashTest.orderThatTheVenueNeverReceivedIsResentAfterALateLogon` |
 | The Java client's `close` sends queued orders after an exception outside the listener, unless `discardUnsentOrders` was called. | `DiscardTest.closeAfterAnExceptionSendsNoQueuedOrder` |
 | `drop-copy` refuses an account whose only strategy `config apply` has removed, and cannot find a removed strategy in a group where no other trades the account. `audit export` has the events. | `DropCopyTest.onlyStrategyOfAnAccountIsObservedAfterItsRemoval` |
+| A detached order's replace that the venue rejects gets no `REPLACE_REJECTED`, even on its own day. | `DetachedQuantityTest.lateRejectOfAReplaceOfTheCurrentDayIsPublished` |
+| `reconcile --group` with a CSV file reports another group's fills as `REPORT_MISSING_IN_JOURNAL` if their account moved into the group after that day's close. Omit `--group`. | `FixLogReconciliationTest.csvRowOfAnAccountThatHasArrivedAfterTheCloseIsOfAnUnknownGroup` |
 | Most denials of shed orders are in no replay, and another order under a shed ID gets that denial instead of `ID_CONFLICT`. | `ShedDenialEventsTest.everyShedOrderHasASequencedDenial`, `ShedRunTest.otherOrderUnderAShedIdIsAConflict` |
 | In `per-venue`, a slow transfer denies an order that fits, and the breaker can halt a strategy whose identical orders alternate between venues. | `OpenAdmissionIssuesTest.orderWithinTheSharedLimitIsAckedAfterASlowTransfer`, `OpenCommandIssuesTest.ordersThatAlternateBetweenGroupsAreNotIdentical` |
 | In `per-venue`, a member group that cannot reach the home group after a bust denies reducing orders too. | `OverdraftTest.isolatedMemberAcksAReducingOrder` |

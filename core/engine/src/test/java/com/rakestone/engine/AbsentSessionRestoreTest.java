@@ -16,6 +16,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restore in which FIX session 1 logs on only after the others have replayed, or after the confirmation. */
 class AbsentSessionRestoreTest {
@@ -87,6 +88,40 @@ class AbsentSessionRestoreTest {
     @Test
     void removalOfAnExcusedSessionReleasesTheOrderOfTheBackup() {
         ReportingVenue venue = restoreOrderIntoNextDay(Versions.V4);
+
+        removeExcusedSession(venue);
+
+        assertThat(venue.getWorkingNotional()).isZero();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a removal releases only the orders that the opening of a lost day has deleted",
+            withExceptions = AssertionError.class)
+    void removalOfAnExcusedSessionReleasesAnOrderOfTheCurrentDay() {
+        ReportingVenue venue = new ReportingVenue(Versions.V4);
+        venue.openOrder(1, 10);
+        restoreJournal(venue.fixture);
+
+        removeExcusedSession(venue);
+
+        assertThat(venue.getWorkingNotional()).isZero();
+    }
+
+    @Test
+    @ExpectedToFail(value = "the removal deletes the row for the order's cancel", withExceptions = AssertionError.class)
+    void orderOfARemovedExcusedSessionIsCanceledWhenItsVenueReturns() {
+        ReportingVenue venue = restoreOrderIntoNextDay(Versions.V4);
+        removeExcusedSession(venue);
+        venue.fixture.applyCommand(new Command.ApplyTopology(EngineFixture.createTopology(Capacities.DEFAULTS)));
+
+        logOn(venue.link);
+        finishReplay(venue.link);
+
+        assertThat(venue.takeRequests()).contains("CANCEL 0 of 1");
+    }
+
+    private static void removeExcusedSession(ReportingVenue venue) {
         venue.fixture.applyCommand(new Command.AcceptJournal());
         venue.fixture.applyCommand(new Command.CloseDay());
         for (int venueId = 1; venueId <= 4; venueId++) {
@@ -95,15 +130,13 @@ class AbsentSessionRestoreTest {
         assertThat(venue.getWorkingNotional()).isEqualTo(200);
         Topology base = EngineFixture.createTopology(Capacities.DEFAULTS);
 
-        venue.fixture.applyCommand(new Command.ApplyTopology(new Topology(
+        venue.fixture.sendCommand(new Command.ApplyTopology(new Topology(
                 base.rulesVersion(),
                 base.capacities(),
                 base.sessions().subList(1, 4),
                 base.routes().stream().filter(route -> route.sessionId() != 1).toList(),
                 base.strategies(),
                 base.sharing())));
-
-        assertThat(venue.getWorkingNotional()).isZero();
     }
 
     private static ReportingVenue restoreOrderIntoNextDay(int version) {

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Order 1 buys 100 at 20 at a FIX venue, whose session is then detached. */
 class DetachedQuantityTest {
@@ -141,6 +142,28 @@ class DetachedQuantityTest {
         simulatedVenue.resetSession(replace.number());
 
         assertThat(describeOrderChanges()).containsExactly("REPLACED 3 40", "CANCELED 3 40");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "only a detached order's confirmed replaces are published",
+            withExceptions = AssertionError.class)
+    void lateRejectOfAReplaceOfTheCurrentDayIsPublished() {
+        FakeVenue simulatedVenue = fixture.getVenue(2);
+        fixture.submitOrder(TestOrder.buy(2, 100, 20).withVenue(2));
+        simulatedVenue.confirmRequests();
+        fixture.replaceOrder(TestOrder.buy(3, 40, 20).withVenue(2), 2);
+        FakeVenue.Request replace = simulatedVenue.listRequests().get(0);
+        fixture.applyCommand(new Command.CloseDay());
+        fixture.applyCommand(new Command.DetachSessions(2));
+
+        simulatedVenue.sendReport(replace, EventType.REPLACE_REJECTED, Reason.VENUE_REJECTED);
+        simulatedVenue.resetSession(replace.number());
+
+        assertThat(fixture.output.events)
+                .filteredOn(event -> event.clientOrderId == 3)
+                .extracting(event -> event.type)
+                .containsExactly(EventType.ACKED, EventType.REPLACE_REJECTED);
     }
 
     @Test

@@ -9,7 +9,10 @@ import com.rakestone.audit.reconcile.Break.Kind;
 import com.rakestone.audit.reconcile.ExecutionStatement;
 import com.rakestone.audit.reconcile.Reconciliation;
 import com.rakestone.config.TextFiles;
+import com.rakestone.engine.api.Capacities;
+import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.ReferenceSnapshot.Permission;
+import com.rakestone.engine.api.Topology;
 import com.rakestone.protocol.FixOrderId;
 import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.storage.disk.Disk;
@@ -26,6 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The journal starts with order 1, its execution 2 of 4 at 20, replace 2 and cancel 3. Each test varies the venue's record. */
 class FixLogReconciliationTest {
@@ -316,6 +320,26 @@ class FixLogReconciliationTest {
 
         assertThat(reconcileExtraRow(ORDER_ID, JournalScript.ACCOUNT)).containsExactly(Kind.REPORT_OF_UNKNOWN_GROUP);
         assertThat(reconcileExtraRow("", "OTHER")).containsExactly(Kind.REPORT_OF_UNKNOWN_GROUP);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a permission that is added after the close counts for that day",
+            withExceptions = AssertionError.class)
+    void csvRowOfAnAccountThatHasArrivedAfterTheCloseIsOfAnUnknownGroup() {
+        selectedPermissions = List.of(new Permission(1, JournalScript.ACCOUNT), new Permission(1, "MOVED"));
+        otherPermissions = List.of(new Permission(2, "OTHER"));
+        venue.closeDay();
+        journal.addCommand(new Command.ApplyTopology(new Topology(
+                Topology.RULES_VERSION,
+                Capacities.DEFAULTS,
+                List.of(new Topology.Session(1, 1, "ALPHA")),
+                List.of(new Topology.Route(JournalScript.ACCOUNT, 1), new Topology.Route("MOVED", 1)),
+                List.of(new Topology.Strategy(1, List.of(JournalScript.ACCOUNT, "MOVED"))),
+                Topology.Sharing.SINGLE_GROUP)));
+
+        assertThat(reconcileExtraRow(FixOrderId.format(FIRST_DAY, 1, 7), "MOVED"))
+                .containsExactly(Kind.REPORT_OF_UNKNOWN_GROUP);
     }
 
     /** The first run saves a checkpoint, from which the second one starts. */
