@@ -7,7 +7,7 @@ import com.rakestone.config.VenueProtocolName;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Seeds that have shown a fault. A change to the code can change a seed's run, so each fault also has its own test. */
+/** Seeds that have shown a fault. A change to the code can change a seed's run, so a pass alone proves no fix. */
 class OpenSeedsTest {
     @Test
     void noOrderIsDeniedWithAnUnexpectedBreak() {
@@ -18,6 +18,30 @@ class OpenSeedsTest {
     @ExpectedToFail(value = "the lost replace of LostReplaceTest", withExceptions = AssertionError.class)
     void replaceWaitsUnderOneSecond() {
         assertSeedPasses(Layout.PER_ACCOUNT, 53_117);
+    }
+
+    @Test
+    @ExpectedToFail(value = "NOTIONAL_MISMATCH", withExceptions = AssertionError.class)
+    void restoreOverACorrectedDateAndARollHasTheDaysNotional() {
+        assertSeedPasses(Layout.SHARED, 301_421);
+    }
+
+    @Test
+    @ExpectedToFail(value = "NO_PROGRESS until a resync", withExceptions = AssertionError.class)
+    void detachedOrderThatTheVenueCallsUnknownCausesNoBreak() {
+        assertSeedPasses(Layout.SHARED, 302_179);
+    }
+
+    @Test
+    @ExpectedToFail(value = "NO_PROGRESS during a replay", withExceptions = AssertionError.class)
+    void replayAfterABulkCancelEndsWithinFifteenSeconds() {
+        assertSeedPasses(Layout.SHARED, 304_277);
+    }
+
+    @Test
+    @ExpectedToFail(value = "EXPOSURE_MISMATCH", withExceptions = AssertionError.class)
+    void executionThatNoLoadIncludesIsNotReserved() {
+        assertSeedPasses(Layout.PER_ACCOUNT, 305_497);
     }
 
     private static void assertSeedPasses(Layout layout, long seed) {
