@@ -16,6 +16,7 @@ final class TcpSocket implements Socket {
 
     private @Nullable TcpPoller poller;
     private @Nullable SelectionKey key;
+    private Runnable readyListener = () -> {};
     private boolean isReadable;
 
     TcpSocket(SocketChannel acceptedChannel) throws IOException {
@@ -78,6 +79,12 @@ final class TcpSocket implements Socket {
     }
 
     @Override
+    public boolean trySetReadyListener(Runnable listener) {
+        readyListener = listener;
+        return true;
+    }
+
+    @Override
     public int getReadableByteCount() throws IOException {
         return getChannel().socket().getInputStream().available();
     }
@@ -113,6 +120,7 @@ final class TcpSocket implements Socket {
             setInterest(0);
         }
         isReadable = true;
+        readyListener.run();
     }
 
     private void setInterest(int operations) {
