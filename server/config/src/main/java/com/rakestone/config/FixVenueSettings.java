@@ -24,6 +24,8 @@ import java.util.stream.Stream;
  *     is proportional to its number (journal/fix-adapter.md)
  * @param reportTimeoutMs how long a request that the venue has received may stay unanswered before its order is canceled
  * @param probeIntervalMs how often a replica without a logon opens and closes a TCP connection; 0 for never
+ * @param maxLogonRetryIntervalMs the longest pause between two logons that the venue refuses
+ * @param backupAddresses tried in turn if the venue's address fails; they must share its sequence numbers
  * @param headerTags constant {@code TAG=VALUE} fields of every message
  * @param logonTags constant fields of a Logon
  * @param orderTags constant fields of a new order and a replace; a cancel gets those that FIX defines for it
@@ -43,6 +45,11 @@ public record FixVenueSettings(
         @Default("10_000") int maxGapFillNumber,
         @Default("2000") @Range(min = 200, max = 600_000) int reportTimeoutMs,
         @Default("1000") @Range(max = 600_000) int probeIntervalMs,
+
+        @Default("15_000") @Range(min = 100, max = 3_600_000)
+        int maxLogonRetryIntervalMs,
+
+        @Default("[]") List<Address> backupAddresses,
         @Default("[]") List<String> headerTags,
         @Default("[]") List<String> logonTags,
         @Default("[]") List<String> orderTags,

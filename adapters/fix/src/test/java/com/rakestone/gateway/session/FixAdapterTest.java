@@ -2,46 +2,21 @@ package com.rakestone.gateway.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.rakestone.config.Address;
-import com.rakestone.config.ClusterBuilder;
-import com.rakestone.config.ClusterConfiguration;
-import com.rakestone.config.VenueProtocolName;
-import com.rakestone.engine.api.OutboundQueue;
 import com.rakestone.gateway.adapters.fix.CodecFixture;
-import com.rakestone.gateway.adapters.fix.FixProtocol;
 import com.rakestone.gateway.pipeline.PipelineFixture;
-import com.rakestone.protocol.OutboundMessage;
 import com.rakestone.protocol.sbe.InboundMessageEntryDecoder;
 import com.rakestone.protocol.sbe.InboundType;
-import com.rakestone.protocol.sbe.SessionControlEntryDecoder;
 import com.rakestone.protocol.sbe.SessionControlType;
-import com.rakestone.transport.Listener;
 import com.rakestone.transport.Socket;
 import java.io.IOException;
-import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** One adapter on a simulated network, with no state machine behind it, so nothing supplies a message to send. */
-class FixAdapterTest {
-    private static final long EPOCH = 3;
-
-    private final PipelineFixture environment = new PipelineFixture();
-    private final Listener listener = listen();
-    private final List<Socket> venueSockets = new ArrayList<>();
-    private final List<PipelineFixture.Message> entries = new ArrayList<>();
-    private final SessionChannel channel = new SessionChannel();
-    private final VenueAdapter adapter = createAdapter(1);
-
+/** Connections, input and reachability. */
+class FixAdapterTest extends FixAdapterFixture {
     @Test
     void standbyProbesWithoutSendingAByte() throws IOException {
         runCycles(adapter, 2_500);
@@ -266,15 +241,6 @@ class FixAdapterTest {
     }
 
     @Test
-    void refusedLogonsBackOffToOneASecond() {
-        adapter.setServingEpoch(EPOCH);
-
-        assertThat(countRefusedLogons(1_000)).isBetween(15, 20);
-        countRefusedLogons(20_000);
-        assertThat(countRefusedLogons(5_000)).isEqualTo(5);
-    }
-
-    @Test
     void sessionThatTheFileLacksConnectsNowhereAndSaysWhy() {
         VenueAdapter unconfigured = createAdapter(2);
         unconfigured.setServingEpoch(EPOCH);
@@ -295,117 +261,5 @@ class FixAdapterTest {
         runCycles(removed, 100);
 
         assertThat(venueSockets).isNotEmpty();
-    }
-
-    private void connectWithExpectedNumber(long number) {
-        adapter.setServingEpoch(EPOCH);
-        runCycles(adapter, 10);
-        startRecovery(number);
-    }
-
-    private void startRecovery(long number) {
-        startRecovery(number, 0);
-    }
-
-    /** Each slot below {@code nextSlot} is a Heartbeat. */
-    private void startRecovery(long number, long nextSlot) {
-        Map<String, Object> results = Map.of(
-                "isLatestConnection",
-                true,
-                "getPhase",
-                OutboundQueue.Phase.RECOVERING,
-                "getNextInboundNumber",
-                number,
-                "getNextSlot",
-                nextSlot,
-                "getNumberingDay",
-                0);
-        channel.outboundStream.fillFrom((OutboundQueue) Proxy.newProxyInstance(
-                getClass().getClassLoader(), new Class<?>[] {OutboundQueue.class}, (proxy, method, arguments) -> {
-                    if (method.getName().equals("copySlot")) {
-                        ((OutboundMessage) arguments[2]).reset(OutboundMessage.Type.HEARTBEAT, 1, 0, 0, false);
-                    }
-                    return results.getOrDefault(method.getName(), 0L);
-                }));
-    }
-
-    /** Each body starts with the value of MsgType. */
-    private void writeMessages(String... bodies) throws IOException {
-        for (String body : bodies) {
-            venueSockets
-                    .get(venueSockets.size() - 1)
-                    .write(CodecFixture.toBuffer(
-                            CodecFixture.frameBody("FIX.4.4", "35=" + body + "|49=ALPHA|56=FIRM1|")));
-        }
-        runCycles(adapter, 10);
-    }
-
-    private List<String> listMessages() {
-        return PipelineFixture.filterByType(entries, InboundMessageEntryDecoder.TEMPLATE_ID).stream()
-                .map(entry -> entry.decodeWith(new InboundMessageEntryDecoder()))
-                .map(entry -> entry.sequenceNumber() + " " + entry.type()
-                        + (entry.isPossibleDuplicate() == 0 ? "" : " PossDup"))
-                .toList();
-    }
-
-    private int countRefusedLogons(int durationMs) {
-        int logonCount = 0;
-        for (int elapsedMs = 0; elapsedMs < durationMs; elapsedMs++) {
-            runCycles(adapter, 1);
-            logonCount += venueSockets.size();
-            venueSockets.forEach(Socket::close);
-            venueSockets.clear();
-        }
-        return logonCount;
-    }
-
-    private List<SessionControlType> listConnectionEvents() {
-        return PipelineFixture.filterByType(entries, SessionControlEntryDecoder.TEMPLATE_ID).stream()
-                .map(entry -> entry.decodeWith(new SessionControlEntryDecoder()).type())
-                .filter(type -> type != SessionControlType.TIMER)
-                .toList();
-    }
-
-    private void runCycles(VenueAdapter target, int durationMs) {
-        environment.runCycles(durationMs, () -> {
-            target.pollConnection(environment.getTimeNs());
-            target.sendRequests(environment.getTimeNs());
-            target.receiveReports(Integer.MAX_VALUE);
-            entries.addAll(PipelineFixture.drainEntries(environment.channels.sequencer().venueEntries));
-            Optional.ofNullable(listener.accept()).ifPresent(venueSockets::add);
-        });
-    }
-
-    private Listener listen() {
-        return environment.transport.network().listen(PipelineFixture.ADDRESS, environment.transport.poller());
-    }
-
-    private VenueAdapter createAdapter(int sessionId) {
-        AtomicInteger port = new AtomicInteger(1);
-        ClusterConfiguration configuration = new ClusterBuilder()
-                .venueNames(List.of("ALPHA"))
-                .fixVenues(name -> true, List.of("tls=off"))
-                .build(1, Path.of("cluster"), () -> Address.ofLoopback(port.getAndIncrement()));
-        VenueProtocol protocol = FixProtocol.create(configuration, 1);
-        SessionContext context = new SessionContext(
-                environment.transport,
-                environment::getTimeNs,
-                PipelineFixture.BUFFER_SIZES,
-                environment.channels.sequencer().venueEntries,
-                1,
-                1,
-                List.of(),
-                epoch -> {});
-        channel.mayConnect = true;
-        SessionEndpoint endpoint = new SessionEndpoint(
-                sessionId,
-                "ALPHA",
-                VenueProtocolName.FIX,
-                PipelineFixture.ADDRESS,
-                PipelineFixture.SECRET.deriveCredential(
-                        configuration.getVenue(1).getTradePrincipal()));
-        SessionJournal journal =
-                new SessionJournal(sessionId, context, protocol, () -> {}, channel, new AtomicLong()::incrementAndGet);
-        return protocol.adapterFactory().createAdapter(context, endpoint, journal);
     }
 }

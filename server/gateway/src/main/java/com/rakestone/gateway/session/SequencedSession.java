@@ -17,17 +17,13 @@ import org.jspecify.annotations.Nullable;
  * The adapter journals each connection event and inbound message here, and writes only the messages that it gets here.
  */
 public final class SequencedSession {
-    private static final long TIMER_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(200);
-
-    /** The first tick can directly follow a request, so these are 0.2 to 0.4 s and 1 to 1.2 s after it. */
-    private static final int PROBE_TICK_COUNT = 2;
-
-    private static final int SILENCE_TICK_COUNT = 6;
+    private static final int TIMER_INTERVAL_MS = 200;
 
     private final SessionJournal journal;
     private final SequencedSessionSettings settings;
     private final IntervalTimer timer;
     private final Throttle throttle;
+    private final ReadMonitor readMonitor;
     private final SessionControlEntryEncoder controlEntry = new SessionControlEntryEncoder();
 
     private final ReorderBuffer reorderBuffer = new ReorderBuffer();
@@ -35,18 +31,14 @@ public final class SequencedSession {
     private boolean hasLogonReply;
     private boolean hasRefusal;
     private boolean hasReadExecution;
-
-    /** Whether a request has been written since the connection's last input, and the timer's ticks since the first such request. */
-    private boolean isAwaitingInput;
-
-    private int silentTickCount;
     private @Nullable OutboundStream stream;
 
     public SequencedSession(SessionContext context, SessionJournal journal, SequencedSessionSettings settings) {
         this.journal = journal;
         this.settings = settings;
         long nowNs = context.transport().clock().nanoTime();
-        timer = new IntervalTimer(TIMER_INTERVAL_NS, nowNs);
+        timer = new IntervalTimer(TimeUnit.MILLISECONDS.toNanos(TIMER_INTERVAL_MS), nowNs);
+        readMonitor = new ReadMonitor(settings.heartbeatIntervalMs(), TIMER_INTERVAL_MS);
         throttle = new Throttle(settings.maxRequestsPerSecond(), nowNs);
     }
 
@@ -61,14 +53,22 @@ public final class SequencedSession {
     /** Drives the state machine's heartbeats and timeouts. Called in each duty cycle, connected or not. */
     public void poll(long nowNs) {
         if (isServing() && journal.hasCapacity() && timer.pollTick(nowNs)) {
-            updateSilence();
-            if (silentTickCount == PROBE_TICK_COUNT) {
-                appendControl(SessionControlType.PROBE, 0);
+            updateReadMonitor();
+            if (readMonitor.isProbeDue()) {
+                requestTestRequest();
             }
-            appendControl(
-                    silentTickCount < SILENCE_TICK_COUNT ? SessionControlType.TIMER : SessionControlType.SILENT_TIMER,
-                    0);
+            appendControl(readMonitor.isSessionDown() ? SessionControlType.SILENT_TIMER : SessionControlType.TIMER, 0);
         }
+    }
+
+    /** A TestRequest then arrives through {@link #peekMessage}, if the session is open. */
+    public void requestTestRequest() {
+        appendControl(SessionControlType.PROBE, 0);
+    }
+
+    /** Returns whether the venue has answered nothing for so long that only a new connection can reach it. */
+    public boolean isConnectionUnread() {
+        return readMonitor.isDisconnectDue();
     }
 
     public boolean mayConnect() {
@@ -83,6 +83,7 @@ public final class SequencedSession {
         hasReadExecution = false;
         hasRefusal = false;
         reorderBuffer.restartAt(0);
+        readMonitor.reset();
         appendControl(SessionControlType.CONNECT, logonNumber);
         if (!settings.resendsOrders()
                 && journal.getReferenceData().activeVersion() >= Rule.POSSIBLE_GAP_FILL_RECORD.getVersion()) {
@@ -154,7 +155,9 @@ public final class SequencedSession {
         }
         if (isSentRequest(message)) {
             throttle.recordRequests(1);
-            isAwaitingInput = true;
+            readMonitor.recordRequest();
+        } else if (message.getType() == OutboundMessage.Type.TEST_REQUEST) {
+            readMonitor.recordRequest();
         } else if (message.hasRequest()) {
             journal.appendWithheldRequest(RequestRecord.getNumber(message.getWords(), message.getOffset()));
         }
@@ -173,7 +176,7 @@ public final class SequencedSession {
 
     /** Takes every message of the connection in arrival order, whatever its number. */
     public void appendMessage(InboundMessage message) {
-        resetSilence();
+        readMonitor.observeMessage(message);
         if (stream != null) {
             if (message.type == InboundType.LOGON && !message.isPossibleDuplicate) {
                 // A later Logon restarts the numbers. Unless it has number 1, only the state machine knows the next.
@@ -202,20 +205,12 @@ public final class SequencedSession {
     }
 
     /** Paused input is no silence. The other phases have their own timeouts. */
-    private void updateSilence() {
-        if (isAwaitingInput
-                && getPhase() == VenueAdapter.Phase.SENDING
-                && hasCapacity()
-                && journal.getReferenceData().activeVersion() >= Rule.SILENT_VENUE_TIMEOUT.getVersion()) {
-            silentTickCount++;
+    private void updateReadMonitor() {
+        if (getPhase() == VenueAdapter.Phase.SENDING && hasCapacity()) {
+            readMonitor.recordTick();
         } else {
-            resetSilence();
+            readMonitor.reset();
         }
-    }
-
-    private void resetSilence() {
-        isAwaitingInput = false;
-        silentTickCount = 0;
     }
 
     private boolean isServing() {

@@ -8,10 +8,8 @@ import com.rakestone.gateway.session.VenueAdapter;
 import com.rakestone.protocol.InboundMessage;
 import com.rakestone.protocol.OutboundMessage;
 import com.rakestone.protocol.sbe.InboundType;
-import com.rakestone.transport.IntervalTimer;
 import com.rakestone.transport.Socket;
 import java.io.IOException;
-import java.util.concurrent.TimeUnit;
 import org.agrona.CloseHelper;
 import org.agrona.concurrent.EpochNanoClock;
 import org.agrona.concurrent.NanoClock;
@@ -25,10 +23,6 @@ import org.slf4j.LoggerFactory;
  */
 final class FixAdapter implements VenueAdapter {
     private static final Logger LOG = LoggerFactory.getLogger(FixAdapter.class);
-    private static final long SILENCE_TICK_NS = TimeUnit.MILLISECONDS.toNanos(100);
-    private static final int TICKS_PER_SECOND = 10;
-
-    private static final int MAX_TIMEOUT_DOUBLING_COUNT = 4;
 
     private final SessionJournal journal;
     private final SequencedSession session;
@@ -39,16 +33,16 @@ final class FixAdapter implements VenueAdapter {
     private final MessageEncoder encoder;
     private final MessageDecoder decoder;
     private final SocketBuffers buffers;
-    private final IntervalTimer silenceTimer;
-    private final int maxSilentTickCount;
+    private final SilenceTimeout silence;
+    private final LogonBackoff backoff;
     private @Nullable Socket socket;
     private boolean isServing;
     private boolean isCountedAsReachable;
-    private int silentTickCount;
 
-    /** The recoveries in a row that the venue's silence has ended. Each doubles the timeout of the next. */
-    private int silentRecoveryCount;
+    /** Whether this connection has had a Logon reply, and whether its session has been open. */
+    private boolean hasLogonReply;
 
+    private boolean hasOpened;
     private String loggedFailure;
 
     /** The text of the venue's Logout on this connection, which explains the close that follows it. */
@@ -59,20 +53,17 @@ final class FixAdapter implements VenueAdapter {
         session = new SequencedSession(context, journal, profile.toSessionSettings());
         clock = context.transport().clock();
         wallClock = context.wallClock();
-        connector = new VenueConnector(
-                context.transport(),
-                profile.tls(),
-                endpoint.address(),
-                TimeUnit.MILLISECONDS.toNanos(profile.venue().probeIntervalMs()));
+        int heartbeatIntervalSeconds = profile.venue().heartbeatIntervalSeconds();
+        backoff =
+                new LogonBackoff(heartbeatIntervalSeconds, profile.venue().maxLogonRetryIntervalMs(), clock.nanoTime());
+        connector = new VenueConnector(context.transport(), profile, endpoint.address(), backoff);
         logonFailures = new LogonFailures(profile.venue().heartbeatIntervalSeconds(), clock.nanoTime());
         loggedFailure = connector.getLastFailure();
         buffers = new SocketBuffers(context.transport().network());
         TestRequestIds testRequestIds = new TestRequestIds();
         encoder = new MessageEncoder(journal.getSessionId(), profile, testRequestIds);
         decoder = new MessageDecoder(profile, testRequestIds);
-        silenceTimer = new IntervalTimer(SILENCE_TICK_NS, clock.nanoTime());
-        // QuickFIX engines check their heartbeat timers once a second, so a Heartbeat can be that late.
-        maxSilentTickCount = (2 * profile.venue().heartbeatIntervalSeconds() + 1) * TICKS_PER_SECOND;
+        silence = new SilenceTimeout(heartbeatIntervalSeconds, clock.nanoTime());
     }
 
     @Override
@@ -81,6 +72,7 @@ final class FixAdapter implements VenueAdapter {
         session.setServingEpoch(epoch);
         disconnect("this replica's role changed");
         connector.restartAttempts(clock.nanoTime());
+        backoff.recordTakeover(clock.nanoTime());
     }
 
     @Override
@@ -92,6 +84,9 @@ final class FixAdapter implements VenueAdapter {
     @Override
     public void pollConnection(long nowNs) {
         session.poll(nowNs);
+        if (!journal.isDownDuringDay()) {
+            backoff.recordSessionUp(nowNs);
+        }
         if (socket != null) {
             superviseConnection(socket, nowNs);
         } else if (session.mayConnect()) {
@@ -131,7 +126,7 @@ final class FixAdapter implements VenueAdapter {
         boolean hasRead = false;
         while (socket != null && messageCount < maxMessageCount) {
             if (!session.hasCapacity()) {
-                silentTickCount = 0;
+                silence.recordInput();
                 break;
             }
             if (session.tryRepeatMessage()) {
@@ -143,7 +138,7 @@ final class FixAdapter implements VenueAdapter {
                 journalMessage(message);
                 messageCount++;
             } else if (decoder.pollSkipProgress()) {
-                silentTickCount = 0;
+                silence.recordInput();
             } else if (!hasRead && socket.isReadable()) {
                 hasRead = true;
                 readSocket(socket);
@@ -194,51 +189,88 @@ final class FixAdapter implements VenueAdapter {
         if (socket != null) {
             buffers.clear();
             decoder.reset();
-            silentTickCount = 0;
+            silence.recordInput();
+            hasLogonReply = false;
+            hasOpened = false;
             logoutText = null;
             session.onConnected();
         }
     }
 
     private void superviseConnection(Socket current, long nowNs) {
-        if (silentTickCount == 0) {
+        if (silence.hasRecentInput()) {
             connector.recordContact(nowNs);
         }
-        boolean isRecovering = session.getPhase() == Phase.RECORDING;
-        int timeoutTickCount = maxSilentTickCount << (isRecovering ? silentRecoveryCount : 0);
         if (session.mustDisconnect()) {
             buffers.flushTo(current);
             disconnect("the gateway ended the logon");
         } else if (buffers.hasWriteFailed() && session.hasCancelDuringPause()) {
             disconnect("a write failed while the input was paused");
-        } else if (silenceTimer.pollTick(nowNs) && ++silentTickCount > timeoutTickCount) {
-            silentRecoveryCount = Math.min(MAX_TIMEOUT_DOUBLING_COUNT, silentRecoveryCount + (isRecovering ? 1 : 0));
-            disconnectAtEndOfInput("the venue sent no message for " + timeoutTickCount / TICKS_PER_SECOND + " s");
-        } else if (session.getPhase() == Phase.SENDING) {
-            connector.recordOpenSession(nowNs);
-            logonFailures.recordOpenSession();
-            silentRecoveryCount = 0;
+        } else if (session.isConnectionUnread()) {
+            abandonConnection("the venue answered neither a request nor a TestRequest");
+        } else {
+            if (session.getPhase() == Phase.SENDING) {
+                hasOpened = true;
+                connector.recordOpenSession(nowNs);
+                logonFailures.recordOpenSession();
+                silence.recordOpenSession();
+            }
+            checkSilence(nowNs);
+        }
+    }
+
+    private void checkSilence(long nowNs) {
+        switch (silence.pollAction(session.getPhase() == Phase.RECORDING, nowNs)) {
+            case SEND_TEST_REQUEST -> session.requestTestRequest();
+            case DISCONNECT -> abandonConnection("the venue sent no message for " + silence.getSilenceSeconds() + " s");
+            case NONE -> {}
         }
     }
 
     private void readSocket(Socket current) {
         try {
             if (buffers.readFrom(current) < 0) {
-                disconnectAtEndOfInput(
+                applyClose(
                         session.getPhase() == Phase.CONNECTING
                                 ? "the venue closed the connection without a Logon; it may hold another logon, or not know the CompIDs"
                                 : "the venue closed the connection");
             }
         } catch (IOException cause) {
-            disconnectAtEndOfInput("read failed: " + cause.getMessage());
+            String failure = "read failed: " + cause.getMessage();
+            if (hasLogonReply) {
+                abandonConnection(failure);
+            } else {
+                applyClose(failure);
+            }
+        }
+    }
+
+    /** The venue has closed the connection. {@link #journalMessage} has already counted a refusal with a Logout. */
+    private void applyClose(String cause) {
+        if (!hasLogonReply && logoutText == null) {
+            backoff.recordRefusal(false, clock.nanoTime());
+        }
+        disconnectAtEndOfInput(cause);
+    }
+
+    /** The venue may not learn of the close. */
+    private void abandonConnection(String cause) {
+        disconnectAtEndOfInput(cause);
+        if (hasLogonReply) {
+            backoff.recordAbandonedLogon(clock.nanoTime());
         }
     }
 
     private void journalMessage(InboundMessage message) {
-        silentTickCount = 0;
+        silence.recordInput();
         encoder.getSkipSelector().observeMessage(message);
         session.appendMessage(message);
-        if (message.type == InboundType.LOGOUT) {
+        if (message.type == InboundType.LOGON) {
+            hasLogonReply = true;
+        } else if (message.type == InboundType.LOGOUT) {
+            if (!hasOpened) {
+                backoff.recordRefusal(true, clock.nanoTime());
+            }
             logoutText = formatText(message);
         } else if (message.type == InboundType.GARBLED) {
             disconnect("the venue sent garbled input: " + formatText(message));
@@ -267,6 +299,9 @@ final class FixAdapter implements VenueAdapter {
         String failure = logoutText == null ? cause : "the venue logged out: '" + logoutText + "'";
         if (session.getPhase() == Phase.SENDING) {
             loggedFailure = "";
+        }
+        if (!hasLogonReply) {
+            connector.recordFailedLogon(clock.nanoTime());
         }
         connector.recordFailure(failure);
         logFailure();

@@ -1,5 +1,6 @@
 package com.rakestone.gateway.adapters.fix;
 
+import com.rakestone.config.Address;
 import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.config.FixField;
 import com.rakestone.config.FixVenueSettings;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -67,7 +69,9 @@ record SessionProfile(
                     settings.tlsKeyFile().orElseThrow(),
                     LOG::warn));
         }
-        tls.prepareFor(List.of(venue.address().toSocketAddress()));
+        tls.prepareFor(Stream.concat(Stream.of(venue.address()), settings.backupAddresses().stream())
+                .map(Address::toSocketAddress)
+                .toList());
         return tls;
     }
 }

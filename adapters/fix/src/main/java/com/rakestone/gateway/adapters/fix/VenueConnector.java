@@ -1,12 +1,13 @@
 package com.rakestone.gateway.adapters.fix;
 
+import com.rakestone.config.Address;
 import com.rakestone.transport.Network;
 import com.rakestone.transport.Socket;
 import com.rakestone.transport.TransportContext;
-import com.rakestone.transport.tls.TlsClient;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.agrona.CloseHelper;
 import org.jspecify.annotations.Nullable;
@@ -32,46 +33,69 @@ final class VenueConnector implements AutoCloseable {
     private final TransportContext transport;
     private final Network logonNetwork;
     private final long probeIntervalNs;
+    private final LogonBackoff backoff;
+    private final List<InetSocketAddress> backupAddresses;
     private @Nullable InetSocketAddress address;
+
+    /** 0 selects {@link #address}, and higher values the backup addresses. */
+    private int addressIndex;
+
+    private int lastLogonAddressIndex;
+
+    /** The addresses in a row whose attempts have failed since the last pause. */
+    private int failedAddressCount;
+
     private @Nullable Socket connectingSocket;
     private String lastFailure = "no connection attempt has finished";
     private boolean isProbe;
     private boolean isConnected;
     private boolean isRefused;
+    private boolean isAttemptDue;
     private int attemptCount;
     private int consecutiveSuccessCount;
     private long attemptStartTimeNs;
     private long outageStartTimeNs;
     private long lastContactTimeNs;
 
-    /** A {@code probeIntervalNs} of 0 disables the probes. */
     VenueConnector(
-            TransportContext transport, TlsClient tls, @Nullable InetSocketAddress address, long probeIntervalNs) {
+            TransportContext transport,
+            SessionProfile profile,
+            @Nullable InetSocketAddress address,
+            LogonBackoff backoff) {
         this.transport = transport;
-        logonNetwork = tls.wrapContext(transport).network();
+        logonNetwork = profile.tls().wrapContext(transport).network();
         this.address = address;
-        this.probeIntervalNs = probeIntervalNs;
+        this.backoff = backoff;
+        backupAddresses = profile.venue().backupAddresses().stream()
+                .map(Address::toSocketAddress)
+                .toList();
+        probeIntervalNs = TimeUnit.MILLISECONDS.toNanos(profile.venue().probeIntervalMs());
         lastContactTimeNs = transport.clock().nanoTime();
         restartAttempts(lastContactTimeNs);
     }
 
     void setAddress(@Nullable InetSocketAddress newAddress) {
         address = newAddress;
+        addressIndex = 0;
+        lastLogonAddressIndex = 0;
+        backoff.reset(transport.clock().nanoTime());
         restartAttempts(transport.clock().nanoTime());
     }
 
     /** Abandons the current attempt, and makes the next one due. */
     void restartAttempts(long nowNs) {
         close();
-        attemptStartTimeNs = nowNs - Math.max(probeIntervalNs, MAX_RETRY_INTERVAL_NS);
+        isAttemptDue = true;
+        failedAddressCount = 0;
         outageStartTimeNs = nowNs;
     }
 
     /** Returns a socket for a logon, which the caller then owns, or null. */
     @Nullable
     Socket pollSocket(long nowNs) {
-        long backoffNs = Math.max(MIN_RETRY_INTERVAL_NS, (nowNs - outageStartTimeNs) / BACKOFF_DIVISOR);
-        return advanceAttempt(false, Math.min(MAX_RETRY_INTERVAL_NS, backoffNs), nowNs);
+        long intervalNs = Math.max(MIN_RETRY_INTERVAL_NS, (nowNs - outageStartTimeNs) / BACKOFF_DIVISOR);
+        return advanceAttempt(
+                false, Math.max(Math.min(MAX_RETRY_INTERVAL_NS, intervalNs), backoff.getIntervalNs(nowNs)), nowNs);
     }
 
     void probeVenue(long nowNs) {
@@ -83,6 +107,15 @@ final class VenueConnector implements AutoCloseable {
     /** Records that the session is logged on. */
     void recordOpenSession(long nowNs) {
         outageStartTimeNs = nowNs;
+        lastLogonAddressIndex = addressIndex;
+        backoff.reset(nowNs);
+    }
+
+    /** The latest socket has ended without a logon. While the venue may hold an earlier one, that explains the failure. */
+    void recordFailedLogon(long nowNs) {
+        if (!backoff.mayBeHeld(nowNs)) {
+            selectNextAddress();
+        }
     }
 
     /** Records that the venue has sent a message. */
@@ -94,7 +127,7 @@ final class VenueConnector implements AutoCloseable {
         lastFailure = failure;
     }
 
-    /** Returns whether an attempt to log on has found the venue's port closed since the last call. */
+    /** Returns whether an attempt to log on has found the port of the latest logon closed since the last call. */
     boolean pollRefusal() {
         boolean wasRefused = isRefused;
         isRefused = false;
@@ -135,25 +168,49 @@ final class VenueConnector implements AutoCloseable {
             restartAttempts(nowNs);
         }
         try {
-            if (connectingSocket == null && address != null && nowNs - attemptStartTimeNs >= retryIntervalNs) {
+            if (connectingSocket == null
+                    && address != null
+                    && (isAttemptDue || nowNs - attemptStartTimeNs >= retryIntervalNs)) {
                 attemptStartTimeNs = nowNs;
+                isAttemptDue = false;
                 isConnected = false;
-                connectingSocket =
-                        (isProbe ? logonNetwork.getPlaintextNetwork() : logonNetwork).connect(address, attemptCount++);
+                connectingSocket = (isProbe ? logonNetwork.getPlaintextNetwork() : logonNetwork)
+                        .connect(
+                                addressIndex == 0 ? address : backupAddresses.get(addressIndex - 1),
+                                attemptCount++ / (backupAddresses.size() + 1));
                 connectingSocket.attach(transport.poller());
             }
             Socket socket = connectingSocket;
             if (socket != null && isEstablished(socket, nowNs)) {
                 connectingSocket = null;
+                failedAddressCount = 0;
                 return socket;
             }
         } catch (IOException cause) {
-            lastFailure = "connect failed: " + cause.getMessage();
-            isRefused = !isProbe && cause instanceof ConnectException;
-            consecutiveSuccessCount = isConnected ? consecutiveSuccessCount : 0;
-            close();
+            recordFailedAttempt(cause);
         }
         return null;
+    }
+
+    /** The venue is unreachable only once each of its addresses has failed. */
+    private void recordFailedAttempt(IOException cause) {
+        close();
+        isRefused = !isProbe && cause instanceof ConnectException && addressIndex == lastLogonAddressIndex;
+        selectNextAddress();
+        isAttemptDue = ++failedAddressCount <= backupAddresses.size();
+        if (isAttemptDue) {
+            return;
+        }
+        failedAddressCount = 0;
+        lastFailure = "connect failed: " + cause.getMessage();
+        consecutiveSuccessCount = isConnected ? consecutiveSuccessCount : 0;
+        if (!isProbe) {
+            backoff.forgetRefusals();
+        }
+    }
+
+    private void selectNextAddress() {
+        addressIndex = (addressIndex + 1) % (backupAddresses.size() + 1);
     }
 
     /** Only TCP counts here, so that logons and probes agree. {@link LogonFailures} covers the rest. */
