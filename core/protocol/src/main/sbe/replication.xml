@@ -7,12 +7,14 @@
   <types>
     <type name="MemberValues" primitiveType="int64" length="7"/>
     <type name="VoterAddressValues" primitiveType="int64" length="3"/>
+    <type name="AddedMemberValues" primitiveType="int64" length="16"/>
     <enum name="ReplicaRole" encodingType="uint8">
       <validValue name="RECOVERING">1</validValue>
       <validValue name="STANDBY">2</validValue>
       <validValue name="CANDIDATE">3</validValue>
       <validValue name="PRIMARY">4</validValue>
       <validValue name="STOPPED">5</validValue>
+      <validValue name="LEARNER" description="Never sent by a voter">6</validValue>
     </enum>
     <enum name="StreamResult" encodingType="uint8">
       <validValue name="ACCEPTED" description="The position matches, and batches follow">1</validValue>
@@ -43,7 +45,7 @@
     <field name="maxVersion" id="6" type="uint16"/>
   </sbe:message>
 
-  <!-- Sent by every role to both peers, periodically and after each transition. -->
+  <!-- Sent by every role to each peer, periodically and after each transition. -->
   <sbe:message name="PeerHeartbeat" id="2">
     <field name="activeEpoch" id="1" type="int64" description="The epoch that the sender leads, campaigns for or follows, or 0"/>
     <field name="highestEpoch" id="2" type="int64" description="The highest epoch that the sender has synced or heard of"/>
@@ -118,7 +120,7 @@
   <!-- Asks for the batches after a position, and replaces the sender's earlier stream. -->
   <sbe:message name="StreamRequest" id="11">
     <field name="streamId" id="1" type="int64"/>
-    <field name="primaryEpoch" id="2" type="int64" description="The epoch that the source must lead, or 0 for a recovery copy"/>
+    <field name="primaryEpoch" id="2" type="int64" description="The epoch that the source must lead, or 0 for a recovery copy and for a learner, which gets only committed batches"/>
     <field name="matchEpoch" id="3" type="int64"/>
     <field name="matchIndex" id="4" type="int64"/>
     <field name="requiredEpoch" id="5" type="int64" description="With requiredIndex, the lowest acceptable position of the source"/>
@@ -181,7 +183,7 @@
     <field name="index" id="1" type="int64"/>
     <field name="digest" id="2" type="int64"/>
     <field name="isReply" id="3" type="uint8" description="If 0, a receiver that has a digest at index replies with it"/>
-    <field name="isConfirmed" id="4" type="uint8" description="The third replica has reported the same digest"/>
+    <field name="isConfirmed" id="4" type="uint8" description="A quorum of the voters other than the receiver has this digest"/>
   </sbe:message>
 
   <!-- The sender's synced member table. It directly follows PeerHello, and is sent again after each change. -->
@@ -195,5 +197,13 @@
 
   <sbe:message name="MemberReportExtension" id="241" description="Follows a MemberReport in its frame. Builds before 0.4.0 omit it, and ignore it.">
     <field name="voterAddresses" id="1" type="VoterAddressValues"/>
+  </sbe:message>
+
+  <sbe:message name="MemberReportAddedMembers" id="250" description="Follows a MemberReportExtension. Builds up to 0.4.0 omit it, and ignore it.">
+    <field name="values" id="1" type="AddedMemberValues"/>
+  </sbe:message>
+
+  <sbe:message name="PeerHelloVoters" id="251" description="Follows a PeerHelloExtension. Builds up to 0.4.0 omit it, and have three voters.">
+    <field name="voterCount" id="1" type="uint8"/>
   </sbe:message>
 </sbe:messageSchema>

@@ -6,6 +6,7 @@
   <types>
     <type name="StoredMemberValues" primitiveType="int64" length="7"/>
     <type name="StoredVoterAddressValues" primitiveType="int64" length="3"/>
+    <type name="StoredAddedMemberValues" primitiveType="int64" length="16"/>
   </types>
   <sbe:message name="BatchHeader" id="1" description="Precedes the entry frames of a batch">
     <field name="checksum" id="1" type="int32" description="CRC32C of the rest of the batch"/>
@@ -57,6 +58,10 @@
   <sbe:message name="MetadataVoterAddresses" id="241" description="Follows MetadataMembers. Builds before 0.4.0 write zeros there, and ignore it.">
     <field name="checksum" id="1" type="int32" description="CRC32C of the rest of this record"/>
     <field name="values" id="2" type="StoredVoterAddressValues"/>
+  </sbe:message>
+  <sbe:message name="MetadataAddedMembers" id="250" description="Follows MetadataVoterAddresses. Builds up to 0.4.0 write zeros there, and ignore it.">
+    <field name="checksum" id="1" type="int32" description="CRC32C of the rest of this record"/>
+    <field name="values" id="2" type="StoredAddedMemberValues"/>
   </sbe:message>
   <sbe:message name="CommitPosition" id="242" description="The file commit.position">
     <field name="checksum" id="1" type="int32" description="CRC32C of the rest of this record"/>

@@ -11,36 +11,49 @@ import java.util.List;
 /**
  * A replica's identity and the addresses of its group. Of two replicas, the one with the higher ID connects.
  *
- * @param replicaAddresses the replication addresses of all three replicas as this one reaches them, by replica ID
+ * @param replicaAddresses the replication addresses of the voters and then the learners, as this member reaches them, by replica ID
  */
 public record Membership(
         ClusterSecret secret,
         int groupId,
         int replicaId,
         InetSocketAddress listenAddress,
-        List<InetSocketAddress> replicaAddresses) {
-    public static final int REPLICA_COUNT = 3;
+        List<InetSocketAddress> replicaAddresses,
+        Quorum quorum) {
 
     /** The highest epoch of a venue that leaves room for later elections within the range of the wire format. */
     public static final long MAX_VENUE_EPOCH = FrameDecoders.FIELD_LIMIT / 2;
 
     private static final int KEY_GENERATION = 1;
 
+    /** Replicas 0 to 2 keep the key IDs that they had when every group had three members. */
+    private static final int FIRST_RANGE_MEMBER_COUNT = 3;
+
+    /** Above the first range of every group, whose ID has 16 bits. */
+    private static final int SECOND_RANGE_KEY_ID = 1 << 20;
+
     public Membership {
-        if (replicaId < 0 || replicaId >= REPLICA_COUNT || replicaAddresses.size() != REPLICA_COUNT) {
-            throw new IllegalArgumentException("Expected a replicaId of 0 to 2 and 3 replicaAddresses, got %d and %s"
-                    .formatted(replicaId, replicaAddresses));
+        int memberCount = replicaAddresses.size();
+        if (replicaId < 0
+                || replicaId >= memberCount
+                || memberCount < quorum.voterCount()
+                || memberCount > Quorum.MAX_MEMBER_COUNT) {
+            throw new IllegalArgumentException(
+                    "Expected %d to %d replicaAddresses and a replicaId among them, got %s and %d"
+                            .formatted(quorum.voterCount(), Quorum.MAX_MEMBER_COUNT, replicaAddresses, replicaId));
         }
         replicaAddresses = List.copyOf(replicaAddresses);
     }
 
-    /** Returns the ID of the only replica that can lead {@code epoch}. */
-    public static int getEpochOwner(long epoch) {
-        return (int) (epoch % REPLICA_COUNT);
+    public boolean isLearner() {
+        return !quorum.isVoter(replicaId);
     }
 
     /** The principal includes the group, so the transport handshake refuses a replica of another group. */
     public Credential deriveCredential(int memberId) {
-        return secret.deriveCredential(new Principal(Role.REPLICA, groupId * REPLICA_COUNT + memberId, KEY_GENERATION));
+        int keyId = memberId < FIRST_RANGE_MEMBER_COUNT
+                ? groupId * FIRST_RANGE_MEMBER_COUNT + memberId
+                : SECOND_RANGE_KEY_ID + groupId * Quorum.MAX_MEMBER_COUNT + memberId;
+        return secret.deriveCredential(new Principal(Role.REPLICA, keyId, KEY_GENERATION));
     }
 }

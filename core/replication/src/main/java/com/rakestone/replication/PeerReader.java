@@ -2,11 +2,13 @@ package com.rakestone.replication;
 
 import com.rakestone.protocol.VersionRange;
 import com.rakestone.protocol.sbe.HandoverRequestDecoder;
+import com.rakestone.protocol.sbe.MemberReportAddedMembersDecoder;
 import com.rakestone.protocol.sbe.MemberReportDecoder;
 import com.rakestone.protocol.sbe.MemberReportExtensionDecoder;
 import com.rakestone.protocol.sbe.PeerHeartbeatDecoder;
 import com.rakestone.protocol.sbe.PeerHelloDecoder;
 import com.rakestone.protocol.sbe.PeerHelloExtensionDecoder;
+import com.rakestone.protocol.sbe.PeerHelloVotersDecoder;
 import com.rakestone.protocol.sbe.PositionReplyDecoder;
 import com.rakestone.protocol.sbe.PositionRequestDecoder;
 import com.rakestone.protocol.sbe.PreVoteGrantDecoder;
@@ -95,12 +97,30 @@ final class PeerReader implements FrameHandler {
             connection.refuseFrame(type, length);
         } else if (isHello) {
             onHello(connection, (PeerHelloDecoder) message, length - message.sbeBlockLength());
-        } else if (!dispatchFrame(message, length - message.sbeBlockLength())) {
+        } else if (!isPermittedOnLink(message) || !dispatchFrame(message, length - message.sbeBlockLength())) {
             connection.refuseFrame(type, length);
         } else if (type != PeerHeartbeatDecoder.TEMPLATE_ID && type != PreVoteRequestDecoder.TEMPLATE_ID) {
             workCount++;
         }
         return true;
+    }
+
+    /** A learner takes no part in elections, commits and recoveries, so it sends and receives none of their frames. */
+    private boolean isPermittedOnLink(MessageDecoderFlyweight message) {
+        return switch (message.sbeTemplateId()) {
+            case PeerHeartbeatDecoder.TEMPLATE_ID, StateDigestReportDecoder.TEMPLATE_ID -> true;
+            case StreamRequestDecoder.TEMPLATE_ID ->
+                !membership.isLearner() && (!peer.isLearner || ((StreamRequestDecoder) message).primaryEpoch() == 0);
+            case StreamCancelDecoder.TEMPLATE_ID,
+                    SnapshotFileOfferDecoder.TEMPLATE_ID,
+                    SnapshotChunkRequestDecoder.TEMPLATE_ID,
+                    SnapshotCancelDecoder.TEMPLATE_ID -> !membership.isLearner();
+            case StreamReplyDecoder.TEMPLATE_ID,
+                    StreamBatchDecoder.TEMPLATE_ID,
+                    SnapshotChunkDecoder.TEMPLATE_ID,
+                    SnapshotUnavailableDecoder.TEMPLATE_ID -> !peer.isLearner;
+            default -> !peer.isLearner && !membership.isLearner();
+        };
     }
 
     /** Returns false if the frame violates the protocol, as do the handlers. */
@@ -133,10 +153,10 @@ final class PeerReader implements FrameHandler {
                 reporter.sendPositionReply(peer, ((PositionRequestDecoder) message).requestId());
             case PositionReplyDecoder.TEMPLATE_ID -> role.onPositionReply(peer, (PositionReplyDecoder) message);
             case PreVoteRequestDecoder.TEMPLATE_ID -> role.onPreVoteRequest(peer, (PreVoteRequestDecoder) message);
-            case PreVoteGrantDecoder.TEMPLATE_ID -> role.onPreVoteGrant((PreVoteGrantDecoder) message);
+            case PreVoteGrantDecoder.TEMPLATE_ID -> role.onPreVoteGrant(peer, (PreVoteGrantDecoder) message);
             case PrimaryClockReportDecoder.TEMPLATE_ID ->
                 role.onPrimaryClockReport((PrimaryClockReportDecoder) message);
-            case VoteGrantDecoder.TEMPLATE_ID -> role.onVoteGrant((VoteGrantDecoder) message);
+            case VoteGrantDecoder.TEMPLATE_ID -> role.onVoteGrant(peer, (VoteGrantDecoder) message);
             case VoteRefusalDecoder.TEMPLATE_ID -> role.onVoteRefusal((VoteRefusalDecoder) message);
             case HandoverRequestDecoder.TEMPLATE_ID -> role.onHandoverRequest(peer, (HandoverRequestDecoder) message);
             case StreamRequestDecoder.TEMPLATE_ID -> log.getSender(peer).onRequest((StreamRequestDecoder) message);
@@ -152,9 +172,13 @@ final class PeerReader implements FrameHandler {
     }
 
     private void onHello(Connection connection, PeerHelloDecoder hello, int extensionLength) {
-        String expected = describeMember(membership.groupId(), peer.id, options.memoryDurability());
-        String actual =
-                describeMember(hello.groupId(), hello.replicaId(), hello.flags().memoryDurability());
+        String expected = describeMember(
+                membership.groupId(), peer.id, membership.quorum().voterCount(), options.memoryDurability());
+        String actual = describeMember(
+                hello.groupId(),
+                hello.replicaId(),
+                readVoterCount(hello, extensionLength),
+                hello.flags().memoryDurability());
         peer.addressHash = hello.addressHash();
         VersionRange versions = new VersionRange(hello.minVersion(), hello.maxVersion());
         if (!actual.equals(expected)) {
@@ -164,7 +188,7 @@ final class PeerReader implements FrameHandler {
                     RefusalReason.UNSUPPORTED_VERSION,
                     "replica %d supports versions %s, but replica %d supports %s"
                             .formatted(peer.id, versions, membership.replicaId(), options.versions()));
-        } else if (members.admitPeer(peer)) {
+        } else if (peer.isLearner || membership.isLearner() || members.admitPeer(peer)) {
             peer.maxHeapBytes = extensionLength < PeerHelloExtensionDecoder.BLOCK_LENGTH
                     ? Long.MAX_VALUE
                     : new PeerHelloExtensionDecoder()
@@ -174,18 +198,35 @@ final class PeerReader implements FrameHandler {
         }
     }
 
-    private static String describeMember(int groupId, int replicaId, boolean isMemoryDurability) {
-        return "replica %d of group %d with %s durability"
-                .formatted(replicaId, groupId, isMemoryDurability ? "memory" : "disk");
+    private static int readVoterCount(PeerHelloDecoder hello, int extensionLength) {
+        int length = extensionLength - PeerHelloExtensionDecoder.BLOCK_LENGTH;
+        return length < PeerHelloVotersDecoder.BLOCK_LENGTH
+                ? MemberTable.ORIGINAL_VOTER_COUNT
+                : new PeerHelloVotersDecoder()
+                        .wrap(hello.buffer(), hello.limit() + PeerHelloExtensionDecoder.BLOCK_LENGTH, length, 0)
+                        .voterCount();
+    }
+
+    private static String describeMember(int groupId, int replicaId, int voterCount, boolean isMemoryDurability) {
+        return "replica %d of group %d with %s durability and %d voters"
+                .formatted(replicaId, groupId, isMemoryDurability ? "memory" : "disk", voterCount);
     }
 
     private boolean onMemberReport(MemberReportDecoder report, int extensionLength) {
         MemberReportExtensionDecoder extension =
                 new MemberReportExtensionDecoder().wrap(report.buffer(), report.limit(), extensionLength, 0);
         boolean hasExtension = extensionLength >= MemberReportExtensionDecoder.BLOCK_LENGTH;
-        MemberTable table =
-                MemberTable.create(report::values, replicaId -> hasExtension ? extension.voterAddresses(replicaId) : 0);
-        boolean isValid = table.values().stream().allMatch(value -> value >= 0 && value < FrameDecoders.FIELD_LIMIT);
+        int addedLength = extensionLength - MemberReportExtensionDecoder.BLOCK_LENGTH;
+        MemberReportAddedMembersDecoder added = new MemberReportAddedMembersDecoder()
+                .wrap(report.buffer(), report.limit() + MemberReportExtensionDecoder.BLOCK_LENGTH, addedLength, 0);
+        MemberTable table = MemberTable.create(
+                report::values,
+                replicaId -> hasExtension ? extension.voterAddresses(replicaId) : 0,
+                addedLength >= MemberReportAddedMembersDecoder.BLOCK_LENGTH
+                        ? added::values
+                        : MemberTable.NO_ADDED_MEMBERS);
+        boolean isValid = table.values().stream().allMatch(value -> value >= 0 && value < FrameDecoders.FIELD_LIMIT)
+                && table.getVoterCount() <= membership.quorum().voterCount();
         if (isValid) {
             members.onReport(peer, table);
         }
@@ -195,13 +236,17 @@ final class PeerReader implements FrameHandler {
     private boolean onHeartbeat(PeerHeartbeatDecoder heartbeat) {
         boolean isValid = switch (heartbeat.role()) {
             case PRIMARY, CANDIDATE -> isOwnedByPeer(heartbeat.activeEpoch());
-            case RECOVERING, STANDBY, STOPPED -> true;
+            case RECOVERING, STANDBY -> !peer.isLearner;
+            case LEARNER -> peer.isLearner;
+            case STOPPED -> true;
             default -> false;
         };
         if (isValid) {
             peer.recordHeartbeat(heartbeat.buffer(), heartbeat.offset());
-            log.durableState.observeEpoch(heartbeat.highestEpoch());
-            roles.getCurrent().onHeartbeat(peer);
+            if (!peer.isLearner) {
+                log.durableState.observeEpoch(heartbeat.highestEpoch());
+                roles.getCurrent().onHeartbeat(peer);
+            }
         }
         return isValid;
     }
@@ -216,7 +261,7 @@ final class PeerReader implements FrameHandler {
     }
 
     private boolean isOwnedByPeer(long epoch) {
-        return epoch > 0 && Membership.getEpochOwner(epoch) == peer.id;
+        return epoch > 0 && membership.quorum().getEpochOwner(epoch) == peer.id;
     }
 
     private boolean onStreamReply(StreamReplyDecoder reply) {

@@ -33,7 +33,7 @@ import java.util.function.BiConsumer;
 import org.agrona.DirectBuffer;
 
 /**
- * One of the three replicas of a group: it elects a primary, replicates the journal and delivers committed batches to
+ * One member of a group: it elects a primary, replicates the journal and delivers committed batches to
  * the {@link Application}. One thread calls every method, and no method blocks. An exception from {@link #doWork} means
  * that the process must stop.
  *
@@ -76,10 +76,11 @@ public final class Replica implements AutoCloseable {
         int maxBatchLength = context.storage().getJournal().getMaxBatchLength();
         int chunkLength = options.limitChunkLength(maxBatchLength);
         clock = new TimeoutClock(transport.clock(), 2 * options.heartbeatIntervalNs());
-        peers = new Peers(replicaId, options, clock, chunkLength, new ConnectionListener());
+        peers = new Peers(membership, options, clock, chunkLength, new ConnectionListener());
         LocalRole localRole = new CurrentRole(this::getRoles);
         log = new ReplicatedLog(context, options, clock, peers, localRole, application, restoredIndex);
         log.durableState.requireNotExcluded(replicaId);
+        log.durableState.requireVoterCount(membership.quorum().voterCount());
         health = new Health(clock, log.journal, log.snapshotDownload);
         members = new MemberRegistry(membership, peers, log.durableState, localRole, transport.random());
         roles = new RoleTransitions(
@@ -164,7 +165,7 @@ public final class Replica implements AutoCloseable {
         return log.getWindowSpace();
     }
 
-    /** Passes the open batch to the journal writer, then writes it to both standbys. Returns its entry count. */
+    /** Passes the open batch to the journal writer, then writes it to the standbys. Returns its entry count. */
     public int sealBatch() {
         PrimaryRole primary = roles.getPrimaryRole();
         return primary == null ? 0 : primary.sealBatch();
@@ -197,8 +198,8 @@ public final class Replica implements AutoCloseable {
 
     /**
      * Reports the digest of the state after the entry at {@code index}. The replicas must report enough equal
-     * indexes, and always the last applied one when no entry follows it. A primary accepts entries only once a peer has
-     * reported the same digest. If both peers report another, {@link #doWork} throws {@link ReplicaExcludedException}.
+     * indexes, and always the last applied one when no entry follows it. A primary accepts entries only once a quorum has
+     * the same digest. If a quorum has another, {@link #doWork} throws {@link ReplicaExcludedException}.
      */
     public void reportStateDigest(long index, long digest) {
         log.digests.onLocalDigest(index, digest);
@@ -213,7 +214,10 @@ public final class Replica implements AutoCloseable {
 
     /** Returns the smallest heap that a peer last reported, or {@link Long#MAX_VALUE}. Any thread may call it. */
     public long getMinPeerHeapBytes() {
-        return Math.min(peers.getFirst().maxHeapBytes, peers.getSecond().maxHeapBytes);
+        return Arrays.stream(peers.getAll())
+                .mapToLong(peer -> peer.maxHeapBytes)
+                .min()
+                .orElseThrow();
     }
 
     /** Returns the highest index at which a peer had the same state digest, or 0. */
@@ -255,17 +259,18 @@ public final class Replica implements AutoCloseable {
 
     /** Connects to a peer at {@code address} from now on, and refuses its processes that have another address. */
     public CommandReply setPeerAddress(int peerId, InetSocketAddress address) {
-        for (Peer peer : peers.getAll()) {
+        for (Peer peer : peers.getVoters()) {
             if (peer.id == peerId) {
-                CommandReply reply =
-                        members.movePeer(peer, address, roles.getCurrent().getRole());
+                CommandReply reply = membership.isLearner()
+                        ? new CommandReply(true, "learner " + replicaId + " connects to the new address")
+                        : members.movePeer(peer, address, roles.getCurrent().getRole());
                 if (reply.isAccepted()) {
                     network.setPeerAddress(peerId, address);
                 }
                 return reply;
             }
         }
-        return new CommandReply(false, "replica " + peerId + " is not a peer of replica " + replicaId);
+        return new CommandReply(false, "replica " + peerId + " is not a voting peer of replica " + replicaId);
     }
 
     /** Returns a future that completes when every accepted {@link #setPeerAddress} call is synced. */
@@ -356,7 +361,9 @@ public final class Replica implements AutoCloseable {
         int workCount = 0;
         for (Peer peer : peers.getAll()) {
             if (peer.isConnected() && roles.getCurrent().isHeartbeatEnabled()) {
-                peer.writer.sendMembersIfChanged(log.durableState.getSyncedMembers());
+                if (!peer.isLearner && !membership.isLearner()) {
+                    peer.writer.sendMembersIfChanged(log.durableState.getSyncedMembers());
+                }
                 workCount +=
                         log.getSender(peer).sendBatches() + log.getUpload(peer).sendChunk();
                 if (peer.nextHeartbeat.restartIfExpired()) {

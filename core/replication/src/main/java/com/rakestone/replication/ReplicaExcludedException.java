@@ -12,7 +12,7 @@ public final class ReplicaExcludedException extends IllegalStateException {
                         .formatted(
                                 replicaId,
                                 exclusion == Exclusion.DIVERGED
-                                        ? "its state diverged from that of both peers"
+                                        ? "its state diverged from that of a quorum"
                                         : "another process has replaced it"));
     }
 }

@@ -20,7 +20,7 @@ public final class ReplicaOptions {
 
     /**
      * Counts an entry as durable once it is in memory, which takes the sync off the order path. Off by default because
-     * two overlapping crashes can lose acknowledged orders and need an operator. Turn it on, for all three replicas,
+     * two overlapping crashes can lose acknowledged orders and need an operator. Turn it on, for all replicas,
      * only where they fail independently and that loss is acceptable. See journal/recovery.md.
      */
     public ReplicaOptions memoryDurability(boolean value) {
@@ -126,6 +126,15 @@ public final class ReplicaOptions {
     /** The silence after which a connection is replaced, rather than left to TCP's retransmission backoff. */
     public long connectionTimeoutNs() {
         return 10 * failureTimeoutNs;
+    }
+
+    /** One frame can take long on the link between two sites, and no election depends on that link. */
+    public long learnerFailureTimeoutNs() {
+        return Math.max(failureTimeoutNs, TimeUnit.SECONDS.toNanos(1));
+    }
+
+    public long learnerConnectionTimeoutNs() {
+        return 10 * learnerFailureTimeoutNs();
     }
 
     public long reconnectIntervalNs() {

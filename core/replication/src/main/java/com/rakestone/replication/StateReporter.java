@@ -3,6 +3,7 @@ package com.rakestone.replication;
 import com.rakestone.protocol.sbe.PeerHeartbeatEncoder;
 import com.rakestone.protocol.sbe.PeerHelloEncoder;
 import com.rakestone.protocol.sbe.PeerHelloExtensionEncoder;
+import com.rakestone.protocol.sbe.PeerHelloVotersEncoder;
 import com.rakestone.protocol.sbe.PositionReplyEncoder;
 import com.rakestone.protocol.sbe.ReplicaFlagsEncoder;
 import com.rakestone.replication.election.Health;
@@ -41,11 +42,12 @@ final class StateReporter {
                 .minVersion(options.versions().min())
                 .maxVersion(options.versions().max());
         encodeFlags(peerHello.flags());
-        int extensionLength = new PeerHelloExtensionEncoder()
-                .wrap(body, PeerHelloEncoder.BLOCK_LENGTH)
-                .maxHeapBytes(options.maxHeapBytes())
-                .encodedLength();
-        peer.writer.sendControlFrame(peerHello, PeerHelloEncoder.BLOCK_LENGTH + extensionLength);
+        PeerHelloExtensionEncoder extension =
+                new PeerHelloExtensionEncoder().wrap(body, peerHello.limit()).maxHeapBytes(options.maxHeapBytes());
+        PeerHelloVotersEncoder voters = new PeerHelloVotersEncoder()
+                .wrap(body, extension.limit())
+                .voterCount((short) membership.quorum().voterCount());
+        peer.writer.sendControlFrame(peerHello, voters.limit());
     }
 
     void sendHeartbeat(Peer peer, RoleState role) {

@@ -52,7 +52,7 @@ class DivergenceTest extends GroupFixture {
         }
         assertNoEntryIsAccepted();
         assertThat(standbyA.getStatus().isCaughtUp()).isFalse();
-        assertThat(standbyA.getStatus().detail()).contains("the third replica must decide");
+        assertThat(standbyA.getStatus().detail()).contains("the other voters must decide");
 
         standbyB.start();
         group.runUntil(() -> !primary.isRunning());

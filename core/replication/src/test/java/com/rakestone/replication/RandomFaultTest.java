@@ -2,7 +2,7 @@ package com.rakestone.replication;
 
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Runs groups under load, random scheduling and random faults. {@link CommitHistory} checks throughout that no committed
@@ -12,23 +12,27 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RandomFaultTest {
     private static final int STEP_COUNT = 4000;
 
-    @ParameterizedTest(name = "memoryDurability={0}")
-    @ValueSource(booleans = {false, true})
-    void committedEntriesSurviveAndProgressResumes(boolean isMemoryDurability) {
+    @ParameterizedTest(name = "memoryDurability={0}, voters={1}, learners={2}")
+    @CsvSource({"false,3,0,100", "true,3,0,100", "false,3,2,30", "false,5,1,50", "true,5,0,20"})
+    void committedEntriesSurviveAndProgressResumes(
+            boolean isMemoryDurability, int voterCount, int learnerCount, int seedCount) {
         long firstSeed = Long.getLong("firstSeed", 1);
-        LongStream.range(firstSeed, firstSeed + Long.getLong("seedCount", 100))
+        LongStream.range(firstSeed, firstSeed + Long.getLong("seedCount", seedCount))
                 .parallel()
                 .forEach(seed -> {
                     try {
-                        runSeed(seed, isMemoryDurability);
+                        runSeed(new TestGroup(
+                                seed,
+                                TestGroup.createOptions().memoryDurability(isMemoryDurability),
+                                voterCount,
+                                learnerCount));
                     } catch (RuntimeException | AssertionError failure) {
                         throw new AssertionError("failed with -DfirstSeed=" + seed + " -DseedCount=1", failure);
                     }
                 });
     }
 
-    static void runSeed(long seed, boolean isMemoryDurability) {
-        TestGroup group = new TestGroup(seed, TestGroup.createOptions().memoryDurability(isMemoryDurability));
+    private static void runSeed(TestGroup group) {
         RandomFaults faults = new RandomFaults(group);
         int stepsPerFault = 4 << group.random.nextInt(7);
         int stepsPerRepair = stepsPerFault * group.random.nextInt(1, 4);

@@ -3,13 +3,15 @@ package com.rakestone.replication;
 import com.rakestone.protocol.sbe.ReplicaRole;
 import com.rakestone.storage.StorageOptions;
 import com.rakestone.storage.memory.MemoryDisk;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Injects seeded faults that stay within the fault model: at most one replica has lost data at a time. */
+/** Injects seeded faults that stay within the fault model: at most a minority of the voters has lost data at a time. */
 final class RandomFaults {
     private static final Logger LOG = LoggerFactory.getLogger(RandomFaults.class);
 
@@ -39,12 +41,12 @@ final class RandomFaults {
 
     private final TestGroup group;
     private final SplittableRandom random;
-    private final MemoryDisk[] backups = new MemoryDisk[3];
+    private final MemoryDisk[] backups = new MemoryDisk[Quorum.MAX_MEMBER_COUNT];
     private final List<Fault> enabledFaults;
-    private TestNode faultyNode;
+    private final Set<TestNode> faultyNodes = new HashSet<>();
 
     /** A flipped bit may never be read, so its replica counts as faulty until the end. */
-    private boolean hasLatentDamage;
+    private final Set<TestNode> damagedNodes = new HashSet<>();
 
     /** Each run enables a random subset of the faults, which reaches rarer states than a uniform mix does. */
     RandomFaults(TestGroup group) {
@@ -57,15 +59,13 @@ final class RandomFaults {
     }
 
     void injectFault() {
-        if (faultyNode != null
-                && !hasLatentDamage
+        faultyNodes.removeIf(faultyNode -> !damagedNodes.contains(faultyNode)
                 && faultyNode.isRunning()
                 && faultyNode.getRole() != ReplicaRole.RECOVERING
-                && faultyNode.getRole() != ReplicaRole.STOPPED) {
-            faultyNode = null;
-        }
-        TestNode node = group.nodes.get(random.nextInt(3));
-        TestNode other = group.nodes.get((node.id + random.nextInt(1, 3)) % 3);
+                && faultyNode.getRole() != ReplicaRole.STOPPED);
+        int nodeCount = group.nodes.size();
+        TestNode node = group.nodes.get(random.nextInt(nodeCount));
+        TestNode other = group.nodes.get((node.id + random.nextInt(1, nodeCount)) % nodeCount);
         Fault fault = enabledFaults.get(random.nextInt(enabledFaults.size()));
         if (node.isRunning()) {
             LOG.info("At {} ns: {} on replica {} (other replica {})", group.timeNs, fault, node.id, other.id);
@@ -99,7 +99,7 @@ final class RandomFaults {
             case WIPE -> loseData(node, node::wipeDisk);
             case BACK_UP -> backups[node.id] = node.disk.copy();
             case ROLL_BACK -> loseData(node, () -> node.rollBackDisk(backups[node.id]));
-            case FLIP_BIT -> loseData(node, () -> flipJournalBit(node.disk));
+            case FLIP_BIT -> loseData(node, () -> flipJournalBit(node));
             case SHUT_DOWN -> node.replica.beginShutdown();
             case PAUSE -> node.isPaused = true;
             case STALL_DISK -> node.isDiskStalled = true;
@@ -132,16 +132,19 @@ final class RandomFaults {
     }
 
     private void loseData(TestNode node, Runnable fault) {
-        if (faultyNode == null || faultyNode.id == node.id) {
-            faultyNode = node;
+        if (!group.quorum.isVoter(node.id)) {
+            fault.run();
+        } else if (faultyNodes.contains(node) || faultyNodes.size() < group.quorum.voterCount() / 2) {
+            faultyNodes.add(node);
             fault.run();
         }
     }
 
-    private void flipJournalBit(MemoryDisk disk) {
+    private void flipJournalBit(TestNode node) {
+        MemoryDisk disk = node.disk;
         List<String> segmentNames = disk.list("journal-");
         if (!segmentNames.isEmpty()) {
-            hasLatentDamage = true;
+            damagedNodes.add(node);
             String segmentName = segmentNames.get(random.nextInt(segmentNames.size()));
             disk.flipBit(segmentName, random.nextInt(StorageOptions.small().getSegmentLength()), random.nextInt(8));
         }

@@ -119,7 +119,7 @@ class ReplacementTest extends GroupFixture {
         assertThat(primary.replica.setPeerAddress(primary.id, NEW_ADDRESS).isAccepted())
                 .isFalse();
         assertThat(primary.replica.setPeerAddress(5, NEW_ADDRESS).message())
-                .isEqualTo("replica 5 is not a peer of replica 0");
+                .isEqualTo("replica 5 is not a voting peer of replica 0");
         group.commitEntry();
     }
 

@@ -16,18 +16,20 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.agrona.concurrent.UnsafeBuffer;
 
-/** Three replicas on a simulated clock, network and disks, run in steps of one millisecond. */
+/** A group on a simulated clock, network and disks, run in steps of one millisecond. */
 final class TestGroup {
     static final int GROUP_ID = 1;
     static final ClusterSecret SECRET = ClusterSecret.generate(7, new SplittableRandom(7));
-    static final List<InetSocketAddress> ADDRESSES = IntStream.range(0, 3)
+    static final List<InetSocketAddress> ADDRESSES = IntStream.range(0, Quorum.MAX_MEMBER_COUNT)
             .mapToObj(id -> InetSocketAddress.createUnresolved("replica" + id, 7000))
             .toList();
     static final long REFUSED = -1;
     private static final int ENTRY_TYPE = 1;
     private static final int ENTRY_LENGTH = 200;
 
-    final CommitHistory history = new CommitHistory();
+    final Quorum quorum;
+    final List<InetSocketAddress> addresses;
+    final CommitHistory history;
     final List<TestNode> nodes = new ArrayList<>();
     final ReplicaOptions options;
     final SplittableRandom random;
@@ -37,10 +39,17 @@ final class TestGroup {
     private long lastValue;
 
     TestGroup(long seed, ReplicaOptions options) {
+        this(seed, options, 3, 0);
+    }
+
+    TestGroup(long seed, ReplicaOptions options, int voterCount, int learnerCount) {
+        quorum = new Quorum(voterCount);
+        addresses = ADDRESSES.subList(0, voterCount + learnerCount);
+        history = new CommitHistory(voterCount);
         this.options = options;
         random = new SplittableRandom(seed);
         network = new MemoryNetwork(() -> timeNs, 8192);
-        for (int id = 0; id < 3; id++) {
+        for (int id = 0; id < addresses.size(); id++) {
             nodes.add(new TestNode(this, id, ADDRESSES.get(id)));
         }
         nodes.forEach(TestNode::start);
@@ -52,7 +61,11 @@ final class TestGroup {
 
     /** Returns a group whose primary is replica 0. */
     static TestGroup startConverged(ReplicaOptions options) {
-        TestGroup group = new TestGroup(1, options);
+        return startConverged(options, 3, 0);
+    }
+
+    static TestGroup startConverged(ReplicaOptions options, int voterCount, int learnerCount) {
+        TestGroup group = new TestGroup(1, options, voterCount, learnerCount);
         group.awaitConvergence();
         group.getPrimary().replica.transferPrimary(0, "the test needs a known primary");
         group.runUntil(group.nodes.get(0)::isActivePrimary);
@@ -146,10 +159,11 @@ final class TestGroup {
             return;
         }
         long copyCount = nodes.stream()
+                .filter(node -> node.id < quorum.voterCount())
                 .filter(node -> node.syncedIndexes.tailMap(position.epoch()).values().stream()
                         .anyMatch(index -> index >= position.index()))
                 .count();
-        if (copyCount < 2) {
+        if (copyCount <= quorum.voterCount() / 2) {
             throw new AssertionError(position + " was delivered with " + copyCount + " synced copies");
         }
     }

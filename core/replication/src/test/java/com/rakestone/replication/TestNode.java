@@ -35,9 +35,10 @@ final class TestNode {
     boolean isDiskStalled;
     boolean areReadsStalled;
     boolean isExclusionExpected;
+    Quorum quorum;
 
     /** The addresses in the configuration of this host. */
-    final List<InetSocketAddress> addresses = new ArrayList<>(TestGroup.ADDRESSES);
+    final List<InetSocketAddress> addresses;
 
     private final TestGroup group;
     private final ReplicaIdentity identity;
@@ -47,7 +48,9 @@ final class TestNode {
     TestNode(TestGroup group, int id, InetSocketAddress address) {
         this.group = group;
         this.id = id;
+        quorum = group.quorum;
         host = address.getHostString();
+        addresses = new ArrayList<>(group.addresses);
         addresses.set(id, address);
         identity = new ReplicaIdentity(TestGroup.SECRET.getClusterId(), TestGroup.GROUP_ID, id);
         syncMarker = SyncMarker.inMemory(identity);
@@ -56,7 +59,12 @@ final class TestNode {
 
     static Membership createMembership(int groupId, int replicaId) {
         return new Membership(
-                TestGroup.SECRET, groupId, replicaId, TestGroup.ADDRESSES.get(replicaId), TestGroup.ADDRESSES);
+                TestGroup.SECRET,
+                groupId,
+                replicaId,
+                TestGroup.ADDRESSES.get(replicaId),
+                TestGroup.ADDRESSES.subList(0, 3),
+                new Quorum(3));
     }
 
     /** A start has another clock origin, unless the sync marker has a time of the same boot. */
@@ -74,7 +82,7 @@ final class TestNode {
         application = new DigestApplication(group, id, storage.getSnapshots());
         replica = new Replica(
                 new ReplicaContext(transport, clock::nanoTime, storage, syncMarker),
-                new Membership(TestGroup.SECRET, TestGroup.GROUP_ID, id, addresses.get(id), addresses),
+                new Membership(TestGroup.SECRET, TestGroup.GROUP_ID, id, addresses.get(id), addresses, quorum),
                 group.options,
                 application,
                 application.appliedPosition.index());

@@ -13,6 +13,7 @@ import com.rakestone.gateway.session.SessionEndpoints;
 import com.rakestone.gateway.state.HeapBudget;
 import com.rakestone.protocol.sbe.Role;
 import com.rakestone.replication.Membership;
+import com.rakestone.replication.Quorum;
 import com.rakestone.storage.ReplicaIdentity;
 import com.rakestone.transport.ClusterSecret;
 import com.rakestone.transport.Credential;
@@ -73,7 +74,12 @@ public record GatewayIdentity(ClusterConfiguration configuration, ClusterSecret 
     Membership toMembership() {
         List<InetSocketAddress> addresses = listReplicationAddresses(groupId);
         return new Membership(
-                secret, groupId, replicaId, getBindAddress(ReplicaConfiguration::replicationAddress), addresses);
+                secret,
+                groupId,
+                replicaId,
+                getBindAddress(ReplicaConfiguration::replicationAddress),
+                addresses,
+                new Quorum(addresses.size()));
     }
 
     int getSessionCount() {

@@ -8,7 +8,6 @@ import com.rakestone.config.NodeTuning;
 import com.rakestone.eventstore.EventStoreOptions;
 import com.rakestone.gateway.state.HeapBudget;
 import com.rakestone.gateway.state.StateOptions;
-import com.rakestone.replication.Membership;
 import com.rakestone.replication.ReplicaOptions;
 import com.rakestone.storage.StorageOptions;
 import com.rakestone.transport.BufferSizes;
@@ -58,7 +57,9 @@ public record GatewayOptions(
                 EventStoreOptions.defaults().withCacheBytes(heapBudget.getCacheBytes()),
                 DIGEST_INTERVAL_ENTRIES,
                 snapshotInterval,
-                snapshotInterval / Membership.REPLICA_COUNT * identity.replicaId());
+                snapshotInterval
+                        / configuration.getGroup(identity.groupId()).replicas().size()
+                        * identity.replicaId());
         return new GatewayOptions(
                 tuning.getStrategyThreadCount(),
                 512 * KIB,

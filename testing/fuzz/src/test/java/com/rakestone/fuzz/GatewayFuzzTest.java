@@ -4,6 +4,7 @@ import com.code_intelligence.jazzer.junit.FuzzTest;
 import com.rakestone.admin.AdminJson;
 import com.rakestone.admin.AdminRequest;
 import com.rakestone.admin.CommandOrigin;
+import com.rakestone.config.GroupConfiguration;
 import com.rakestone.engine.api.Capacities;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.HaltTarget;
@@ -16,7 +17,6 @@ import com.rakestone.protocol.reference.OpeningPosition;
 import com.rakestone.protocol.reference.SymbolLimits;
 import com.rakestone.protocol.sbe.PeerHelloEncoder;
 import com.rakestone.protocol.sbe.Role;
-import com.rakestone.replication.Membership;
 import com.rakestone.simulation.cluster.ClusterOptions;
 import com.rakestone.simulation.cluster.GatewayNode;
 import com.rakestone.simulation.cluster.StrategyNode;
@@ -117,7 +117,7 @@ class GatewayFuzzTest {
         trading.createPeer(trading.venue.getHost())
                 .acceptConnections(
                         trading.cluster.getConfiguration().getVenue(1).address().toSocketAddress(),
-                        Membership.REPLICA_COUNT)
+                        GroupConfiguration.REPLICA_COUNT)
                 .sendBytes(data);
         trading.assertGroupCommits();
     }
@@ -131,7 +131,7 @@ class GatewayFuzzTest {
         for (GatewayNode replica : trading.group.listPeers(replaced)) {
             peer.connectTo(
                     trading.getConfiguration(replica).replicationAddress().toSocketAddress(),
-                    new Principal(Role.REPLICA, Membership.REPLICA_COUNT + 2, 1));
+                    new Principal(Role.REPLICA, GroupConfiguration.REPLICA_COUNT + 2, 1));
         }
         peer.sendBytes(data);
         trading.assertGroupCommits();

@@ -10,19 +10,21 @@ import com.rakestone.replication.peer.Deadline;
 import com.rakestone.replication.peer.Peer;
 
 /**
- * Syncs its promise, then requests votes. One vote and its own are a quorum. A slow sync, its own or a voter's, is no
+ * Syncs its promise, then requests votes. A slow sync, its own or a voter's, is no
  * reason to give up: a new election would need the same syncs.
  */
 final class CandidateRole extends VotingRole {
     private final Detection detection;
     private final Deadline nextRequest;
     private final Deadline electionDeadline;
+    private final boolean[] hasVotedById;
     private boolean hasRequestedVotes;
     private boolean wasRefused;
 
     CandidateRole(ElectionContext context, RoleTransitions roles, long epoch, Detection detection) {
         super(context, roles, epoch);
         this.detection = detection;
+        hasVotedById = new boolean[peers.quorum.voterCount()];
         nextRequest = new Deadline(context.clock(), context.options().heartbeatIntervalNs());
         electionDeadline = new Deadline(context.clock(), context.options().failureTimeoutNs());
     }
@@ -52,9 +54,9 @@ final class CandidateRole extends VotingRole {
             roles.clockOffset.beginElection();
             electionDeadline.restart();
         }
-        boolean hearsPeer = peers.getFirst().isResponsive() || peers.getSecond().isResponsive();
-        if (electionDeadline.isExpired() && (wasRefused || !hearsPeer)) {
-            roles.becomeStandby("no peer voted in epoch " + epoch);
+
+        if (electionDeadline.isExpired() && (wasRefused || !peers.hasQuorumWith(Peer::isResponsive))) {
+            roles.becomeStandby("no quorum voted in epoch " + epoch);
         } else if (nextRequest.restartIfExpired()) {
             requestVotes();
         }
@@ -68,8 +70,17 @@ final class CandidateRole extends VotingRole {
     }
 
     @Override
-    public void onVoteGrant(VoteGrantDecoder grant) {
-        if (hasRequestedVotes && grant.epoch() == epoch) {
+    public void onDisconnected(Peer peer) {
+        if (!peer.isLearner) {
+            // A vote counts only on the connection of its request.
+            hasVotedById[peer.id] = false;
+        }
+    }
+
+    @Override
+    public void onVoteGrant(Peer peer, VoteGrantDecoder grant) {
+        hasVotedById[peer.id] |= hasRequestedVotes && grant.epoch() == epoch;
+        if (peers.hasQuorumWith(voter -> hasVotedById[voter.id] && !voter.isSuperseded)) {
             long epochStartIndex = log.journal.getLastIndex() + 1;
             roles.becomePrimary(new Takeover(
                     epoch,
@@ -86,7 +97,7 @@ final class CandidateRole extends VotingRole {
     }
 
     private void requestVotes() {
-        for (Peer peer : peers.getAll()) {
+        for (Peer peer : peers.getVoters()) {
             if (peer.isConnected()) {
                 peer.writer.sendVoteRequest(epoch, log.journal.getLastPosition());
             }

@@ -168,7 +168,7 @@ public final class Handover {
 
     private @Nullable Peer findBestStandby(int targetId) {
         Peer best = null;
-        for (Peer peer : peers.getAll()) {
+        for (Peer peer : peers.getVoters()) {
             if ((targetId == Replica.NO_REPLICA || targetId == peer.id)
                     && isEligible(peer)
                     && (best == null || isBetter(peer, best))) {

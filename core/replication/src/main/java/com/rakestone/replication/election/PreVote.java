@@ -12,11 +12,12 @@ import com.rakestone.replication.peer.Peer;
 import com.rakestone.replication.peer.Peers;
 import com.rakestone.replication.peer.TimeoutClock;
 import com.rakestone.storage.LogPosition;
+import java.util.BitSet;
 import java.util.concurrent.TimeUnit;
 
 /**
  * Both sides of the pre-vote, for a standby that has lost its primary. A pre-vote changes no durable state, so a
- * replica that is cut off cannot depose a primary that the other standby still hears.
+ * replica that is cut off cannot depose a primary that a quorum still hears.
  */
 final class PreVote {
     /** The time after which a refused pre-vote is repeated. */
@@ -32,8 +33,14 @@ final class PreVote {
     /** After a grant, the standby supports no other campaign for a while, so that one candidate emerges. */
     private final Deadline grantDeadline;
 
-    /** Constant during the pre-vote, so that both standbys compare the same two values. */
+    /** Constant during the pre-vote, so that any two standbys compare the same two values. */
     private final long meanLagNs;
+
+    /** The peers that have granted the current request. */
+    private final BitSet grantorIds = new BitSet();
+
+    /** A grantor may hear the primary again, so its grant expires. */
+    private final Deadline grantorDeadline;
 
     private int granteeId = Replica.NO_REPLICA;
     private long requestId;
@@ -54,14 +61,18 @@ final class PreVote {
         meanLagNs = log.lag.getMeanLagNs();
         nextRequest = new Deadline(clock, REQUEST_INTERVAL_NS);
         grantDeadline = new Deadline(clock, options.failureTimeoutNs() / 2);
+        grantorDeadline = new Deadline(clock, options.failureTimeoutNs());
         requestId = peers.createRequestId();
     }
 
     void doWork() {
-        if (grantDeadline.isExpired() && health.isHealthy() && nextRequest.restartIfExpired()) {
-            for (Peer peer : peers.getAll()) {
-                // A grant that cannot be heard would only keep that peer from campaigning.
-                if (peer.isResponsive() && peer.isVoter()) {
+        if (grantDeadline.isExpired()
+                && health.isHealthy()
+                && nextRequest.restartIfExpired()
+                // A grant that cannot lead to an election would only keep its sender from campaigning.
+                && peers.hasQuorumWith(Peer::isActiveVoter)) {
+            for (Peer peer : peers.getVoters()) {
+                if (peer.isActiveVoter()) {
                     peer.writer.sendPreVoteRequest(
                             requestId, log.journal.getLastPosition(), log.lag.isLagging(), meanLagNs);
                 }
@@ -73,27 +84,39 @@ final class PreVote {
         if (isBetterCandidateThan(peer, request)) {
             // The peer has lost the primary too, so it will grant a request now.
             nextRequest.expire();
-        } else if (grantDeadline.restartIfExpired() || granteeId == peer.id) {
+        } else if (grantDeadline.restartIfExpired() || granteeId == peer.id || canGrantsSplit()) {
             granteeId = peer.id;
+            grantorIds.clear();
             requestId = peers.createRequestId();
             peer.writer.sendPreVoteGrant(request.requestId(), log.durableState.getPromisedEpoch());
         }
     }
 
-    void onGrant(PreVoteGrantDecoder grant) {
-        if (grant.requestId() == requestId && health.isHealthy()) {
-            log.durableState.observeEpoch(grant.promisedEpoch());
+    /** If a candidate needs several grants, exclusive ones could leave every candidate with too few. */
+    private boolean canGrantsSplit() {
+        return peers.quorum.getPeerCount() > 1;
+    }
+
+    void onGrant(Peer peer, PreVoteGrantDecoder grant) {
+        if (grant.requestId() != requestId || !health.isHealthy()) {
+            return;
+        }
+        if (grantorDeadline.restartIfExpired()) {
+            grantorIds.clear();
+        }
+        grantorIds.set(peer.id);
+        log.durableState.observeEpoch(grant.promisedEpoch());
+        if (grantorIds.cardinality() >= peers.quorum.getPeerCount()) {
             roles.becomeCandidate(detection);
         }
     }
 
     String describeWait() {
         String problem = health.findProblem();
-        return "no primary (%s): %s, %s%s"
+        return "no primary (%s): %s%s"
                 .formatted(
                         detection.reason(),
-                        peers.getFirst().describeState(),
-                        peers.getSecond().describeState(),
+                        peers.describeVoters(),
                         problem == null ? "" : "; this replica does not campaign because " + problem);
     }
 

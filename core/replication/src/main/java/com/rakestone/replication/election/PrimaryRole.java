@@ -13,11 +13,12 @@ import com.rakestone.storage.journal.Batch;
 import com.rakestone.storage.journal.BatchBuilder;
 import com.rakestone.storage.journal.JournalDamage;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.EpochNanoClock;
 import org.agrona.concurrent.UnsafeBuffer;
 
-/** Seals entries into batches, streams them to the standbys, and commits what two replicas hold. */
+/** Seals entries into batches, streams them to the standbys, and commits what a quorum holds. */
 public final class PrimaryRole extends VotingRole {
     private static final int MAX_FIRST_BATCH_LENGTH =
             Batch.HEADER_LENGTH + 2 * Frame.HEADER_LENGTH + ClockOffsetEntryEncoder.BLOCK_LENGTH;
@@ -33,6 +34,8 @@ public final class PrimaryRole extends VotingRole {
     private final Deadline quorumDeadline;
     private final Deadline commitDeadline;
     private final Takeover takeover;
+    private final long[] durableIndexById;
+    private final Predicate<Peer> isFollower = this::isFollowedBy;
     private boolean isServing;
 
     // Set from fixBatchTime until sealBatch.
@@ -51,6 +54,7 @@ public final class PrimaryRole extends VotingRole {
         this.application = application;
         this.wallClock = wallClock;
         this.takeover = takeover;
+        durableIndexById = new long[peers.quorum.voterCount()];
         clockSteps = new ClockStepDetector(wallClock, context.clock()::readMonotonicNs);
         batchBuilder = log.batchBuilder;
         epochStartIndex = takeover.epochStartIndex();
@@ -86,7 +90,7 @@ public final class PrimaryRole extends VotingRole {
         return true;
     }
 
-    /** Until a peer has confirmed its state, a primary only replicates, which lets the peers compute their digests. */
+    /** Until a quorum has confirmed its state, a primary only replicates, which lets the peers compute their digests. */
     void startServingIfConfirmed() {
         if (!isServing && log.digests.isConfirmed()) {
             isServing = true;
@@ -126,7 +130,7 @@ public final class PrimaryRole extends VotingRole {
         return entryCount;
     }
 
-    /** The journal writer gets the batch first, so that the local sync overlaps the two socket writes. */
+    /** The journal writer gets the batch first, so that the local sync overlaps the socket writes. */
     private int appendOpenBatch() {
         int entryCount = batchBuilder.getEntryCount();
         if (entryCount == 0) {
@@ -142,7 +146,7 @@ public final class PrimaryRole extends VotingRole {
                     "The journal had capacity but refused the batch at firstIndex " + firstIndex);
         }
         batchBuilder.reset();
-        for (Peer peer : peers.getAll()) {
+        for (Peer peer : peers.getVoters()) {
             if (log.getSender(peer).sendBatches() > 0) {
                 peer.writer.flush();
             }
@@ -164,11 +168,11 @@ public final class PrimaryRole extends VotingRole {
         observeCommitProgress();
         log.congestion.sampleLatency(
                 context.clock().getTimeNs(), log.applier.getCommitIndex(), log.journal.getLastIndex());
-        if (isFollowedBy(peers.getFirst()) || isFollowedBy(peers.getSecond())) {
+        if (peers.hasQuorumWith(isFollower)) {
             quorumDeadline.restart();
         }
         if (quorumDeadline.isExpired()) {
-            roles.becomeStandby("no standby followed epoch " + epoch + " within the quorum timeout");
+            roles.becomeStandby("no quorum followed epoch " + epoch + " within the quorum timeout");
         } else if (isServing && log.digests.isDisputed()) {
             roles.becomeStandby("a peer has another state digest, and none confirms this one");
         } else if (!stepDownIfSuperseded()) {
@@ -216,15 +220,15 @@ public final class PrimaryRole extends VotingRole {
     }
 
     /**
-     * Commits the median of the three durable indexes. Until a quorum holds {@code EpochStarted}, a replica with a
+     * Commits the median of the voters' durable indexes. Until a quorum holds {@code EpochStarted}, a replica with a
      * higher position could still win an election and replace older entries, however many replicas hold them.
      */
     private void advanceCommitIndex() {
-        long localIndex = log.durableState.getDurableIndex();
-        long firstIndex = log.getSender(peers.getFirst()).getAcknowledgedIndex(epoch);
-        long secondIndex = log.getSender(peers.getSecond()).getAcknowledgedIndex(epoch);
-        long quorumIndex =
-                Math.max(Math.min(firstIndex, secondIndex), Math.min(localIndex, Math.max(firstIndex, secondIndex)));
+        durableIndexById[peers.getLocalId()] = log.durableState.getDurableIndex();
+        for (Peer voter : peers.getVoters()) {
+            durableIndexById[voter.id] = log.getSender(voter).getAcknowledgedIndex(epoch);
+        }
+        long quorumIndex = peers.quorum.computeQuorumIndex(durableIndexById);
         if (quorumIndex >= epochStartIndex) {
             log.applier.advanceCommitIndex(quorumIndex);
         }

@@ -58,13 +58,13 @@ public abstract class RoleState {
 
     public void onPreVoteRequest(Peer peer, PreVoteRequestDecoder request) {}
 
-    public void onPreVoteGrant(PreVoteGrantDecoder grant) {}
+    public void onPreVoteGrant(Peer peer, PreVoteGrantDecoder grant) {}
 
     public void onVoteRequest(Peer peer, long epoch, LogPosition candidatePosition) {}
 
     public void onPrimaryClockReport(PrimaryClockReportDecoder report) {}
 
-    public void onVoteGrant(VoteGrantDecoder grant) {}
+    public void onVoteGrant(Peer peer, VoteGrantDecoder grant) {}
 
     public void onVoteRefusal(VoteRefusalDecoder refusal) {}
 

@@ -3,7 +3,6 @@ package com.rakestone.replication.election;
 import com.rakestone.protocol.sbe.ReplicaRole;
 import com.rakestone.replication.Application;
 import com.rakestone.replication.Detection;
-import com.rakestone.replication.Membership;
 import com.rakestone.replication.Replica;
 import com.rakestone.replication.Takeover;
 import com.rakestone.replication.log.JournalEditor;
@@ -27,11 +26,12 @@ import org.slf4j.LoggerFactory;
  * <pre>
  * STOPPED    -> STANDBY     at start, if the sync marker shows that the disk is current
  * STOPPED    -> RECOVERING  at start, otherwise
+ * STOPPED    -> LEARNER     at start, if the configuration says so
  * RECOVERING -> STANDBY     recovery is complete
  * STANDBY    -> STANDBY     it follows, or votes in, a later epoch
  * STANDBY    -> CANDIDATE   it won a pre-vote, or the primary hands over
  * STANDBY    -> RECOVERING  its journal is damaged
- * CANDIDATE  -> PRIMARY     a peer voted for it
+ * CANDIDATE  -> PRIMARY     a quorum voted for it
  * CANDIDATE  -> STANDBY     the election failed, or there is a later epoch
  * PRIMARY    -> STANDBY     it hears no quorum, or there is a later epoch
  * any        -> STOPPED     clean shutdown, or the replica has diverged or been replaced
@@ -74,7 +74,9 @@ public final class RoleTransitions {
     public void start() {
 
         String recoveryReason = log.durableState.findRecoveryReason();
-        if (recoveryReason == null) {
+        if (peers.isLocalLearner()) {
+            transitionTo(new LearnerRole(context), "the replica is configured as a learner");
+        } else if (recoveryReason == null) {
             completeRecovery("the sync marker shows that the disk is current");
         } else {
             if (log.durableState.isOlderThanSyncMarker()) {
@@ -142,7 +144,7 @@ public final class RoleTransitions {
     /** Campaigns for the lowest epoch that this replica owns above every epoch that it knows. */
     void becomeCandidate(Detection detection) {
         long minimumEpoch = Math.max(log.durableState.getHighestEpoch(), log.durableState.getPromisedEpoch()) + 1;
-        long epoch = minimumEpoch + Math.floorMod(peers.getLocalId() - minimumEpoch, Membership.REPLICA_COUNT);
+        long epoch = peers.quorum.computeOwnedEpoch(peers.getLocalId(), minimumEpoch);
         log.durableState.promiseEpoch(epoch);
         transitionTo(new CandidateRole(context, this, epoch, detection), detection.reason());
     }
@@ -161,7 +163,7 @@ public final class RoleTransitions {
     void becomePrimary(Takeover takeover) {
         ledEpoch = takeover.epoch();
         PrimaryRole primary = new PrimaryRole(context, this, application, wallClock, takeover);
-        transitionTo(primary, "a peer granted its vote");
+        transitionTo(primary, "a quorum granted its votes");
         primary.startServingIfConfirmed();
     }
 
@@ -175,7 +177,7 @@ public final class RoleTransitions {
         }
     }
 
-    /** New handshakes make both peers forget what this replica has acknowledged. */
+    /** New handshakes make the peers forget what this replica has acknowledged. */
     private void beginRecovery(String reason) {
         log.durableState.beginRecovery();
         transitionTo(recoveryFactory.apply(reason), reason);
@@ -185,18 +187,14 @@ public final class RoleTransitions {
     }
 
     /**
-     * A repair discards intact entries after the damage, so it waits until both peers can supply them. Until then the
+     * A repair discards intact entries after the damage, so it waits until enough peers can supply them. Until then the
      * replica still votes and acknowledges. Of two damaged replicas, the one with the lower ID is repaired first.
      */
     private boolean canStartRepair() {
-        for (Peer peer : peers.getAll()) {
-            if (!peer.isResponsive()
-                    || !canSupplyEntries(peer)
-                    || (!peer.heartbeat.flags().healthy() && peer.id < peers.getLocalId())) {
-                return false;
-            }
-        }
-        return true;
+        return !peers.selectRecoverySources(peer -> peer.isResponsive()
+                        && canSupplyEntries(peer)
+                        && (peer.heartbeat.flags().healthy() || peer.id > peers.getLocalId()))
+                .isEmpty();
     }
 
     /** Without a primary, a recovering peer that lost no data may itself be waiting for the damaged entries. */

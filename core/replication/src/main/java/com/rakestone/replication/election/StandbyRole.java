@@ -135,9 +135,9 @@ final class StandbyRole extends VotingRole {
     }
 
     @Override
-    public void onPreVoteGrant(PreVoteGrantDecoder grant) {
+    public void onPreVoteGrant(Peer peer, PreVoteGrantDecoder grant) {
         if (preVote != null) {
-            preVote.onGrant(grant);
+            preVote.onGrant(peer, grant);
         }
     }
 

@@ -10,15 +10,17 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Compares the state digests of the three replicas at equal indexes. Of two replicas, the one that reached an index
+ * Compares the state digests of a group's members at equal indexes. Of two replicas, the one that reached an index
  * first answers the other's report. See journal/exclusion.md.
  *
  * <pre>
  * unconfirmed  no comparison since the state was loaded
- * confirmed    a peer had the same digest in the latest comparison
- * disputed     a peer had another digest, and none the same
- * diverged     both peers had one other digest, so the replica is excluded
+ * confirmed    a quorum, this replica included, had its digest in the latest comparison
+ * disputed     a voter had another digest, and no quorum the same
+ * diverged     a quorum had one other digest, so the replica is excluded
  * </pre>
+ *
+ * <p>A learner's digest is checked in the same way, but neither confirms nor disputes a voter's.
  */
 public final class DigestExchange {
     private static final Logger LOG = LoggerFactory.getLogger(DigestExchange.class);
@@ -63,7 +65,7 @@ public final class DigestExchange {
     /** Returns an empty string if the state is confirmed. */
     public String describeProblem() {
         if (isDisputed()) {
-            return "its state at index " + mismatchIndex + " differs from a peer's, and the third replica must decide";
+            return "its state at index " + mismatchIndex + " differs from a peer's, and the other voters must decide";
         }
         return isConfirmed() ? "" : "no peer has confirmed its state digest yet";
     }
@@ -102,13 +104,15 @@ public final class DigestExchange {
         if (comparison == null) {
             return;
         }
-        Peer otherPeer = peers.getOther(peer);
         comparison.setDigest(peer.id, report.digest());
         boolean isMatch = comparison.areEqual(replicaId, peer.id);
-        if (!isMatch && (report.isConfirmed() != 0 || comparison.areEqual(peer.id, otherPeer.id))) {
+        if (!isMatch
+                && !peer.isLearner
+                && (report.isConfirmed() != 0
+                        || countEqualVoters(comparison, peer.id, replicaId) >= peers.quorum.getSize())) {
             localRole.excludeReplica(
                     Exclusion.DIVERGED,
-                    "State digest %016x at index %d differs from %016x of both peers"
+                    "State digest %016x at index %d differs from %016x of a quorum"
                             .formatted(comparison.getDigest(replicaId), comparison.index, report.digest()));
             return;
         }
@@ -116,22 +120,34 @@ public final class DigestExchange {
         if (report.isReply() == 0) {
             sendDigest(peer, comparison, true);
         }
-        if (isMatch && otherPeer.hasDigestMismatch) {
-            // That peer may be unable to reach the replica that decides against it.
-            sendDigest(otherPeer, comparison, true);
+        for (Peer otherPeer : peers.getAll()) {
+            if (isMatch && otherPeer.hasDigestMismatch) {
+                // That peer may be unable to reach the replicas that decide against it.
+                sendDigest(otherPeer, comparison, true);
+            }
         }
+    }
+
+    /** Counts the voters other than {@code omittedId} that have the digest of {@code memberId}. */
+    private int countEqualVoters(Comparison comparison, int memberId, int omittedId) {
+        int equalCount = 0;
+        for (int voterId = 0; voterId < peers.quorum.voterCount(); voterId++) {
+            equalCount += voterId != omittedId && comparison.areEqual(memberId, voterId) ? 1 : 0;
+        }
+        return equalCount;
     }
 
     private void recordResult(Peer peer, Comparison comparison, boolean isMatch) {
         long index = comparison.index;
-        if (isMatch) {
+        if (countEqualVoters(comparison, replicaId, replicaId) >= peers.quorum.getPeerCount()) {
             confirmedIndex = Math.max(confirmedIndex, index);
             confirmedSnapshotIndex = Math.max(confirmedSnapshotIndex, comparison.snapshotIndex);
-        } else {
+        }
+        if (!isMatch && !peer.isLearner) {
             mismatchIndex = Math.max(mismatchIndex, index);
-            if (!peer.hasDigestMismatch) {
-                LOG.error("Replicas {} and {} have different state at index {}", replicaId, peer.id, index);
-            }
+        }
+        if (!isMatch && !peer.hasDigestMismatch) {
+            LOG.error("Replicas {} and {} have different state at index {}", replicaId, peer.id, index);
         }
         peer.hasDigestMismatch = !isMatch;
     }
@@ -139,7 +155,7 @@ public final class DigestExchange {
     /** Any frame counts as a heartbeat, so a replica that withholds heartbeats withholds digests too. */
     private void sendDigest(Peer peer, Comparison comparison, boolean isReply) {
         if (peer.isConnected() && localRole.isHeartbeatEnabled()) {
-            boolean isConfirmed = comparison.areEqual(replicaId, peers.getOther(peer).id);
+            boolean isConfirmed = countEqualVoters(comparison, replicaId, peer.id) >= peers.quorum.getSize();
             peer.writer.sendStateDigest(comparison.index, comparison.getDigest(replicaId), isReply, isConfirmed);
         }
     }

@@ -1,6 +1,6 @@
 package com.rakestone.replication.log;
 
-import com.rakestone.replication.Membership;
+import com.rakestone.replication.Quorum;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -16,8 +16,8 @@ final class DigestHistory {
         /** The index of the latest snapshot that was complete when the local digest was reported. */
         long snapshotIndex;
 
-        private final long[] digests = new long[Membership.REPLICA_COUNT];
-        private final boolean[] isReported = new boolean[Membership.REPLICA_COUNT];
+        private final long[] digests = new long[Quorum.MAX_MEMBER_COUNT];
+        private final boolean[] isReported = new boolean[Quorum.MAX_MEMBER_COUNT];
 
         private Comparison(long index) {
             this.index = index;

@@ -2,6 +2,7 @@ package com.rakestone.replication.log;
 
 import com.rakestone.replication.ReplicaExcludedException;
 import com.rakestone.storage.Storage;
+import com.rakestone.storage.disk.StorageException;
 import com.rakestone.storage.journal.Journal;
 import com.rakestone.storage.metadata.Exclusion;
 import com.rakestone.storage.metadata.MemberTable;
@@ -164,6 +165,17 @@ public final class DurableState {
         if (exclusion != Exclusion.NONE) {
             throw new ReplicaExcludedException(replicaId, exclusion);
         }
+    }
+
+    /** Records the voter count at the first start. Quorums of another count need not intersect the earlier ones. */
+    public void requireVoterCount(int voterCount) {
+        long storedCount = getMembers().getVoterCount();
+        if (storedCount != 0 && storedCount != voterCount) {
+            throw new StorageException(
+                    "The data directory belongs to a group of %d voters, but the configuration has %d. The number of voters changes only by a restore."
+                            .formatted(storedCount, voterCount));
+        }
+        updateMembers(getMembers().withVoterCount(voterCount));
     }
 
     public void beginRecovery() {

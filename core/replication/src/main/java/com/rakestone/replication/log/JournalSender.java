@@ -7,16 +7,18 @@ import com.rakestone.protocol.sbe.StreamResult;
 import com.rakestone.replication.ReplicaOptions;
 import com.rakestone.replication.peer.Peer;
 import com.rakestone.replication.peer.PeerWriter;
+import com.rakestone.replication.peer.Peers;
 import com.rakestone.storage.LogPosition;
 import com.rakestone.storage.journal.Batch;
 import com.rakestone.storage.journal.CursorStatus;
 import com.rakestone.storage.journal.Journal;
 import com.rakestone.storage.journal.JournalCursor;
-import java.util.function.Supplier;
+import java.util.function.Function;
+import java.util.function.Predicate;
 
 /**
- * Streams the local journal to one peer: to a standby from its primary, or to a recovering replica from any role. Each
- * peer has its own cursor, so a slow one delays nobody else.
+ * Streams the local journal to one peer: to a standby from its primary, or from any role to a recovering replica or
+ * a learner. A learner gets only committed batches. Each peer has its own cursor, so a slow one delays nobody else.
  */
 public final class JournalSender {
     private final ReplicaOptions options;
@@ -24,7 +26,9 @@ public final class JournalSender {
     private final Applier applier;
     private final LocalRole localRole;
     private final Peer peer;
-    private final Supplier<JournalSender> otherSender;
+    private final Peers peers;
+    private final Predicate<Peer> isOtherHealthyVoter;
+    private final Predicate<Peer> isOtherCommittingVoter;
     private final CatchUpPacer catchUpPacer;
     private final PeerWriter writer;
     private final JournalCursor cursor;
@@ -40,15 +44,22 @@ public final class JournalSender {
             Applier applier,
             LocalRole localRole,
             CatchUpPacer catchUpPacer,
+            Peers peers,
             Peer peer,
-            Supplier<JournalSender> otherSender) {
+            Function<Peer, JournalSender> senderByPeer) {
         this.options = options;
         this.journal = journal;
         this.applier = applier;
         this.localRole = localRole;
         this.peer = peer;
         this.catchUpPacer = catchUpPacer;
-        this.otherSender = otherSender;
+        this.peers = peers;
+        isOtherHealthyVoter = voter -> voter.id != peer.id
+                && voter.isResponsive()
+                && voter.heartbeat.flags().healthy();
+        isOtherCommittingVoter = voter -> voter.id != peer.id
+                && senderByPeer.apply(voter).getAcknowledgedIndex(localRole.getPrimaryEpoch())
+                        >= applier.getCommitIndex();
         writer = peer.writer;
         cursor = journal.openCursor();
     }
@@ -59,7 +70,7 @@ public final class JournalSender {
     }
 
     public long getAcknowledgedIndex(long epoch) {
-        return isStreamingInEpoch(epoch) ? acknowledgedIndex : 0;
+        return isStreamingInEpoch(epoch) && !peer.isSuperseded ? acknowledgedIndex : 0;
     }
 
     public boolean hasSentAllBatches() {
@@ -71,7 +82,9 @@ public final class JournalSender {
         streamId = request.streamId();
         primaryEpoch = request.primaryEpoch();
         LogPosition requiredPosition = new LogPosition(request.requiredEpoch(), request.requiredIndex());
-        if (!isEpochServed() || journal.getLastPosition().compareTo(requiredPosition) < 0) {
+        if (!isEpochServed()
+                || journal.getLastPosition().compareTo(requiredPosition) < 0
+                || (peer.isLearner && request.matchIndex() > getSendLimit())) {
             writer.sendStreamReply(streamId, StreamResult.ENDED, 0, 0);
         } else {
             matchPosition(request.matchEpoch(), request.matchIndex());
@@ -101,7 +114,7 @@ public final class JournalSender {
             endStream();
         }
         int batchCount = 0;
-        while (isStreaming && sentIndex < journal.getLastIndex() && writer.hasPayloadSpace() && sendNextBatch()) {
+        while (isStreaming && sentIndex < getSendLimit() && writer.hasPayloadSpace() && sendNextBatch()) {
             batchCount++;
         }
         return batchCount;
@@ -119,6 +132,11 @@ public final class JournalSender {
         isStreaming = false;
         acknowledgedIndex = 0;
         cursor.release();
+    }
+
+    /** An uncommitted entry may be replaced, even on a voter whose position is higher than the learner's. */
+    private long getSendLimit() {
+        return peer.isLearner ? applier.getCommitIndex() : journal.getLastIndex();
     }
 
     private boolean isEpochServed() {
@@ -146,23 +164,20 @@ public final class JournalSender {
      * and this replica would read them from the disk that it syncs to.
      */
     private boolean isCatchingUp() {
-        Peer otherPeer = otherSender.get().peer;
         return sentIndex + options.maxUnappliedEntries() < applier.getCommitIndex()
-                && otherPeer.isResponsive()
-                && otherPeer.heartbeat.flags().healthy();
+                && (peer.isLearner || peers.hasQuorumWith(isOtherHealthyVoter));
     }
 
-    /** Returns 0 unless the other standby completes the commits. A catch-up that waited for them would never end. */
-    private long countEntriesAwaitingOtherPeer() {
-        long epoch = localRole.getPrimaryEpoch();
-        long commitIndex = applier.getCommitIndex();
-        boolean isCommitting = epoch != 0 && otherSender.get().getAcknowledgedIndex(epoch) >= commitIndex;
-        return isCommitting ? journal.getLastIndex() - commitIndex : 0;
+    /** Returns 0 unless the other standbys complete the commits. A catch-up that waited for them would never end. */
+    private long countEntriesAwaitingOtherPeers() {
+        boolean isCommitting = localRole.getPrimaryEpoch() != 0 && peers.hasQuorumWith(isOtherCommittingVoter);
+        return isCommitting ? journal.getLastIndex() - applier.getCommitIndex() : 0;
     }
 
     private boolean sendNextBatch() {
         boolean isPaced = isCatchingUp();
-        if (isPaced && !catchUpPacer.pollPermit(sentIndex, applier.getCommitIndex(), countEntriesAwaitingOtherPeer())) {
+        if (isPaced
+                && !catchUpPacer.pollPermit(sentIndex, applier.getCommitIndex(), countEntriesAwaitingOtherPeers())) {
             return false;
         }
         CursorStatus status = cursor.poll();

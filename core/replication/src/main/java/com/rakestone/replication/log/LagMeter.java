@@ -68,7 +68,7 @@ public final class LagMeter {
         // Without a primary the commit index may be unknown, and a takeover commits the whole local journal.
         long requiredIndex = hasPrimary ? log.applier.getCommitIndex() : log.journal.getLastIndex();
         long journalTimeNs = log.journalEditor.computeJournalTimeNs(nowNs);
-        for (Peer peer : peers.getAll()) {
+        for (Peer peer : peers.getVoters()) {
             requiredIndex = Math.max(requiredIndex, peer.heartbeat.commitIndex());
             journalTimeNs = Math.max(journalTimeNs, peer.heartbeat.journalTimeNs());
         }

@@ -8,15 +8,22 @@ import java.util.concurrent.TimeUnit;
  * timeout, so that a transfer from a slow disk completes if no source is faster.
  */
 public final class ProgressTimeout {
-    private static final long MIN_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(2);
+    private static final long DEFAULT_MIN_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(2);
     private static final long MAX_TIMEOUT_NS = TimeUnit.MINUTES.toNanos(1);
 
     private final TimeoutClock clock;
-    private long timeoutNs = MIN_TIMEOUT_NS;
+    private final long minTimeoutNs;
+    private long timeoutNs;
     private long progressTimeNs;
 
     public ProgressTimeout(TimeoutClock clock) {
+        this(clock, DEFAULT_MIN_TIMEOUT_NS);
+    }
+
+    public ProgressTimeout(TimeoutClock clock, long minTimeoutNs) {
         this.clock = clock;
+        this.minTimeoutNs = minTimeoutNs;
+        timeoutNs = minTimeoutNs;
     }
 
     public void recordProgress() {
@@ -32,7 +39,7 @@ public final class ProgressTimeout {
         return isExpired;
     }
 
-    void resetTimeout() {
-        timeoutNs = MIN_TIMEOUT_NS;
+    public void resetTimeout() {
+        timeoutNs = minTimeoutNs;
     }
 }

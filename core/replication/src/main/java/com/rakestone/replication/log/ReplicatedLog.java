@@ -1,7 +1,7 @@
 package com.rakestone.replication.log;
 
 import com.rakestone.replication.Application;
-import com.rakestone.replication.Membership;
+import com.rakestone.replication.Quorum;
 import com.rakestone.replication.ReplicaContext;
 import com.rakestone.replication.ReplicaOptions;
 import com.rakestone.replication.peer.Peer;
@@ -36,8 +36,8 @@ public final class ReplicatedLog {
     private final Peers peers;
 
     // Indexed by replica ID.
-    private final JournalSender[] senders = new JournalSender[Membership.REPLICA_COUNT];
-    private final SnapshotUpload[] uploads = new SnapshotUpload[Membership.REPLICA_COUNT];
+    private final JournalSender[] senders = new JournalSender[Quorum.MAX_MEMBER_COUNT];
+    private final SnapshotUpload[] uploads = new SnapshotUpload[Quorum.MAX_MEMBER_COUNT];
 
     public ReplicatedLog(
             ReplicaContext context,
@@ -65,11 +65,11 @@ public final class ReplicatedLog {
         snapshotDownload = new SnapshotDownload(
                 options, clock, peers, snapshots, chunkLength, snapshot -> installSnapshot(snapshot, application));
         for (Peer peer : peers.getAll()) {
-            Peer otherPeer = peers.getOther(peer);
+
             CatchUpPacer pacer = new CatchUpPacer(clock::getCycleStartNs, options, congestion);
             senders[peer.id] =
-                    new JournalSender(options, journal, applier, localRole, pacer, peer, () -> getSender(otherPeer));
-            uploads[peer.id] = new SnapshotUpload(journal, snapshots, digests, chunkLength, otherPeer, peer.writer);
+                    new JournalSender(options, journal, applier, localRole, pacer, peers, peer, this::getSender);
+            uploads[peer.id] = new SnapshotUpload(journal, snapshots, digests, chunkLength, peers, peer);
         }
     }
 
@@ -87,7 +87,7 @@ public final class ReplicatedLog {
     }
 
     /** The receiver copies from any role while it holds at least {@code targetPosition}, and acknowledges nothing. */
-    public JournalReceiver createRecoveryReceiver(Peer source, LogPosition targetPosition) {
+    public JournalReceiver createCopyReceiver(Peer source, LogPosition targetPosition) {
         return new JournalReceiver(this, clock, peers, source, 0, targetPosition);
     }
 

@@ -12,6 +12,7 @@ import com.rakestone.replication.peer.TimeoutClock;
 import com.rakestone.storage.snapshot.Snapshot;
 import com.rakestone.storage.snapshot.SnapshotStatus;
 import com.rakestone.storage.snapshot.SnapshotStore;
+import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -29,7 +30,7 @@ public final class SnapshotDownload {
     private final int chunkLength;
     private final Predicate<Snapshot> installer;
     private final Deadline retryDelay;
-    /** After a start, the other standby may connect a little later than the primary does. */
+    /** After a start, another standby may connect a little later than the primary does. */
     private final Deadline connectionWait;
 
     private final ProgressTimeout progress;
@@ -72,25 +73,38 @@ public final class SnapshotDownload {
             boolean unused = installer.test(localSnapshot);
             return;
         }
-        // The journal source is usually the primary, which the transfer should not slow.
-        Peer otherPeer = peers.getOther(journalSource);
-        if (!otherPeer.isVoter() && !connectionWait.isExpired()) {
+        if (peers.countVoters(voter -> voter.id != journalSource.id && voter.isVoter()) == 0
+                && !connectionWait.isExpired()) {
             return;
         }
-        boolean isOtherPeerSuitable = otherPeer.isResponsive()
-                && otherPeer.heartbeat.role() == ReplicaRole.STANDBY
-                && otherPeer.heartbeat.flags().healthy()
-                && otherPeer.heartbeat.flags().stateConfirmed()
-                && otherPeer.heartbeat.snapshotIndex() >= minimumIndex;
-        Peer source = isOtherPeerSuitable ? otherPeer : journalSource;
-        if (source.id == failedSourceId && peers.getOther(source).isResponsive()) {
-            // Of two replicas that disagree, perhaps only one has a confirmed snapshot.
-            source = peers.getOther(source);
-        }
+        Peer source = selectSource(journalSource, minimumIndex);
         failedSourceId = Replica.NO_REPLICA;
         progress.recordProgress();
         fetcher = new ChunkFetcher(peers, snapshots, source, minimumIndex, chunkLength);
         LOG.info("Replica {} copies a snapshot from replica {}", peers.getLocalId(), fetcher.source.id);
+    }
+
+    /** Prefers a standby, because the transfer should not slow the primary. */
+    private Peer selectSource(Peer journalSource, long minimumIndex) {
+        if (failedSourceId != Replica.NO_REPLICA) {
+            // Of replicas that disagree, perhaps only one has a confirmed snapshot, so each gets a turn.
+            List<Peer> others = peers.listVoters(voter -> voter.id != failedSourceId && voter.isResponsive());
+            if (!others.isEmpty()) {
+                return others.stream()
+                        .filter(voter -> voter.id > failedSourceId)
+                        .findFirst()
+                        .orElse(others.get(0));
+            }
+        }
+        List<Peer> standbys = peers.listVoters(voter -> voter.isResponsive()
+                && voter.heartbeat.role() == ReplicaRole.STANDBY
+                && voter.heartbeat.flags().healthy()
+                && voter.heartbeat.flags().stateConfirmed()
+                && voter.heartbeat.snapshotIndex() >= minimumIndex);
+        return standbys.stream()
+                .filter(standby -> standby.id != journalSource.id)
+                .findFirst()
+                .orElse(journalSource);
     }
 
     /** Returns false if the chunk violates the protocol. */

@@ -5,6 +5,7 @@ import com.rakestone.protocol.sbe.SnapshotChunkRequestDecoder;
 import com.rakestone.protocol.sbe.SnapshotFileOfferDecoder;
 import com.rakestone.replication.peer.Peer;
 import com.rakestone.replication.peer.PeerWriter;
+import com.rakestone.replication.peer.Peers;
 import com.rakestone.storage.journal.Journal;
 import com.rakestone.storage.snapshot.SnapshotSender;
 import com.rakestone.storage.snapshot.SnapshotStatus;
@@ -20,7 +21,8 @@ public final class SnapshotUpload {
     private final Journal journal;
     private final SnapshotStore snapshots;
     private final DigestExchange digests;
-    private final Peer otherPeer;
+    private final Peers peers;
+    private final int receiverId;
     private final PeerWriter writer;
     private final UnsafeBuffer chunk;
     private @Nullable SnapshotSender sender;
@@ -36,13 +38,14 @@ public final class SnapshotUpload {
             SnapshotStore snapshots,
             DigestExchange digests,
             int chunkLength,
-            Peer otherPeer,
-            PeerWriter writer) {
-        this.otherPeer = otherPeer;
+            Peers peers,
+            Peer receiver) {
+        this.peers = peers;
+        receiverId = receiver.id;
         this.journal = journal;
         this.snapshots = snapshots;
         this.digests = digests;
-        this.writer = writer;
+        writer = receiver.writer;
         chunk = new UnsafeBuffer(new byte[chunkLength]);
     }
 
@@ -126,14 +129,15 @@ public final class SnapshotUpload {
 
     /**
      * A copy of a diverged state would confirm its source and outvote the correct replica. So an unconfirmed replica
-     * waits for the third one, unless that is absent or may need a snapshot itself.
+     * waits for the other voters, unless too many are absent or may need a snapshot themselves.
      */
     private boolean isStateTrusted() {
-        boolean canOtherPeerConfirm = otherPeer.isResponsive()
-                && !otherPeer.heartbeat.flags().faulty()
-                && otherPeer.heartbeat.flags().healthy()
-                && otherPeer.heartbeat.commitIndex() >= journal.getFirstIndex() - 1;
-        return digests.isConfirmed() || !(digests.isDisputed() || canOtherPeerConfirm);
+        boolean canOthersConfirm = peers.hasQuorumWith(voter -> voter.id != receiverId
+                && voter.isResponsive()
+                && !voter.heartbeat.flags().faulty()
+                && voter.heartbeat.flags().healthy()
+                && voter.heartbeat.commitIndex() >= journal.getFirstIndex() - 1);
+        return digests.isConfirmed() || !(digests.isDisputed() || canOthersConfirm);
     }
 
     private void closeSender() {

@@ -3,6 +3,7 @@ package com.rakestone.replication.peer;
 import com.rakestone.protocol.VersionRange;
 import com.rakestone.protocol.sbe.PeerHeartbeatDecoder;
 import com.rakestone.protocol.sbe.ReplicaRole;
+import com.rakestone.replication.Membership;
 import com.rakestone.replication.PeerStatus;
 import com.rakestone.replication.ReplicaOptions;
 import com.rakestone.storage.LogPosition;
@@ -23,6 +24,7 @@ public final class Peer {
     private static final Logger LOG = LoggerFactory.getLogger(Peer.class);
 
     public final int id;
+    public final boolean isLearner;
     public final PeerWriter writer;
     public final Reachability reachability = new Reachability();
 
@@ -33,6 +35,9 @@ public final class Peer {
 
     public boolean hasDigestMismatch;
     public long addressHash;
+
+    /** Whether a later process has taken the peer's replica ID. It may have forgotten this one's votes and acknowledgements. */
+    public boolean isSuperseded;
     /** Outlives the connection, because a paused peer returns with this heap. A build before 0.4.0 reports none. */
     public volatile long maxHeapBytes = Long.MAX_VALUE;
 
@@ -54,15 +59,25 @@ public final class Peer {
     private long lastContactNs;
     private String connectionFailure = "the peer has not connected";
 
-    Peer(int replicaId, ReplicaOptions options, TimeoutClock clock, int chunkLength, PeerListener listener, int id) {
-        this.replicaId = replicaId;
+    Peer(
+            Membership membership,
+            ReplicaOptions options,
+            TimeoutClock clock,
+            int chunkLength,
+            PeerListener listener,
+            int id) {
+        replicaId = membership.replicaId();
+        isLearner = !membership.quorum().isVoter(id);
+        boolean isLearnerLink = isLearner || membership.isLearner();
         this.clock = clock;
         this.listener = listener;
         this.id = id;
         writer = new PeerWriter(chunkLength, this);
         nextHeartbeat = new Deadline(clock, options.heartbeatIntervalNs());
-        failureDetector = new FailureDetector(clock, options.failureTimeoutNs());
-        connectionDeadline = new Deadline(clock, options.connectionTimeoutNs());
+        failureDetector = new FailureDetector(
+                clock, isLearnerLink ? options.learnerFailureTimeoutNs() : options.failureTimeoutNs());
+        connectionDeadline = new Deadline(
+                clock, isLearnerLink ? options.learnerConnectionTimeoutNs() : options.connectionTimeoutNs());
         heartbeat.wrap(heartbeatBuffer, 0, PeerHeartbeatDecoder.BLOCK_LENGTH, PeerHeartbeatDecoder.SCHEMA_VERSION);
     }
 
@@ -84,6 +99,11 @@ public final class Peer {
     public boolean isVoter() {
         ReplicaRole role = heartbeat.role();
         return role == ReplicaRole.STANDBY || role == ReplicaRole.CANDIDATE || role == ReplicaRole.PRIMARY;
+    }
+
+    /** Returns whether the peer is heard, and has completed recovery. */
+    public boolean isActiveVoter() {
+        return isResponsive() && isVoter();
     }
 
     public boolean hasRole(ReplicaRole role, long epoch) {
@@ -151,6 +171,7 @@ public final class Peer {
             incarnation = 0;
             heartbeatBuffer.setMemory(0, heartbeatBuffer.capacity(), (byte) 0);
             members = null;
+            isSuperseded = false;
             hasDigestMismatch = false;
             listener.onDisconnected(this);
         }
@@ -171,9 +192,11 @@ public final class Peer {
     }
 
     public PeerStatus getStatus(long commitIndex) {
-        boolean hasRole = isResponsive() && (isVoter() || heartbeat.role() == ReplicaRole.RECOVERING);
+        boolean hasRole = isResponsive()
+                && (isVoter() || heartbeat.role() == ReplicaRole.RECOVERING || heartbeat.role() == ReplicaRole.LEARNER);
         return new PeerStatus(
                 id,
+                isLearner,
                 incarnation,
                 hasRole ? heartbeat.role() : null,
                 isResponsive() ? versions : null,

@@ -1,6 +1,7 @@
 package com.rakestone.replication.peer;
 
 import com.rakestone.protocol.sbe.HandoverRequestEncoder;
+import com.rakestone.protocol.sbe.MemberReportAddedMembersEncoder;
 import com.rakestone.protocol.sbe.MemberReportEncoder;
 import com.rakestone.protocol.sbe.MemberReportExtensionEncoder;
 import com.rakestone.protocol.sbe.PeerHeartbeatEncoder;
@@ -68,7 +69,9 @@ public final class PeerWriter {
             new byte
                     [Math.max(
                             PeerHeartbeatEncoder.BLOCK_LENGTH,
-                            MemberReportEncoder.BLOCK_LENGTH + MemberReportExtensionEncoder.BLOCK_LENGTH)]);
+                            MemberReportEncoder.BLOCK_LENGTH
+                                    + MemberReportExtensionEncoder.BLOCK_LENGTH
+                                    + MemberReportAddedMembersEncoder.BLOCK_LENGTH)]);
 
     private final int chunkLength;
     private final Peer peer;
@@ -103,7 +106,11 @@ public final class PeerWriter {
         for (int replicaId = 0; replicaId < MemberReportExtensionEncoder.voterAddressesLength(); replicaId++) {
             extension.voterAddresses(replicaId, members.getVoterAddress(replicaId));
         }
-        sendControlFrame(memberReport, MemberReportEncoder.BLOCK_LENGTH + extension.encodedLength());
+        MemberReportAddedMembersEncoder added = new MemberReportAddedMembersEncoder().wrap(body, extension.limit());
+        for (int index = 0; index < MemberReportAddedMembersEncoder.valuesLength(); index++) {
+            added.values(index, members.values().get(MemberTable.ADDED_MEMBERS_OFFSET + index));
+        }
+        sendControlFrame(memberReport, added.limit());
     }
 
     public void sendMembersIfChanged(MemberTable members) {

@@ -1,2 +1,2 @@
-/** Connections to the two other replicas: handshakes, frame encoding, timeouts and failure detection. */
+/** Connections to the other members: handshakes, frame encoding, timeouts and failure detection. */
 package com.rakestone.replication.peer;

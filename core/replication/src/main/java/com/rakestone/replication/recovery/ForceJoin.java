@@ -9,7 +9,7 @@ import com.rakestone.storage.LogPosition;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.OptionalLong;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** Tells an operator what a recovery outside the fault model may lose. */
@@ -24,8 +24,11 @@ public final class ForceJoin {
 
     /** Refuses if the join would not give a quorum, or would create a new group. */
     CommandReply assessLoss(List<Peer> reachablePeers) {
-        if (reachablePeers.isEmpty()) {
-            return new CommandReply(false, "no peer is reachable, and one replica is not a quorum");
+        if (reachablePeers.size() < peers.quorum.getPeerCount()) {
+            return new CommandReply(
+                    false,
+                    "%s peer is reachable, and a quorum has %d replicas"
+                            .formatted(reachablePeers.isEmpty() ? "no" : "only one", peers.quorum.getSize()));
         }
         LogPosition highestPosition = findHighestPosition(reachablePeers);
         if (highestPosition.index() == 0
@@ -34,14 +37,15 @@ public final class ForceJoin {
             return new CommandReply(false, "no reachable replica has data; only format creates a new group");
         }
         List<String> missingCopies = new ArrayList<>();
-        for (Peer peer : peers.getAll()) {
+        for (Peer peer : peers.getVoters()) {
             if (!reachablePeers.contains(peer) || isFaulty(peer)) {
                 missingCopies.add(
                         "replica " + peer.id + (reachablePeers.contains(peer) ? " (has lost data)" : " (unreachable)"));
             }
         }
-        if (missingCopies.isEmpty()) {
-            return new CommandReply(false, "both peers are reachable and have data, so recovery completes by itself");
+        if (!peers.selectRecoverySources(peer -> reachablePeers.contains(peer) && !isFaulty(peer))
+                .isEmpty()) {
+            return new CommandReply(false, "enough peers are reachable and have data, so recovery completes by itself");
         }
         return new CommandReply(
                 true,
@@ -53,7 +57,7 @@ public final class ForceJoin {
 
     /** {@code activeEpoch} is the epoch that this replica leads, campaigns for or follows, or 0. */
     public DiskComparison compareDisks(long activeEpoch) {
-        List<Peer> reachablePeers = peers.listResponsive();
+        List<Peer> reachablePeers = peers.listVoters(Peer::isResponsive);
         List<Peer> intactPeers = reachablePeers.stream()
                 .filter(peer -> !isFaulty(peer) && peer.heartbeat.flags().healthy())
                 .toList();
@@ -62,13 +66,15 @@ public final class ForceJoin {
             result = DiskComparison.Result.GROUP_HAS_PRIMARY;
         } else if (log.durableState.isFaulty() || log.journal.getDamage() != null) {
             result = DiskComparison.Result.LOCAL_DATA_LOST;
-        } else if (intactPeers.isEmpty()) {
+        } else if (intactPeers.size() < peers.quorum.getPeerCount()) {
             result = DiskComparison.Result.NO_INTACT_PEER;
         } else {
-            OptionalLong peerIndex = intactPeers.stream()
+            Optional<Long> peerIndex = intactPeers.stream()
                     .filter(this::hasSameLatestEpoch)
-                    .mapToLong(peer -> peer.heartbeat.syncedIndex())
-                    .max();
+                    .map(peer -> peer.heartbeat.syncedIndex())
+                    .sorted(Comparator.reverseOrder())
+                    .skip(peers.quorum.getPeerCount() - 1)
+                    .findFirst();
             peerIndex.ifPresent(this::commitCommonEntries);
             result = peerIndex.isPresent() ? DiskComparison.Result.CONSISTENT : DiskComparison.Result.DIFFERENT_EPOCHS;
         }
@@ -76,7 +82,7 @@ public final class ForceJoin {
     }
 
     /**
-     * An entry of the latest epoch is committed if two replicas synced it before they voted in a later one: every later
+     * An entry of the latest epoch is committed if a quorum synced it before they voted in a later one: every later
      * election needs one of their votes.
      */
     private void commitCommonEntries(long peerSyncedIndex) {

@@ -19,7 +19,7 @@ import java.util.zip.CRC32C;
 /**
  * Decides which process holds each replica ID. See journal/exclusion.md.
  *
- * <p>Every recovery takes a new generation, which both peers sync before they answer it. A peer's table is the first
+ * <p>Every recovery takes a new generation, which the peers sync before they answer it. A peer's table is the first
  * thing that a process reads on a connection, so a replaced one learns that before it can vote or acknowledge. After
  * {@code move-replica}, the peers also refuse every process that is configured with another address.
  *
@@ -142,13 +142,13 @@ public final class MemberRegistry {
 
     public CommandReply movePeer(Peer peer, InetSocketAddress address, ReplicaRole role) {
         long addressHash = hashAddress(address);
-        Peer otherPeer = peers.getOther(peer);
-        boolean hasQuorumWithoutPeer = localRole.isVoter() && otherPeer.isResponsive() && otherPeer.isVoter();
-        if (peer.isResponsive() && peer.isVoter() && peer.addressHash != addressHash && !hasQuorumWithoutPeer) {
+        boolean hasQuorumWithoutPeer =
+                localRole.isVoter() && peers.hasQuorumWith(voter -> voter.id != peer.id && voter.isActiveVoter());
+        if (peer.isActiveVoter() && peer.addressHash != addressHash && !hasQuorumWithoutPeer) {
             return new CommandReply(
                     false,
                     "the group still needs the running replica %d: replica %d is %s, and %s"
-                            .formatted(peer.id, replicaId, role, otherPeer.describeState()));
+                            .formatted(peer.id, replicaId, role, peers.describeVoters()));
         }
         long placement = getTable().getPlacement(peer.id);
         if (placement == 0 || (placement & SUFFIX_MASK) != addressHash) {
@@ -193,7 +193,11 @@ public final class MemberRegistry {
 
     private void updateTable(MemberTable table) {
         durableState.updateMembers(table);
-        for (Peer peer : peers.getAll()) {
+        for (Peer peer : peers.getVoters()) {
+            // With five voters a recovery omits one peer, which learns of it from the others before their next
+            // acknowledgement or vote.
+            peer.isSuperseded =
+                    peer.members != null && peer.members.getGeneration(peer.id) < table.getGeneration(peer.id);
             if (peer.isConnected()) {
                 checkPlacement(peer, table);
             }

@@ -15,7 +15,7 @@ final class PositionQuery {
     private long highestEpoch;
     private LogPosition highestPosition = LogPosition.NONE;
     private @Nullable Peer highestPeer;
-    private @Nullable Peer faultyPeer;
+    private final List<Peer> faultyPeers = new ArrayList<>();
 
     /** The handshake with every one of {@code peers} must be complete. {@code stalledSource} is the last choice. */
     PositionQuery(long requestId, List<Peer> peers, @Nullable Peer stalledSource) {
@@ -39,7 +39,7 @@ final class PositionQuery {
             highestPeer = peer;
         }
         if (reply.flags().faulty()) {
-            faultyPeer = peer;
+            faultyPeers.add(peer);
         }
     }
 
@@ -61,9 +61,8 @@ final class PositionQuery {
         return highestPosition.compareTo(localPosition) > 0 ? highestPeer : null;
     }
 
-    /** Returns a peer that has lost data and not yet recovered, or null. */
-    @Nullable
-    Peer findFaultyPeer() {
-        return faultyPeer;
+    /** Returns the peers that have lost data and not yet recovered. */
+    List<Peer> getFaultyPeers() {
+        return faultyPeers;
     }
 }

@@ -16,6 +16,7 @@ import com.rakestone.replication.peer.TimeoutClock;
 import com.rakestone.storage.journal.JournalDamage;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,10 +25,10 @@ import org.slf4j.LoggerFactory;
  * Makes a disk of unknown age at least as current as everything that this replica may have acknowledged or promised.
  * Until then the replica does not vote, campaign or acknowledge.
  *
- * <p>Each quorum that included this replica also included one of its peers, so the higher of both peers' answers covers
- * it. The query starts only after both handshakes: before that, a peer could still complete a quorum with an
- * acknowledgement from an earlier incarnation, after the other peer had answered. It also waits until both have
- * synced a new generation, after which no other process with this replica ID can complete a quorum.
+ * <p>Each quorum that included this replica also included one of the {@linkplain Peers#selectRecoverySources sources}, so the
+ * highest of their answers covers it. The query starts only after all their handshakes: before that, a peer could still
+ * complete a quorum with an acknowledgement from an earlier incarnation, after the others had answered. It also waits until
+ * they have synced a new generation, after which no other process with this replica ID can complete a quorum.
  */
 public final class RecoveringRole extends RoleState {
     private static final Logger LOG = LoggerFactory.getLogger(RecoveringRole.class);
@@ -50,14 +51,14 @@ public final class RecoveringRole extends RoleState {
     private final ProgressTimeout copyProgress;
     private Step step = Step.CONNECTING;
 
-    /** Both peers, unless the join was forced. */
-    private List<Peer> requiredPeers;
+    /** Empty unless the join was forced. */
+    private List<Peer> forcedPeers = List.of();
 
-    private boolean isForced;
+    private List<Peer> queriedPeers = List.of();
     private boolean hasGeneration;
     private @Nullable PositionQuery query;
     private @Nullable JournalReceiver receiver;
-    private @Nullable Peer secondFaultyReplica;
+    private @Nullable Peer excessFaultyPeer;
     private @Nullable Peer stalledSource;
     private long copiedIndex;
 
@@ -76,7 +77,6 @@ public final class RecoveringRole extends RoleState {
         this.reason = reason;
         nextAttempt = new Deadline(clock, options.heartbeatIntervalNs());
         copyProgress = new ProgressTimeout(clock);
-        requiredPeers = List.of(peers.getAll());
     }
 
     @Override
@@ -118,7 +118,7 @@ public final class RecoveringRole extends RoleState {
 
     @Override
     public void onDisconnected(Peer peer) {
-        if (step == Step.QUERYING) {
+        if (step == Step.QUERYING && queriedPeers.contains(peer)) {
             moveToStep(Step.CONNECTING);
         } else if (receiver != null) {
             receiver.onDisconnected(peer);
@@ -131,21 +131,18 @@ public final class RecoveringRole extends RoleState {
     }
 
     public CommandReply forceJoin(boolean isDryRun) {
-        List<Peer> reachablePeers = peers.listResponsive().stream()
-                .filter(peer -> !isBlockingRegistration(peer))
-                .toList();
+        List<Peer> reachablePeers = peers.listVoters(peer -> peer.isResponsive() && !isBlockingRegistration(peer));
         CommandReply reply = new ForceJoin(peers, log).assessLoss(reachablePeers);
         if (reply.isAccepted() && members.hasNewAddress()) {
             return new CommandReply(
                     false,
                     ("replica %d has a new replication_address, so its former process could form a second quorum with a"
-                                    + " replica that does not know of this one. Start both peers, or give this host the former address")
+                                    + " replica that does not know of this one. Start the peers, or give this host the former address")
                             .formatted(peers.getLocalId()));
         }
         if (reply.isAccepted() && !isDryRun) {
             LOG.warn("Force-join: {}", reply.message());
-            requiredPeers = reachablePeers;
-            isForced = true;
+            forcedPeers = reachablePeers;
             hasGeneration = false;
             if (step == Step.REGISTERING || step == Step.QUERYING) {
                 moveToStep(Step.CONNECTING);
@@ -160,7 +157,19 @@ public final class RecoveringRole extends RoleState {
                 && peer.isResponsive()
                 && !peer.heartbeat.flags().healthy()
                 && !members.isGenerationSyncedBy(peer)
-                && members.isGenerationSyncedBy(peers.getOther(peer));
+                && peers.hasQuorumWith(members::isGenerationSyncedBy);
+    }
+
+    private boolean isForced() {
+        return !forcedPeers.isEmpty();
+    }
+
+    /** Returns enough peers that satisfy {@code condition}, or an empty list. */
+    private List<Peer> selectSources(Predicate<Peer> condition) {
+        if (!isForced()) {
+            return peers.selectRecoverySources(condition);
+        }
+        return forcedPeers.stream().allMatch(condition) ? forcedPeers : List.of();
     }
 
     /** The rebuilding mark must be synced first, or a crash would make the removed entries look never written. */
@@ -173,9 +182,10 @@ public final class RecoveringRole extends RoleState {
 
     /** A peer that lacks the move would spread a moved process's generation, and so exclude its replacement. */
     private void startRegistration() {
-        if (!members.isMovedAway() && requiredPeers.stream().allMatch(peer -> peer.members != null)) {
+        if (!members.isMovedAway()
+                && !selectSources(peer -> peer.members != null).isEmpty()) {
             if (!hasGeneration) {
-                members.startGeneration(isForced);
+                members.startGeneration(isForced());
                 hasGeneration = true;
             }
             moveToStep(Step.REGISTERING);
@@ -183,10 +193,9 @@ public final class RecoveringRole extends RoleState {
     }
 
     private void startQuery() {
-        if (log.journal.isSynced()
-                && requiredPeers.stream().allMatch(members::isGenerationSyncedBy)
-                && nextAttempt.restartIfExpired()) {
-            query = new PositionQuery(peers.createRequestId(), requiredPeers, stalledSource);
+        queriedPeers = selectSources(members::isGenerationSyncedBy);
+        if (log.journal.isSynced() && !queriedPeers.isEmpty() && nextAttempt.restartIfExpired()) {
+            query = new PositionQuery(peers.createRequestId(), queriedPeers, stalledSource);
             moveToStep(Step.QUERYING);
         }
     }
@@ -195,22 +204,25 @@ public final class RecoveringRole extends RoleState {
         if (!answers.isComplete()) {
             return;
         }
-        secondFaultyReplica = log.durableState.isFaulty() && !isForced ? answers.findFaultyPeer() : null;
-        if (secondFaultyReplica != null) {
+        List<Peer> faultyPeers = answers.getFaultyPeers();
+        boolean hasTooManyFaults = log.durableState.isFaulty() && faultyPeers.size() >= peers.quorum.getMaxFaultCount();
+        excessFaultyPeer = hasTooManyFaults && !isForced() ? faultyPeers.get(0) : null;
+        if (excessFaultyPeer != null) {
             moveToStep(Step.CONNECTING);
             return;
         }
         log.durableState.promiseEpoch(answers.getHighestEpoch());
         if (log.durableState.getPromisedEpoch() > 0
-                && (isForced || !requiredPeers.stream().allMatch(Peer::isVoter))) {
-            // Two disks of unknown age may both be old copies, which only the venues can show.
+                && (isForced()
+                        || queriedPeers.stream().filter(Peer::isVoter).count() < peers.quorum.getCoveringPeerCount())) {
+            // A quorum of disks of unknown age may all be old copies, which only the venues can show.
 
             members.recordColdStart();
         }
         Peer source = answers.findSource(log.journal.getLastPosition());
         moveToStep(source == null ? Step.SYNCING_COPY : Step.COPYING);
         if (source != null) {
-            receiver = log.createRecoveryReceiver(source, answers.getHighestPosition());
+            receiver = log.createCopyReceiver(source, answers.getHighestPosition());
             copyProgress.recordProgress();
         }
     }
@@ -249,7 +261,7 @@ public final class RecoveringRole extends RoleState {
             moveToStep(Step.SYNCING_METADATA);
         }
         if (step == Step.SYNCING_METADATA && log.durableState.isEverythingSynced()) {
-            roles.completeRecovery(isForced ? "the join was forced" : "recovery is complete");
+            roles.completeRecovery(isForced() ? "the join was forced" : "recovery is complete");
             members.recordVoterAddress();
         }
     }
@@ -279,15 +291,17 @@ public final class RecoveringRole extends RoleState {
         if (members.isMovedAway()) {
             return "its replication_address is not the one that move-replica recorded";
         }
-        if (secondFaultyReplica != null && requiredPeers.stream().allMatch(Peer::isResponsive)) {
-            return "replica " + secondFaultyReplica.id + " has lost data too, so an operator must run force-join";
+        if (excessFaultyPeer != null && !selectSources(Peer::isResponsive).isEmpty()) {
+            return "replica " + excessFaultyPeer.id + " has lost data too, so an operator must run force-join";
         }
-        for (Peer peer : requiredPeers) {
+        for (Peer peer : isForced() ? forcedPeers : List.of(peers.getVoters())) {
             if (isBlockingRegistration(peer)) {
                 return "replica " + peer.id + " is unable to sync; repair its disk, or run force-join";
             }
         }
-        return "waiting for both peers: " + peers.getFirst().describeState() + ", "
-                + peers.getSecond().describeState();
+        String sources = peers.getVoters().length == peers.quorum.getCoveringPeerCount()
+                ? "both peers"
+                : peers.quorum.getCoveringPeerCount() + " recovered peers, or all peers";
+        return "waiting for " + sources + ": " + peers.describeVoters();
     }
 }

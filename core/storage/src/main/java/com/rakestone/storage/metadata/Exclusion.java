@@ -6,7 +6,7 @@ import java.util.stream.Stream;
 /** Why a data directory must not be used again.  */
 public enum Exclusion {
     NONE(0),
-    /** Its state differed from the state on which both peers agreed. */
+    /** Its state differed from the state on which a quorum agreed. */
     DIVERGED(1),
     /** Another process has joined the group with its replica ID. */
     REPLACED(2);

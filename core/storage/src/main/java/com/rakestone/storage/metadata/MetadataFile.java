@@ -1,5 +1,7 @@
 package com.rakestone.storage.metadata;
 
+import com.rakestone.protocol.sbe.MetadataAddedMembersDecoder;
+import com.rakestone.protocol.sbe.MetadataAddedMembersEncoder;
 import com.rakestone.protocol.sbe.MetadataMembersDecoder;
 import com.rakestone.protocol.sbe.MetadataMembersEncoder;
 import com.rakestone.protocol.sbe.MetadataSlotDecoder;
@@ -31,6 +33,8 @@ final class MetadataFile implements AutoCloseable {
     private static final int MEMBERS_LENGTH = MetadataMembersEncoder.BLOCK_LENGTH;
     private static final int ADDRESSES_OFFSET = SLOT_LENGTH + MEMBERS_LENGTH;
     private static final int ADDRESSES_LENGTH = MetadataVoterAddressesEncoder.BLOCK_LENGTH;
+    private static final int ADDED_OFFSET = ADDRESSES_OFFSET + ADDRESSES_LENGTH;
+    private static final int ADDED_LENGTH = MetadataAddedMembersEncoder.BLOCK_LENGTH;
 
     private final Disk disk;
     private final ReplicaIdentity identity;
@@ -44,7 +48,7 @@ final class MetadataFile implements AutoCloseable {
     MetadataFile(Disk disk, ReplicaIdentity identity) {
         this.disk = disk;
         this.identity = identity;
-        sector = disk.allocateBuffer(ADDRESSES_OFFSET + ADDRESSES_LENGTH);
+        sector = disk.allocateBuffer(ADDED_OFFSET + ADDED_LENGTH);
         buffer = new UnsafeBuffer(sector);
     }
 
@@ -60,7 +64,8 @@ final class MetadataFile implements AutoCloseable {
             for (long slotIndex = 0; slotIndex < SLOT_COUNT; slotIndex++) {
                 if (existingFile.read(slotIndex * sector.capacity(), sector.clear()) >= SLOT_LENGTH + MEMBERS_LENGTH
                         && checksum.isIntact(buffer, 0, SLOT_LENGTH)
-                        && (!hasMembers() || checksum.isIntact(buffer, SLOT_LENGTH, MEMBERS_LENGTH))) {
+                        && isAbsentOrIntact(SLOT_LENGTH, MEMBERS_LENGTH)
+                        && isAbsentOrIntact(ADDED_OFFSET, ADDED_LENGTH)) {
                     latest = decodeIfLater(latest);
                 }
             }
@@ -86,16 +91,24 @@ final class MetadataFile implements AutoCloseable {
         MetadataVoterAddressesDecoder addresses = new MetadataVoterAddressesDecoder()
                 .wrap(buffer, ADDRESSES_OFFSET, ADDRESSES_LENGTH, MetadataVoterAddressesDecoder.SCHEMA_VERSION);
         boolean hasAddresses = checksum.isIntact(buffer, ADDRESSES_OFFSET, ADDRESSES_LENGTH);
+        MetadataAddedMembersDecoder added = new MetadataAddedMembersDecoder()
+                .wrap(buffer, ADDED_OFFSET, ADDED_LENGTH, MetadataAddedMembersDecoder.SCHEMA_VERSION);
+        boolean hasAdded = checksum.isIntact(buffer, ADDED_OFFSET, ADDED_LENGTH);
         return new ReplicaMetadata(
                 slot.promisedEpoch(),
                 slot.rebuilding() != 0,
                 slot.cleanStop() != 0,
-                MemberTable.create(members::values, replicaId -> hasAddresses ? addresses.values(replicaId) : 0),
+                MemberTable.create(
+                        members::values,
+                        replicaId -> hasAddresses ? addresses.values(replicaId) : 0,
+                        hasAdded ? added::values : MemberTable.NO_ADDED_MEMBERS),
                 Exclusion.fromCode(members.exclusion()));
     }
 
-    private boolean hasMembers() {
-        return IntStream.range(0, MEMBERS_LENGTH).anyMatch(index -> buffer.getByte(SLOT_LENGTH + index) != 0);
+    /** An older build writes zeros in place of the record. */
+    private boolean isAbsentOrIntact(int offset, int length) {
+        return checksum.isIntact(buffer, offset, length)
+                || IntStream.range(0, length).allMatch(index -> buffer.getByte(offset + index) == 0);
     }
 
     void write(ReplicaMetadata metadata) {
@@ -125,6 +138,11 @@ final class MetadataFile implements AutoCloseable {
             addresses.values(replicaId, metadata.members().getVoterAddress(replicaId));
         }
         checksum.seal(buffer, ADDRESSES_OFFSET, ADDRESSES_LENGTH);
+        MetadataAddedMembersEncoder added = new MetadataAddedMembersEncoder().wrap(buffer, ADDED_OFFSET);
+        for (int index = 0; index < MetadataAddedMembersEncoder.valuesLength(); index++) {
+            added.values(index, metadata.members().values().get(MemberTable.ADDED_MEMBERS_OFFSET + index));
+        }
+        checksum.seal(buffer, ADDED_OFFSET, ADDED_LENGTH);
         file.write((nextUpdateNumber % SLOT_COUNT) * sector.capacity(), sector.clear());
         nextUpdateNumber++;
     }

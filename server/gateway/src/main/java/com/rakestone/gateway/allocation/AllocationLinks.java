@@ -3,7 +3,7 @@ package com.rakestone.gateway.allocation;
 import com.rakestone.engine.Engine;
 import com.rakestone.gateway.pipeline.EngineChannel;
 import com.rakestone.gateway.pipeline.SequencerChannel;
-import com.rakestone.replication.Membership;
+import com.rakestone.replication.Quorum;
 import com.rakestone.transport.BufferSizes;
 import com.rakestone.transport.Connection;
 import com.rakestone.transport.Credential;
@@ -26,7 +26,7 @@ public final class AllocationLinks implements Agent, AutoCloseable {
     private static final BufferSizes RECEIVER_BUFFERS = new BufferSizes(16 * 1024, 4 * 1024);
 
     /** One for each replica of a group. A further connection replaces the oldest, which its opener has abandoned. */
-    private static final int MAX_SENDERS_PER_GROUP = Membership.REPLICA_COUNT;
+    private static final int MAX_SENDERS_PER_GROUP = Quorum.MAX_VOTER_COUNT;
 
     private final TransportContext transport;
     private final SequencerChannel sequencerChannel;

@@ -12,7 +12,6 @@ import com.rakestone.protocol.VersionRange;
 import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.reference.AccountLimits;
 import com.rakestone.protocol.reference.SymbolDefinition;
-import com.rakestone.replication.Membership;
 import com.rakestone.replication.ReplicaOptions;
 import com.rakestone.storage.StorageOptions;
 import com.rakestone.storage.journal.Batch;
@@ -115,7 +114,12 @@ public final class ClusterOptions {
                         256, 16 * bufferScale, 2 * bufferScale, 16 * bufferScale, 16 * bufferScale, 32 * bufferScale),
                 32L * bufferScale,
                 snapshotIntervalEntries,
-                snapshotIntervalEntries / Membership.REPLICA_COUNT * identity.replicaId());
+                snapshotIntervalEntries
+                        / identity.configuration()
+                                .getGroup(identity.groupId())
+                                .replicas()
+                                .size()
+                        * identity.replicaId());
         BufferSizes buffers = new BufferSizes(1024 * bufferScale, 1024 * bufferScale);
         return new GatewayOptions(
                 strategyStageCount, 4096 * bufferScale, 16 * bufferScale, buffers, buffers, storage, replica, state);

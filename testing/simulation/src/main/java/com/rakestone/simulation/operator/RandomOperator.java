@@ -2,7 +2,6 @@ package com.rakestone.simulation.operator;
 
 import com.rakestone.engine.api.Command;
 import com.rakestone.protocol.reference.AccountLimits;
-import com.rakestone.replication.Membership;
 import com.rakestone.simulation.cluster.Operator;
 import com.rakestone.simulation.cluster.ReplicaGroup;
 import com.rakestone.simulation.cluster.SimulatedCluster;
@@ -141,7 +140,8 @@ public final class RandomOperator {
             case SYMBOL_UPDATE -> risk.updateSymbols(group.id());
             case HANDOVER ->
                 operator.getClient()
-                        .transferPrimary(group.id(), random.nextInt(Membership.REPLICA_COUNT), HANDOVER_TIMEOUT);
+                        .transferPrimary(
+                                group.id(), random.nextInt(group.replicas().size()), HANDOVER_TIMEOUT);
             case SNAPSHOT -> operator.executeCommand(group.id(), new Command.TakeSnapshot());
             case STATE_IMAGE -> keys.startObserver();
             case DIRECT_CANCEL -> risk.cancelDirectly(venue);
