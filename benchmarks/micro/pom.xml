@@ -122,6 +122,13 @@
         </dependency>
         <dependency>
           <groupId>com.rakestone</groupId>
+          <artifactId>rakestone-fix-adapter</artifactId>
+          <version>${project.version}</version>
+          <type>test-jar</type>
+          <scope>test</scope>
+        </dependency>
+        <dependency>
+          <groupId>com.rakestone</groupId>
           <artifactId>rakestone-checker</artifactId>
           <version>${project.version}</version>
           <type>test-jar</type>
