@@ -11,10 +11,6 @@
   <artifactId>rakestone-fix-adapter</artifactId>
   <description>The venue adapter for FIX 4.2 and 4.4</description>
 
-  <properties>
-    <philadelphia.version>2.0.0</philadelphia.version>
-  </properties>
-
   <dependencies>
     <dependency>
       <groupId>com.rakestone</groupId>
@@ -26,16 +22,11 @@
       <artifactId>rakestone-boringssl</artifactId>
       <version>${project.version}</version>
     </dependency>
-    <dependency>
-      <groupId>com.paritytrading.philadelphia</groupId>
-      <artifactId>philadelphia-core</artifactId>
-      <version>${philadelphia.version}</version>
-    </dependency>
     <!-- Only constants, which the compiler inlines. -->
     <dependency>
       <groupId>com.paritytrading.philadelphia</groupId>
       <artifactId>philadelphia-fix42</artifactId>
-      <version>${philadelphia.version}</version>
+      <version>2.0.0</version>
       <scope>provided</scope>
     </dependency>
     <dependency>
@@ -44,7 +35,33 @@
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>net.jqwik</groupId>
+      <artifactId>jqwik</artifactId>
+      <version>1.9.3</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.quickfixj</groupId>
+      <artifactId>quickfixj-core</artifactId>
+      <version>2.3.1</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <systemPropertyVariables>
+            <jqwik.database>${project.build.directory}/jqwik-database</jqwik.database>
+            <jqwik.reporting.onlyfailures>true</jqwik.reporting.onlyfailures>
+          </systemPropertyVariables>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 
   <profiles>
     <!-- With maven.test.skip no module has a test jar, so these dependencies could not be resolved. -->

@@ -47,6 +47,24 @@
   </build>
 
   <profiles>
+    <!-- With maven.test.skip no module has a test jar, so this dependency could not be resolved. -->
+    <profile>
+      <id>test-fixtures</id>
+      <activation>
+        <property>
+          <name>!maven.test.skip</name>
+        </property>
+      </activation>
+      <dependencies>
+        <dependency>
+          <groupId>com.rakestone</groupId>
+          <artifactId>rakestone-fix-adapter</artifactId>
+          <version>${project.version}</version>
+          <type>test-jar</type>
+          <scope>test</scope>
+        </dependency>
+      </dependencies>
+    </profile>
     <!-- A regression run needs no coverage, and instrumentation would take most of its time. -->
     <profile>
       <id>regression</id>

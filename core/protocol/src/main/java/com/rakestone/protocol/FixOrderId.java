@@ -1,6 +1,7 @@
 package com.rakestone.protocol;
 
 import java.nio.charset.StandardCharsets;
+import java.util.Locale;
 
 /**
  * The ClOrdID of a FIX request: 6 base-36 digits for its trading day and strategy ID, then 13 for its client order ID.
@@ -14,8 +15,18 @@ public final class FixOrderId {
 
     private static final int PREFIX_LENGTH = 6;
     private static final int RADIX = 36;
-    private static final byte[] DIGITS = "0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZ".getBytes(StandardCharsets.US_ASCII);
-    private static final long MAX_QUOTIENT = Long.divideUnsigned(-1L, RADIX);
+    private static final int PAIR_RADIX = RADIX * RADIX;
+    private static final int QUAD_RADIX = PAIR_RADIX * PAIR_RADIX;
+    private static final long WORD_RADIX = (long) QUAD_RADIX * QUAD_RADIX;
+
+    /** The last eight digits of the client order ID are one word, and the five before them another. */
+    private static final int LOW_WORD_INDEX = LENGTH - Long.BYTES;
+
+    private static final int HIGH_LENGTH = LOW_WORD_INDEX - PREFIX_LENGTH;
+    private static final long MAX_HIGH_WORD = Long.divideUnsigned(-1L, WORD_RADIX);
+
+    /** The two characters of each number below {@link #PAIR_RADIX}. */
+    private static final char[] DIGIT_PAIRS = computeDigitPairs();
 
     /** Years are encoded modulo {@link #YEAR_COUNT}, and parsed as the range that starts here. */
     private static final int FIRST_YEAR = 2000;
@@ -51,10 +62,14 @@ public final class FixOrderId {
         int dayIndex = Math.floorMod(tradingDay / 10_000 - FIRST_YEAR, YEAR_COUNT) * DAYS_PER_YEAR
                 + (tradingDay / 100 % 100 - 1) * DAYS_PER_MONTH
                 + (tradingDay % 100 - 1);
-        putDigits(bytes, offset, PREFIX_LENGTH, (long) dayIndex << Short.SIZE | strategyId);
-        long quotient = (clientOrderId >>> 1) / (RADIX / 2);
-        putDigits(bytes, offset + PREFIX_LENGTH, LENGTH - PREFIX_LENGTH - 1, quotient);
-        bytes[offset + LENGTH - 1] = DIGITS[(int) (clientOrderId - quotient * RADIX)];
+        long prefix = (long) dayIndex << Short.SIZE | strategyId;
+        int high = (int) ((clientOrderId >>> 1) / (WORD_RADIX / 2));
+        long low = clientOrderId - high * WORD_RADIX;
+        // Each store overwrites the unused end of the previous one.
+        LittleEndian.putLong(bytes, offset, formatWord(prefix) >>> (Byte.SIZE * (Long.BYTES - PREFIX_LENGTH)));
+        LittleEndian.putLong(
+                bytes, offset + PREFIX_LENGTH, formatWord(high) >>> (Byte.SIZE * (Long.BYTES - HIGH_LENGTH)));
+        LittleEndian.putLong(bytes, offset + LOW_WORD_INDEX, formatWord(low));
     }
 
     /** Returns false, and keeps the previous ID, unless {@code text} is an ID that {@link #encode} can write. */
@@ -62,14 +77,14 @@ public final class FixOrderId {
         if (text.length() != LENGTH) {
             return false;
         }
-        long prefix = parseDigits(text, 0, PREFIX_LENGTH);
-        long quotient = parseDigits(text, PREFIX_LENGTH, LENGTH - 1);
-        long lastDigit = parseDigits(text, LENGTH - 1, LENGTH);
-        long id = quotient * RADIX + lastDigit;
+        long prefix = parseWord(getWord(text, 0), PREFIX_LENGTH);
+        long high = parseWord(getWord(text, PREFIX_LENGTH), HIGH_LENGTH);
+        long low = parseWord(getWord(text, LOW_WORD_INDEX), Long.BYTES);
+        long id = high * WORD_RADIX + low;
         int dayIndex = (int) (prefix >> Short.SIZE);
-        if ((prefix | quotient | lastDigit) < 0
-                || quotient > MAX_QUOTIENT
-                || (quotient == MAX_QUOTIENT && id >= 0)
+        if ((prefix | high | low) < 0
+                || high > MAX_HIGH_WORD
+                || (high == MAX_HIGH_WORD && id >= 0)
                 || dayIndex >= YEAR_COUNT * DAYS_PER_YEAR) {
             return false;
         }
@@ -86,6 +101,10 @@ public final class FixOrderId {
         this.tradingDay = tradingDay;
         this.strategyId = strategyId;
         this.clientOrderId = clientOrderId;
+    }
+
+    public void setId(FixOrderId id) {
+        setId(id.tradingDay, id.strategyId, id.clientOrderId);
     }
 
     public boolean isPresent() {
@@ -112,28 +131,36 @@ public final class FixOrderId {
         return clientOrderId;
     }
 
-    private static void putDigits(byte[] bytes, int offset, int digitCount, long value) {
-        long remainder = value;
-        for (int index = offset + digitCount - 1; index >= offset; index--) {
-            long quotient = remainder / RADIX;
-            bytes[index] = DIGITS[(int) (remainder - quotient * RADIX)];
-            remainder = quotient;
+    private static char[] computeDigitPairs() {
+        char[] pairs = new char[PAIR_RADIX];
+        for (int value = 0; value < PAIR_RADIX; value++) {
+            String text = Integer.toString(PAIR_RADIX + value, RADIX).toUpperCase(Locale.ROOT);
+            pairs[value] = (char) AsciiWords.packText(text, 1);
         }
+        return pairs;
     }
 
-    /** Returns -1 if a character is not a digit. At most 12 digits fit. */
-    private static long parseDigits(CharSequence text, int startIndex, int endIndex) {
-        long value = 0;
-        for (int index = startIndex; index < endIndex; index++) {
-            char character = text.charAt(index);
-            if (character >= '0' && character <= '9') {
-                value = value * RADIX + (character - '0');
-            } else if (character >= 'A' && character <= 'Z') {
-                value = value * RADIX + (character - 'A' + 10);
-            } else {
-                return -1;
-            }
-        }
-        return value;
+    /** Returns the eight digits of a {@code value} below {@link #WORD_RADIX}. */
+    private static long formatWord(long value) {
+        return formatQuad((int) (value / QUAD_RADIX)) | formatQuad((int) (value % QUAD_RADIX)) << Integer.SIZE;
+    }
+
+    private static long formatQuad(int value) {
+        return DIGIT_PAIRS[value / PAIR_RADIX] | (long) DIGIT_PAIRS[value % PAIR_RADIX] << Short.SIZE;
+    }
+
+    private static long getWord(CharSequence text, int index) {
+        return text instanceof TextView view ? view.getWord(index) : AsciiWords.packText(text, index);
+    }
+
+    /** Returns the value of the first {@code length} characters, or -1 if one of them is not a digit. */
+    private static long parseWord(long word, int length) {
+        long letterBits = AsciiWords.findBytesInRange(word, 'A', 'Z');
+        long invalidBits = (letterBits | AsciiWords.findBytesInRange(word, '0', '9')) ^ AsciiWords.HIGH_BITS;
+        int shift = Byte.SIZE * (Long.BYTES - length);
+        long digits = (word - AsciiWords.ZERO_DIGITS - ('A' - '9' - 1) * (letterBits >>> 7)) << shift;
+        long pairs = (digits & AsciiWords.EVEN_BYTES) * RADIX + ((digits >>> Byte.SIZE) & AsciiWords.EVEN_BYTES);
+        long quads = (pairs & AsciiWords.EVEN_SHORTS) * PAIR_RADIX + ((pairs >>> Short.SIZE) & AsciiWords.EVEN_SHORTS);
+        return invalidBits << shift != 0 ? -1 : (long) (int) quads * QUAD_RADIX + (quads >>> Integer.SIZE);
     }
 }

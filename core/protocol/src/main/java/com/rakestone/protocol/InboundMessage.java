@@ -117,6 +117,21 @@ public final class InboundMessage {
         return this;
     }
 
+    /**
+     * As {@link #reset}, with the texts that the message has. The caller must set {@link #type}, and {@link #orderStatus}
+     * even if it is absent: resetting a reference and then setting it would cost two write barriers.
+     */
+    public void resetReport(
+            long sequenceNumber,
+            boolean isPossibleDuplicate,
+            CharSequence venueOrderId,
+            CharSequence venueExecutionId,
+            CharSequence text) {
+        resetNumbers(sequenceNumber, isPossibleDuplicate);
+        setEnums(type, Reason.NONE, Side.NULL_VAL, orderStatus);
+        setTexts(venueOrderId, venueExecutionId, text, "", "");
+    }
+
     /** Skips the unchanged references, because G1's write barrier puts a memory fence after each store. */
     void setEnums(InboundType type, Reason reason, Side side, VenueOrderStatus orderStatus) {
         if (this.type != type) {

@@ -249,10 +249,19 @@ public final class InboundMessageCodec {
     private static int putText(CharSequence value, int maxLength, MutableDirectBuffer buffer, int offset) {
         int length = Math.min(maxLength, value.length());
         buffer.putShort(offset, (short) length, LITTLE_ENDIAN);
-        for (int index = 0; index < length; index++) {
-            char character = value.charAt(index);
-            buffer.putByte(
-                    offset + Short.BYTES + index, (byte) (character >= ' ' && character <= '~' ? character : '?'));
+        if (length >= Long.BYTES && value instanceof TextView view) {
+            // The last word overlaps the one before it, so that nothing is written after the text.
+            for (int index = 0; index < length; index += Long.BYTES) {
+                int wordIndex = Math.min(index, length - Long.BYTES);
+                long word = AsciiWords.replaceUnprintableBytes(view.getWord(wordIndex));
+                buffer.putLong(offset + Short.BYTES + wordIndex, word, LITTLE_ENDIAN);
+            }
+        } else {
+            for (int index = 0; index < length; index++) {
+                char character = value.charAt(index);
+                buffer.putByte(
+                        offset + Short.BYTES + index, (byte) (character >= ' ' && character <= '~' ? character : '?'));
+            }
         }
         return offset + Short.BYTES + length;
     }

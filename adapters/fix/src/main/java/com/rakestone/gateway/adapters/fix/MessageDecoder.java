@@ -3,7 +3,13 @@ package com.rakestone.gateway.adapters.fix;
 import com.paritytrading.philadelphia.fix42.FIX42MsgTypes;
 import com.paritytrading.philadelphia.fix42.FIX42Tags;
 import com.rakestone.engine.api.ReferenceSnapshot;
+import com.rakestone.gateway.adapters.fix.wire.BodyFilter;
+import com.rakestone.gateway.adapters.fix.wire.Framing;
+import com.rakestone.gateway.adapters.fix.wire.GarbledMessageException;
+import com.rakestone.gateway.adapters.fix.wire.InvalidFieldException;
+import com.rakestone.gateway.adapters.fix.wire.ReceivedFields;
 import com.rakestone.protocol.InboundMessage;
+import com.rakestone.protocol.TextView;
 import com.rakestone.protocol.sbe.InboundType;
 import java.nio.ByteBuffer;
 import java.util.regex.Matcher;
@@ -19,18 +25,21 @@ final class MessageDecoder {
     /** These change orders or sequence numbers. Any other, except a TradeCaptureReport, only consumes its number. */
     private static final String DECODED_TYPES = "01234589Aj";
 
-    private final SessionProfile profile;
+    private final TextView venueCompId;
+    private final TextView ownCompId;
     private final Framing framing;
     private final TestRequestIds testRequestIds;
-    private final ReceivedFields fields = new ReceivedFields();
-    private final BodyFilter filter = new BodyFilter();
+    private final ReceivedFields fields = new ReceivedFields(DecodedTags.ALL);
+    private final BodyFilter filter = new BodyFilter(fields);
     private final InboundMessage message = new InboundMessage();
     private final ReportDecoder reportDecoder;
+    private long sequenceNumber;
     private boolean isSkipping;
     private long skippedByteCount;
 
     MessageDecoder(SessionProfile profile, TestRequestIds testRequestIds) {
-        this.profile = profile;
+        venueCompId = TextView.copyOf(profile.venue().targetCompId());
+        ownCompId = TextView.copyOf(profile.senderCompId());
         this.testRequestIds = testRequestIds;
         framing = new Framing(profile.venue().getBeginString());
         reportDecoder = new ReportDecoder(fields, message, profile);
@@ -38,7 +47,7 @@ final class MessageDecoder {
 
     /**
      * Consumes the next message of the heap buffer {@code input}, or returns null if it is incomplete. The result is valid
-     * until the next call. After a {@link InboundType#GARBLED} one, the caller must close the connection.
+     * until the next call, or until {@code input} changes. After a {@link InboundType#GARBLED} one, the caller must close the connection.
      */
     @SuppressWarnings("ByteBufferBackingArray") // The buffer spans its whole array.
     @Nullable
@@ -56,21 +65,18 @@ final class MessageDecoder {
                 filter.reset();
                 return skipMessage(input, referenceData);
             }
-            String problem = parseBody(input, bodyLength);
-            if (problem != null) {
-                // The body may only have more tags than the fields can hold.
-                filter.reset();
-                filter.appendBytes(input.array(), framing.getBodyOffset(), framing.getBodyOffset() + bodyLength);
-                problem = filter.parseInto(fields);
-            }
+            int bodyEndOffset = framing.getBodyOffset() + bodyLength;
+            String problem = fields.tryParseBody(input.array(), framing.getBodyOffset(), bodyEndOffset)
+                    ? null
+                    : filterBody(input, bodyLength);
             decodeHeader();
             input.position(framing.getEndOffset(bodyLength));
             decodeBody(problem, referenceData);
         } catch (GarbledMessageException cause) {
             if (isSkipping) {
-                filter.parseInto(fields);
+                filter.parseFields();
             } else {
-                parseBody(input, Framing.MAX_BODY_LENGTH);
+                filterBody(input, Framing.MAX_BODY_LENGTH);
             }
             markGarbled(String.valueOf(cause.getMessage()));
         }
@@ -99,7 +105,7 @@ final class MessageDecoder {
         if (!filter.hasChecksumField()) {
             return null;
         }
-        filter.parseInto(fields);
+        filter.parseFields();
         markGarbled("the BodyLength of a message extends beyond its CheckSum");
         return message;
     }
@@ -119,9 +125,11 @@ final class MessageDecoder {
     }
 
     @SuppressWarnings("ByteBufferBackingArray") // The buffer spans its whole array.
-    private @Nullable String parseBody(ByteBuffer input, int bodyLength) {
+    private @Nullable String filterBody(ByteBuffer input, int bodyLength) {
         int offset = Math.min(input.limit(), framing.getBodyOffset());
-        return fields.parseBody(input.array(), offset, offset + Math.min(bodyLength, input.limit() - offset));
+        filter.reset();
+        filter.appendBytes(input.array(), offset, offset + Math.min(bodyLength, input.limit() - offset));
+        return filter.parseFields();
     }
 
     private @Nullable InboundMessage skipMessage(ByteBuffer input, ReferenceSnapshot referenceData)
@@ -131,7 +139,7 @@ final class MessageDecoder {
             skippedByteCount += input.position() - startOffset;
             return null;
         }
-        String problem = filter.parseInto(fields);
+        String problem = filter.parseFields();
         decodeHeader();
         isSkipping = false;
         decodeBody(problem, referenceData);
@@ -155,32 +163,38 @@ final class MessageDecoder {
 
     private void decodeHeader() throws GarbledMessageException {
         try {
-            requireCompId(FIX42Tags.SenderCompID, profile.venue().targetCompId());
-            requireCompId(FIX42Tags.TargetCompID, profile.senderCompId());
+            requireCompId(FIX42Tags.SenderCompID, venueCompId);
+            requireCompId(FIX42Tags.TargetCompID, ownCompId);
             fields.getRequiredText(FIX42Tags.MsgType);
-            message.reset(
-                    InboundType.IGNORED, getSequenceNumber(FIX42Tags.MsgSeqNum), fields.hasFlag(FIX42Tags.PossDupFlag));
+            sequenceNumber = getSequenceNumber(FIX42Tags.MsgSeqNum);
         } catch (InvalidFieldException cause) {
             throw new GarbledMessageException("in the header, " + cause.getMessage());
         }
     }
 
-    private void requireCompId(int tag, String expected) throws InvalidFieldException {
+    private void requireCompId(int tag, TextView expected) throws InvalidFieldException {
         if (!fields.getRequiredText(tag).contentEquals(expected)) {
-            throw fields.createError(tag, expected);
+            throw fields.createError(tag, expected.toString());
         }
     }
 
     private void decodeBody(@Nullable String parseProblem, ReferenceSnapshot referenceData) {
         char messageType = fields.getCode(FIX42Tags.MsgType);
+        boolean isPossibleDuplicate = fields.hasFlag(FIX42Tags.PossDupFlag);
         if (parseProblem != null) {
+            message.reset(InboundType.IGNORED, sequenceNumber, isPossibleDuplicate);
             if (!isIgnoredType()) {
                 markUnexpected(parseProblem);
             }
             return;
         }
+        if (messageType == FIX42MsgTypes.ExecutionReport || messageType == FIX42MsgTypes.OrderCancelReject) {
+            reportDecoder.startReport(sequenceNumber, isPossibleDuplicate);
+        } else {
+            message.reset(InboundType.IGNORED, sequenceNumber, isPossibleDuplicate).text =
+                    fields.getText(FIX42Tags.Text);
+        }
         try {
-            message.text = fields.getText(FIX42Tags.Text);
             message.type = decodeFields(messageType, referenceData);
         } catch (InvalidFieldException cause) {
             markUnexpected(String.valueOf(cause.getMessage()));

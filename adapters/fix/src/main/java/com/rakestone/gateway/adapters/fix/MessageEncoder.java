@@ -1,18 +1,17 @@
 package com.rakestone.gateway.adapters.fix;
 
-import com.paritytrading.philadelphia.FIXMessage;
-import com.paritytrading.philadelphia.FIXTimestamp;
-import com.paritytrading.philadelphia.FIXValue;
 import com.paritytrading.philadelphia.fix42.FIX42MsgTypes;
 import com.paritytrading.philadelphia.fix42.FIX42Tags;
 import com.rakestone.config.FixField;
 import com.rakestone.config.FixVenueSettings;
 import com.rakestone.engine.api.ReferenceSnapshot;
+import com.rakestone.gateway.adapters.fix.wire.Framing;
+import com.rakestone.gateway.adapters.fix.wire.MessageWriter;
+import com.rakestone.gateway.adapters.fix.wire.Timestamp;
 import com.rakestone.protocol.OutboundMessage;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -22,8 +21,7 @@ final class MessageEncoder {
     /** Above the longest message that the configuration's limits on constant fields and credentials allow. */
     static final int MAX_MESSAGE_LENGTH = 16 * 1024;
 
-    private static final int MAX_FIELD_COUNT = 24;
-    private static final int TIMESTAMP_CAPACITY = 32;
+    private static final int FRACTION_DIGIT_COUNT = 3;
 
     /** The tags of an order's account, parties and instrument that a cancel also has. A venue may reject any other there. */
     private static final Set<Integer> CANCEL_TAGS = Set.of(
@@ -36,7 +34,7 @@ final class MessageEncoder {
     private final int heartbeatIntervalSeconds;
     private final SkipSelector skipSelector;
     private final boolean flagsResentRequests;
-    private final Framing framing;
+    private final MessageWriter writer;
     private final RequestEncoder requestEncoder;
     private final TestRequestIds testRequestIds;
     private final byte[] headerFields;
@@ -44,12 +42,8 @@ final class MessageEncoder {
     private final byte[] orderFields;
     private final byte[] cancelFields;
     private final byte[] statusFields;
-    private final FIXMessage fields = new FIXMessage(MAX_FIELD_COUNT, ReceivedFields.MAX_VALUE_LENGTH + 1);
-    private final ByteBuffer body = ByteBuffer.allocate(MAX_MESSAGE_LENGTH - Framing.MAX_ENVELOPE_LENGTH);
-    private final FIXTimestamp timestamp = new FIXTimestamp();
-    private final FIXValue sendingTime = new FIXValue(TIMESTAMP_CAPACITY);
-    private final FIXValue originalSendingTime = new FIXValue(TIMESTAMP_CAPACITY);
-    private long sendingTimeMs = -1;
+    private final Timestamp sendingTime = new Timestamp(FRACTION_DIGIT_COUNT);
+    private final Timestamp originalSendingTime = new Timestamp(FRACTION_DIGIT_COUNT);
 
     /** A Heartbeat with PossDupFlag consumes exactly its own number, as a GapFill of one slot does. */
     private boolean skipsWithHeartbeat;
@@ -60,8 +54,8 @@ final class MessageEncoder {
         heartbeatIntervalSeconds = venue.heartbeatIntervalSeconds();
         skipSelector = new SkipSelector(venue.maxGapFillNumber());
         flagsResentRequests = venue.possibleDuplicates() != FixVenueSettings.PossibleDuplicates.RESEND_UNFLAGGED;
-        framing = new Framing(venue.getBeginString());
-        requestEncoder = new RequestEncoder(sessionId, venue, new VenueNames(venue.getVenueSymbols()));
+        writer = new MessageWriter(venue.getBeginString());
+        requestEncoder = new RequestEncoder(sessionId, venue, writer);
         headerFields = encodeFields(Stream.concat(
                 Stream.of(
                         new FixField(FIX42Tags.SenderCompID, profile.senderCompId()),
@@ -89,92 +83,70 @@ final class MessageEncoder {
         skipsWithHeartbeat = message.getType() == OutboundMessage.Type.GAP_FILL
                 && message.getNextSequenceNumber() == message.getSequenceNumber() + 1
                 && skipSelector.selectHeartbeat(message.getSequenceNumber(), wallClockNs);
-        body.clear();
+        writer.startMessage(target);
         putHeader(message, wallClockNs);
         putBody(message, referenceData);
-        framing.putMessage(body.array(), body.position(), target);
+        writer.finishMessage(target);
     }
 
     private void putHeader(OutboundMessage message, long wallClockNs) {
-        long timeMs = TimeUnit.NANOSECONDS.toMillis(wallClockNs);
-        if (timeMs != sendingTimeMs) {
-            sendingTimeMs = timeMs;
-            setTime(sendingTime, timeMs);
-        }
-        fields.addField(FIX42Tags.MsgType).setChar(getMessageType(message));
-        fields.addField(FIX42Tags.MsgSeqNum).setInt(message.getSequenceNumber());
-        fields.addField(FIX42Tags.SendingTime).set(sendingTime);
+        sendingTime.setTime(wallClockNs);
+        writer.putCode(FIX42Tags.MsgType, getMessageType(message));
+        writer.putCount(FIX42Tags.MsgSeqNum, message.getSequenceNumber());
+        writer.putTimestamp(FIX42Tags.SendingTime, sendingTime);
         if (message.isPossibleDuplicate()) {
-            setTime(originalSendingTime, TimeUnit.NANOSECONDS.toMillis(message.getOriginalSendingTimeNs()));
+            originalSendingTime.setTime(message.getOriginalSendingTimeNs());
             if (flagsResentRequests || message.getType() == OutboundMessage.Type.GAP_FILL) {
-                fields.addField(FIX42Tags.PossDupFlag).setBoolean(true);
-                fields.addField(FIX42Tags.OrigSendingTime).set(originalSendingTime);
+                writer.putCode(FIX42Tags.PossDupFlag, 'Y');
+                writer.putTimestamp(FIX42Tags.OrigSendingTime, originalSendingTime);
             }
         }
-        flushFields().put(headerFields);
+        writer.putFields(headerFields);
     }
 
     private void putBody(OutboundMessage message, ReferenceSnapshot referenceData) {
         switch (message.getType()) {
             case LOGON -> putLogon(message.getArgument() != 0);
             case LOGOUT -> {}
-            case HEARTBEAT -> addEchoedId(testRequestIds.removeId(message.getArgument()));
-            case TEST_REQUEST -> fields.addField(FIX42Tags.TestReqID).setInt(message.getArgument());
+            case HEARTBEAT -> putEchoedId(testRequestIds.removeId(message.getArgument()));
+            case TEST_REQUEST -> writer.putCount(FIX42Tags.TestReqID, message.getArgument());
             case RESEND_REQUEST -> {
-                fields.addField(FIX42Tags.BeginSeqNo).setInt(message.getArgument());
-                fields.addField(FIX42Tags.EndSeqNo).setInt(message.getResendEndNumber());
+                writer.putCount(FIX42Tags.BeginSeqNo, message.getArgument());
+                writer.putCount(FIX42Tags.EndSeqNo, message.getResendEndNumber());
             }
             case GAP_FILL -> {
                 if (!skipsWithHeartbeat) {
-                    fields.addField(FIX42Tags.GapFillFlag).setBoolean(true);
-                    fields.addField(FIX42Tags.NewSeqNo).setInt(message.getNextSequenceNumber());
+                    writer.putCode(FIX42Tags.GapFillFlag, 'Y');
+                    writer.putCount(FIX42Tags.NewSeqNo, message.getNextSequenceNumber());
                 }
             }
-            case CANCEL -> {
-                addRequest(message, referenceData);
-                flushFields().put(cancelFields);
-            }
             case STATUS_REQUEST -> {
-                requestEncoder.addStatusFields(fields, message, referenceData);
-                flushFields().put(statusFields);
+                requestEncoder.putStatusFields(message, referenceData);
+                writer.putFields(statusFields);
             }
-            case NEW_ORDER, REPLACE -> {
-                addRequest(message, referenceData);
-                flushFields().put(orderFields);
-            }
+            case NEW_ORDER, CANCEL, REPLACE -> putRequest(message, referenceData);
         }
-        flushFields();
     }
 
     private void putLogon(boolean resetsNumbers) {
-        fields.addField(FIX42Tags.EncryptMethod).setInt(0);
-        fields.addField(FIX42Tags.HeartBtInt).setInt(heartbeatIntervalSeconds);
+        writer.putCount(FIX42Tags.EncryptMethod, 0);
+        writer.putCount(FIX42Tags.HeartBtInt, heartbeatIntervalSeconds);
         if (resetsNumbers) {
-            fields.addField(FIX42Tags.ResetSeqNumFlag).setBoolean(true);
+            writer.putCode(FIX42Tags.ResetSeqNumFlag, 'Y');
         }
-        flushFields().put(logonFields);
+        writer.putFields(logonFields);
     }
 
-    private void addEchoedId(@Nullable String testRequestId) {
+    private void putEchoedId(@Nullable String testRequestId) {
         if (testRequestId != null) {
-            fields.addField(FIX42Tags.TestReqID).setString(testRequestId);
+            writer.putText(FIX42Tags.TestReqID, testRequestId);
         }
     }
 
-    private void addRequest(OutboundMessage message, ReferenceSnapshot referenceData) {
-        FIXValue transactTime = message.isPossibleDuplicate() ? originalSendingTime : sendingTime;
-        requestEncoder.addFields(fields, message, referenceData, transactTime);
-    }
-
-    private ByteBuffer flushFields() {
-        fields.put(body);
-        fields.reset();
-        return body;
-    }
-
-    private void setTime(FIXValue value, long timeMs) {
-        timestamp.setEpochMilli(timeMs);
-        value.setTimestampMillis(timestamp);
+    private void putRequest(OutboundMessage message, ReferenceSnapshot referenceData) {
+        Timestamp transactTime = message.isPossibleDuplicate() ? originalSendingTime : sendingTime;
+        requestEncoder.putFields(message, referenceData, transactTime);
+        writer.putFields(message.getType() == OutboundMessage.Type.CANCEL ? cancelFields : orderFields);
     }
 
     private char getMessageType(OutboundMessage message) {

@@ -1,7 +1,8 @@
 package com.rakestone.gateway.adapters.fix;
 
-import com.paritytrading.philadelphia.FIXMessage;
 import com.rakestone.config.FixVenueSettings;
+import com.rakestone.gateway.adapters.fix.wire.MessageWriter;
+import com.rakestone.gateway.adapters.fix.wire.ReceivedFields;
 import com.rakestone.protocol.OrderInstructions;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -37,12 +38,12 @@ final class PassThroughTags {
     }
 
     /** Must directly follow the header. A cancel gets only the tags of the header. */
-    void addFields(FIXMessage fields, byte[] instructions, boolean isCancel) {
+    void putFields(MessageWriter writer, byte[] instructions, boolean isCancel) {
         for (Mapping mapping : mappings) {
             text.setLength(0);
             mapping.field().appendText(instructions, text);
             if (!text.isEmpty() && (!isCancel || mapping.isInHeader())) {
-                fields.addField(mapping.tag()).setString(text);
+                writer.putText(mapping.tag(), text);
             }
         }
     }

@@ -4,11 +4,16 @@ import com.paritytrading.philadelphia.fix42.FIX42MsgTypes;
 import com.paritytrading.philadelphia.fix42.FIX42Tags;
 import com.rakestone.config.FixVenueSettings;
 import com.rakestone.engine.api.ReferenceSnapshot;
+import com.rakestone.gateway.adapters.fix.wire.Decimals;
+import com.rakestone.gateway.adapters.fix.wire.InvalidFieldException;
+import com.rakestone.gateway.adapters.fix.wire.ReceivedFields;
+import com.rakestone.gateway.adapters.fix.wire.TimestampParser;
 import com.rakestone.protocol.FixOrderId;
 import com.rakestone.protocol.InboundMessage;
 import com.rakestone.protocol.Names;
 import com.rakestone.protocol.Prices;
 import com.rakestone.protocol.Rule;
+import com.rakestone.protocol.TextView;
 import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.protocol.sbe.Side;
@@ -58,7 +63,11 @@ final class ReportDecoder {
     private final PassThroughTags passThroughTags;
     private final boolean hasConstantAccount;
     private final Set<String> configuredAccounts;
-    private final FixOrderId id = new FixOrderId();
+
+    /** ClOrdID or BusinessRejectRefID. It is absent unless this gateway can have made it, as is the next. */
+    private final FixOrderId requestId = new FixOrderId();
+
+    private final FixOrderId originalId = new FixOrderId();
     private final TimestampParser timestampParser = new TimestampParser();
     private final StringBuilder roundingNote = new StringBuilder();
 
@@ -72,8 +81,18 @@ final class ReportDecoder {
         hasConstantAccount = settings.hasOrderTag(FIX42Tags.Account);
     }
 
+    /** Precedes {@link #decodeExecutionReport} and {@link #decodeCancelReject}. */
+    void startReport(long sequenceNumber, boolean isPossibleDuplicate) {
+        message.resetReport(
+                sequenceNumber,
+                isPossibleDuplicate,
+                fields.getText(FIX42Tags.OrderID),
+                fields.getText(FIX42Tags.ExecID),
+                fields.getText(FIX42Tags.Text));
+        message.transactTimeNs = timestampParser.parseTimeNs(fields.getText(FIX42Tags.TransactTime));
+    }
+
     InboundType decodeExecutionReport(ReferenceSnapshot referenceData) throws InvalidFieldException {
-        decodeVenueDetails();
         decodeOrderState(referenceData, FIX42Tags.OrdRejReason);
         return switch (getExecutionType()) {
             case NEW -> decodeAcceptance(InboundType.ACCEPTED, referenceData);
@@ -92,7 +111,6 @@ final class ReportDecoder {
     }
 
     InboundType decodeCancelReject(ReferenceSnapshot referenceData) throws InvalidFieldException {
-        decodeVenueDetails();
         decodeOrderState(referenceData, FIX42Tags.CxlRejReason);
         long reasonCode = fields.findCount(FIX42Tags.CxlRejReason);
         if (reasonCode == UNKNOWN_ORDER) {
@@ -111,7 +129,8 @@ final class ReportDecoder {
 
     /** For a BusinessMessageReject without RefSeqNum. A request that it does not identify is left to the report timeout. */
     InboundType decodeBusinessReject() throws InvalidFieldException {
-        if (!hasStrategyId(FIX42Tags.BusinessRejectRefID)) {
+        parseId(requestId, FIX42Tags.BusinessRejectRefID);
+        if (!requestId.isStrategyId()) {
             return InboundType.IGNORED;
         }
         message.reason = Reason.VENUE_REJECTED;
@@ -130,9 +149,9 @@ final class ReportDecoder {
         }
         char executionType = fields.getCode(FIX42Tags.ExecType);
         if (executionType == TRADE_CANCEL && hasOrderStateEntries(referenceData)) {
-            decodeVenueDetails();
+            startReport(message.sequenceNumber, message.isPossibleDuplicate);
             decodeOrderState(referenceData, FIX42Tags.OrdRejReason);
-            boolean hasReference = fields.findValue(FIX42Tags.ExecRefID) != null;
+            boolean hasReference = fields.hasTag(FIX42Tags.ExecRefID);
             return decodeExecution(
                     InboundType.BUSTED, hasReference ? FIX42Tags.ExecRefID : FIX42Tags.ExecID, referenceData);
         }
@@ -152,20 +171,16 @@ final class ReportDecoder {
         return referenceData.activeVersion() >= Rule.ORDER_STATE_ENTRIES.getVersion();
     }
 
-    private void decodeVenueDetails() {
-        message.venueOrderId = fields.getText(FIX42Tags.OrderID);
-        message.venueExecutionId = fields.getText(FIX42Tags.ExecID);
-        message.transactTimeNs = timestampParser.parseTimeNs(fields.findValue(FIX42Tags.TransactTime));
-    }
-
     private void decodeOrderState(ReferenceSnapshot referenceData, int rejectCodeTag) {
+        parseId(requestId, FIX42Tags.ClOrdID);
+        parseId(originalId, FIX42Tags.OrigClOrdID);
         message.hasOrderState = hasOrderStateEntries(referenceData);
+        message.orderStatus = message.hasOrderState ? getOrderStatus() : VenueOrderStatus.ABSENT;
         if (!message.hasOrderState) {
             return;
         }
-        message.requestId.tryParse(fields.getText(FIX42Tags.ClOrdID));
-        message.originalId.tryParse(fields.getText(FIX42Tags.OrigClOrdID));
-        message.orderStatus = getOrderStatus();
+        message.requestId.setId(requestId);
+        message.originalId.setId(originalId);
         message.orderQuantity = findCount(FIX42Tags.OrderQty);
         message.orderPrice = findPrice(FIX42Tags.Price);
         message.cumulativeQuantity = findCount(FIX42Tags.CumQty);
@@ -195,7 +210,7 @@ final class ReportDecoder {
     }
 
     private long findPrice(int tag) {
-        return Math.max(InboundMessage.ABSENT, Decimals.parseScaled(fields.getText(tag), Prices.DECIMAL_PLACES));
+        return Math.max(InboundMessage.ABSENT, fields.findPrice(tag));
     }
 
     private InboundType decodeStatus() throws InvalidFieldException {
@@ -229,7 +244,7 @@ final class ReportDecoder {
     }
 
     private int selectOriginalTag() {
-        return hasStrategyId(FIX42Tags.OrigClOrdID) ? FIX42Tags.OrigClOrdID : FIX42Tags.ClOrdID;
+        return originalId.isStrategyId() ? FIX42Tags.OrigClOrdID : FIX42Tags.ClOrdID;
     }
 
     /** Returns {@link Reason#NONE} for the answer to a cancel request. */
@@ -238,19 +253,19 @@ final class ReportDecoder {
         if (restatementReason != Decimals.INVALID) {
             return restatementReason == CANCEL_ON_CONNECTION_LOSS ? Reason.VENUE_DISCONNECT : Reason.VENUE_UNSOLICITED;
         }
-        if (namesEarlierRequest() && id.tryParse(fields.getText(FIX42Tags.ClOrdID))) {
+        if (namesEarlierRequest() && requestId.isPresent()) {
             return Reason.NONE;
         }
         return isImmediateOrder() ? Reason.IOC_EXPIRED : Reason.VENUE_UNSOLICITED;
     }
 
     private InboundType decodeRestatement() throws InvalidFieldException {
-        if (fields.findValue(FIX42Tags.OrderQty) != null) {
+        if (fields.hasTag(FIX42Tags.OrderQty)) {
             message.quantity = fields.getCount(FIX42Tags.OrderQty);
-        } else if (fields.findValue(FIX42Tags.LeavesQty) != null) {
+        } else if (fields.hasTag(FIX42Tags.LeavesQty)) {
             message.quantity = fields.getCount(FIX42Tags.CumQty) + fields.getCount(FIX42Tags.LeavesQty);
         }
-        message.price = fields.findValue(FIX42Tags.Price) == null ? 0 : fields.getPrice(FIX42Tags.Price);
+        message.price = fields.hasTag(FIX42Tags.Price) ? fields.getPrice(FIX42Tags.Price) : 0;
         return decodeId(InboundType.RESTATED, selectOrderTag());
     }
 
@@ -261,10 +276,10 @@ final class ReportDecoder {
         if (type != InboundType.FILLED) {
             message.referencedExecutionId = InboundMessage.toExecutionId(fields.getRequiredText(referenceTag));
         }
-        if (type != InboundType.BUSTED || fields.findValue(FIX42Tags.LastShares) != null) {
+        if (type != InboundType.BUSTED || fields.hasTag(FIX42Tags.LastShares)) {
             message.quantity = fields.getCount(FIX42Tags.LastShares);
         }
-        if (type != InboundType.BUSTED || fields.findValue(FIX42Tags.LastPx) != null) {
+        if (type != InboundType.BUSTED || fields.hasTag(FIX42Tags.LastPx)) {
             decodeExecutionPrice();
         }
         decodeOrderKey(referenceData);
@@ -292,16 +307,16 @@ final class ReportDecoder {
         };
         // A constant Account is the same on every order, even if a gateway account has that name.
         if (!hasConstantAccount) {
-            message.accountId = names.findAccountId(referenceData, fields.findValue(FIX42Tags.Account));
+            message.accountId = names.findAccountId(referenceData, fields.getText(FIX42Tags.Account));
             if (message.accountId == InboundMessage.UNKNOWN_ID
                     && Names.isValid(fields.getText(FIX42Tags.Account))
                     && !isRewrittenAccount(referenceData)) {
                 message.unknownAccount = fields.getText(FIX42Tags.Account);
             }
         }
-        message.symbolId = names.findSymbolId(referenceData, fields.findValue(FIX42Tags.Symbol));
+        message.symbolId = names.findSymbolId(referenceData, fields.getText(FIX42Tags.Symbol));
         if (message.symbolId == InboundMessage.UNKNOWN_ID) {
-            CharSequence symbol = names.translateSymbol(fields.findValue(FIX42Tags.Symbol));
+            CharSequence symbol = names.translateSymbol(fields.getText(FIX42Tags.Symbol));
             message.unknownSymbol = Names.isValid(symbol) ? symbol : "";
         }
     }
@@ -317,7 +332,7 @@ final class ReportDecoder {
     /** A fill at a finer price than 0.0001, such as a midpoint, must still change the position. */
     private void decodeExecutionPrice() throws InvalidFieldException {
         message.price = fields.getPrice(FIX42Tags.LastPx);
-        CharSequence exactPrice = fields.getText(FIX42Tags.LastPx);
+        TextView exactPrice = fields.getText(FIX42Tags.LastPx);
         if (Decimals.needsRounding(exactPrice, Prices.DECIMAL_PLACES)) {
             roundingNote.setLength(0);
             roundingNote.append("rounded from ").append(exactPrice);
@@ -330,13 +345,13 @@ final class ReportDecoder {
     /** While a cancel is pending, or after it, some venues put its ID in ClOrdID, and the order's in OrigClOrdID. */
     private int selectOrderTag() {
         char orderStatus = fields.getCode(FIX42Tags.OrdStatus);
-        boolean mayNameCancel =
-                orderStatus == PENDING_CANCEL || orderStatus == CANCELED || !hasStrategyId(FIX42Tags.ClOrdID);
-        return mayNameCancel && hasStrategyId(FIX42Tags.OrigClOrdID) ? FIX42Tags.OrigClOrdID : FIX42Tags.ClOrdID;
+        boolean mayNameCancel = orderStatus == PENDING_CANCEL || orderStatus == CANCELED || !requestId.isStrategyId();
+        return mayNameCancel && originalId.isStrategyId() ? FIX42Tags.OrigClOrdID : FIX42Tags.ClOrdID;
     }
 
     private InboundType decodeId(InboundType type, int tag) throws InvalidFieldException {
-        FixOrderId selectedId = hasStrategyId(tag) ? id : selectRemainingId();
+        FixOrderId id = tag == FIX42Tags.OrigClOrdID ? originalId : requestId;
+        FixOrderId selectedId = id.isStrategyId() ? id : selectRemainingId();
         if (!selectedId.isPresent()) {
             throw fields.createError(tag, "the ID of an order of this gateway");
         }
@@ -353,15 +368,15 @@ final class ReportDecoder {
                 : message.requestId;
     }
 
-    private boolean hasStrategyId(int tag) {
-        return id.tryParse(fields.getText(tag)) && id.getStrategyId() != FixOrderId.GATEWAY_STRATEGY_ID;
+    private void parseId(FixOrderId id, int tag) {
+        if (!id.tryParse(fields.getText(tag))) {
+            id.setId(0, 0, 0);
+        }
     }
 
     private boolean namesEarlierRequest() {
-        FieldValue originalId = fields.findValue(FIX42Tags.OrigClOrdID);
-        return originalId != null
-                && id.tryParse(originalId)
-                && !originalId.contentEquals(fields.getText(FIX42Tags.ClOrdID));
+        return originalId.isPresent()
+                && !fields.getText(FIX42Tags.OrigClOrdID).contentEquals(fields.getText(FIX42Tags.ClOrdID));
     }
 
     private boolean isImmediateOrder() {

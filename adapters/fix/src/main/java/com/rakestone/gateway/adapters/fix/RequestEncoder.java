@@ -1,39 +1,37 @@
 package com.rakestone.gateway.adapters.fix;
 
-import com.paritytrading.philadelphia.FIXMessage;
-import com.paritytrading.philadelphia.FIXValue;
 import com.paritytrading.philadelphia.fix42.FIX42Tags;
 import com.rakestone.config.FixVenueSettings;
 import com.rakestone.engine.api.ReferenceSnapshot;
+import com.rakestone.gateway.adapters.fix.wire.MessageWriter;
+import com.rakestone.gateway.adapters.fix.wire.Timestamp;
 import com.rakestone.protocol.FixOrderId;
 import com.rakestone.protocol.OrderInstructions;
 import com.rakestone.protocol.OrderTerms;
 import com.rakestone.protocol.OutboundMessage;
+import com.rakestone.protocol.Prices;
 import com.rakestone.protocol.RequestRecord;
 import com.rakestone.protocol.sbe.Side;
 import com.rakestone.protocol.sbe.TimeInForce;
-import org.agrona.AsciiSequenceView;
-import org.agrona.concurrent.UnsafeBuffer;
 
-/** Adds the fields of a NewOrderSingle, an OrderCancelRequest, an OrderCancelReplaceRequest or an OrderStatusRequest. */
+/** Writes the fields of a NewOrderSingle, an OrderCancelRequest, an OrderCancelReplaceRequest or an OrderStatusRequest. */
 final class RequestEncoder {
     private static final char AUTOMATED_HANDLING = '1';
     private static final char LIMIT_ORDER = '2';
     private static final char PARTICIPATE_DO_NOT_INITIATE = '6';
 
     private final int sessionId;
+    private final MessageWriter writer;
     private final VenueNames names;
     private final PassThroughTags passThroughTags;
     private final boolean hasConstantAccount;
     private final boolean hasConstantHandling;
     private final byte[] instructions = new byte[OrderInstructions.LENGTH];
-    private final byte[] id = new byte[FixOrderId.LENGTH];
-    private final AsciiSequenceView idView = new AsciiSequenceView(new UnsafeBuffer(id), 0, id.length);
-    private final StringBuilder price = new StringBuilder();
 
-    RequestEncoder(int sessionId, FixVenueSettings settings, VenueNames names) {
+    RequestEncoder(int sessionId, FixVenueSettings settings, MessageWriter writer) {
         this.sessionId = sessionId;
-        this.names = names;
+        this.writer = writer;
+        names = new VenueNames(settings.getVenueSymbols());
         passThroughTags = new PassThroughTags(settings);
         hasConstantAccount = settings.hasOrderTag(FIX42Tags.Account);
         hasConstantHandling = settings.hasOrderTag(FIX42Tags.HandlInst);
@@ -46,56 +44,53 @@ final class RequestEncoder {
                 || names.hasSymbol(referenceData, OrderTerms.getSymbolId(attributes));
     }
 
-    void addFields(FIXMessage fields, OutboundMessage message, ReferenceSnapshot referenceData, FIXValue transactTime) {
+    void putFields(OutboundMessage message, ReferenceSnapshot referenceData, Timestamp transactTime) {
         long[] words = message.getWords();
         int offset = message.getOffset();
         long attributes = RequestRecord.getAttributes(words, offset);
         boolean isCancel = message.getType() == OutboundMessage.Type.CANCEL;
-        addInstructions(fields, words, offset, isCancel);
-        addIds(fields, message);
-        addOrderKey(fields, words, offset, referenceData);
-        fields.addField(FIX42Tags.TransactTime).set(transactTime);
-        fields.addField(FIX42Tags.OrderQty).setInt(RequestRecord.getQuantity(words, offset));
+        putInstructions(words, offset, isCancel);
+        putIds(message);
+        putOrderKey(words, offset, referenceData);
+        writer.putTimestamp(FIX42Tags.TransactTime, transactTime);
+        writer.putCount(FIX42Tags.OrderQty, RequestRecord.getQuantity(words, offset));
         if (!isCancel) {
-            addTerms(fields, RequestRecord.getPrice(words, offset), attributes);
+            putTerms(RequestRecord.getPrice(words, offset), attributes);
         }
     }
 
-    void addStatusFields(FIXMessage fields, OutboundMessage message, ReferenceSnapshot referenceData) {
+    void putStatusFields(OutboundMessage message, ReferenceSnapshot referenceData) {
         long[] words = message.getWords();
         int offset = message.getOffset();
-        addInstructions(fields, words, offset, true);
-        FixOrderId.encode(
-                id,
-                0,
+        putInstructions(words, offset, true);
+        putId(
+                FIX42Tags.ClOrdID,
                 RequestRecord.getTradingDay(words, offset),
                 RequestRecord.getStrategyId(words, offset),
                 message.getArgument());
-        fields.addField(FIX42Tags.ClOrdID).setString(idView);
-        addOrderKey(fields, words, offset, referenceData);
+        putOrderKey(words, offset, referenceData);
     }
 
-    private void addOrderKey(FIXMessage fields, long[] words, int offset, ReferenceSnapshot referenceData) {
+    private void putOrderKey(long[] words, int offset, ReferenceSnapshot referenceData) {
         long attributes = RequestRecord.getAttributes(words, offset);
         if (!hasConstantAccount) {
-            int accountId = RequestRecord.getAccountId(words, offset);
-            fields.addField(FIX42Tags.Account).setString(names.getAccount(referenceData, accountId));
+            names.putAccount(writer, referenceData, RequestRecord.getAccountId(words, offset));
         }
-        fields.addField(FIX42Tags.Symbol).setString(names.getSymbol(referenceData, OrderTerms.getSymbolId(attributes)));
-        fields.addField(FIX42Tags.Side).setChar(encodeSide(OrderTerms.getSide(attributes)));
+        names.putSymbol(writer, referenceData, OrderTerms.getSymbolId(attributes));
+        writer.putCode(FIX42Tags.Side, encodeSide(OrderTerms.getSide(attributes)));
     }
 
-    private void addInstructions(FIXMessage fields, long[] words, int offset, boolean isCancel) {
+    private void putInstructions(long[] words, int offset, boolean isCancel) {
         if (RequestRecord.copyInstructions(words, offset, instructions, 0) == 0) {
             return;
         }
-        passThroughTags.addFields(fields, instructions, isCancel);
+        passThroughTags.putFields(writer, instructions, isCancel);
         if (!isCancel && OrderInstructions.Field.POST_ONLY.isSet(instructions)) {
-            fields.addField(FIX42Tags.ExecInst).setChar(PARTICIPATE_DO_NOT_INITIATE);
+            writer.putCode(FIX42Tags.ExecInst, PARTICIPATE_DO_NOT_INITIATE);
         }
     }
 
-    private void addIds(FIXMessage fields, OutboundMessage message) {
+    private void putIds(OutboundMessage message) {
         long[] words = message.getWords();
         int offset = message.getOffset();
         int tradingDay = RequestRecord.getTradingDay(words, offset);
@@ -104,27 +99,29 @@ final class RequestEncoder {
         if (clientOrderId == 0) {
             long uniqueNumber =
                     FixOrderId.computeGatewayCancelId(sessionId, message.getSequenceNumber(), message.getResetCount());
-            FixOrderId.encode(id, 0, tradingDay, FixOrderId.GATEWAY_STRATEGY_ID, uniqueNumber);
+            putId(FIX42Tags.ClOrdID, tradingDay, FixOrderId.GATEWAY_STRATEGY_ID, uniqueNumber);
         } else {
-            FixOrderId.encode(id, 0, tradingDay, strategyId, clientOrderId);
+            putId(FIX42Tags.ClOrdID, tradingDay, strategyId, clientOrderId);
         }
-        fields.addField(FIX42Tags.ClOrdID).setString(idView);
         if (message.getType() != OutboundMessage.Type.NEW_ORDER) {
-            FixOrderId.encode(id, 0, tradingDay, strategyId, message.getArgument());
-            fields.addField(FIX42Tags.OrigClOrdID).setString(idView);
+            putId(FIX42Tags.OrigClOrdID, tradingDay, strategyId, message.getArgument());
         }
     }
 
-    private void addTerms(FIXMessage fields, long limitPrice, long attributes) {
+    private void putId(int tag, int tradingDay, int strategyId, long clientOrderId) {
+        int offset = writer.startField(tag);
+        FixOrderId.encode(writer.getBytes(), offset, tradingDay, strategyId, clientOrderId);
+        writer.endField(offset + FixOrderId.LENGTH);
+    }
+
+    private void putTerms(long limitPrice, long attributes) {
         if (!hasConstantHandling) {
-            fields.addField(FIX42Tags.HandlInst).setChar(AUTOMATED_HANDLING);
+            writer.putCode(FIX42Tags.HandlInst, AUTOMATED_HANDLING);
         }
-        fields.addField(FIX42Tags.OrdType).setChar(LIMIT_ORDER);
-        price.setLength(0);
-        Decimals.appendPrice(price, limitPrice);
-        fields.addField(FIX42Tags.Price).setString(price);
+        writer.putCode(FIX42Tags.OrdType, LIMIT_ORDER);
+        writer.putDecimal(FIX42Tags.Price, limitPrice, Prices.DECIMAL_PLACES);
         int timeInForceCode = OrderTerms.getTimeInForceCode(OrderTerms.removeInstructionsFlag(attributes));
-        fields.addField(FIX42Tags.TimeInForce).setChar(encodeTimeInForce(TimeInForce.get((short) timeInForceCode)));
+        writer.putCode(FIX42Tags.TimeInForce, encodeTimeInForce(TimeInForce.get((short) timeInForceCode)));
     }
 
     private static char encodeSide(Side side) {

@@ -1,5 +1,6 @@
 package com.rakestone.gateway.adapters.fix;
 
+import com.rakestone.gateway.adapters.fix.wire.Framing;
 import com.rakestone.transport.Network;
 import com.rakestone.transport.Socket;
 import java.io.IOException;

@@ -53,7 +53,7 @@ public final class CodecFixture {
                 .replaceAll(match -> FixOrderId.format(TRADING_DAY, STRATEGY_ID, Long.parseLong(match.group(1))));
     }
 
-    /** Adds the envelope, independently of {@link Framing}. */
+    /** Adds the envelope, independently of the codec. */
     public static String frameBody(String beginString, String body) {
         String text =
                 ("8=" + beginString + "|9=" + expandIds(body).length() + "|" + expandIds(body)).replace('|', '\1');

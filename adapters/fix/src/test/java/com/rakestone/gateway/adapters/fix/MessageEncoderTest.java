@@ -5,6 +5,7 @@ import static com.rakestone.gateway.adapters.fix.CodecFixture.createRequest;
 import static com.rakestone.gateway.adapters.fix.CodecFixture.frameBody;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.rakestone.gateway.adapters.fix.wire.Framing;
 import com.rakestone.protocol.FixOrderId;
 import com.rakestone.protocol.OrderInstructions;
 import com.rakestone.protocol.OrderTerms;

@@ -1,26 +1,31 @@
-package com.rakestone.gateway.adapters.fix;
+package com.rakestone.gateway.adapters.fix.wire;
 
+import com.rakestone.protocol.AsciiWords;
+import com.rakestone.protocol.LittleEndian;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
-import org.agrona.AsciiEncoding;
 
 /** The envelope of a session's messages: BeginString and BodyLength before the body, and CheckSum after it. */
-final class Framing {
+public final class Framing {
     /** A longer body passes through a {@link BodyFilter} instead of being buffered. */
-    static final int MAX_BODY_LENGTH = 128 * 1024;
+    public static final int MAX_BODY_LENGTH = 128 * 1024;
 
-    static final int MAX_ENVELOPE_LENGTH = 32;
-    static final byte SEPARATOR = 1;
+    public static final int MAX_ENVELOPE_LENGTH = 32;
+    public static final byte SEPARATOR = 1;
 
     /** The result of {@link #findBodyLength} for a message that has not fully arrived. */
-    static final int INCOMPLETE = -1;
+    public static final int INCOMPLETE = -1;
 
     /** Some engines pad BodyLength with zeros. */
     private static final int MAX_LENGTH_DIGIT_COUNT = 10;
 
-    private static final int TRAILER_LENGTH = "10=000|".length();
-    private static final byte[] TRAILER_PREFIX = "10=".getBytes(StandardCharsets.US_ASCII);
+    static final int TRAILER_LENGTH = "10=000|".length();
+
+    /** The body's last separator and the trailer, with NUL for the three digits. */
+    private static final long TRAILER_WORD = AsciiWords.packText("\00110=\0\0\0\001", 0);
+
+    private static final long CHECKSUM_DIGIT_MASK = 0xFF_FFFFL << Integer.SIZE;
 
     private final String beginString;
     private final byte[] prefix;
@@ -33,28 +38,16 @@ final class Framing {
     private int skippedBodyLength;
     private int skippedChecksum;
 
-    Framing(String beginString) {
+    public Framing(String beginString) {
         this.beginString = beginString;
-        prefix = ("8=" + beginString + "\u00019=").getBytes(StandardCharsets.US_ASCII);
-    }
-
-    /** Appends the first {@code bodyLength} bytes of {@code body} to the heap buffer {@code target}, as a message. */
-    @SuppressWarnings("ByteBufferBackingArray") // The buffer spans its whole array.
-    void putMessage(byte[] body, int bodyLength, ByteBuffer target) {
-        int startOffset = target.position();
-        target.put(prefix);
-        putDigits(target, bodyLength, AsciiEncoding.digitCount(bodyLength));
-        target.put(body, 0, bodyLength);
-        int checksum = computeChecksum(target.array(), startOffset, target.position());
-        putDigits(target.put(TRAILER_PREFIX), checksum, 3);
+        prefix = formatPrefix(beginString).getBytes(StandardCharsets.US_ASCII);
     }
 
     /**
-     * Validates the envelope of the message at {@code startOffset}. Philadelphia's own parser skips a garbled message
-     * silently, and does not bound BodyLength. A result above {@link #MAX_BODY_LENGTH} means that this much of the body
-     * has arrived, and that {@link #trySkipMessage} must consume the message.
+     * Validates the envelope of the message at {@code startOffset}. A result above {@link #MAX_BODY_LENGTH} means that
+     * this much of the body has arrived, and that {@link #trySkipMessage} must consume the message.
      */
-    int findBodyLength(byte[] bytes, int startOffset, int endOffset) throws GarbledMessageException {
+    public int findBodyLength(byte[] bytes, int startOffset, int endOffset) throws GarbledMessageException {
         bodyOffset = endOffset;
         int prefixLength = Math.min(prefix.length, endOffset - startOffset);
         if (!Arrays.equals(bytes, startOffset, startOffset + prefixLength, prefix, 0, prefixLength)) {
@@ -88,7 +81,7 @@ final class Framing {
 
     /** Consumes what the heap buffer {@code input} has of an oversized message. Returns whether that was its end. */
     @SuppressWarnings("ByteBufferBackingArray") // The buffer spans its whole array.
-    boolean trySkipMessage(ByteBuffer input, BodyFilter filter) throws GarbledMessageException {
+    public boolean trySkipMessage(ByteBuffer input, BodyFilter filter) throws GarbledMessageException {
         int startOffset = input.position();
         int firstBodyOffset = startOffset + (int) Math.max(0, unskippedLength - TRAILER_LENGTH - skippedBodyLength);
         if (unskippedLength <= input.remaining()) {
@@ -107,48 +100,56 @@ final class Framing {
     }
 
     /** Returns the offset of the body that {@link #findBodyLength} has just found, or else the input's end. */
-    int getBodyOffset() {
+    public int getBodyOffset() {
         return bodyOffset;
     }
 
     /** Returns the end of the body's bytes that have arrived, after the result {@link #INCOMPLETE}. */
-    int getIncompleteBodyEndOffset() {
+    public int getIncompleteBodyEndOffset() {
         return incompleteBodyEndOffset;
     }
 
-    int getEndOffset(int bodyLength) {
+    public int getEndOffset(int bodyLength) {
         return bodyOffset + bodyLength + TRAILER_LENGTH;
+    }
+
+    /** Returns what precedes the value of BodyLength. */
+    static String formatPrefix(String beginString) {
+        return "8=" + beginString + (char) SEPARATOR + "9=";
+    }
+
+    /** Returns the body's last separator and the trailer. */
+    static long formatTrailer(int checksum) {
+        return TRAILER_WORD | ((AsciiWords.formatDigits(checksum) >>> Byte.SIZE) & CHECKSUM_DIGIT_MASK);
+    }
+
+    /** Adds the bytes in four lanes, each modulo 256. {@code bytes} has at least eight elements. */
+    static int computeChecksum(byte[] bytes, int startOffset, int endOffset) {
+        int tailLength = (endOffset - startOffset) % Long.BYTES;
+        int tailOffset = endOffset - tailLength;
+        int tailWordOffset = Math.min(tailOffset, bytes.length - Long.BYTES);
+        long tail = LittleEndian.getLong(bytes, tailWordOffset) >>> (Byte.SIZE * (tailOffset - tailWordOffset));
+        long sums = addLanes(0, tail & AsciiWords.createMask(tailLength));
+        for (int offset = startOffset; offset < tailOffset; offset += Long.BYTES) {
+            sums = addLanes(sums, LittleEndian.getLong(bytes, offset));
+        }
+        return (int) ((sums * 0x0001_0001_0001_0001L) >>> (3 * Short.SIZE)) & 0xFF;
+    }
+
+    private static long addLanes(long sums, long word) {
+        return (sums + (word & AsciiWords.EVEN_BYTES) + ((word >>> Byte.SIZE) & AsciiWords.EVEN_BYTES))
+                & AsciiWords.EVEN_BYTES;
     }
 
     private static void checkTrailer(byte[] bytes, int startOffset, int trailerOffset, int initialChecksum)
             throws GarbledMessageException {
-        int valueOffset = trailerOffset + TRAILER_PREFIX.length;
-        if (!Arrays.equals(bytes, trailerOffset, valueOffset, TRAILER_PREFIX, 0, TRAILER_PREFIX.length)
-                || bytes[trailerOffset - 1] != SEPARATOR
-                || bytes[trailerOffset + TRAILER_LENGTH - 1] != SEPARATOR) {
+        long trailer = LittleEndian.getLong(bytes, trailerOffset - 1);
+        if ((trailer & ~CHECKSUM_DIGIT_MASK) != TRAILER_WORD) {
             throw new GarbledMessageException("no CheckSum follows the BodyLength bytes of a message");
         }
         int checksum = (initialChecksum + computeChecksum(bytes, startOffset, trailerOffset)) & 0xFF;
-        if (bytes[valueOffset] != '0' + checksum / 100
-                || bytes[valueOffset + 1] != '0' + checksum / 10 % 10
-                || bytes[valueOffset + 2] != '0' + checksum % 10) {
+        if (trailer != formatTrailer(checksum)) {
             throw new GarbledMessageException("the CheckSum of a message is not " + checksum);
         }
-    }
-
-    private static int computeChecksum(byte[] bytes, int startOffset, int endOffset) {
-        int sum = 0;
-        for (int offset = startOffset; offset < endOffset; offset++) {
-            sum += bytes[offset];
-        }
-        return sum & 0xFF;
-    }
-
-    private static void putDigits(ByteBuffer target, int value, int digitCount) {
-        int offset = target.position();
-        for (int index = digitCount - 1, remainder = value; index >= 0; index--, remainder /= 10) {
-            target.put(offset + index, (byte) ('0' + remainder % 10));
-        }
-        target.position(offset + digitCount).put(SEPARATOR);
     }
 }

@@ -1,9 +1,9 @@
-package com.rakestone.gateway.adapters.fix;
+package com.rakestone.gateway.adapters.fix.wire;
 
 import org.jspecify.annotations.Nullable;
 
 /** A field of a well-formed message is missing, or has a value that the gateway cannot book. */
-final class InvalidFieldException extends Exception {
+public final class InvalidFieldException extends Exception {
     private static final long serialVersionUID = 1;
 
     InvalidFieldException(int tag, @Nullable CharSequence value, String expected) {

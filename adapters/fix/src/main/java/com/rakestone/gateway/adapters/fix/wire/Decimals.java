@@ -1,18 +1,39 @@
-package com.rakestone.gateway.adapters.fix;
+package com.rakestone.gateway.adapters.fix.wire;
 
-import com.rakestone.protocol.Prices;
-import org.jspecify.annotations.Nullable;
+import com.rakestone.protocol.AsciiWords;
+import com.rakestone.protocol.TextView;
 
-/** Converts FIX numbers exactly. Philadelphia's conversions go through a double, or overflow silently. */
-final class Decimals {
-    static final long INVALID = Long.MIN_VALUE;
+/** Converts FIX numbers exactly. */
+public final class Decimals {
+    public static final long INVALID = Long.MIN_VALUE;
 
     private static final long MAX_VALUE_BEFORE_DIGIT = Long.MAX_VALUE / 10 - 1;
+    private static final int[] POWERS_OF_TEN = {1, 10, 100, 1000, 10_000, 100_000, 1_000_000, 10_000_000, 100_000_000};
 
     private Decimals() {}
 
     /** Returns {@code text} times 10 to the power of {@code scale}, rounded half up, or {@link #INVALID}. */
-    static long parseScaled(CharSequence text, int scale) {
+    public static long parseScaled(TextView text, int scale) {
+        long wholeWord = text.getWord(0);
+        int wholeLength = AsciiWords.countDigits(wholeWord);
+        int fractionLength = Math.max(0, text.length() - wholeLength - 1);
+        if (wholeLength == 0 || wholeLength > text.length() || Math.max(fractionLength, scale) > Long.BYTES) {
+            return parseAnyNumber(text, scale);
+        }
+        long fractionWord = text.getWord(text.length() - fractionLength);
+        if (AsciiWords.countDigits(fractionWord) < fractionLength
+                || (wholeLength < text.length() && (byte) text.getWord(wholeLength) != '.')) {
+            return parseAnyNumber(text, scale);
+        }
+        int fraction =
+                AsciiWords.parseDigits(fractionWord, fractionLength) * POWERS_OF_TEN[Long.BYTES - fractionLength];
+        int divisor = POWERS_OF_TEN[Long.BYTES - scale];
+        return (long) AsciiWords.parseDigits(wholeWord, wholeLength) * POWERS_OF_TEN[scale]
+                + (fraction + divisor / 2) / divisor;
+    }
+
+    /** Also takes a sign, and more than eight digits before or after the point. */
+    private static long parseAnyNumber(TextView text, int scale) {
         int length = text.length();
         boolean isNegative = length > 0 && text.charAt(0) == '-';
         long value = 0;
@@ -48,7 +69,7 @@ final class Decimals {
     }
 
     /** Returns whether {@link #parseScaled} drops a digit other than 0. */
-    static boolean needsRounding(CharSequence text, int scale) {
+    public static boolean needsRounding(TextView text, int scale) {
         int lastIndex = text.length() - 1;
         while (lastIndex >= 0 && text.charAt(lastIndex) == '0') {
             lastIndex--;
@@ -62,23 +83,13 @@ final class Decimals {
     }
 
     /** Returns a whole number that is not negative, such as 12 or 12.00, or {@link #INVALID}. */
-    static long parseCount(@Nullable CharSequence text) {
-        long value = text == null || needsRounding(text, 0) ? INVALID : parseScaled(text, 0);
+    static long parseCount(TextView text) {
+        long value = needsRounding(text, 0) ? INVALID : parseScaled(text, 0);
         return value < 0 ? INVALID : value;
     }
 
-    /** Appends a price in units of 0.0001 as a decimal without trailing zeros. */
-    static void appendPrice(StringBuilder text, long price) {
-        if (price < 0) {
-            text.append('-');
-        }
-        text.append(Math.abs(price / Prices.SCALE));
-        long fraction = Math.abs(price % Prices.SCALE);
-        if (fraction != 0) {
-            text.append('.');
-        }
-        for (; fraction != 0; fraction = fraction * 10 % Prices.SCALE) {
-            text.append((char) ('0' + fraction * 10 / Prices.SCALE));
-        }
+    /** {@code exponent} is from 0 to 8. */
+    static int getPowerOfTen(int exponent) {
+        return POWERS_OF_TEN[exponent];
     }
 }

@@ -1,10 +1,10 @@
-package com.rakestone.gateway.adapters.fix;
+package com.rakestone.gateway.adapters.fix.wire;
 
 /** Received bytes are not a message of this session, so the rest of the connection cannot be trusted. */
-final class GarbledMessageException extends Exception {
+public final class GarbledMessageException extends Exception {
     private static final long serialVersionUID = 1;
 
-    GarbledMessageException(String problem) {
+    public GarbledMessageException(String problem) {
         super(problem, null, false, false);
     }
 }
