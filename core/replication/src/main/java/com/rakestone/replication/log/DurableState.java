@@ -167,7 +167,7 @@ public final class DurableState {
         }
     }
 
-    /** Records the voter count at the first start. Quorums of another count need not intersect the earlier ones. */
+    /** Quorums of another count need not intersect the earlier ones. */
     public void requireVoterCount(int voterCount) {
         long storedCount = getMembers().getVoterCount();
         if (storedCount != 0 && storedCount != voterCount) {
@@ -175,7 +175,6 @@ public final class DurableState {
                     "The data directory belongs to a group of %d voters, but the configuration has %d. The number of voters changes only by a restore."
                             .formatted(storedCount, voterCount));
         }
-        updateMembers(getMembers().withVoterCount(voterCount));
     }
 
     public void beginRecovery() {

@@ -128,7 +128,7 @@ public final class MemberRegistry {
                 Math.max(getGeneration(), highestReportedGeneration),
                 isForced ? FORCED_COUNTER_STEP : 1,
                 random.nextLong(SUFFIX_MASK));
-        updateTable(getTable().withGeneration(replicaId, generation));
+        updateTable(getTable().withGeneration(replicaId, generation).withVoterCount(peers.quorum.voterCount()));
     }
 
     boolean isGenerationSyncedBy(Peer peer) {

@@ -55,7 +55,7 @@ public record MemberTable(List<Long> values) {
                 IntStream.range(0, VALUE_COUNT).mapToLong(valueByIndex).boxed().toList());
     }
 
-    /** Returns the number of voters with which the replica has run; 0 before its first start. */
+    /** Returns the number of voters with which the replica has run; 0 before its first recovery. */
     public long getVoterCount() {
         return values.get(ADDED_MEMBERS_OFFSET);
     }
