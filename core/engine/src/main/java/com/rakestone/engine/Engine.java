@@ -40,6 +40,7 @@ import com.rakestone.protocol.VenueReport;
 import com.rakestone.protocol.Versions;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -237,6 +238,23 @@ public final class Engine {
     public List<ResultData.Allocation> getAllocations() {
         return queries.getAllocations(AccountPage.selectAccounts(state, ""), true)
                 .rows();
+    }
+
+    /**
+     * Makes each later entry set in {@code sessionIds} the sessions whose {@link VenueQueue} or {@link OutboundQueue} it may
+     * change, unless it changes {@link #getSharedSessionVersion}. The caller clears the bits.
+     */
+    public void trackSessionChanges(BitSet sessionIds) {
+        state.sessions.trackChanges(sessionIds);
+        state.sequencedSessions.trackChanges(sessionIds);
+    }
+
+    /** Returns a value that changes with the state that the queues of all sessions depend on. */
+    public long getSharedSessionVersion() {
+        return state.halts.getDigest()
+                + (services.lifecycle().getKillCancelCount() << Integer.SIZE)
+                + 2L * state.heldExecutions.size()
+                + state.group.get(GroupTable.IS_DAY_OPEN);
     }
 
     /** Allocates a view; the caller keeps it. */

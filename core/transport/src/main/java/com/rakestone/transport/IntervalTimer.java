@@ -13,6 +13,11 @@ public final class IntervalTimer {
         lastTickTimeNs = nowNs;
     }
 
+    /** Returns the time until {@link #pollTick} is true; not positive if it is now. */
+    public long getDelayNs(long nowNs) {
+        return lastTickTimeNs + intervalNs - nowNs;
+    }
+
     public boolean pollTick(long nowNs) {
         if (nowNs - lastTickTimeNs < intervalNs) {
             return false;

@@ -27,7 +27,7 @@ final class TcpConnector implements AutoCloseable {
     private final int port;
     private final int firstAddressIndex;
     private final List<SocketChannel> connectingChannels = new ArrayList<>();
-    private @Nullable TcpPoller poller;
+    private @Nullable Poller poller;
     private @Nullable IOException lastFailure;
     private int startedCount;
     private long nextStartTimeNs;
@@ -39,7 +39,7 @@ final class TcpConnector implements AutoCloseable {
     }
 
     /** Makes the progress of later {@link #poll} calls wake {@code threadPoller}. */
-    void attach(TcpPoller threadPoller) {
+    void attach(Poller threadPoller) {
         poller = threadPoller;
         if (!lookup.isDone()) {
             var unused = lookup.whenComplete((addresses, failure) -> threadPoller.wake());
@@ -99,7 +99,7 @@ final class TcpConnector implements AutoCloseable {
         }
         connectingChannels.add(channel);
         if (poller != null) {
-            poller.register(channel, SelectionKey.OP_CONNECT, () -> {});
+            TcpPoller.register(poller, channel, SelectionKey.OP_CONNECT, () -> {});
         }
     }
 

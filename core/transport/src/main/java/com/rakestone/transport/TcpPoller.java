@@ -20,6 +20,17 @@ final class TcpPoller implements Poller {
         }
     }
 
+    /** {@code poller} is a TcpPoller, or a view of one. */
+    static SelectionKey register(Poller poller, SelectableChannel channel, int operations, Runnable onReady) {
+        if (poller instanceof ListeningPoller view) {
+            return register(view.parent(), channel, operations, () -> {
+                onReady.run();
+                view.listener().run();
+            });
+        }
+        return ((TcpPoller) poller).register(channel, operations, onReady);
+    }
+
     SelectionKey register(SelectableChannel channel, int operations, Runnable onReady) {
         if (channel.keyFor(selector) != null) {
             // The channel was detached from this poller, and only a select removes its canceled key.

@@ -14,7 +14,7 @@ final class TcpSocket implements Socket {
     private @Nullable TcpConnector connector;
     private @Nullable SocketChannel channel;
 
-    private @Nullable TcpPoller poller;
+    private @Nullable Poller poller;
     private @Nullable SelectionKey key;
     private Runnable readyListener = () -> {};
     private boolean isReadable;
@@ -36,11 +36,11 @@ final class TcpSocket implements Socket {
 
     @Override
     public void attach(Poller threadPoller) {
-        poller = (TcpPoller) threadPoller;
+        poller = threadPoller;
         if (connector != null) {
             connector.attach(poller);
         } else {
-            key = poller.register(getChannel(), SelectionKey.OP_READ, this::onReady);
+            key = TcpPoller.register(poller, getChannel(), SelectionKey.OP_READ, this::onReady);
         }
     }
 

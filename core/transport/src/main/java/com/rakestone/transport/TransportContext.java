@@ -17,6 +17,11 @@ public record TransportContext(Network network, Poller poller, NanoClock clock, 
         return new TransportContext(network, network.createPoller(), SystemNanoClock.INSTANCE, new SecureRandom());
     }
 
+    /** {@code view} must be a {@link ListeningPoller} of this context's poller. */
+    public TransportContext withPoller(Poller view) {
+        return new TransportContext(network, view, clock, random);
+    }
+
     /** {@code otherNetwork} must use this context's poller. */
     public TransportContext withNetwork(Network otherNetwork) {
         return new TransportContext(otherNetwork, poller, clock, random);

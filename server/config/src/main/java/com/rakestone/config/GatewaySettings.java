@@ -16,6 +16,7 @@ import java.util.Optional;
  * @param maxOrderAgeMs a primary denies an older new order or replace; 0 for no limit. The default leaves 100 ms of
  *     the one-second limit for the path from admission to the venue.
  * @param strategyThreads the number of strategy I/O threads; 0 chooses it from the core count
+ * @param venueThreads the most threads that share the venue sessions; 0 chooses it from the core count
  * @param warmUp compiles the order path before the first order; automatically off with under two cores per gateway,
  *     where it competes with trading. Turn it on if the host is idle at start (journal/warm-up.md)
  * @param spin saves a thread wakeup at each stage; automatically off with under four cores per gateway. Turn it on
@@ -42,6 +43,7 @@ public record GatewaySettings(
         @Default("900") @Range(max = 3_600_000) int maxOrderAgeMs,
         @Default("'auto'") ThreadLayout threads,
         @Default("0") @Range(max = 64) int strategyThreads,
+        @Default("0") @Range(max = 64) int venueThreads,
         @Default("'auto'") Toggle warmUp,
         @Default("'auto'") Toggle spin,
         @Default("'auto'") Toggle journalAffinity,

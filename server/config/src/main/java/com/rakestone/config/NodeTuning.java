@@ -12,8 +12,8 @@ public record NodeTuning(GatewaySettings settings, int coreCount, int hostCoreCo
     /** Read once, because it follows the affinity that {@code order_path_cpus} changes. */
     private static final int AVAILABLE_CORE_COUNT = Runtime.getRuntime().availableProcessors();
 
-    private static final int MIN_CORES_FOR_FOUR_STRATEGY_THREADS = 8;
-    private static final int MIN_HOST_CORES_FOR_FOUR_STRATEGY_THREADS = 16;
+    private static final int MIN_CORES_FOR_MORE_IO_THREADS = 8;
+    private static final int MIN_HOST_CORES_FOR_FOUR_IO_THREADS = 16;
     private static final int MIN_CORES_TO_WARM_UP = 2;
     private static final int MIN_CORES_TO_SPIN = 4;
     private static final int MIN_CORES_TO_PIPELINE = 6;
@@ -96,9 +96,21 @@ public record NodeTuning(GatewaySettings settings, int coreCount, int hostCoreCo
             return 1;
         }
         // Each thread writes one commit's events to its sockets in turn. See journal/strategy-stage.md.
-        return coreCount >= MIN_CORES_FOR_FOUR_STRATEGY_THREADS
-                        && hostCoreCount >= MIN_HOST_CORES_FOR_FOUR_STRATEGY_THREADS
-                ? 4
-                : 2;
+        return hasCoresForFourIoThreads() ? 4 : 2;
+    }
+
+    /** Only the threads that the load needs are active. See journal/session-threads.md. */
+    public int getVenueThreadCount() {
+        if (settings.venueThreads() > 0) {
+            return settings.venueThreads();
+        }
+        if (getThreadLayout() != GatewaySettings.ThreadLayout.PIPELINED || coreCount < MIN_CORES_FOR_MORE_IO_THREADS) {
+            return 1;
+        }
+        return hasCoresForFourIoThreads() ? 4 : 2;
+    }
+
+    private boolean hasCoresForFourIoThreads() {
+        return coreCount >= MIN_CORES_FOR_MORE_IO_THREADS && hostCoreCount >= MIN_HOST_CORES_FOR_FOUR_IO_THREADS;
     }
 }

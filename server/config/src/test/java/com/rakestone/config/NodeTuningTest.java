@@ -27,16 +27,24 @@ class NodeTuningTest {
     }
 
     @Test
+    void venueThreadCountFollowsTheCores() {
+        assertThat(List.of(4, 7, 8, 16))
+                .map(coreCount -> new NodeTuning(GatewaySettings.DEFAULTS, coreCount).getVenueThreadCount())
+                .containsExactly(1, 1, 2, 4);
+    }
+
+    @Test
     void explicitSettingsOverrideTheCoreCount() {
         NodeTuning tuning = new NodeTuning(
                 Toml.applyOverrides(
                         GatewaySettings.DEFAULTS,
                         GatewaySettings.class,
-                        List.of("threads=pipelined", "strategy_threads=3", "spin=on")),
+                        List.of("threads=pipelined", "strategy_threads=3", "venue_threads=5", "spin=on")),
                 0);
 
         assertThat(tuning.getThreadLayout()).isEqualTo(GatewaySettings.ThreadLayout.PIPELINED);
         assertThat(tuning.getStrategyThreadCount()).isEqualTo(3);
+        assertThat(tuning.getVenueThreadCount()).isEqualTo(5);
         assertThat(tuning.getSpinDuration()).isPositive();
     }
 }

@@ -21,7 +21,7 @@ import com.rakestone.gateway.sequencer.CommitPublisher;
 import com.rakestone.gateway.sequencer.SequencerAgent;
 import com.rakestone.gateway.session.SessionContext;
 import com.rakestone.gateway.session.VenueFeed;
-import com.rakestone.gateway.session.VenueStage;
+import com.rakestone.gateway.session.VenueStages;
 import com.rakestone.gateway.state.EngineAgent;
 import com.rakestone.gateway.state.HeapBudget;
 import com.rakestone.gateway.state.HistoryAgent;
@@ -74,7 +74,7 @@ public final class Gateway implements AutoCloseable {
     private final NanoClock clock;
     private final StageChannels channels;
     private final Storage storage;
-    private final VenueStage venueStage;
+    private final VenueStages venueStages;
     private final Engine engine;
     private final Replica replica;
     private final CommitLatencyRecorder commitLatency;
@@ -97,11 +97,12 @@ public final class Gateway implements AutoCloseable {
         clock = getTransport(Stage.SEQUENCER).clock();
         channels = StageChannels.create(
                 options.strategyStageCount(),
+                options.venueStageCount(),
                 options.queueCapacity(),
                 options.storage().getMaxBatchLength(),
                 environment.threads());
         storage = createStorageStages();
-        venueStage = createVenueStage();
+        venueStages = createVenueStages();
         commitLatency = new CommitLatencyRecorder(environment.wallClock());
         engine = createEngineStage();
         replica = createSequencerStage();
@@ -109,7 +110,7 @@ public final class Gateway implements AutoCloseable {
                 channels,
                 replica,
                 engine,
-                venueStage,
+                venueStages,
                 storage,
                 options.replica().versions(),
                 options.state().heap(),
@@ -213,20 +214,25 @@ public final class Gateway implements AutoCloseable {
         return opened;
     }
 
-    private VenueStage createVenueStage() {
-        SessionContext context = new SessionContext(
-                directory.redirectConnections(getTransport(Stage.VENUE)),
+    private VenueStages createVenueStages() {
+        VenueStages stages =
+                addResource(new VenueStages(this::createSessionContext, environment.venueProtocols(), channels));
+        for (int index = 0; index < options.venueStageCount(); index++) {
+            agents.add(new StageAgent(Stage.VENUE, index, stages.getStages().get(index)));
+        }
+        return stages;
+    }
+
+    private SessionContext createSessionContext(int stageIndex) {
+        return new SessionContext(
+                directory.redirectConnections(environment.threads().getTransport(Stage.VENUE, stageIndex)),
                 environment.wallClock(),
                 options.venueBuffers(),
-                channels.sequencer().venueEntries,
+                channels.venues().list().get(stageIndex).entries,
                 options.replica().maxUnappliedEntries(),
                 options.replica().failureTimeoutNs(),
                 identity.listRelayAddresses(),
                 this::onVenueRefusal);
-        VenueStage stage = addResource(new VenueStage(
-                context, environment.venueProtocols(), channels.venue(), channels.engine(), channels.strategies()));
-        addAgent(Stage.VENUE, stage);
-        return stage;
     }
 
     private Engine createEngineStage() {
@@ -240,7 +246,7 @@ public final class Gateway implements AutoCloseable {
                 clock,
                 options.replica().versions().max(),
                 this::onDigest);
-        VenueFeed venueFeed = new VenueFeed(venueStage, identity.createSessionEndpoints(), channels.venue());
+        VenueFeed venueFeed = new VenueFeed(venueStages, identity.createSessionEndpoints());
         EngineAgent agent = addResource(new EngineAgent(context, options.state(), venueFeed, commitLatency));
         addAgent(Stage.ENGINE, agent);
         addAgent(Stage.HISTORY, new HistoryAgent(channels.history(), channels.engine()));
@@ -328,7 +334,7 @@ public final class Gateway implements AutoCloseable {
                 identity.replicaId(),
                 channels.sequencer(),
                 channels.events(),
-                venueStage);
+                venueStages);
         Relay relay = addResource(new Relay(
                 directory.redirectConnections(getTransport(Stage.RELAY)),
                 targets,

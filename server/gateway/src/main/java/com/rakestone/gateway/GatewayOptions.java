@@ -20,6 +20,7 @@ import com.rakestone.transport.BufferSizes;
  */
 public record GatewayOptions(
         int strategyStageCount,
+        int venueStageCount,
         int queueCapacity,
         int maxInFlightRequests,
         BufferSizes strategyBuffers,
@@ -62,6 +63,7 @@ public record GatewayOptions(
                         * identity.replicaId());
         return new GatewayOptions(
                 tuning.getStrategyThreadCount(),
+                tuning.getVenueThreadCount(),
                 512 * KIB,
                 MAX_IN_FLIGHT_REQUESTS,
                 new BufferSizes(32 * KIB, 128 * KIB),

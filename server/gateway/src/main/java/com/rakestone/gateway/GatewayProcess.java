@@ -168,7 +168,7 @@ public final class GatewayProcess implements AutoCloseable {
                 ProcessHandle.current().pid(),
                 stallTimeout.isZero() ? FREEZE_TIMEOUT : stallTimeout,
                 !stallTimeout.isZero(),
-                gateway.getChannels().venue().watchdogProgress,
+                gateway.getChannels().venues().watchdogProgress(),
                 new ReplaceablePrimary(
                         this::isPrimary, () -> gateway.callReplica(Replica::getStatus), System::nanoTime));
     }

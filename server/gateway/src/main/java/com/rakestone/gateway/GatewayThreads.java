@@ -79,6 +79,7 @@ final class GatewayThreads implements StageThreads, AutoCloseable {
                 SystemNanoClock.INSTANCE);
         if (!tuning.getSpinDuration().isZero()) {
             allAgents.add(enableMerging(monitor));
+            enableScaling(Stage.VENUE, allAgents, channels, monitor);
         }
         // A stage that has neither a wakeup nor a transport has no worker yet.
         allAgents.forEach(agent -> getWorker(agent.stage(), agent.instanceIndex()));
@@ -103,13 +104,20 @@ final class GatewayThreads implements StageThreads, AutoCloseable {
         workers.values().forEach(worker -> worker.thread().close());
     }
 
-    /** Returns the names of the order path's threads. The sequencer's is the first. */
+    /** Returns the names of the order path's threads, without the additional venue threads. The sequencer's is the first. */
     private List<String> listOrderPathThreads() {
         return Stream.concat(
                         Stream.of(Stage.SEQUENCER, Stage.ENGINE, Stage.VENUE, Stage.EVENTS)
                                 .map(stage -> getThreadName(stage, 0)),
-                        IntStream.range(0, tuning.getStrategyThreadCount())
-                                .mapToObj(index -> getThreadName(Stage.STRATEGY, index)))
+                        listThreads(Stage.STRATEGY).stream())
+                .distinct()
+                .toList();
+    }
+
+    /** Returns the names of the threads of {@link Stage#STRATEGY} or {@link Stage#VENUE}. */
+    private List<String> listThreads(Stage stage) {
+        return IntStream.range(0, stage == Stage.VENUE ? tuning.getVenueThreadCount() : tuning.getStrategyThreadCount())
+                .mapToObj(index -> getThreadName(stage, index))
                 .distinct()
                 .toList();
     }
@@ -124,13 +132,38 @@ final class GatewayThreads implements StageThreads, AutoCloseable {
         return new StageAgent(Stage.SEQUENCER, 0, monitor);
     }
 
+    /** Merges the threads of a stage's instances into each other while they are not needed. Replaces their agents. */
+    private void enableScaling(Stage stage, List<StageAgent> agents, StageChannels channels, LoadMonitor monitor) {
+        int threadCount = listThreads(stage).size();
+        if (threadCount == 1) {
+            return;
+        }
+        ThreadScaler scaler =
+                new ThreadScaler(threadCount, () -> channels.areOrdersExpected(stage), SystemNanoClock.INSTANCE);
+        agents.replaceAll(agent -> agent.stage() == stage
+                ? new StageAgent(
+                        stage, agent.instanceIndex(), scaler.createTimedAgent(agent.instanceIndex(), agent.agent()))
+                : agent);
+        IntStream.range(1, threadCount)
+                .forEach(index -> getWorker(stage, index)
+                        .thread()
+                        .enableMerging(
+                                getWorker(stage, ThreadScaler.getParentIndex(index))
+                                        .thread(),
+                                () -> monitor.isLoadLow() || scaler.isMerged(index)));
+    }
+
     /** A standby pins only its sequencer, so that the replicas of one host can share the other CPUs. */
     private Map<String, Agent> createPinningAgents(StageChannels channels) {
         Map<String, Agent> agentsByThread = new HashMap<>();
         List<Integer> hostCpus = tuning.settings().orderPathCpus();
         if (!hostCpus.isEmpty()) {
             OrderPathCpus cpus = OrderPathCpus.reserveCpus(hostCpus, identity.selectOrderPathCpus());
-            for (String name : listOrderPathThreads()) {
+            List<String> names = Stream.concat(
+                            listOrderPathThreads().stream(),
+                            listThreads(Stage.VENUE).stream().skip(1))
+                    .toList();
+            for (String name : names) {
                 boolean isSequencer = name.equals(getThreadName(Stage.SEQUENCER, 0));
                 cpus.createPinningAgent(name, () -> isSequencer || channels.engine().servingEpoch != 0)
                         .ifPresent(agent -> agentsByThread.put(name, agent));
@@ -205,7 +238,8 @@ final class GatewayThreads implements StageThreads, AutoCloseable {
         String stageName = stage.name().toLowerCase(Locale.ROOT);
         return switch (stage) {
             case STRATEGY -> layout == ThreadLayout.SINGLE ? "order-path" : stageName + "-" + instanceIndex;
-            case SEQUENCER, ENGINE, VENUE, EVENTS -> layout == ThreadLayout.PIPELINED ? stageName : "order-path";
+            case VENUE -> layout == ThreadLayout.PIPELINED ? stageName + "-" + instanceIndex : "order-path";
+            case SEQUENCER, ENGINE, EVENTS -> layout == ThreadLayout.PIPELINED ? stageName : "order-path";
             case LOOKUP, DISK_LOOKUP -> stageName + "-" + instanceIndex;
             default -> stageName;
         };

@@ -3,7 +3,7 @@ package com.rakestone.gateway;
 import com.rakestone.config.GroupConfiguration;
 import com.rakestone.gateway.pipeline.EventChannel;
 import com.rakestone.gateway.pipeline.SequencerChannel;
-import com.rakestone.gateway.session.VenueStage;
+import com.rakestone.gateway.session.VenueStages;
 import com.rakestone.gateway.strategy.StrategyAcceptor;
 import com.rakestone.protocol.sbe.Role;
 import com.rakestone.replication.Replica;
@@ -19,21 +19,21 @@ final class RelayTargets implements Relay.TargetSource {
     private final List<InetSocketAddress> strategyAddresses;
     private final SequencerChannel sequencerChannel;
     private final EventChannel eventChannel;
-    private final VenueStage venueStage;
+    private final VenueStages venueStages;
 
     RelayTargets(
             GroupConfiguration group,
             int replicaId,
             SequencerChannel sequencerChannel,
             EventChannel eventChannel,
-            VenueStage venueStage) {
+            VenueStages venueStages) {
         this.replicaId = replicaId;
         strategyAddresses = group.replicas().stream()
                 .map(replica -> replica.strategyAddress().toSocketAddress())
                 .toList();
         this.sequencerChannel = sequencerChannel;
         this.eventChannel = eventChannel;
-        this.venueStage = venueStage;
+        this.venueStages = venueStages;
     }
 
     @Override
@@ -41,7 +41,7 @@ final class RelayTargets implements Relay.TargetSource {
         if (StrategyAcceptor.isRevoked(principal, eventChannel.referenceData)) {
             return null;
         }
-        return principal.role() == Role.VENUE_TRADE ? venueStage.findVenueAddress(principal) : findPrimaryAddress();
+        return principal.role() == Role.VENUE_TRADE ? venueStages.findVenueAddress(principal) : findPrimaryAddress();
     }
 
     private @Nullable InetSocketAddress findPrimaryAddress() {

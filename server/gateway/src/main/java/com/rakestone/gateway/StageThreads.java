@@ -6,6 +6,6 @@ import com.rakestone.transport.TransportContext;
 
 /** Tells a gateway about the thread on which each of its stages will run. */
 public interface StageThreads extends StageWakeups {
-    /** {@code instanceIndex} is 0 except for {@link Stage#STRATEGY}. All contexts have the same clock. */
+    /** {@code instanceIndex} is 0 for a stage that has only one instance. All contexts have the same clock. */
     TransportContext getTransport(Stage stage, int instanceIndex);
 }

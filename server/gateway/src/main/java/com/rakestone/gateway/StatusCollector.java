@@ -15,7 +15,7 @@ import com.rakestone.engine.api.ExposureReport;
 import com.rakestone.gateway.metrics.CommitLatencyRecorder;
 import com.rakestone.gateway.metrics.Sample;
 import com.rakestone.gateway.pipeline.StageChannels;
-import com.rakestone.gateway.session.VenueStage;
+import com.rakestone.gateway.session.VenueStages;
 import com.rakestone.gateway.state.HeapBudget;
 import com.rakestone.protocol.VersionRange;
 import com.rakestone.protocol.sbe.ReplicaRole;
@@ -35,7 +35,7 @@ record StatusCollector(
         StageChannels channels,
         Replica replica,
         Engine engine,
-        VenueStage venueStage,
+        VenueStages venueStages,
         Storage storage,
         VersionRange supportedVersions,
         HeapBudget heap,
@@ -50,7 +50,9 @@ record StatusCollector(
     CompletableFuture<ReplicaStatus> collectStatus() {
         return CompletableFuture.supplyAsync(this::readEngineStatus, channels.engine().tasks)
                 .thenCombineAsync(
-                        CompletableFuture.supplyAsync(this::readVenueStatus, channels.venue().tasks),
+                        venueStages
+                                .collectStatuses()
+                                .thenApply(sessions -> new VenueStatus(sessions, venueStages.getRecentTakeovers())),
                         this::addReplicationStatus,
                         channels.sequencer().tasks);
     }
@@ -101,10 +103,6 @@ record StatusCollector(
                 engine.getActiveVersion(),
                 engine.getCapacities(),
                 engine.estimateExtraBytes(false));
-    }
-
-    private VenueStatus readVenueStatus() {
-        return new VenueStatus(venueStage.getStatuses(), venueStage.getRecentTakeovers());
     }
 
     private ReplicaStatus addReplicationStatus(EngineStatus engineStatus, VenueStatus venueStatus) {

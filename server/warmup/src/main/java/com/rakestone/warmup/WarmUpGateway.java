@@ -123,6 +123,6 @@ final class WarmUpGateway implements AutoCloseable {
                 .maxUnappliedEntries(1024);
         StateOptions state = new StateOptions(HeapBudget.UNCHECKED, EVENT_STORE_OPTIONS, 4096, 100_000, 0);
         BufferSizes buffers = new BufferSizes(32 * KIB, 32 * KIB);
-        return new GatewayOptions(2, 64 * KIB, 512, buffers, buffers, storage, replica, state);
+        return new GatewayOptions(2, 2, 64 * KIB, 512, buffers, buffers, storage, replica, state);
     }
 }

@@ -41,6 +41,7 @@ public final class RandomOptions {
         options.limits = account -> drawLimits(new SplittableRandom(limitSeed + account.hashCode()), account);
         options.bufferScale = random.nextInt(8) == 0 ? 4 : 1;
         options.strategyStageCount = random.nextInt(1, 3);
+        options.venueStageCount = 1 + Math.floorMod(limitSeed, 3);
         options.snapshotIntervalEntries = Choices.drawLogUniform(random, 30, 1000);
         options.busyStepNs = TimeUnit.MICROSECONDS.toNanos(Choices.drawLogUniform(random, 200, 1000));
         options.threadSkipProbability = Choices.pickElement(random, List.of(0.0, 0.1, 0.4));

@@ -133,7 +133,7 @@ abstract class FixAdapterFixture {
             target.pollConnection(environment.getTimeNs());
             target.sendRequests(environment.getTimeNs());
             target.receiveReports(Integer.MAX_VALUE);
-            entries.addAll(PipelineFixture.drainEntries(environment.channels.sequencer().venueEntries));
+            entries.addAll(PipelineFixture.drainEntries(environment.channels.venues().list().get(0).entries));
             Optional.ofNullable(listener.accept()).ifPresent(venueSockets::add);
         });
     }
@@ -155,7 +155,7 @@ abstract class FixAdapterFixture {
                 environment.transport,
                 environment::getTimeNs,
                 PipelineFixture.BUFFER_SIZES,
-                environment.channels.sequencer().venueEntries,
+                environment.channels.venues().list().get(0).entries,
                 1,
                 1,
                 List.of(),

@@ -63,7 +63,7 @@ final class SessionFixture {
     private final OutboundQueue outboundQueue = (OutboundQueue) Proxy.newProxyInstance(
             getClass().getClassLoader(), new Class<?>[] {OutboundQueue.class}, (proxy, method, arguments) -> false);
 
-    private final SessionFeed feed = new SessionFeed(queue, outboundQueue, state -> {}, () -> {});
+    private final SessionFeed feed = new SessionFeed(queue, outboundQueue, state -> {});
     private Connection venue;
 
     /** Runs until the venue has the first logon. */
@@ -72,7 +72,7 @@ final class SessionFixture {
                 environment.transport,
                 environment::getTimeNs,
                 BUFFER_SIZES,
-                environment.channels.sequencer().venueEntries,
+                environment.channels.venues().list().get(0).entries,
                 MAX_UNAPPLIED_REPORTS,
                 TimeUnit.MILLISECONDS.toNanos(100),
                 List.of(),
@@ -161,7 +161,8 @@ final class SessionFixture {
             session.adapter.sendRequests(getTimeNs());
             session.adapter.receiveReports(Integer.MAX_VALUE);
             session.journal.flushReports();
-            entries.addAll(PipelineFixture.drainEntries(environment.channels.sequencer().venueEntries));
+            entries.addAll(PipelineFixture.drainEntries(
+                    environment.channels.venues().list().get(0).entries));
             acceptor.poll((principal, connection) -> venue = connection);
             if (venue != null && isVenueReading) {
                 venue.poll(this::onVenueFrame);

@@ -102,7 +102,7 @@ public class EngineStageBenchmark {
         historyRunner = new AgentRunner(
                 new SleepingMillisIdleStrategy(1), Throwable::printStackTrace, null, eventStore.getAgent());
         AgentRunner.startOnThread(historyRunner);
-        channels = StageChannels.create(2, QUEUE_CAPACITY, Batch.MAX_LENGTH, (stage, index) -> () -> {});
+        channels = StageChannels.create(2, 1, QUEUE_CAPACITY, Batch.MAX_LENGTH, (stage, index) -> () -> {});
         eventStage = new EventAgent(channels, 16_384, (stage, index) -> () -> {});
         OutputRouter router = new OutputRouter(eventStage.getQueue(), TestVenueFeeds.createFeed(transport, channels));
         eventStage.getQueue().appendMessage(new OutputMessage.SnapshotInstalled(eventStore));

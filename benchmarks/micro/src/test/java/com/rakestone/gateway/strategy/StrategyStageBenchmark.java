@@ -72,7 +72,7 @@ public class StrategyStageBenchmark {
 
     private final TransportContext transport = TransportContext.createTcp();
     private final StageChannels channels =
-            StageChannels.create(1, 1 << 19, 4096, (stageKind, instanceIndex) -> () -> {});
+            StageChannels.create(1, 1, 1 << 19, 4096, (stageKind, instanceIndex) -> () -> {});
     private final StrategyChannel channel = channels.strategies().getChannel(1);
     private final StrategyAgent stage = new StrategyAgent(
             StrategyContext.of(channels), channel, transport, new AdmissionOptions(1, 4096, Duration.ofSeconds(1)));

@@ -92,6 +92,7 @@ public final class RequestTable extends RowTable {
             page = addPage(sessionId, number);
         }
         SessionTable.LAST_REQUEST_NUMBER.set(sessionWords, session, number);
+        sessions.markChanged(sessionId);
         LAST_UNANSWERED_NUMBER.set(sessionWords, session, number);
         if (!UNANSWERED_COUNT.isSet(sessionWords, session)) {
             FIRST_UNANSWERED_NUMBER.set(sessionWords, session, number);

@@ -1,6 +1,8 @@
 package com.rakestone.engine.table;
 
 import java.util.Arrays;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A table with few rows in use, which nearly every entry writes. Its digest is computed on demand and a snapshot copies
@@ -11,6 +13,8 @@ public class SmallTable extends RowTable {
     /** Row numbers may be sparse IDs, so the digest and a snapshot visit only these rows. */
     private boolean[] isWrittenByRow;
 
+    private @Nullable BitSet changedRows;
+
     public SmallTable(RowLayout layout, int initialCapacity) {
         super(layout, initialCapacity);
         isWrittenByRow = new boolean[initialCapacity];
@@ -18,13 +22,13 @@ public class SmallTable extends RowTable {
 
     @Override
     protected final long beginWrite(int row) {
-        isWrittenByRow[row] = true;
+        markWritten(row);
         return super.beginWrite(row);
     }
 
     @Override
     public final void set(int row, Column column, long value) {
-        isWrittenByRow[row] = true;
+        markWritten(row);
         column.set(getWords(), getOffset(row), value);
     }
 
@@ -34,8 +38,25 @@ public class SmallTable extends RowTable {
         long offset = getOffset(row);
         long sum = column.get(words, offset) + increment;
         column.set(words, offset, sum);
-        isWrittenByRow[row] = true;
+        markWritten(row);
         return sum;
+    }
+
+    /** Makes each later write set its row's bit in {@code rows}. That set is no part of the state. */
+    public final void trackChanges(BitSet rows) {
+        changedRows = rows;
+    }
+
+    /** Follows a write through {@link Column} that the reader of {@link #trackChanges} must see. */
+    public final void markChanged(int row) {
+        if (changedRows != null) {
+            changedRows.set(row);
+        }
+    }
+
+    private void markWritten(int row) {
+        isWrittenByRow[row] = true;
+        markChanged(row);
     }
 
     @Override

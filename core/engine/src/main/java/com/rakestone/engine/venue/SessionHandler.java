@@ -160,6 +160,7 @@ public final class SessionHandler {
         long expectedSequence = LAST_REPORT_SEQUENCE.get(sessions.getWords(), SESSIONS.getOffset(sessionId)) + 1;
         if (sequence == expectedSequence) {
             LAST_REPORT_SEQUENCE.set(sessions.getWords(), SESSIONS.getOffset(sessionId), sequence);
+            sessions.markChanged(sessionId);
         } else if (sequence > expectedSequence) {
             alarms.raiseBreak(sessionId, BreakCause.REPORT_GAP, expectedSequence);
         }

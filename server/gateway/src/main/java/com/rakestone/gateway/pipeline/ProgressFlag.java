@@ -1,16 +1,31 @@
 package com.rakestone.gateway.pipeline;
 
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import org.agrona.concurrent.Agent;
 
-/** Shows the sequencer that a stage still runs duty cycles. */
+/** Shows the sequencer that every instance of a stage still runs duty cycles. */
 public final class ProgressFlag {
-    private final AtomicBoolean hasProgressed = new AtomicBoolean();
+    private final AtomicLong progressedInstances = new AtomicLong();
+    private final long allInstances;
+
+    public ProgressFlag() {
+        this(1);
+    }
+
+    /** {@code instanceCount} is from 1 to 64. */
+    ProgressFlag(int instanceCount) {
+        allInstances = -1L >>> (Long.SIZE - instanceCount);
+    }
+
+    /** For a stage with one instance. */
+    public void recordProgress() {
+        recordProgress(0);
+    }
 
     /** Called in every duty cycle. It writes only after a check, so the cache line is rarely transferred. */
-    public void recordProgress() {
-        if (!hasProgressed.get()) {
-            hasProgressed.set(true);
+    public void recordProgress(int instanceIndex) {
+        if ((progressedInstances.get() & (1L << instanceIndex)) == 0) {
+            progressedInstances.accumulateAndGet(1L << instanceIndex, (instances, bit) -> instances | bit);
         }
     }
 
@@ -30,8 +45,8 @@ public final class ProgressFlag {
         };
     }
 
-    /** Returns whether the stage has run since the previous call. */
+    /** Returns whether every instance has run since the previous true result. */
     public boolean consumeProgress() {
-        return hasProgressed.getAndSet(false);
+        return progressedInstances.compareAndSet(allInstances, 0);
     }
 }

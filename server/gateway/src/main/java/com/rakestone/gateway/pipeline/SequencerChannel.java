@@ -3,13 +3,10 @@ package com.rakestone.gateway.pipeline;
 import com.rakestone.replication.Replica;
 import java.util.List;
 
-/** The queues to the sequencer, apart from the strategy stages', and the state that it publishes. */
+/** The queues to the sequencer, apart from those of the strategy and venue stages, and the state that it publishes. */
 public final class SequencerChannel {
     /** Timer ticks and other local inputs of the engine stage. */
     public final ChunkQueue engineEntries;
-
-    /** Venue reports and session changes. */
-    public final ChunkQueue venueEntries;
 
     public final ChunkQueue adminEntries;
     public final TaskQueue tasks;
@@ -24,7 +21,6 @@ public final class SequencerChannel {
 
     SequencerChannel(int queueCapacity, int batchQueueCapacity, Runnable wakeup) {
         engineEntries = new ChunkQueue(queueCapacity, wakeup);
-        venueEntries = new ChunkQueue(queueCapacity, wakeup);
         adminEntries = new ChunkQueue(batchQueueCapacity, wakeup);
         tasks = new TaskQueue(wakeup);
     }

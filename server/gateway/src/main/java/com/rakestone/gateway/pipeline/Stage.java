@@ -8,7 +8,7 @@ public enum Stage {
     SEQUENCER,
     /** The state machine. */
     ENGINE,
-    /** The venue adapters and their sockets. */
+    /** The venue adapters and their sockets. There may be several instances. */
     VENUE,
     /** Stores the events and encodes them for the strategy stages. */
     EVENTS,

@@ -11,7 +11,7 @@ import org.agrona.BitUtil;
  * <pre>
  * strategy stages --entries--+
  * engine stage ----entries---+--&gt; sequencer --committed batches--&gt; engine stage --&gt; event stage --&gt; strategy stages
- * venue stage -----entries---+
+ * venue stages ----entries---+
  * admin stage -----entries---+
  * </pre>
  */
@@ -19,7 +19,7 @@ public record StageChannels(
         StrategyChannels strategies,
         SequencerChannel sequencer,
         EngineChannel engine,
-        VenueChannel venue,
+        VenueChannels venues,
         EventChannel events,
         HistoryChannel history,
         AdminStageChannel admin) {
@@ -27,11 +27,14 @@ public record StageChannels(
     private static final int BATCHES_PER_QUEUE = 8;
 
     public static StageChannels create(
-            int strategyStageCount, int queueCapacity, int maxBatchLength, StageWakeups wakeups) {
+            int strategyStageCount, int venueStageCount, int queueCapacity, int maxBatchLength, StageWakeups wakeups) {
         Runnable sequencerWakeup = wakeups.getWakeup(Stage.SEQUENCER, 0);
         int batchQueueCapacity = BitUtil.findNextPositivePowerOfTwo(BATCHES_PER_QUEUE * maxBatchLength);
         EngineChannel engine = new EngineChannel(queueCapacity, batchQueueCapacity, wakeups.getWakeup(Stage.ENGINE, 0));
-        VenueChannel venue = new VenueChannel(wakeups.getWakeup(Stage.VENUE, 0));
+        List<VenueChannel> venues = IntStream.range(0, venueStageCount)
+                .mapToObj(index ->
+                        new VenueChannel(queueCapacity, wakeups.getWakeup(Stage.VENUE, index), sequencerWakeup))
+                .toList();
         List<StrategyChannel> strategies = IntStream.range(0, strategyStageCount)
                 .mapToObj(index -> new StrategyChannel(
                         queueCapacity,
@@ -48,7 +51,7 @@ public record StageChannels(
                 new StrategyChannels(strategies),
                 new SequencerChannel(queueCapacity, batchQueueCapacity, sequencerWakeup),
                 engine,
-                venue,
+                new VenueChannels(venues),
                 new EventChannel(),
                 new HistoryChannel(engine, wakeups.getWakeup(Stage.HISTORY, 0)),
                 admin);

@@ -1,15 +1,21 @@
 package com.rakestone.gateway.pipeline;
 
-/** The queue to the venue stage, and the state that it publishes. Each session's requests have a queue of their own. */
+/** The queues and the published state of one venue stage. Each session's requests have a queue of their own. */
 public final class VenueChannel {
+    /** Venue reports and session changes, to the sequencer. */
+    public final ChunkQueue entries;
+
     public final TaskQueue tasks;
+
+    /** The sessions for which the engine stage has published requests or state. */
+    public final SignalSet changedSessions = new SignalSet();
+
     public final Runnable wakeup;
-    public final ProgressFlag progress = new ProgressFlag();
-    public final ProgressFlag watchdogProgress = new ProgressFlag();
     public volatile int reachableVenueCount;
 
-    VenueChannel(Runnable wakeup) {
+    VenueChannel(int queueCapacity, Runnable wakeup, Runnable sequencerWakeup) {
         this.wakeup = wakeup;
+        entries = new ChunkQueue(queueCapacity, sequencerWakeup);
         tasks = new TaskQueue(wakeup);
     }
 }

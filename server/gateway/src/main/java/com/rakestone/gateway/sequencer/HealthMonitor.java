@@ -35,7 +35,7 @@ final class HealthMonitor {
         lookupHealth = new LookupHealth(clock.nanoTime());
         timer = new IntervalTimer(options.heartbeatIntervalNs(), clock.nanoTime());
         progressFlags = Stream.concat(
-                        Stream.of(channels.engine().progress, channels.venue().progress, channels.events().progress),
+                        Stream.of(channels.engine().progress, channels.venues().progress(), channels.events().progress),
                         channels.strategies().list().stream().map(channel -> channel.progress))
                 .toArray(ProgressFlag[]::new);
         idleTickCounts = new long[progressFlags.length];
@@ -48,7 +48,7 @@ final class HealthMonitor {
         long nowNs = clock.nanoTime();
         if (timer.pollTick(nowNs)) {
             replica.setPipelineStalled(updateIdleTickCounts() > stalledTickCount);
-            replica.setReachability(channels.venue().reachableVenueCount, channels.areStrategiesReachable());
+            replica.setReachability(channels.venues().countReachableVenues(), channels.areStrategiesReachable());
             channels.engine().appliedPosition.setConfirmedIndex(replica.getConfirmedIndex());
             if (channels.sequencer().isLagging != replica.isLagging()) {
                 channels.sequencer().isLagging = replica.isLagging();

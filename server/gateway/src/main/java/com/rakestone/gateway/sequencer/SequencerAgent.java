@@ -2,8 +2,10 @@ package com.rakestone.gateway.sequencer;
 
 import com.rakestone.gateway.pipeline.ChunkQueue;
 import com.rakestone.gateway.pipeline.ExpiredEntries;
+import com.rakestone.gateway.pipeline.RoundRobin;
 import com.rakestone.gateway.pipeline.StageChannels;
 import com.rakestone.gateway.pipeline.StrategyChannel;
+import com.rakestone.gateway.pipeline.VenueChannel;
 import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.sbe.VersionEntryEncoder;
 import com.rakestone.protocol.timing.Probe;
@@ -12,8 +14,6 @@ import com.rakestone.replication.Replica;
 import com.rakestone.replication.ReplicaOptions;
 import com.rakestone.storage.Storage;
 import com.rakestone.storage.journal.Journal;
-import java.util.List;
-import org.agrona.BitUtil;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.NanoClock;
@@ -31,6 +31,8 @@ public final class SequencerAgent implements Agent {
     private final StageChannels channels;
     private final Journal journal;
     private final HealthMonitor healthMonitor;
+    private final RoundRobin<StrategyChannel> strategyStages;
+    private final RoundRobin<VenueChannel> venueStages;
     private final ChunkQueue.Handler urgentAppender;
     private final ChunkQueue.Handler requestAppender = this::appendRequests;
     private final ChunkQueue.Handler reportAppender = this::appendReports;
@@ -47,7 +49,6 @@ public final class SequencerAgent implements Agent {
     private long precedingReportCount;
 
     private long versionedEpoch;
-    private int firstChannelIndex;
     private long requestReadTimeNs;
 
     public SequencerAgent(
@@ -64,6 +65,9 @@ public final class SequencerAgent implements Agent {
         reservedEntryCount = options.maxUnappliedEntries() / 4;
         urgentAppender = (epoch, buffer, offset, endOffset) -> appendEntries(epoch, buffer, offset, endOffset, 0);
         polledChannel = channels.strategies().list().get(0);
+        strategyStages = new RoundRobin<>(channels.strategies().list(), this::pollRequests);
+        venueStages = new RoundRobin<>(
+                channels.venues().list(), channel -> channel.entries.poll(reportAppender, CHUNK_LIMIT));
     }
 
     @Override
@@ -73,7 +77,7 @@ public final class SequencerAgent implements Agent {
             workCount += channels.sequencer().adminEntries.poll(urgentAppender, CHUNK_LIMIT);
             workCount += channels.sequencer().engineEntries.poll(urgentAppender, CHUNK_LIMIT);
             workCount += pollDelayedRequests();
-            workCount += channels.sequencer().venueEntries.poll(reportAppender, CHUNK_LIMIT);
+            workCount += venueStages.pollQueues();
             workCount += pollStrategyStages(reservedEntryCount);
         }
         workCount += replica.sealBatch();
@@ -117,21 +121,9 @@ public final class SequencerAgent implements Agent {
         return offset;
     }
 
-    /** Starts after the last stage that was served, so that none starves while the window is nearly full. */
     private int pollStrategyStages(long reserveCount) {
         requestReserveCount = reserveCount;
-        List<StrategyChannel> strategyChannels = channels.strategies().list();
-        int workCount = 0;
-        int index = firstChannelIndex;
-        for (int remainingCount = strategyChannels.size(); remainingCount > 0; remainingCount--) {
-            int chunkCount = pollRequests(strategyChannels.get(index));
-            index = BitUtil.next(index, strategyChannels.size());
-            if (chunkCount > 0) {
-                firstChannelIndex = index;
-                workCount += chunkCount;
-            }
-        }
-        return workCount;
+        return strategyStages.pollQueues();
     }
 
     /** The requests of one duty cycle are all timed from its first chunk. */

@@ -72,7 +72,7 @@ final class OutboundStream {
     }
 
     /** See {@link RequestStream#markWithheldRequests}. */
-    void markWithheldRequests(VenueQueue queue) {
+    boolean markWithheldRequests(VenueQueue queue) {
         long endPosition = tail.getPlain();
         for (long position = head.getAcquire(); position < endPosition; position++) {
             OutboundMessage message = getMessage(position);
@@ -82,6 +82,7 @@ final class OutboundStream {
             }
         }
         tail.setRelease(endPosition);
+        return head.getAcquire() < endPosition;
     }
 
     private boolean appendMessages(OutboundQueue queue) {

@@ -101,9 +101,10 @@ public final class RequestStream {
 
     /**
      * Marks the records that the state machine has withheld since they were appended. A mark can race with the record's
-     * socket write; the request then counts as sent just before the entry that withheld it.
+     * socket write; the request then counts as sent just before the entry that withheld it. Returns whether the
+     * stream has records.
      */
-    void markWithheldRequests(VenueQueue queue) {
+    boolean markWithheldRequests(VenueQueue queue) {
         long tail = positions.getPlain(TAIL);
         for (long position = getHead(); position < tail; position++) {
             if (queue.isWithheld(RequestRecord.getNumber(words, getOffset(position)), 0)) {
@@ -111,5 +112,6 @@ public final class RequestStream {
             }
         }
         positions.setRelease(TAIL, tail);
+        return getHead() < tail;
     }
 }

@@ -50,7 +50,7 @@ public final class SequencedSession {
         journal.closeOutboundStream();
     }
 
-    /** Drives the state machine's heartbeats and timeouts. Called in each duty cycle, connected or not. */
+    /** Drives the state machine's heartbeats and timeouts. Called at each visit, connected or not. */
     public void poll(long nowNs) {
         if (isServing() && journal.hasCapacity() && timer.pollTick(nowNs)) {
             updateReadMonitor();
@@ -69,6 +69,12 @@ public final class SequencedSession {
     /** Returns whether the venue has answered nothing for so long that only a new connection can reach it. */
     public boolean isConnectionUnread() {
         return readMonitor.isDisconnectDue();
+    }
+
+    /** Returns the time until a timer entry or a throttled request is due on the open connection. */
+    public long getPollDelayNs(long nowNs) {
+        boolean hasMessage = stream != null && stream.peekMessage() != null;
+        return Math.min(timer.getDelayNs(nowNs), hasMessage ? throttle.getDelayNs(nowNs) : Long.MAX_VALUE);
     }
 
     public boolean mayConnect() {

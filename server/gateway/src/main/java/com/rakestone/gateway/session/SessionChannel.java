@@ -4,7 +4,7 @@ import com.rakestone.engine.api.ReferenceSnapshot;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
-/** What the engine stage and the venue stage exchange about one session in every duty cycle. */
+/** What the engine stage and the venue stage exchange about one session, apart from tasks. */
 final class SessionChannel {
     // Written by the engine stage, before the messages and the request records that depend on them.
     final AtomicLong lastRequestNumber = new AtomicLong();

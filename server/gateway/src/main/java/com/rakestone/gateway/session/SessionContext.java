@@ -2,6 +2,7 @@ package com.rakestone.gateway.session;
 
 import com.rakestone.gateway.pipeline.ChunkQueue;
 import com.rakestone.transport.BufferSizes;
+import com.rakestone.transport.Poller;
 import com.rakestone.transport.TransportContext;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -9,7 +10,7 @@ import java.util.function.LongConsumer;
 import org.agrona.concurrent.EpochNanoClock;
 
 /**
- * What all venue sessions of a gateway share.
+ * What the sessions of one venue stage share.
  *
  * @param entries the queue to the sequencer
  * @param maxUnappliedReports for each session; the replication window counts a whole run as one entry
@@ -25,4 +26,17 @@ public record SessionContext(
         long maxUnappliedReports,
         long silenceTimeoutNs,
         List<InetSocketAddress> relayAddresses,
-        LongConsumer refusalHandler) {}
+        LongConsumer refusalHandler) {
+    /** Returns the context of one session, whose sockets are attached to {@code view}. */
+    SessionContext withPoller(Poller view) {
+        return new SessionContext(
+                transport.withPoller(view),
+                wallClock,
+                bufferSizes,
+                entries,
+                maxUnappliedReports,
+                silenceTimeoutNs,
+                relayAddresses,
+                refusalHandler);
+    }
+}

@@ -13,30 +13,23 @@ final class SessionFeed {
     private final OutboundQueue outboundQueue;
 
     private final Consumer<ReplicatedSessionState> stateListener;
-    private final Runnable venueWakeup;
     private ReplicatedSessionState state = ReplicatedSessionState.INITIAL;
     private long withholdingVersion;
 
-    SessionFeed(
-            VenueQueue queue,
-            OutboundQueue outboundQueue,
-            Consumer<ReplicatedSessionState> stateListener,
-            Runnable venueWakeup) {
+    SessionFeed(VenueQueue queue, OutboundQueue outboundQueue, Consumer<ReplicatedSessionState> stateListener) {
         this.queue = queue;
         this.outboundQueue = outboundQueue;
         this.stateListener = stateListener;
-        this.venueWakeup = venueWakeup;
     }
 
-    /** Returns the work count. */
-    int poll() {
-        boolean hasStateChanged = publishState();
+    /** Returns whether the venue stage must visit the session. */
+    boolean poll() {
+        boolean needsVisit = publishNumbers();
+        boolean mayWithhold = pollWithholdingChange();
+        mayWithhold |= publishState();
         RequestStream stream = channel.stream;
-        if (!(stream == null ? fillOutboundStream(hasStateChanged) : fillRequestStream(stream, hasStateChanged))) {
-            return 0;
-        }
-        venueWakeup.run();
-        return 1;
+        needsVisit |= stream == null ? fillOutboundStream(mayWithhold) : fillRequestStream(stream, mayWithhold);
+        return needsVisit;
     }
 
     void publishOutage() {
@@ -46,17 +39,20 @@ final class SessionFeed {
         }
     }
 
-    /** Returns whether the {@link ReplicatedSessionState} has changed. */
+    /** Returns whether the adapter waits for the new report sequence. */
+    boolean publishNumbers() {
+        publishValue(channel.lastRequestNumber, queue.getLastRequestNumber());
+        if (!publishValue(channel.lastReportSequence, queue.getLastReportSequence())) {
+            return false;
+        }
+        // The sequence must be visible before the flag is read, or both threads could miss each other's write.
+        VarHandle.fullFence();
+        return channel.isReportWindowFull;
+    }
+
+    /** Returns whether the {@link ReplicatedSessionState} has changed. {@link #publishNumbers} must precede it. */
     @SuppressWarnings("ReferenceEquality")
     boolean publishState() {
-        publishValue(channel.lastRequestNumber, queue.getLastRequestNumber());
-        if (publishValue(channel.lastReportSequence, queue.getLastReportSequence())) {
-            // The sequence must be visible before the flag is read, or both threads could miss each other's write.
-            VarHandle.fullFence();
-            if (channel.isReportWindowFull) {
-                venueWakeup.run();
-            }
-        }
         ReplicatedSessionState newState = state.updateFrom(queue);
         if (newState == state) {
             return false;
@@ -66,36 +62,38 @@ final class SessionFeed {
         return true;
     }
 
-    private boolean fillRequestStream(RequestStream stream, boolean hasStateChanged) {
-        if (pollWithholdingChange() || hasStateChanged) {
-            stream.markWithheldRequests(queue);
-        }
-        return stream.fillFrom(queue);
+    private boolean fillRequestStream(RequestStream stream, boolean mayWithhold) {
+        boolean hasMarked = mayWithhold && stream.markWithheldRequests(queue);
+        return stream.fillFrom(queue) || hasMarked;
     }
 
-    private boolean fillOutboundStream(boolean hasStateChanged) {
-        if (channel.mayConnect != outboundQueue.mayConnect()) {
-            channel.mayConnect = outboundQueue.mayConnect();
-        }
-        if (channel.isStandingBy != outboundQueue.isStandingBy()) {
-            channel.isStandingBy = outboundQueue.isStandingBy();
-            venueWakeup.run();
-        }
-        if (outboundQueue.isInputPaused()) {
-            channel.hasUnansweredCancel = outboundQueue.hasUnansweredCancel();
-        }
-        if (channel.isInputPaused != outboundQueue.isInputPaused()) {
-            channel.isInputPaused = outboundQueue.isInputPaused();
-            venueWakeup.run();
-        }
+    private boolean fillOutboundStream(boolean mayWithhold) {
+        boolean hasChanged = publishConnectionFlags();
         OutboundStream stream = channel.outboundStream;
         if (stream == null) {
+            return hasChanged;
+        }
+        hasChanged |= mayWithhold && stream.markWithheldRequests(queue);
+        return stream.fillFrom(outboundQueue) || hasChanged;
+    }
+
+    /** Returns whether one has changed. */
+    private boolean publishConnectionFlags() {
+        boolean mayConnect = outboundQueue.mayConnect();
+        boolean isStandingBy = outboundQueue.isStandingBy();
+        boolean isInputPaused = outboundQueue.isInputPaused();
+        if (isInputPaused) {
+            channel.hasUnansweredCancel = outboundQueue.hasUnansweredCancel();
+        }
+        if (channel.mayConnect == mayConnect
+                && channel.isStandingBy == isStandingBy
+                && channel.isInputPaused == isInputPaused) {
             return false;
         }
-        if (pollWithholdingChange() || hasStateChanged) {
-            stream.markWithheldRequests(queue);
-        }
-        return stream.fillFrom(outboundQueue);
+        channel.mayConnect = mayConnect;
+        channel.isStandingBy = isStandingBy;
+        channel.isInputPaused = isInputPaused;
+        return true;
     }
 
     private boolean pollWithholdingChange() {

@@ -6,72 +6,35 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 import org.agrona.concurrent.EpochNanoClock;
-import org.jspecify.annotations.Nullable;
+import org.agrona.concurrent.NanoClock;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Times each takeover until its sessions are sending, logs it as one record, and keeps the latest ones. */
+/** Times each takeover until its sessions are sending, logs it as one record, and keeps the latest ones. It is thread-safe. */
 final class TakeoverLog {
     private static final Logger LOG = LoggerFactory.getLogger(TakeoverLog.class);
     private static final int MAX_REPORT_COUNT = 16;
 
-    private final Supplier<VenueSession[]> sessions;
+    private final NanoClock clock;
     private final EpochNanoClock wallClock;
     private final Deque<TakeoverReport> reports = new ArrayDeque<>();
-    private @Nullable Takeover pendingTakeover;
-    private long servingTimeNs;
-    private long servingWallClockTimeNs;
-    private long inDoubtCount;
 
-    TakeoverLog(Supplier<VenueSession[]> sessions, EpochNanoClock wallClock) {
-        this.sessions = sessions;
+    TakeoverLog(NanoClock clock, EpochNanoClock wallClock) {
+        this.clock = clock;
         this.wallClock = wallClock;
     }
 
-    void setTakeover(@Nullable Takeover takeover, long unansweredCount, long nowNs) {
-        pendingTakeover = takeover;
-        servingTimeNs = nowNs;
-        servingWallClockTimeNs = wallClock.nanoTime();
-        inDoubtCount = unansweredCount;
+    /** The takeover is logged once each of {@code stageCount} venue stages has reconciled its sessions. */
+    Measurement startMeasurement(Takeover takeover, long inDoubtCount, int stageCount) {
+        return new Measurement(takeover, inDoubtCount, stageCount);
     }
 
-    void poll(long nowNs) {
-        if (pendingTakeover == null) {
-            return;
-        }
-        long resentCount = 0;
-        for (VenueSession session : sessions.get()) {
-            if (!session.isSendingOrDown()) {
-                return;
-            }
-            resentCount += session.adapter.getNotReceivedCount();
-        }
-        addReport(createReport(pendingTakeover, nowNs, resentCount));
-        pendingTakeover = null;
-    }
-
-    List<TakeoverReport> getReports() {
+    synchronized List<TakeoverReport> getReports() {
         return List.copyOf(reports);
     }
 
-    private TakeoverReport createReport(Takeover takeover, long nowNs, long resentCount) {
-        return new TakeoverReport(
-                takeover.epoch(),
-                servingWallClockTimeNs,
-                takeover.detection().reason(),
-                TimeUnit.NANOSECONDS.toMicros(
-                        takeover.detection().detectedNs() - takeover.detection().lastContactNs()),
-                TimeUnit.NANOSECONDS.toMicros(
-                        takeover.electedNs() - takeover.detection().detectedNs()),
-                TimeUnit.NANOSECONDS.toMicros(servingTimeNs - takeover.electedNs()),
-                TimeUnit.NANOSECONDS.toMicros(nowNs - servingTimeNs),
-                inDoubtCount,
-                resentCount);
-    }
-
-    private void addReport(TakeoverReport report) {
+    private synchronized void addReport(TakeoverReport report) {
         if (reports.size() == MAX_REPORT_COUNT) {
             reports.remove();
         }
@@ -86,5 +49,43 @@ final class TakeoverLog {
                 report.inDoubtCount(),
                 report.resentCount(),
                 report.reason());
+    }
+
+    /** One takeover. A stage that steps down first leaves it incomplete. */
+    final class Measurement {
+        private final Takeover takeover;
+        private final long inDoubtCount;
+        private final long servingTimeNs = clock.nanoTime();
+        private final long servingWallClockTimeNs = wallClock.nanoTime();
+        private int remainingStageCount;
+        private long resentCount;
+
+        private Measurement(Takeover takeover, long inDoubtCount, int stageCount) {
+            this.takeover = takeover;
+            this.inDoubtCount = inDoubtCount;
+            remainingStageCount = stageCount;
+        }
+
+        synchronized void onStageReconciled(long stageResentCount) {
+            resentCount += stageResentCount;
+            if (--remainingStageCount == 0) {
+                addReport(createReport());
+            }
+        }
+
+        private TakeoverReport createReport() {
+            return new TakeoverReport(
+                    takeover.epoch(),
+                    servingWallClockTimeNs,
+                    takeover.detection().reason(),
+                    TimeUnit.NANOSECONDS.toMicros(takeover.detection().detectedNs()
+                            - takeover.detection().lastContactNs()),
+                    TimeUnit.NANOSECONDS.toMicros(
+                            takeover.electedNs() - takeover.detection().detectedNs()),
+                    TimeUnit.NANOSECONDS.toMicros(servingTimeNs - takeover.electedNs()),
+                    TimeUnit.NANOSECONDS.toMicros(clock.nanoTime() - servingTimeNs),
+                    inDoubtCount,
+                    resentCount);
+        }
     }
 }

@@ -28,6 +28,11 @@ public final class Throttle {
         return Math.floorDiv(nowNs - nextSendTimeNs, sendIntervalNs) + 1;
     }
 
+    /** Returns the time until a request may be sent; not positive if one may now. */
+    public long getDelayNs(long nowNs) {
+        return nextSendTimeNs - nowNs;
+    }
+
     public void recordRequests(int requestCount) {
         nextSendTimeNs += requestCount * sendIntervalNs;
     }

@@ -4,9 +4,12 @@ package com.rakestone.gateway.session;
  * One session's connection to a venue, in that venue's protocol. It reads requests from its {@link SessionJournal} and
  * appends reports to it, and keeps nothing that the next primary needs anywhere else.
  *
- * <p>Only the venue stage's thread calls it. No method may block, or throw for anything that the venue does.
+ * <p>Only its venue stage's thread calls it. No method may block, or throw for anything that the venue does.
  */
 public interface VenueAdapter extends AutoCloseable {
+    /** The resolution of the retry intervals and timeouts of a primary that has no connection. */
+    long CONNECT_POLL_INTERVAL_NS = 5_000_000;
+
     /** Ends the logon. With an {@code epoch} of 0, as on a standby, the adapter only probes the venue. */
     void setServingEpoch(long epoch);
 
@@ -16,14 +19,20 @@ public interface VenueAdapter extends AutoCloseable {
     /** The state machine has applied a SessionReconciledEntry, which may be that of an earlier logon. */
     default void onSessionReconciled(long epoch, long logonNumber, long lastReceivedNumber) {}
 
-    /** Connects, logs on and sends heartbeats. Called once in each duty cycle, before the next two methods. */
+    /** Connects, logs on and sends heartbeats. Each visit calls it before the next two methods. */
     void pollConnection(long nowNs);
 
-    /** Returns the number of requests written or withheld. It is called between reads, so it must be cheap when idle. */
+    /** Returns the number of requests written or withheld. */
     int sendRequests(long nowNs);
 
     /** Makes at most one socket read. Returns the number of messages handled, heartbeats excluded. */
     int receiveReports(int maxMessageCount);
+
+    /**
+     * Returns how long the stage may omit its visits; not positive while input or output waits in the adapter. A visit also
+     * follows one that did work, each event of the context's poller, each change in the {@link SessionJournal}, and 50 ms.
+     */
+    long getPollDelayNs(long nowNs);
 
     boolean isReachable();
 

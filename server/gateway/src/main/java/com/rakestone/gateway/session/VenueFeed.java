@@ -3,36 +3,42 @@ package com.rakestone.gateway.session;
 import com.rakestone.engine.Engine;
 import com.rakestone.engine.api.ReferenceSnapshot;
 import com.rakestone.engine.api.Topology;
-import com.rakestone.gateway.pipeline.VenueChannel;
 import com.rakestone.replication.Takeover;
-import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
+import java.util.function.IntConsumer;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
-/** The engine stage's end of the venue sessions. It sends the {@link VenueStage} ordered messages and request records. */
+/**
+ * The engine stage's end of the venue sessions. It sends the {@link VenueStages} ordered messages and request records, and
+ * visits only the sessions that an entry has changed or whose stream has asked for more.
+ */
 public final class VenueFeed {
-    private final VenueStage stage;
+    private final VenueStages stages;
     private final SessionEndpoints endpoints;
-    private final VenueChannel venueChannel;
-    private final Map<Integer, SessionFeed> feedsBySession = new TreeMap<>();
-    private SessionFeed[] feeds = {};
+    private final BitSet sessionIds = new BitSet();
+    private final BitSet changedIds = new BitSet();
+    private final IntConsumer changeRecorder = changedIds::set;
+    private final IntArrayList publishedIds = new IntArrayList();
+    private Int2ObjectHashMap<SessionFeed> feedsBySession = new Int2ObjectHashMap<>();
     private @Nullable ReferenceSnapshot pendingReferenceData;
     private @Nullable Takeover pendingTakeover;
+    private long sharedVersion;
     private boolean isServing;
 
-    public VenueFeed(VenueStage stage, SessionEndpoints endpoints, VenueChannel venueChannel) {
-        this.stage = stage;
+    public VenueFeed(VenueStages stages, SessionEndpoints endpoints) {
+        this.stages = stages;
         this.endpoints = endpoints;
-        this.venueChannel = venueChannel;
     }
 
     /** Starts to serve the epoch of {@code takeover}, or stops serving if it is null. */
     public void setTakeover(@Nullable Takeover takeover) {
         if (isServing) {
             isServing = false;
-            venueChannel.tasks.execute(stage::onSteppedDown);
+            stages.sendStepDown();
         }
         pendingTakeover = takeover;
     }
@@ -43,8 +49,8 @@ public final class VenueFeed {
 
     public void onSessionReconciled(int sessionId, long epoch, long logonNumber, long lastReceivedNumber) {
         if (isServing) {
-            venueChannel.tasks.execute(
-                    () -> stage.onSessionReconciled(sessionId, epoch, logonNumber, lastReceivedNumber));
+            stages.sendTask(
+                    sessionId, session -> session.adapter.onSessionReconciled(epoch, logonNumber, lastReceivedNumber));
         }
     }
 
@@ -58,44 +64,66 @@ public final class VenueFeed {
         if (pendingTakeover != null && isColdStartApplied) {
             startServing(pendingTakeover);
         }
-        int workCount = 0;
-        for (SessionFeed feed : feeds) {
-            feed.publishOutage();
-            workCount += isServing ? feed.poll() : 0;
+        if (sharedVersion != engine.getSharedSessionVersion()) {
+            sharedVersion = engine.getSharedSessionVersion();
+            changedIds.or(sessionIds);
         }
-        return workCount;
+        stages.drainedStreams.drainIds(changeRecorder);
+        return changedIds.isEmpty() ? 0 : pollChangedSessions();
+    }
+
+    /** The signals follow all copies, because each is an atomic write that waits for the earlier cache misses. */
+    private int pollChangedSessions() {
+        publishedIds.clear();
+        for (int id = changedIds.nextSetBit(0); id >= 0; id = changedIds.nextSetBit(id + 1)) {
+            SessionFeed feed = feedsBySession.get(id);
+            if (feed != null) {
+                feed.publishOutage();
+                if (isServing && feed.poll()) {
+                    publishedIds.addInt(id);
+                }
+            }
+        }
+        changedIds.clear();
+        stages.signalSessions(publishedIds);
+        return publishedIds.size();
     }
 
     private void startServing(Takeover takeover) {
         pendingTakeover = null;
         isServing = true;
-        Arrays.stream(feeds).forEach(SessionFeed::publishState);
-        long inDoubtCount = Arrays.stream(feeds)
-                .mapToLong(feed -> feed.queue.getUnansweredCount())
-                .sum();
-        venueChannel.tasks.execute(() -> stage.onBecamePrimary(takeover, inDoubtCount));
+        long inDoubtCount = 0;
+        for (SessionFeed feed : feedsBySession.values()) {
+            feed.publishNumbers();
+            feed.publishState();
+            inDoubtCount += feed.queue.getUnansweredCount();
+        }
+        changedIds.or(sessionIds);
+        stages.sendTakeover(takeover, inDoubtCount);
     }
 
     private void updateSessions(ReferenceSnapshot referenceData, Engine engine) {
-        List<Integer> sessionIds = referenceData.sessions().stream()
-                .map(Topology.Session::sessionId)
-                .toList();
-        feedsBySession.keySet().retainAll(sessionIds);
-        venueChannel.tasks.execute(() -> stage.retainSessions(sessionIds));
-        referenceData.sessions().forEach(session -> updateSession(session, referenceData, engine));
-        feeds = feedsBySession.values().toArray(SessionFeed[]::new);
+        engine.trackSessionChanges(changedIds);
+        Int2ObjectHashMap<SessionFeed> previousFeeds = feedsBySession;
+        feedsBySession = new Int2ObjectHashMap<>();
+        sessionIds.clear();
+        List<VenueStage.Assignment> assignments = new ArrayList<>();
+        for (Topology.Session session : referenceData.sessions()) {
+            SessionFeed feed = previousFeeds.computeIfAbsent(session.sessionId(), id -> createFeed(id, engine));
+            feed.channel.referenceData = referenceData;
+            feedsBySession.put(session.sessionId(), feed);
+            sessionIds.set(session.sessionId());
+            assignments.add(new VenueStage.Assignment(
+                    endpoints.resolveEndpoint(session, feed.queue.isAddressChanged()), feed.channel));
+        }
+        changedIds.or(sessionIds);
+        stages.sendSessions(assignments);
     }
 
-    private void updateSession(Topology.Session session, ReferenceSnapshot referenceData, Engine engine) {
-        SessionFeed feed = feedsBySession.computeIfAbsent(
-                session.sessionId(),
-                sessionId -> new SessionFeed(
-                        engine.getVenueQueue(sessionId),
-                        engine.getOutboundQueue(sessionId),
-                        state -> venueChannel.tasks.execute(() -> stage.onStateChanged(sessionId, state)),
-                        venueChannel.wakeup));
-        feed.channel.referenceData = referenceData;
-        SessionEndpoint endpoint = endpoints.resolveEndpoint(session, feed.queue.isAddressChanged());
-        venueChannel.tasks.execute(() -> stage.putSession(endpoint, feed.channel));
+    private SessionFeed createFeed(int sessionId, Engine engine) {
+        return new SessionFeed(
+                engine.getVenueQueue(sessionId),
+                engine.getOutboundQueue(sessionId),
+                state -> stages.sendTask(sessionId, session -> session.journal.setState(state)));
     }
 }

@@ -45,10 +45,15 @@ final class VenueSession implements AutoCloseable {
     }
 
     void pollConnection(long nowNs) {
-        if (isServing && downTimer.pollTick(nowNs)) {
+        if (downTimer.pollTick(nowNs) && isServing) {
             checkSessionDown();
         }
         adapter.pollConnection(nowNs);
+    }
+
+    /** See {@link VenueAdapter#getPollDelayNs}. */
+    long getPollDelayNs(long nowNs) {
+        return Math.min(downTimer.getDelayNs(nowNs), adapter.getPollDelayNs(nowNs));
     }
 
     /** Returns whether a takeover has nothing more to wait for on this session. */

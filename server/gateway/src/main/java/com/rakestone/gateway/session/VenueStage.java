@@ -1,83 +1,105 @@
 package com.rakestone.gateway.session;
 
 import com.rakestone.admin.status.SessionStatus;
-import com.rakestone.admin.status.TakeoverReport;
-import com.rakestone.gateway.pipeline.EngineChannel;
-import com.rakestone.gateway.pipeline.StrategyChannels;
+import com.rakestone.gateway.pipeline.SignalSet;
+import com.rakestone.gateway.pipeline.StageChannels;
 import com.rakestone.gateway.pipeline.VenueChannel;
-import com.rakestone.replication.Takeover;
-import com.rakestone.transport.Principal;
-import java.net.InetSocketAddress;
-import java.util.Arrays;
+import com.rakestone.transport.DeadlineQueue;
+import com.rakestone.transport.ReadyQueue;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.TreeMap;
+import java.util.Queue;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import org.agrona.CloseHelper;
+import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.NanoClock;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs the adapters of the group's venue sessions. They advance independently, so an unreachable venue delays no other.
- * The package-private methods are the messages of {@link VenueFeed}.
+ * Runs the adapters of a share of the group's venue sessions. They advance independently, so an unreachable venue delays no
+ * other. A duty cycle visits only the sessions that have input, output or a due timer. See journal/session-threads.md.
  */
 public final class VenueStage implements Agent, AutoCloseable {
     /** Bounds how long a request waits while reports are being read. */
     private static final int MAX_MESSAGES_PER_READ = 512;
 
+    /** A duty cycle may read this many more messages for each request that it has sent, so that its writes starve no read. */
+    private static final int MESSAGES_PER_REQUEST = 4;
+
+    record Assignment(SessionEndpoint endpoint, SessionChannel channel) {}
+
+    final VenueChannel channel;
+    private final int stageIndex;
     private final SessionContext context;
     private final VenueProtocolSelector protocols;
-    private final VenueChannel venueChannel;
-    private final EngineChannel engineChannel;
-    private final StrategyChannels strategyChannels;
+    private final StageChannels channels;
+    private final SignalSet drainedStreams;
     private final NanoClock clock;
-    private final TakeoverLog takeoverLog;
-    private final Map<Integer, VenueSession> sessionsById = new TreeMap<>();
+
+    /** A visit passes through both queues, in this order. */
+    private final ReadyQueue<ScheduledSession> sendQueue = new ReadyQueue<>();
+
+    private final ReadyQueue<ScheduledSession> receiveQueue = new ReadyQueue<>();
+    private final DeadlineQueue deadlines = new DeadlineQueue();
+    private final IntConsumer signalHandler = this::markReady;
 
     /** Logon numbers must keep rising if a session is removed and added again. */
-    private final Map<Integer, Long> logonCountsBySession = new TreeMap<>();
+    private final Map<Integer, Long> logonCountsBySession = new HashMap<>();
 
-    private VenueSession[] sessions = {};
-    private volatile Map<Principal, InetSocketAddress> addressesByPrincipal = Map.of();
+    /** The sessions that {@link #takeover} still waits for. */
+    private final Queue<VenueSession> reconcilingSessions = new ArrayDeque<>();
+
+    private Int2ObjectHashMap<ScheduledSession> sessionsById = new Int2ObjectHashMap<>();
+    private TakeoverLog.@Nullable Measurement takeover;
+    private long resentCount;
     private long servingEpoch;
+    private int reachableCount;
 
-    public VenueStage(
+    VenueStage(
+            int stageIndex,
             SessionContext context,
             VenueProtocolSelector protocols,
-            VenueChannel venueChannel,
-            EngineChannel engineChannel,
-            StrategyChannels strategyChannels) {
+            StageChannels channels,
+            SignalSet drainedStreams) {
+        this.stageIndex = stageIndex;
         this.context = context;
         this.protocols = protocols;
-        this.venueChannel = venueChannel;
-        this.engineChannel = engineChannel;
-        this.strategyChannels = strategyChannels;
+        this.channels = channels;
+        this.drainedStreams = drainedStreams;
+        channel = channels.venues().list().get(stageIndex);
         clock = context.transport().clock();
-        takeoverLog = new TakeoverLog(() -> sessions, context.wallClock());
     }
 
     @Override
     public int doWork() {
-        venueChannel.progress.recordProgress();
-        venueChannel.watchdogProgress.recordProgress();
-        while (venueChannel.tasks.runNextTask() > 0) {
+        channels.venues().recordProgress(stageIndex);
+        channel.changedSessions.drainIds(signalHandler);
+        while (channel.tasks.runNextTask() > 0) {
             // No request may be sent before an earlier message is handled.
         }
         long nowNs = clock.nanoTime();
-        pollConnections(nowNs);
-        int workCount = sendRequests(nowNs);
-        for (VenueSession session : sessions) {
-            int messageCount = session.adapter.receiveReports(MAX_MESSAGES_PER_READ);
-            if (messageCount > 0) {
-                session.journal.flushReports();
-                workCount += messageCount + sendRequests(nowNs);
-            }
+        deadlines.fireTimers(nowNs);
+        int requestCount = 0;
+        for (int remainingCount = sendQueue.beginPass(); remainingCount > 0; remainingCount--) {
+            requestCount += sendQueue.takeItem().sendRequests(nowNs);
+        }
+        int messageCount = 0;
+        int messageLimit = MAX_MESSAGES_PER_READ + MESSAGES_PER_REQUEST * requestCount;
+        for (int remainingCount = receiveQueue.beginPass();
+                remainingCount > 0 && messageCount < messageLimit;
+                remainingCount--) {
+            messageCount += receiveQueue.takeItem().receiveReports(nowNs);
         }
         context.entries().publish();
-        takeoverLog.poll(nowNs);
-        return workCount;
+        if (channel.reachableVenueCount != reachableCount) {
+            channel.reachableVenueCount = reachableCount;
+        }
+        pollTakeover();
+        return requestCount + messageCount;
     }
 
     @Override
@@ -85,121 +107,148 @@ public final class VenueStage implements Agent, AutoCloseable {
         return "venue";
     }
 
-    public List<SessionStatus> getStatuses() {
-        return Arrays.stream(sessions).map(VenueSession::getStatus).toList();
-    }
-
-    /** Returns this process's latest takeovers, oldest first. */
-    public List<TakeoverReport> getRecentTakeovers() {
-        // An earlier task of this duty cycle may have reconciled the last session.
-        takeoverLog.poll(clock.nanoTime());
-        return takeoverLog.getReports();
-    }
-
-    /** Returns the address of the venue whose current trading key is that of {@code principal}. Any thread may call it. */
-    public @Nullable InetSocketAddress findVenueAddress(Principal principal) {
-        return addressesByPrincipal.get(principal);
-    }
-
     @Override
     public void close() {
-        CloseHelper.closeAll(sessions);
+        CloseHelper.closeAll(sessionsById.values());
     }
 
-    void onBecamePrimary(Takeover takeover, long inDoubtCount) {
-        setServingEpoch(takeover.epoch());
-        takeoverLog.setTakeover(takeover, inDoubtCount, clock.nanoTime());
+    List<SessionStatus> pollStatuses() {
+        // An earlier task of this duty cycle may have reconciled the last session.
+        pollTakeover();
+        return listSessions().stream().map(VenueSession::getStatus).toList();
     }
 
-    void onSteppedDown() {
-        setServingEpoch(0);
-        takeoverLog.setTakeover(null, 0, clock.nanoTime());
+    /** {@code epoch} is 0, and {@code measurement} null, on a standby. */
+    void setRole(long epoch, TakeoverLog.@Nullable Measurement measurement) {
+        servingEpoch = epoch;
+        context.entries().setEpoch(epoch);
+        for (ScheduledSession scheduled : sessionsById.values()) {
+            scheduled.session.setServingEpoch(epoch);
+            scheduled.sendEntry.markReady();
+        }
+        takeover = measurement;
+        restartTakeoverCount();
+    }
+
+    /** Closes the other sessions, adds the new ones, and updates the endpoints of the rest. */
+    void setSessions(List<Assignment> assignments) {
+        Int2ObjectHashMap<ScheduledSession> previousSessions = sessionsById;
+        sessionsById = new Int2ObjectHashMap<>();
+        for (Assignment assignment : assignments) {
+            ScheduledSession previous =
+                    previousSessions.remove(assignment.endpoint().sessionId());
+            ScheduledSession scheduled = previous == null ? new ScheduledSession(assignment) : previous;
+            scheduled.session.setEndpoint(assignment.endpoint());
+            scheduled.sendEntry.markReady();
+            sessionsById.put(assignment.endpoint().sessionId(), scheduled);
+        }
+        CloseHelper.closeAll(previousSessions.values());
+        restartTakeoverCount();
     }
 
     /** The session may have been added and removed between two polls of the feed. */
-    void onSessionReconciled(int sessionId, long epoch, long logonNumber, long lastReceivedNumber) {
-        VenueSession session = sessionsById.get(sessionId);
-        if (session != null) {
-            session.adapter.onSessionReconciled(epoch, logonNumber, lastReceivedNumber);
+    void runTask(int sessionId, Consumer<VenueSession> task) {
+        ScheduledSession scheduled = sessionsById.get(sessionId);
+        if (scheduled != null) {
+            task.accept(scheduled.session);
+            scheduled.sendEntry.markReady();
         }
     }
 
-    void onStateChanged(int sessionId, ReplicatedSessionState state) {
-        Objects.requireNonNull(sessionsById.get(sessionId)).journal.setState(state);
-    }
-
-    void retainSessions(List<Integer> sessionIds) {
-        for (VenueSession session : sessions) {
-            if (!sessionIds.contains(session.journal.getSessionId())) {
-                sessionsById.remove(session.journal.getSessionId());
-                session.close();
-            }
-        }
-        publishSessions();
-    }
-
-    /** Adds a session, or updates its endpoint. */
-    void putSession(SessionEndpoint endpoint, SessionChannel channel) {
-        sessionsById
-                .computeIfAbsent(endpoint.sessionId(), sessionId -> createSession(endpoint, channel))
-                .setEndpoint(endpoint);
-        publishSessions();
-    }
-
-    private void publishSessions() {
-        sessions = sessionsById.values().toArray(VenueSession[]::new);
-        Map<Principal, InetSocketAddress> addresses = new HashMap<>();
-        for (VenueSession session : sessions) {
-            SessionEndpoint endpoint = session.getEndpoint();
-            addresses.putIfAbsent(endpoint.credential().getPrincipal(), endpoint.address());
-        }
-        addressesByPrincipal = addresses;
-    }
-
-    private VenueSession createSession(SessionEndpoint endpoint, SessionChannel channel) {
-        int sessionId = endpoint.sessionId();
-        VenueProtocol protocol = protocols.selectProtocol(endpoint.protocol());
-        SessionJournal journal = new SessionJournal(
-                sessionId,
-                context,
-                protocol,
-                engineChannel.wakeup,
-                channel,
-                () -> logonCountsBySession.merge(sessionId, 1L, Long::sum));
-        VenueAdapter adapter = protocol.adapterFactory().createAdapter(context, endpoint, journal);
-        VenueSession session = new VenueSession(endpoint, journal, adapter, clock.nanoTime());
-        session.setServingEpoch(servingEpoch);
-        return session;
-    }
-
-    private void setServingEpoch(long epoch) {
-        servingEpoch = epoch;
-        context.entries().setEpoch(epoch);
-        for (VenueSession session : sessions) {
-            session.setServingEpoch(epoch);
+    /** A session that is unknown yet is ready once it is added. */
+    private void markReady(int sessionId) {
+        ScheduledSession scheduled = sessionsById.get(sessionId);
+        if (scheduled != null) {
+            scheduled.sendEntry.markReady();
         }
     }
 
-    private void pollConnections(long nowNs) {
-        int reachableCount = 0;
-        for (VenueSession session : sessions) {
+    private List<VenueSession> listSessions() {
+        return sessionsById.values().stream()
+                .map(scheduled -> scheduled.session)
+                .toList();
+    }
+
+    private void restartTakeoverCount() {
+        resentCount = 0;
+        reconcilingSessions.clear();
+        if (takeover != null) {
+            reconcilingSessions.addAll(listSessions());
+        }
+    }
+
+    private void pollTakeover() {
+        while (!reconcilingSessions.isEmpty() && reconcilingSessions.element().isSendingOrDown()) {
+            resentCount += reconcilingSessions.remove().adapter.getNotReceivedCount();
+        }
+        if (takeover != null && reconcilingSessions.isEmpty()) {
+            takeover.onStageReconciled(resentCount);
+            takeover = null;
+        }
+    }
+
+    /** A session with its entries in this stage's queues. */
+    private final class ScheduledSession implements AutoCloseable {
+        private final ReadyQueue<ScheduledSession>.Entry sendEntry = sendQueue.createEntry(this);
+        private final ReadyQueue<ScheduledSession>.Entry receiveEntry = receiveQueue.createEntry(this);
+        private final DeadlineQueue.Timer timer = deadlines.createTimer(sendEntry::markReady);
+        private final VenueSession session;
+        private boolean isReachable;
+
+        ScheduledSession(Assignment assignment) {
+            SessionEndpoint endpoint = assignment.endpoint();
+            int sessionId = endpoint.sessionId();
+            VenueProtocol protocol = protocols.selectProtocol(endpoint.protocol());
+            SessionContext ownContext = context.withPoller(
+                    sendEntry.createPoller(context.transport().poller()));
+            SessionJournal journal = new SessionJournal(
+                    sessionId,
+                    ownContext,
+                    protocol,
+                    () -> {
+                        drainedStreams.addId(sessionId);
+                        channels.engine().wakeup.run();
+                    },
+                    assignment.channel(),
+                    () -> logonCountsBySession.merge(sessionId, 1L, Long::sum));
+            VenueAdapter adapter = protocol.adapterFactory().createAdapter(ownContext, endpoint, journal);
+            session = new VenueSession(endpoint, journal, adapter, clock.nanoTime());
+            session.setServingEpoch(servingEpoch);
+        }
+
+        int sendRequests(long nowNs) {
             session.pollConnection(nowNs);
-            reachableCount += session.adapter.isDirectlyReachable() ? 1 : 0;
-        }
-        if (venueChannel.reachableVenueCount != reachableCount) {
-            venueChannel.reachableVenueCount = reachableCount;
-        }
-    }
-
-    private int sendRequests(long nowNs) {
-        int requestCount = 0;
-        for (VenueSession session : sessions) {
             int sentCount = session.pacer.isSendDue(nowNs) ? session.adapter.sendRequests(nowNs) : 0;
             if (sentCount > 0) {
-                session.pacer.onSend(sentCount, strategyChannels.getExcessLatencyNs(), nowNs);
-                requestCount += sentCount;
+                session.pacer.onSend(sentCount, channels.strategies().getExcessLatencyNs(), nowNs);
+                sendEntry.markReady();
             }
+            receiveEntry.markReady();
+            return sentCount;
         }
-        return requestCount;
+
+        int receiveReports(long nowNs) {
+            int messageCount = session.adapter.receiveReports(MAX_MESSAGES_PER_READ);
+            session.journal.flushReports();
+            setReachable(session.adapter.isDirectlyReachable());
+            long delayNs = messageCount > 0 ? 0 : session.getPollDelayNs(nowNs);
+            if (delayNs > 0) {
+                timer.scheduleNoLaterThan(nowNs + delayNs);
+            } else {
+                sendEntry.markReady();
+            }
+            return messageCount;
+        }
+
+        @Override
+        public void close() {
+            setReachable(false);
+            CloseHelper.closeAll(sendEntry, receiveEntry, session);
+        }
+
+        private void setReachable(boolean isReachableNow) {
+            reachableCount += (isReachableNow ? 1 : 0) - (isReachable ? 1 : 0);
+            isReachable = isReachableNow;
+        }
     }
 }

@@ -3,6 +3,7 @@ package com.rakestone.gateway.pipeline;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.gateway.session.FencingModel;
+import com.rakestone.gateway.session.SessionContext;
 import com.rakestone.gateway.session.VenueProtocol;
 import com.rakestone.protocol.Frame;
 import com.rakestone.transport.BufferSizes;
@@ -51,7 +52,7 @@ public final class PipelineFixture {
     public static final InetSocketAddress ADDRESS = InetSocketAddress.createUnresolved("server", 1);
     public static final ClusterSecret SECRET = ClusterSecret.generate(1, new Random(1));
 
-    public final StageChannels channels = StageChannels.create(1, 4096, 4096, (stage, instanceIndex) -> () -> {});
+    public final StageChannels channels = StageChannels.create(1, 1, 4096, 4096, (stage, instanceIndex) -> () -> {});
     public final TransportContext transport;
     public final MemoryNetwork network;
 
@@ -89,6 +90,12 @@ public final class PipelineFixture {
         return messages.stream().filter(message -> message.type() == type).toList();
     }
 
+    /** Returns the context of a venue stage that has no relay. */
+    public static SessionContext createSessionContext(TransportContext transport, ChunkQueue entries) {
+        return new SessionContext(
+                transport, transport.clock()::nanoTime, BUFFER_SIZES, entries, 1, 1, List.of(), epoch -> {});
+    }
+
     public long getTimeNs() {
         return timeNs;
     }
@@ -97,6 +104,7 @@ public final class PipelineFixture {
     public void runCycles(int durationMs, Runnable dutyCycle) {
         for (int cycle = 0; cycle < durationMs; cycle++) {
             timeNs += TimeUnit.MILLISECONDS.toNanos(1);
+            transport.poller().poll();
             dutyCycle.run();
         }
     }

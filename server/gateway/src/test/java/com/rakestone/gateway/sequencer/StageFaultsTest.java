@@ -11,7 +11,7 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 class StageFaultsTest {
-    private final StageChannels channels = StageChannels.create(1, 1 << 16, 1 << 12, (stage, index) -> () -> {});
+    private final StageChannels channels = StageChannels.create(1, 1, 1 << 16, 1 << 12, (stage, index) -> () -> {});
     private final StageFaults faults = new StageFaults(channels, TimeUnit.SECONDS.toNanos(1));
     private final Set<ProgressFlag> runningStages = new HashSet<>(List.of(
             channels.admin().progress,

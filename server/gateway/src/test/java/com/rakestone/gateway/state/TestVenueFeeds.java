@@ -2,10 +2,9 @@ package com.rakestone.gateway.state;
 
 import com.rakestone.gateway.pipeline.PipelineFixture;
 import com.rakestone.gateway.pipeline.StageChannels;
-import com.rakestone.gateway.session.SessionContext;
 import com.rakestone.gateway.session.SessionEndpoints;
 import com.rakestone.gateway.session.VenueFeed;
-import com.rakestone.gateway.session.VenueStage;
+import com.rakestone.gateway.session.VenueStages;
 import com.rakestone.transport.TransportContext;
 import java.util.List;
 
@@ -14,23 +13,12 @@ final class TestVenueFeeds {
 
     /** Returns a feed whose venue stage never runs. */
     static VenueFeed createFeed(TransportContext transport, StageChannels channels) {
-        SessionContext context = new SessionContext(
-                transport,
-                () -> 0,
-                PipelineFixture.BUFFER_SIZES,
-                channels.sequencer().venueEntries,
-                1,
-                1,
-                List.of(),
-                epoch -> {});
         return new VenueFeed(
-                new VenueStage(
-                        context,
+                new VenueStages(
+                        index -> PipelineFixture.createSessionContext(
+                                transport, channels.venues().list().get(index).entries),
                         protocol -> PipelineFixture.UNUSED_VENUE_PROTOCOL,
-                        channels.venue(),
-                        channels.engine(),
-                        channels.strategies()),
-                new SessionEndpoints(List.of(), PipelineFixture.SECRET),
-                channels.venue());
+                        channels),
+                new SessionEndpoints(List.of(), PipelineFixture.SECRET));
     }
 }

@@ -59,7 +59,7 @@ public final class MemoryNetwork {
     }
 
     public TransportContext createContext(String host, RandomGenerator random) {
-        return new TransportContext(getHost(host), MemoryPoller.INSTANCE, clock, random);
+        return new TransportContext(getHost(host), new MemoryPoller(), clock, random);
     }
 
     /** Returns the one-way link between two hosts. */
@@ -121,7 +121,7 @@ public final class MemoryNetwork {
 
         @Override
         public Poller createPoller() {
-            return MemoryPoller.INSTANCE;
+            return new MemoryPoller();
         }
 
         @Override

@@ -1,9 +1,11 @@
 package com.rakestone.transport.memory;
 
+import com.rakestone.transport.ListeningPoller;
 import com.rakestone.transport.Poller;
 import com.rakestone.transport.Socket;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 final class MemorySocket implements Socket {
     final String localHost;
@@ -11,6 +13,11 @@ final class MemorySocket implements Socket {
     final long connectionNumber;
     private final Pipe inbound;
     private final Pipe outbound;
+    private @Nullable ListeningPoller view;
+    private boolean isConnectPending;
+
+    /** As with TCP, a socket is not reported again until a read has drained it. */
+    private boolean isReported;
 
     MemorySocket(String localHost, String remoteHost, long connectionNumber, Pipe inbound, Pipe outbound) {
         this.connectionNumber = connectionNumber;
@@ -21,13 +28,36 @@ final class MemorySocket implements Socket {
     }
 
     @Override
-    public void attach(Poller poller) {}
+    public void attach(Poller poller) {
+        if (poller instanceof ListeningPoller listeningPoller) {
+            view = listeningPoller;
+            isReported = false;
+            ((MemoryPoller) listeningPoller.parent()).addSocket(this);
+        }
+    }
 
     @Override
-    public void detach() {}
+    public void detach() {
+        if (view != null) {
+            ((MemoryPoller) view.parent()).removeSocket(this);
+            view = null;
+        }
+    }
+
+    void reportReadiness() {
+        if (view != null && (isConnectPending ? finishConnect() : !isReported && isReadable())) {
+            isReported = isReadable();
+            view.listener().run();
+        }
+    }
 
     @Override
     public boolean finishConnect() {
+        isConnectPending = !isConnected();
+        return !isConnectPending;
+    }
+
+    private boolean isConnected() {
         return inbound.isReachable() && outbound.isReachable();
     }
 
@@ -49,12 +79,14 @@ final class MemorySocket implements Socket {
     @Override
     public int read(ByteBuffer destination) throws IOException {
         requireNotReset();
-        return inbound.read(destination);
+        int byteCount = inbound.read(destination);
+        isReported &= isReadable() && !destination.hasRemaining();
+        return byteCount;
     }
 
     @Override
     public int write(ByteBuffer source) throws IOException {
-        if (outbound.isReaderClosed && finishConnect() && !inbound.hasDeliveredSegment()) {
+        if (outbound.isReaderClosed && isConnected() && !inbound.hasDeliveredSegment()) {
             reset();
         }
         requireNotReset();
@@ -71,6 +103,7 @@ final class MemorySocket implements Socket {
 
     void closeSilently() {
         inbound.isReaderClosed = true;
+        detach();
     }
 
     boolean isClosed() {

@@ -72,6 +72,7 @@ public final class ClusterOptions {
     public boolean requiresNumberOneAfterReset;
 
     public int strategyStageCount = 1;
+    public int venueStageCount = 1;
     public long snapshotIntervalEntries = 1_000_000;
 
     /** The simulated duration of a step in which some agent had work. */
@@ -122,6 +123,14 @@ public final class ClusterOptions {
                         * identity.replicaId());
         BufferSizes buffers = new BufferSizes(1024 * bufferScale, 1024 * bufferScale);
         return new GatewayOptions(
-                strategyStageCount, 4096 * bufferScale, 16 * bufferScale, buffers, buffers, storage, replica, state);
+                strategyStageCount,
+                venueStageCount,
+                4096 * bufferScale,
+                16 * bufferScale,
+                buffers,
+                buffers,
+                storage,
+                replica,
+                state);
     }
 }

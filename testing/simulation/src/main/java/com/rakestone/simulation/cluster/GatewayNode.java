@@ -21,6 +21,7 @@ import com.rakestone.storage.memory.MemoryDisk;
 import com.rakestone.storage.memory.SimulatedCrashException;
 import com.rakestone.storage.metadata.SyncMarker;
 import com.rakestone.storage.snapshot.Snapshot;
+import com.rakestone.transport.Poller;
 import com.rakestone.transport.TransportContext;
 import java.time.Duration;
 import java.time.Instant;
@@ -49,6 +50,7 @@ public final class GatewayNode extends Node {
     private GatewayIdentity identity;
     private boolean isReplaced;
     private @Nullable Gateway gateway;
+    private @Nullable Poller poller;
     private List<StageAgent> agents = List.of();
     private VersionRange versions;
     private boolean isBuildReplaced;
@@ -138,6 +140,13 @@ public final class GatewayNode extends Node {
         }
     }
 
+    /** Stalls one of the stage's threads until the process ends. */
+    public void stallStageInstance(Stage stage, int instanceIndex) {
+        agents = agents.stream()
+                .filter(agent -> agent.stage() != stage || agent.instanceIndex() != instanceIndex)
+                .toList();
+    }
+
     /** Installs a build that supports {@code versions}, for the next start. A later version changes no rule. */
     public void installBuild(VersionRange versions) {
         this.versions = versions;
@@ -211,6 +220,9 @@ public final class GatewayNode extends Node {
         double skipProbability = cluster.getOptions().threadSkipProbability;
         boolean isDiskReady = disk.pollReadiness(cluster.getTimeNs());
         int workCount = 0;
+        if (poller != null) {
+            poller.poll();
+        }
         for (StageAgent agent : agents) {
             boolean isBlocked = stalledStages.contains(agent.stage())
                     || (!isDiskReady && GatewayDisk.BLOCKING_STAGES.contains(agent.stage()));
@@ -256,6 +268,7 @@ public final class GatewayNode extends Node {
         long originNs = syncMarker.findAppendTimeNs(0).isPresent() ? clockOriginNs : newOriginNs;
         clockOriginNs = originNs;
         TransportContext common = createTransport();
+        poller = common.poller();
         TransportContext transport = new TransportContext(
                 common.network(), common.poller(), () -> cluster.getTimeNs() + originNs, common.random());
         return new GatewayEnvironment(

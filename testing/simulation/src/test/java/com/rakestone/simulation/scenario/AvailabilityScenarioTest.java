@@ -125,6 +125,14 @@ class AvailabilityScenarioTest extends ClusterScenario {
         verifyServiceDuring(() -> primary.setStageStalled(stage, true));
     }
 
+    /** The other venue thread still makes progress. */
+    @Test
+    void serviceResumesWhileOneOfTwoVenueThreadsIsStalled() {
+        options.venueStageCount = 2;
+
+        verifyServiceDuring(() -> primary.stallStageInstance(Stage.VENUE, 1));
+    }
+
     @Test
     void killCompletesWhileAdminThreadOfPrimaryIsStalled() {
         startCluster();

@@ -38,6 +38,7 @@ final class FixAdapter implements VenueAdapter {
     private @Nullable Socket socket;
     private boolean isServing;
     private boolean isCountedAsReachable;
+    private boolean hasUnwrittenOutput;
 
     /** Whether this connection has had a Logon reply, and whether its session has been open. */
     private boolean hasLogonReply;
@@ -105,7 +106,8 @@ final class FixAdapter implements VenueAdapter {
     @Override
     public int sendRequests(long nowNs) {
         Socket current = socket;
-        if (current == null || !buffers.flushTo(current)) {
+        hasUnwrittenOutput = current != null && !buffers.flushTo(current);
+        if (current == null || hasUnwrittenOutput) {
             return 0;
         }
         long wallClockNs = wallClock.nanoTime();
@@ -116,7 +118,7 @@ final class FixAdapter implements VenueAdapter {
             session.consumeMessage();
             messageCount++;
         }
-        buffers.flushTo(current);
+        hasUnwrittenOutput = !buffers.flushTo(current);
         return messageCount;
     }
 
@@ -147,6 +149,16 @@ final class FixAdapter implements VenueAdapter {
             }
         }
         return messageCount;
+    }
+
+    @Override
+    public long getPollDelayNs(long nowNs) {
+        if (socket == null) {
+            return session.mayConnect() ? CONNECT_POLL_INTERVAL_NS : Long.MAX_VALUE;
+        }
+        return hasUnwrittenOutput || socket.isReadable() || !session.hasCapacity() || session.mustDisconnect()
+                ? 0
+                : Math.min(session.getPollDelayNs(nowNs), silence.getTickDelayNs(nowNs));
     }
 
     @Override

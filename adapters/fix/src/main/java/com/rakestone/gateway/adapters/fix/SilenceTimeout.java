@@ -28,6 +28,10 @@ final class SilenceTimeout {
         timer = new IntervalTimer(TICK_NS, nowNs);
     }
 
+    long getTickDelayNs(long nowNs) {
+        return timer.getDelayNs(nowNs);
+    }
+
     void recordInput() {
         tickCount = 0;
     }

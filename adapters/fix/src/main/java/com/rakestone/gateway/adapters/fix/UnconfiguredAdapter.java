@@ -31,6 +31,11 @@ final class UnconfiguredAdapter implements VenueAdapter {
     }
 
     @Override
+    public long getPollDelayNs(long nowNs) {
+        return Long.MAX_VALUE;
+    }
+
+    @Override
     public boolean isReachable() {
         return false;
     }

@@ -87,6 +87,10 @@ final class RequestSender {
         return withheldCount + sentCount;
     }
 
+    long getSendDelayNs(long nowNs) {
+        return stream.getHead() == stream.getTail() ? Long.MAX_VALUE : throttle.getDelayNs(nowNs);
+    }
+
     @SuppressWarnings("ReferenceEquality") // Each change publishes a new instance.
     private void updateCodec() {
         if (referenceData != journal.getReferenceData()) {

@@ -119,6 +119,21 @@ public final class SimulatedAdapter implements VenueAdapter {
     }
 
     @Override
+    public long getPollDelayNs(long nowNs) {
+        if (connection != null
+                && (!connection.isOpen() || !connection.isDrained() || connection.getUnsentByteCount() > 0)) {
+            return 0;
+        }
+        if (servingEpoch == 0) {
+            return link.getTickDelayNs(nowNs);
+        }
+        if (logon == null || !link.isReachable()) {
+            return connection == null ? CONNECT_POLL_INTERVAL_NS : 0;
+        }
+        return Math.min(link.getTickDelayNs(nowNs), logon.getSendDelayNs(nowNs));
+    }
+
+    @Override
     public boolean isReachable() {
         return link.isReachable();
     }

@@ -65,6 +65,15 @@ final class VenueLink implements AutoCloseable {
         return connection;
     }
 
+    /** Returns the time until a path sends a heartbeat or dials again. */
+    long getTickDelayNs(long nowNs) {
+        long delayNs = Long.MAX_VALUE;
+        for (VenuePath path : paths) {
+            delayNs = Math.min(delayNs, path.getTickDelayNs(nowNs));
+        }
+        return delayNs;
+    }
+
     void recordFrame() {
         if (selectedPath != null) {
             selectedPath.recordFrame();

@@ -121,6 +121,11 @@ final class VenueLogon {
         return sender == null ? 0 : sender.sendRequests(nowNs);
     }
 
+    /** The steps before SENDING are short, and advance at every visit. */
+    long getSendDelayNs(long nowNs) {
+        return sender == null ? 0 : sender.getSendDelayNs(nowNs);
+    }
+
     /** Returns false to leave the frame unread. */
     boolean onFrame(int type, DirectBuffer buffer, int offset, int length) {
         boolean isAccepted = step != SessionStep.FENCING;

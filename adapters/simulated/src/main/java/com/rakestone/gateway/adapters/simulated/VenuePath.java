@@ -18,6 +18,7 @@ final class VenuePath implements AutoCloseable {
     private static final long STABLE_DURATION_NS = TimeUnit.SECONDS.toNanos(1);
 
     private final Dialer dialer;
+    private final long tickIntervalNs;
     private final long connectionTimeoutTickCount;
     private final long stableTickCount;
     private final IntervalTimer heartbeatTimer;
@@ -31,6 +32,7 @@ final class VenuePath implements AutoCloseable {
 
     VenuePath(Dialer dialer, long tickIntervalNs, long nowNs) {
         this.dialer = dialer;
+        this.tickIntervalNs = tickIntervalNs;
         connectionTimeoutTickCount = Math.max(2 * TICKS_PER_SILENCE_TIMEOUT, CONNECTION_TIMEOUT_NS / tickIntervalNs);
         stableTickCount = Math.max(2 * TICKS_PER_SILENCE_TIMEOUT, STABLE_DURATION_NS / tickIntervalNs);
         heartbeatTimer = new IntervalTimer(tickIntervalNs, nowNs);
@@ -60,6 +62,10 @@ final class VenuePath implements AutoCloseable {
             probe.flush();
             probe.poll(frameRecorder);
         }
+    }
+
+    long getTickDelayNs(long nowNs) {
+        return connection == null ? tickIntervalNs : heartbeatTimer.getDelayNs(nowNs);
     }
 
     void recordFrame() {

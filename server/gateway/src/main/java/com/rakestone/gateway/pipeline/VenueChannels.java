@@ -1,0 +1,28 @@
+package com.rakestone.gateway.pipeline;
+
+import java.util.List;
+
+/** The channels of all venue stages. Either flag shows progress only if every stage has made some. */
+public record VenueChannels(List<VenueChannel> list, ProgressFlag progress, ProgressFlag watchdogProgress) {
+    VenueChannels(List<VenueChannel> list) {
+        this(list, new ProgressFlag(list.size()), new ProgressFlag(list.size()));
+    }
+
+    /** Returns the index of the stage that owns a session. */
+    public int getChannelIndex(int sessionId) {
+        return sessionId % list.size();
+    }
+
+    public void recordProgress(int channelIndex) {
+        progress.recordProgress(channelIndex);
+        watchdogProgress.recordProgress(channelIndex);
+    }
+
+    public int countReachableVenues() {
+        int count = 0;
+        for (int index = 0; index < list.size(); index++) {
+            count += list.get(index).reachableVenueCount;
+        }
+        return count;
+    }
+}

@@ -1,0 +1,129 @@
+package com.rakestone.gateway.session;
+
+import com.rakestone.admin.status.SessionStatus;
+import com.rakestone.admin.status.TakeoverReport;
+import com.rakestone.gateway.pipeline.SignalSet;
+import com.rakestone.gateway.pipeline.StageChannels;
+import com.rakestone.gateway.pipeline.VenueChannels;
+import com.rakestone.replication.Takeover;
+import com.rakestone.transport.Principal;
+import java.net.InetSocketAddress;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.agrona.CloseHelper;
+import org.agrona.collections.IntArrayList;
+import org.jspecify.annotations.Nullable;
+
+/** All venue stages of a gateway, as other threads see them. The package-private methods are for {@link VenueFeed}. */
+public final class VenueStages implements AutoCloseable {
+    /** The sessions whose stream is new or has space again. */
+    final SignalSet drainedStreams = new SignalSet();
+
+    private final VenueChannels channels;
+    private final List<VenueStage> stages;
+    private final TakeoverLog takeoverLog;
+    private volatile Map<Principal, InetSocketAddress> addressesByPrincipal = Map.of();
+
+    /** {@code contextFactory} gets the index of each stage. */
+    public VenueStages(
+            IntFunction<SessionContext> contextFactory, VenueProtocolSelector protocols, StageChannels stageChannels) {
+        channels = stageChannels.venues();
+        List<SessionContext> contexts = IntStream.range(0, channels.list().size())
+                .mapToObj(contextFactory)
+                .toList();
+        stages = IntStream.range(0, contexts.size())
+                .mapToObj(index -> new VenueStage(index, contexts.get(index), protocols, stageChannels, drainedStreams))
+                .toList();
+        takeoverLog = new TakeoverLog(
+                contexts.get(0).transport().clock(), contexts.get(0).wallClock());
+    }
+
+    public List<VenueStage> getStages() {
+        return stages;
+    }
+
+    /** Returns the sessions in the order of their IDs, once every stage has answered. */
+    public CompletableFuture<List<SessionStatus>> collectStatuses() {
+        List<CompletableFuture<List<SessionStatus>>> parts = stages.stream()
+                .map(stage -> CompletableFuture.supplyAsync(stage::pollStatuses, stage.channel.tasks))
+                .toList();
+        return CompletableFuture.allOf(parts.toArray(CompletableFuture<?>[]::new))
+                .thenApply(unused -> parts.stream()
+                        .flatMap(part -> part.join().stream())
+                        .sorted(Comparator.comparingInt(SessionStatus::sessionId))
+                        .toList());
+    }
+
+    /** Returns this process's latest takeovers, oldest first. They include one that {@link #collectStatuses} shows complete. */
+    public List<TakeoverReport> getRecentTakeovers() {
+        return takeoverLog.getReports();
+    }
+
+    /** Returns the address of the venue whose current trading key is that of {@code principal}. */
+    public @Nullable InetSocketAddress findVenueAddress(Principal principal) {
+        return addressesByPrincipal.get(principal);
+    }
+
+    @Override
+    public void close() {
+        CloseHelper.closeAll(stages);
+    }
+
+    void sendTakeover(Takeover takeover, long inDoubtCount) {
+        TakeoverLog.Measurement measurement = takeoverLog.startMeasurement(takeover, inDoubtCount, stages.size());
+        stages.forEach(stage -> stage.channel.tasks.execute(() -> stage.setRole(takeover.epoch(), measurement)));
+    }
+
+    void sendStepDown() {
+        stages.forEach(stage -> stage.channel.tasks.execute(() -> stage.setRole(0, null)));
+    }
+
+    /** Replaces the set of sessions. */
+    void sendSessions(List<VenueStage.Assignment> assignments) {
+        Map<Principal, InetSocketAddress> addresses = new HashMap<>();
+        for (VenueStage.Assignment assignment : assignments) {
+            addresses.putIfAbsent(
+                    assignment.endpoint().credential().getPrincipal(),
+                    assignment.endpoint().address());
+        }
+        addressesByPrincipal = addresses;
+        for (VenueStage stage : stages) {
+            List<VenueStage.Assignment> ownAssignments = assignments.stream()
+                    .filter(assignment ->
+                            getStage(assignment.endpoint().sessionId()).equals(stage))
+                    .toList();
+            stage.channel.tasks.execute(() -> stage.setSessions(ownAssignments));
+        }
+    }
+
+    void sendTask(int sessionId, Consumer<VenueSession> task) {
+        VenueStage stage = getStage(sessionId);
+        stage.channel.tasks.execute(() -> stage.runTask(sessionId, task));
+    }
+
+    /** Makes the stages visit these sessions, with one wakeup for each stage. */
+    void signalSessions(IntArrayList sessionIds) {
+        long signaledStages = 0;
+        for (int index = 0; index < sessionIds.size(); index++) {
+            int stageIndex = channels.getChannelIndex(sessionIds.getInt(index));
+            channels.list().get(stageIndex).changedSessions.addId(sessionIds.getInt(index));
+            signaledStages |= 1L << stageIndex;
+        }
+        for (; signaledStages != 0; signaledStages &= signaledStages - 1) {
+            channels.list()
+                    .get(Long.numberOfTrailingZeros(signaledStages))
+                    .wakeup
+                    .run();
+        }
+    }
+
+    private VenueStage getStage(int sessionId) {
+        return stages.get(channels.getChannelIndex(sessionId));
+    }
+}
