@@ -133,7 +133,8 @@ abstract class FixAdapterFixture {
             target.pollConnection(environment.getTimeNs());
             target.sendRequests(environment.getTimeNs());
             target.receiveReports(Integer.MAX_VALUE);
-            entries.addAll(PipelineFixture.drainEntries(environment.channels.venues().list().get(0).entries));
+            entries.addAll(PipelineFixture.drainEntries(
+                    environment.channels.venues().list().get(0).entries));
             Optional.ofNullable(listener.accept()).ifPresent(venueSockets::add);
         });
     }

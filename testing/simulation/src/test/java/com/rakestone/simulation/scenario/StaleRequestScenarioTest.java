@@ -81,6 +81,23 @@ class StaleRequestScenarioTest extends ClusterScenario {
         assertThat(listEventTypes(otherOrder)).contains(EventType.FILLED);
     }
 
+    /** No entry of the session follows the halt before the throttle permits the next request. */
+    @Test
+    void haltEndsAThrottledRequestOfAnIdleSession() {
+        disableDeadline();
+        startCluster("max_requests_per_second=2");
+        openOrder();
+        TraceRow order = sendOrder(strategy, venue, CROSSING_PRICE);
+        awaitEvent(order, EventType.ACKED);
+        cluster.runFor(Duration.ofMillis(50));
+
+        HaltTarget target = HaltTarget.ofAccount("ACCOUNT1");
+        invariants.getHalts().recordHalt(target, false, List.of(executeCommand(new Command.Halt(target))));
+        invariants.settleAndCheck();
+
+        assertEndedUnsent(order, EventType.CANCELED, Reason.HALTED);
+    }
+
     /** The next primary finds neither a halt nor a deadline that explains the gap in the venue's answers. */
     @Test
     void omissionsOfAnEndedHaltSurviveAFailover() {
