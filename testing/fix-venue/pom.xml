@@ -22,5 +22,11 @@
       <artifactId>quickfixj-core</artifactId>
       <version>2.3.1</version>
     </dependency>
+    <dependency>
+      <groupId>com.rakestone</groupId>
+      <artifactId>rakestone-fakes</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -79,7 +79,7 @@ public final class Bench {
                         && options.cluster().layout() == Layout.SHARED
                 ? NodeAffinity.planCpus(
                         findJournalCpu(),
-                        options.cluster().venueProtocol().isFix()
+                        options.cluster().usesQuickFix()
                                 ? 0
                                 : ClusterOptions.selectVenues(files.getTrace()).size())
                 : Optional.empty();

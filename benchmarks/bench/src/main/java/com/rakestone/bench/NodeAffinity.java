@@ -18,7 +18,7 @@ record NodeAffinity(BitSet allowedCpus, List<Integer> orderPathCpus, List<Intege
     /** Three sequencers, and the primary's engine, venue, event and four strategy threads. */
     private static final int ORDER_PATH_CPU_COUNT = 10;
 
-    /** Returns nothing unless over half of the CPUs remain for the strategies and all other threads. A FIX venue has no trading thread, so it is not in {@code venueCount}. */
+    /** Returns nothing unless over half of the CPUs remain for the strategies and all other threads. A QuickFIX/J venue has no trading thread, so it is not in {@code venueCount}. */
     static Optional<NodeAffinity> planCpus(OptionalInt journalCpu, int venueCount) {
         List<Integer> cpus = Affinity.getAffinity().stream()
                 .filter(cpuIndex -> !journalCpu.equals(OptionalInt.of(cpuIndex)))

@@ -1,12 +1,15 @@
 package com.rakestone.cli;
 
 import com.rakestone.config.Durability;
+import com.rakestone.config.FixAcceptorName;
+import com.rakestone.config.InvalidInputException;
 import com.rakestone.config.Layout;
 import com.rakestone.config.VenueProtocolName;
 import com.rakestone.supervisor.VenueProtocolOptions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options of every command that creates a local cluster. */
@@ -32,8 +35,14 @@ public abstract class CommonClusterOptions {
     @Option(
             names = "--venue-protocol",
             paramLabel = "PROTOCOL",
-            description = "simulated (default), or fix: every venue is a QuickFIX/J acceptor.")
+            description = "simulated (default), or fix: every venue is a FIX acceptor.")
     protected VenueProtocolName venueProtocol = VenueProtocolName.SIMULATED;
+
+    @Option(
+            names = "--fix-acceptor",
+            paramLabel = "NAME",
+            description = "quickfixj (default), or lean: the project's fast acceptor, for measuring the gateway.")
+    protected @Nullable FixAcceptorName fixAcceptor;
 
     @Option(
             names = "--set-fix",
@@ -58,6 +67,15 @@ public abstract class CommonClusterOptions {
                 venueProtocol == VenueProtocolName.FIX ? addTlsSetting(fixSettings) : fixSettings,
                 fixSessionCount,
                 hasFixSpares);
+    }
+
+    /** Returns the assignments to every venue's switches. */
+    protected List<String> listVenueOverrides() {
+        if (fixAcceptor != null && venueProtocol != VenueProtocolName.FIX) {
+            throw new InvalidInputException("--fix-acceptor needs --venue-protocol fix");
+        }
+        return Stream.concat(Stream.ofNullable(fixAcceptor).map(FixAcceptorName::formatSwitch), venueSettings.stream())
+                .toList();
     }
 
     /** Returns the assignments to cluster.toml. */

@@ -25,6 +25,9 @@ import java.util.List;
  * @param fixMemoryStore whether a FIX venue keeps its sequence numbers and recent messages in memory instead of in files,
  *     which saves several writes for each message. Off by default because a restart then loses them; {@code bench}
  *     turns it on (journal/fix-venue.md).
+ * @param fixAcceptor the session layer of a FIX venue. The lean one takes a small fraction of QuickFIX/J's time. It is not
+ *     the default because it is no independent evidence of conformance; select it to measure a gateway
+ *     (journal/lean-fix-acceptor.md).
  */
 public record VenueSwitches(
         @Default("0.1") @Range(max = 1_000) double backgroundOrdersPerSecond,
@@ -38,7 +41,8 @@ public record VenueSwitches(
         @Default("0") @Range(max = 100_000_000) int maxRequestsPerSecond,
         @Default("false") boolean cancelOnDisconnect,
         @Default("false") boolean idleSpin,
-        @Default("false") boolean fixMemoryStore) {
+        @Default("false") boolean fixMemoryStore,
+        @Default("'quickfixj'") FixAcceptorName fixAcceptor) {
 
     public static final VenueSwitches DEFAULTS = Toml.createDefaults(VenueSwitches.class);
 

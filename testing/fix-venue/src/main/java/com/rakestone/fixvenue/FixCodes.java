@@ -2,39 +2,35 @@ package com.rakestone.fixvenue;
 
 import com.rakestone.protocol.sbe.Side;
 import com.rakestone.protocol.sbe.TimeInForce;
-import java.util.Map;
-import java.util.Objects;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import quickfix.FieldMap;
 import quickfix.FieldNotFound;
 import quickfix.IncorrectTagValue;
 
-/** The values of one enumerated FIX field that the venue supports. */
-record FixCodes<T>(int tag, Map<T, Character> codes) {
-    static final FixCodes<Side> SIDES = new FixCodes<>(
-            quickfix.field.Side.FIELD,
-            Map.of(
-                    Side.BUY, quickfix.field.Side.BUY,
-                    Side.SELL, quickfix.field.Side.SELL,
-                    Side.SELL_SHORT, quickfix.field.Side.SELL_SHORT));
+/** The values of one enumerated FIX field that the venue supports. {@code codes} has one character for each value. */
+record FixCodes<T>(int tag, List<T> values, String codes) {
+    static final FixCodes<Side> SIDES =
+            new FixCodes<>(quickfix.field.Side.FIELD, List.of(Side.BUY, Side.SELL, Side.SELL_SHORT), "125");
 
     static final FixCodes<TimeInForce> TIMES_IN_FORCE = new FixCodes<>(
-            quickfix.field.TimeInForce.FIELD,
-            Map.of(
-                    TimeInForce.DAY, quickfix.field.TimeInForce.DAY,
-                    TimeInForce.IOC, quickfix.field.TimeInForce.IMMEDIATE_OR_CANCEL,
-                    TimeInForce.FOK, quickfix.field.TimeInForce.FILL_OR_KILL));
+            quickfix.field.TimeInForce.FIELD, List.of(TimeInForce.DAY, TimeInForce.IOC, TimeInForce.FOK), "034");
 
-    T readValue(FieldMap message) throws FieldNotFound, IncorrectTagValue {
-        char code = message.getChar(tag);
-        for (Map.Entry<T, Character> entry : codes.entrySet()) {
-            if (entry.getValue() == code) {
-                return entry.getKey();
-            }
-        }
-        throw new IncorrectTagValue(tag, String.valueOf(code));
+    @Nullable
+    T findValue(char code) {
+        int index = codes.indexOf(code);
+        return index < 0 ? null : values.get(index);
     }
 
-    void writeValue(FieldMap message, T value) {
-        message.setChar(tag, Objects.requireNonNull(codes.get(value)));
+    T readValue(FieldMap message) throws FieldNotFound, IncorrectTagValue {
+        T value = findValue(message.getChar(tag));
+        if (value == null) {
+            throw new IncorrectTagValue(tag, message.getString(tag));
+        }
+        return value;
+    }
+
+    char getCode(T value) {
+        return codes.charAt(values.indexOf(value));
     }
 }

@@ -128,7 +128,7 @@ final class FixInitiator implements AutoCloseable {
         request.setString(ClOrdID.FIELD, formatId(clientOrderId));
         request.setString(Account.FIELD, "ACCOUNT1");
         request.setString(Symbol.FIELD, symbol);
-        FixCodes.SIDES.writeValue(request, side);
+        request.setChar(FixCodes.SIDES.tag(), FixCodes.SIDES.getCode(side));
         request.setString(OrderQty.FIELD, Long.toString(quantity));
         request.setUtcTimeStamp(TransactTime.FIELD, SystemTime.getLocalDateTime(), true);
         return request;

@@ -1,16 +1,11 @@
 package com.rakestone.fixvenue;
 
 import com.rakestone.protocol.reference.SymbolDefinition;
-import com.rakestone.protocol.sbe.Reason;
-import com.rakestone.venue.Throttle;
 import com.rakestone.venue.VenueSizes;
-import com.rakestone.venue.book.OrderTable;
 import com.rakestone.venue.ledger.Ledger;
 import com.rakestone.venue.ledger.LedgerField;
 import com.rakestone.venue.ledger.LedgerRow;
-import com.rakestone.venue.ledger.LedgerRowType;
 import com.rakestone.venue.market.Market;
-import com.rakestone.venue.market.VenueState;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -39,36 +34,27 @@ import quickfix.UnsupportedMessageType;
 import quickfix.field.MsgType;
 
 /**
- * The QuickFIX/J application of a venue. Every request that the session layer delivers becomes a ledger row, whatever
- * its ClOrdID and PossDupFlag. Any thread may call it: matching and the ledger write hold one lock, while
+ * The QuickFIX/J application of a venue. Any thread may call it: matching and the ledger write hold one lock, while
  * decoding and encoding do not.
  */
 public final class FixMarket extends ApplicationAdapter {
     private static final Logger LOG = LoggerFactory.getLogger(FixMarket.class);
-
-    /** FIX has no epochs. */
-    private static final long NO_EPOCH = 0;
 
     /** Bounds how many requests of a session share one acquisition of the lock and one ledger write. */
     private static final int MAX_BATCH_SIZE = 256;
 
     private final Map<SessionID, Integer> sessionIds = new HashMap<>();
     private final Map<Integer, ReportSender> senders = new TreeMap<>();
-    private final Map<Integer, Throttle> throttles = new HashMap<>();
     private final Map<SessionID, Queue<FixRequest>> pendingRequests = new HashMap<>();
-    private final OrderDirectory directory = new OrderDirectory();
-    private final OrderStatuses statuses = new OrderStatuses(directory);
     private final List<FixReport> uncommittedReports = new ArrayList<>();
     private final RequestParser parser;
     private final NanoClock clock;
     private final long reportLatencyNs;
     private final Ledger ledger;
-    private final VenueState state;
+    private final RequestProcessor processor;
     private final Market market;
     private volatile Predicate<SessionID> hasQueuedMessages = fixId -> false;
-    private @Nullable FixRequest currentRequest;
     private @Nullable RuntimeException failure;
-    private boolean isRecovered;
     private volatile boolean isStopped;
 
     /** Rebuilds the book from {@code ledger}. It lists no symbol until {@link #setSymbols}. */
@@ -88,13 +74,10 @@ public final class FixMarket extends ApplicationAdapter {
             sessionIds.put(fixId, sessionId);
             senders.put(sessionId, new ReportSender(() -> sessionLookup.apply(fixId), encoder));
             pendingRequests.put(fixId, new LinkedBlockingQueue<>());
-            throttles.put(sessionId, new Throttle(options.switches().maxRequestsPerSecond(), clock.nanoTime()));
         });
-        // QuickFIX/J's store serves resends, so the state needs no history.
-        state = new VenueState(
-                options.ledgerHeader().venueId(), ledger, sizes.expectedOrderCount(), 1, this::observeRow);
-        market = new Market(state, options.switches(), random, clock.nanoTime());
-        isRecovered = true;
+        processor = new RequestProcessor(
+                options, ledger, sizes, clock.nanoTime(), random, report -> uncommittedReports.add(report.copy()));
+        market = processor.getMarket();
     }
 
     public synchronized void setSymbols(List<SymbolDefinition> symbols) {
@@ -142,7 +125,7 @@ public final class FixMarket extends ApplicationAdapter {
                             .copyFrom(fill)
                             .setField(LedgerField.QUANTITY, fill.getQuantity() - correctedQuantity),
                     restoresQuantity);
-            uncommittedReports.replaceAll(report -> report.withCorrectedQuantity(correctedQuantity));
+            uncommittedReports.forEach(report -> report.correctedQuantity = correctedQuantity);
         });
     }
 
@@ -162,10 +145,7 @@ public final class FixMarket extends ApplicationAdapter {
     @Override
     public void onLogon(SessionID fixId) {
         LOG.info("{} has logged on", fixId);
-        applyChange(() -> {
-            state.beginRow(getSessionId(fixId), NO_EPOCH);
-            state.recordRow(LedgerRowType.LOGON, Reason.NONE);
-        });
+        applyChange(() -> processor.recordLogon(getSessionId(fixId)));
     }
 
     @Override
@@ -191,8 +171,7 @@ public final class FixMarket extends ApplicationAdapter {
             processBatch(fixId);
             Message answer;
             synchronized (this) {
-                answer = statuses.createAnswer(
-                        message, getSessionId(fixId), state.getBook().getOrders());
+                answer = processor.answerStatusRequest(message, getSessionId(fixId));
             }
             Objects.requireNonNull(senders.get(getSessionId(fixId))).sendStatus(answer);
             return;
@@ -213,7 +192,7 @@ public final class FixMarket extends ApplicationAdapter {
     private void applyChange(Runnable change) {
         Set<ReportSender> affectedSenders = new LinkedHashSet<>();
         runLocked(() -> {
-            state.setTimeNs(clock.nanoTime());
+            processor.setTimeNs(clock.nanoTime());
             change.run();
             ledger.commit();
             queueReports(affectedSenders);
@@ -225,7 +204,7 @@ public final class FixMarket extends ApplicationAdapter {
     private void queueReports(Set<ReportSender> affectedSenders) {
         for (FixReport report : uncommittedReports) {
             // The ledger can have open orders of a session that the configuration no longer has.
-            ReportSender sender = senders.get(report.row().getSessionId());
+            ReportSender sender = senders.get(report.row.getSessionId());
             if (sender != null) {
                 sender.addReport(report);
                 affectedSenders.add(sender);
@@ -250,48 +229,8 @@ public final class FixMarket extends ApplicationAdapter {
     private void processRequests(int sessionId, Queue<FixRequest> requests) {
         for (FixRequest request = requests.poll(); request != null; request = requests.poll()) {
             // The session's thread may have added the request after this change began.
-            state.setTimeNs(clock.nanoTime());
-            processRequest(request, sessionId);
-        }
-        currentRequest = null;
-    }
-
-    private void processRequest(FixRequest request, int sessionId) {
-        currentRequest = request;
-        LedgerRow row = state.beginRow(sessionId, NO_EPOCH)
-                .setField(LedgerField.REQUEST_NUMBER, request.sequenceNumber())
-                .setField(LedgerField.TRADING_DAY, request.target().getTradingDay())
-                .setField(LedgerField.STRATEGY_ID, request.target().getStrategyId())
-                .setField(LedgerField.CLIENT_ORDER_ID, request.clientOrderId())
-                .setField(LedgerField.ORDER_ID, request.target().getClientOrderId())
-                .setField(LedgerField.QUANTITY, request.quantity())
-                .setField(LedgerField.PRICE, request.price());
-        // A cancel uses the allowance, but is never rejected for exceeding it.
-        Reason rejection = Objects.requireNonNull(throttles.get(sessionId)).tryAcquire(clock.nanoTime())
-                ? Reason.NONE
-                : Reason.VENUE_THROTTLE;
-        if (request.type() == LedgerRowType.NEW) {
-            row.setField(LedgerField.ACCOUNT_ID, ledger.internAccount(request.account()))
-                    .setField(LedgerField.SYMBOL_ID, ledger.internSymbol(request.symbol()))
-                    .setField(LedgerField.SIDE, request.side().value())
-                    .setInstructions(request.instructions());
-            market.submitOrder(row, request.timeInForce(), rejection);
-            return;
-        }
-        row.setField(LedgerField.ORDER_ID, directory.resolveOrderId(row, row.getOrderId()));
-        if (request.type() == LedgerRowType.CANCEL) {
-            market.cancelOrder(row);
-        } else {
-            market.replaceOrder(row, rejection);
-        }
-    }
-
-    private void observeRow(LedgerRow row, OrderTable orders) {
-        directory.applyRow(row);
-        statuses.applyRow(row);
-        if (isRecovered && row.getType().isReport()) {
-            uncommittedReports.add(
-                    FixReport.create(row, currentRequest, orders, ledger.getNames(), directory.hasOrderArrived(row)));
+            processor.setTimeNs(clock.nanoTime());
+            processor.processRequest(request, sessionId);
         }
     }
 

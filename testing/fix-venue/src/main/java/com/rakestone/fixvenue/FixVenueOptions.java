@@ -1,12 +1,15 @@
 package com.rakestone.fixvenue;
 
 import com.rakestone.config.ClusterConfiguration;
+import com.rakestone.config.FixAcceptorName;
 import com.rakestone.config.FixVenueSettings;
 import com.rakestone.config.VenueConfiguration;
 import com.rakestone.config.VenueSwitches;
 import com.rakestone.venue.ledger.LedgerHeader;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import quickfix.DataDictionary;
 import quickfix.Session;
@@ -37,9 +40,24 @@ public record FixVenueOptions(
                 new LedgerHeader(configuration.clusterId(), venue.id(), venueName), fix, venue.simulator(), sessions);
     }
 
-    FixVenueOptions withWarmUpSwitches() {
+    String getVenueName() {
+        return ledgerHeader.venueName();
+    }
+
+    public FixVenueOptions withAcceptor(FixAcceptorName acceptor) {
         return new FixVenueOptions(
-                ledgerHeader, fix, VenueSwitches.DEFAULTS.withOverrides(List.of("fix_memory_store=true")), sessions);
+                ledgerHeader, fix, switches.withOverrides(List.of(acceptor.formatSwitch())), sessions);
+    }
+
+    /** Keeps the acceptor and the first session, with default switches and a store in memory. */
+    FixVenueOptions reduceForWarmUp() {
+        int sessionId = Collections.min(sessions.keySet());
+        return new FixVenueOptions(
+                ledgerHeader,
+                fix,
+                VenueSwitches.DEFAULTS.withOverrides(
+                        List.of("fix_memory_store=true", switches.fixAcceptor().formatSwitch())),
+                Map.of(sessionId, Objects.requireNonNull(sessions.get(sessionId))));
     }
 
     /** Returns QuickFIX/J's defaults, with validation by its {@link DataDictionary}, for sessions without a schedule. */

@@ -1,127 +1,106 @@
 package com.rakestone.fixvenue;
 
-import com.rakestone.config.Address;
 import com.rakestone.config.ClusterConfiguration;
+import com.rakestone.config.FixAcceptorName;
 import com.rakestone.config.NodeTls;
+import com.rakestone.config.NodeTuning;
 import com.rakestone.config.VenueConfiguration;
+import com.rakestone.protocol.reference.SymbolDefinition;
 import com.rakestone.storage.disk.Disk;
 import com.rakestone.storage.disk.FileSystemDisk;
 import com.rakestone.transport.AgentThread;
+import com.rakestone.transport.Listener;
+import com.rakestone.transport.Poller;
+import com.rakestone.transport.TcpListener;
 import com.rakestone.transport.TransportContext;
-import com.rakestone.transport.tls.TlsCertificate;
-import com.rakestone.transport.tls.TlsProvider;
+import com.rakestone.transport.boringssl.BoringSsl;
+import com.rakestone.transport.tls.TlsClient;
+import com.rakestone.transport.tls.TlsServer;
 import com.rakestone.venue.SymbolsFileWatcher;
 import com.rakestone.venue.VenueSizes;
 import com.rakestone.venue.ledger.Ledger;
 import com.rakestone.venue.ledger.LedgerSyncAgent;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import java.util.Objects;
-import java.util.Optional;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import javax.net.ssl.SSLException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 import org.agrona.CloseHelper;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.NanoClock;
+import org.agrona.concurrent.SystemEpochClock;
 import org.agrona.concurrent.SystemNanoClock;
-import org.apache.mina.core.buffer.IoBuffer;
-import org.apache.mina.core.session.IoSession;
-import org.apache.mina.filter.ssl.SslFilter;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import quickfix.Acceptor;
-import quickfix.ConfigError;
-import quickfix.DefaultMessageFactory;
-import quickfix.FileStoreFactory;
-import quickfix.MessageStore;
-import quickfix.MessageStoreFactory;
-import quickfix.RuntimeError;
-import quickfix.SLF4JLogFactory;
 import quickfix.Session;
-import quickfix.SessionID;
-import quickfix.SessionSettings;
-import quickfix.ThreadedSocketAcceptor;
-import quickfix.mina.NetworkingOptions;
 
-/** Runs one FIX venue: QuickFIX/J's threads, one for background orders, and one for syncs and the symbols file. */
+/** Runs one FIX venue: its acceptor's threads, and one for syncs and the symbols file. */
 public final class FixVenueProcess implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(FixVenueProcess.class);
-    private static final String STORE_DIRECTORY_NAME = "fix-store";
-    private static final int MEMORY_STORE_CAPACITY = 64 << 20;
-    private static final int TEMPORARY_STORE_CAPACITY = 4 << 20;
     private static final long BLOCK_TIMEOUT_MS = 2;
 
-    /** A parsed message takes kilobytes of heap, which each collection copies, so a backlog stays in the socket. */
-    private static final int QUEUE_CAPACITY = 512;
+    /** The sessions of a venue share this many bytes for their stores in memory, within the next two limits. */
+    private static final int TOTAL_STORE_CAPACITY = 512 << 20;
+
+    private static final int MIN_STORE_CAPACITY = 2 << 20;
+    private static final int MAX_STORE_CAPACITY = 64 << 20;
+
+    /** Exceeds a session's timeout for the answer to its Logout. */
+    private static final long STOP_TIMEOUT_SECONDS = 5;
 
     private final CompletableFuture<Void> termination = new CompletableFuture<>();
 
     /** In closing order. */
-    private final Deque<AutoCloseable> resources = new ArrayDeque<>();
+    private final Deque<AutoCloseable> closeables = new ArrayDeque<>();
 
-    private @Nullable ThreadedSocketAcceptor acceptor;
+    private final NanoClock clock = SystemNanoClock.INSTANCE;
+    private final FixVenueOptions options;
+    private final AcceptorResources resources;
+    private final Disk disk;
+    private final RandomGenerator random;
+    private int port;
 
-    private FixVenueProcess() {}
+    private FixVenueProcess(FixVenueOptions options, AcceptorResources resources) {
+        this.options = options;
+        this.resources = resources;
+        disk = FileSystemDisk.create(resources.dataDirectory());
+        random = new SplittableRandom(options.ledgerHeader().venueId());
+    }
 
-    /** Starts the venue called {@code venueName}. When this returns, it has recovered its ledger and is listening. */
-    public static FixVenueProcess start(ClusterConfiguration configuration, String venueName) {
-        VenueConfiguration venue = configuration.getVenue(venueName);
-        FixVenueOptions options = FixVenueOptions.create(configuration, venueName);
-        SessionSettings storeSettings = options.createSessionSettings();
-        storeSettings.setString(
-                FileStoreFactory.SETTING_FILE_STORE_PATH,
-                venue.getDataDirectory().resolve(STORE_DIRECTORY_NAME).toString());
+    /** Starts the venue of {@code options}. When this returns, it has recovered its ledger and is listening. */
+    public static FixVenueProcess start(ClusterConfiguration configuration, FixVenueOptions options) {
+        VenueConfiguration venue = configuration.getVenue(options.getVenueName());
+        int storeShare = TOTAL_STORE_CAPACITY / Math.max(1, options.sessions().size());
+        long spinDurationNs =
+                NodeTuning.of(configuration, venue.address()).getSpinDuration().toNanos();
         FixVenueProcess process = start(
                 options,
-                FileSystemDisk.create(venue.getDataDirectory()),
-                venue.address().toBindAddress(venue.bindHost()),
-                NodeTls.loadVenueCertificate(configuration, venue, LOG::warn),
-                venue.simulator().fixMemoryStore()
-                        ? id -> createMemoryStore(id, MEMORY_STORE_CAPACITY)
-                        : new FileStoreFactory(storeSettings),
-                configuration.symbolsFile());
-        LOG.info("Venue {} is listening for {} on {}", venueName, options.fix().getBeginString(), venue.address());
+                new AcceptorResources(
+                        venue.address().toBindAddress(venue.bindHost()),
+                        NodeTls.loadVenueCertificate(configuration, venue, LOG::warn),
+                        venue.getDataDirectory(),
+                        configuration.symbolsFile(),
+                        Math.max(MIN_STORE_CAPACITY, Math.min(storeShare, MAX_STORE_CAPACITY)),
+                        options.switches().idleSpin() && spinDurationNs > 0 ? Long.MAX_VALUE : spinDurationNs));
+        LOG.info(
+                "Venue {} is listening for {} on {}",
+                venue.name(),
+                options.fix().getBeginString(),
+                venue.address());
         return process;
     }
 
-    /** Starts a venue on a free loopback port, with its messages in memory. */
-    static FixVenueProcess startTemporary(FixVenueOptions options, Disk disk, Path symbolsFile) {
-        InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-        return start(
-                options,
-                disk,
-                address,
-                Optional.empty(),
-                id -> createMemoryStore(id, TEMPORARY_STORE_CAPACITY),
-                symbolsFile);
-    }
-
-    private static FixVenueProcess start(
-            FixVenueOptions options,
-            Disk disk,
-            InetSocketAddress address,
-            Optional<TlsCertificate> certificate,
-            MessageStoreFactory stores,
-            Path symbolsFile) {
-        FixVenueProcess process = new FixVenueProcess();
+    static FixVenueProcess start(FixVenueOptions options, AcceptorResources resources) {
+        FixVenueProcess process = new FixVenueProcess(options, resources);
         try {
-            FixMarket market = process.openMarket(options, disk, symbolsFile);
-            process.startAcceptor(options, address, certificate, stores, market);
-            market.endPreviousLogons();
-            process.resources.push(() -> {
-                market.stopTrading();
-                market.advanceTime();
-            });
-            process.startThread("venue-market", List.of(new MarketAgent(market)));
+            process.startAcceptor();
             return process;
         } catch (RuntimeException error) {
             process.close();
@@ -129,13 +108,9 @@ public final class FixVenueProcess implements AutoCloseable {
         }
     }
 
-    Address getAddress() {
-        InetSocketAddress address = (InetSocketAddress) Objects.requireNonNull(acceptor)
-                .getEndpoints()
-                .iterator()
-                .next()
-                .getLocalAddress();
-        return new Address(address.getAddress().getHostAddress(), address.getPort());
+    /** Returns the port that is bound, also if the address has port 0. */
+    int getPort() {
+        return port;
     }
 
     /**
@@ -151,107 +126,104 @@ public final class FixVenueProcess implements AutoCloseable {
     @Override
     public synchronized void close() {
         try {
-            CloseHelper.closeAll(resources);
+            CloseHelper.closeAll(closeables);
         } finally {
-            resources.clear();
+            closeables.clear();
             termination.complete(null);
         }
     }
 
-    private FixMarket openMarket(FixVenueOptions options, Disk disk, Path symbolsFile) {
-        NanoClock clock = SystemNanoClock.INSTANCE;
-        resources.push(disk.lock());
+    private void startAcceptor() {
+        closeables.push(disk.lock());
         Ledger ledger = new Ledger(disk, options.ledgerHeader(), VenueSizes.DEFAULTS.bufferCapacity());
-        resources.push(ledger);
-        FixMarket market = new FixMarket(
+        closeables.push(ledger);
+        if (options.switches().fixAcceptor() == FixAcceptorName.LEAN) {
+            startLeanAcceptor(ledger);
+        } else {
+            startQuickFixAcceptor(ledger);
+        }
+    }
+
+    private void startQuickFixAcceptor(Ledger ledger) {
+        FixMarket market = new FixMarket(options, ledger, VenueSizes.DEFAULTS, clock, random, Session::lookupSession);
+        startBackgroundThread(market::setSymbols);
+        QuickFixAcceptor acceptor = new QuickFixAcceptor(options, resources, market);
+        closeables.push(acceptor);
+        port = acceptor.getPort();
+        market.endPreviousLogons();
+        closeables.push(() -> {
+            market.stopTrading();
+            market.advanceTime();
+        });
+        startThread("venue-market", TransportContext.createTcp().poller(), 0, List.of(new MarketAgent(market)));
+    }
+
+    private void startLeanAcceptor(Ledger ledger) {
+        TransportContext transport = createTransport();
+        closeables.push(transport.poller());
+        Listener listener = transport.network().listen(resources.address(), transport.poller());
+        closeables.push(listener);
+        port = findPort(listener);
+        LeanAcceptor acceptor = new LeanAcceptor(
                 options,
                 ledger,
                 VenueSizes.DEFAULTS,
-                clock,
-                new SplittableRandom(options.ledgerHeader().venueId()),
-                Session::lookupSession);
-        Agent watcher = new SymbolsFileWatcher(symbolsFile, clock, market::setSymbols);
-        startThread("venue-background", List.of(new LedgerSyncAgent(disk, clock), watcher));
-        return market;
-    }
-
-    private void startThread(String name, List<Agent> agents) {
-        AgentThread thread = new AgentThread(name, TransportContext.createTcp().poller(), 0, BLOCK_TIMEOUT_MS);
-        resources.push(thread);
-        thread.start(agents, termination::completeExceptionally);
-    }
-
-    private void startAcceptor(
-            FixVenueOptions options,
-            InetSocketAddress address,
-            Optional<TlsCertificate> certificate,
-            MessageStoreFactory stores,
-            FixMarket market) {
-        SessionSettings settings = options.createSessionSettings();
-        settings.setString(Acceptor.SETTING_SOCKET_ACCEPT_ADDRESS, address.getHostString());
-        settings.setLong(Acceptor.SETTING_SOCKET_ACCEPT_PORT, address.getPort());
-        settings.setBool(NetworkingOptions.SETTING_SOCKET_TCP_NODELAY, true);
-        settings.setBool(NetworkingOptions.SETTING_SOCKET_REUSE_ADDRESS, true);
-        try {
-            ProbedAcceptor started = new ProbedAcceptor(market, stores, settings);
-            Optional<SslFilter> tlsFilter = certificate.map(FixVenueProcess::createTlsFilter);
-            started.setIoFilterChainBuilder(chain -> {
-                chain.addFirst("coalescing", new ReportCoalescingFilter());
-                tlsFilter.ifPresent(filter -> chain.addFirst("tls", filter));
-            });
-            // A file store keeps a request's sequence number through a crash, so its row must be written first.
-            if (options.switches().fixMemoryStore()) {
-                market.setQueueProbe(started::hasQueuedMessages);
-            }
-            started.start();
-            resources.push(started::stop);
-            acceptor = started;
-        } catch (ConfigError | RuntimeError cause) {
-            String problem = "cannot accept FIX sessions on " + address.getHostString() + ":" + address.getPort();
-            throw new UncheckedIOException(problem, new IOException(cause.getMessage(), cause));
-        }
-    }
-
-    /** QuickFIX/J's own TLS settings take only a key store file, which it reads once. */
-    private static SslFilter createTlsFilter(TlsCertificate certificate) {
-        SslFilter filter = new SslFilter(certificate.createSslContext()) {
-            /** This MINA version leaves a Logon that arrives together with the client's Finished unread until more input. */
-            @Override
-            public void messageReceived(NextFilter nextFilter, IoSession session, Object message) throws SSLException {
-                boolean wasSecured = isSecured(session);
-                super.messageReceived(nextFilter, session, message);
-                if (!wasSecured && isSecured(session)) {
-                    super.messageReceived(nextFilter, session, IoBuffer.allocate(0));
+                resources.storeCapacity(),
+                transport,
+                listener,
+                SystemEpochClock.INSTANCE,
+                random);
+        closeables.push(acceptor);
+        startBackgroundThread(acceptor::updateSymbols);
+        if (!options.switches().fixMemoryStore()) {
+            LeanSessionFiles files = new LeanSessionFiles(resources.getStoreDirectory(), acceptor.getSessions());
+            files.loadSessions();
+            closeables.push(() -> {
+                // After a failure, a session's numbers may be ahead of the ledger.
+                if (!termination.isCompletedExceptionally()) {
+                    files.saveSessions();
                 }
-            }
-
-            /** Sends no close_notify: this MINA version throws when TLS 1.3 needs two records to close. */
-            @Override
-            public void filterClose(NextFilter nextFilter, IoSession session) {
-                nextFilter.filterClose(session);
-            }
-        };
-        filter.setEnabledProtocols(new String[] {TlsProvider.PROTOCOL});
-        return filter;
+            });
+        }
+        startThread("venue", transport.poller(), resources.spinDurationNs(), List.of(acceptor));
+        closeables.push(() -> acceptor.requestStop()
+                .completeOnTimeout(null, STOP_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                .join());
     }
 
-    private static MessageStore createMemoryStore(SessionID sessionId, int capacityBytes) {
+    private int findPort(Listener listener) {
         try {
-            return new RecentMessageStore(capacityBytes);
+            return (listener instanceof TcpListener plaintext ? plaintext.getLocalAddress() : resources.address())
+                    .getPort();
         } catch (IOException cause) {
-            throw new UncheckedIOException("cannot create the store of " + sessionId, cause);
+            throw new UncheckedIOException("cannot read the port of " + resources.address(), cause);
         }
     }
 
-    /** QuickFIX/J's acceptor, which itself publishes only the total length of its sessions' queues. */
-    private static final class ProbedAcceptor extends ThreadedSocketAcceptor {
-        ProbedAcceptor(FixMarket market, MessageStoreFactory stores, SessionSettings settings) throws ConfigError {
-            super(market, stores, settings, new SLF4JLogFactory(settings), new DefaultMessageFactory(), QUEUE_CAPACITY);
-        }
+    private TransportContext createTransport() {
+        TransportContext plaintext = TransportContext.createTcp();
+        Map<Integer, TlsServer.Requirement> tlsPorts =
+                Map.of(resources.address().getPort(), TlsServer.Requirement.REQUIRED);
+        return resources
+                .certificate()
+                .map(certificate -> new TlsServer(certificate, tlsPorts, BoringSsl.PROVIDER)
+                        .wrapContext(plaintext, TlsClient.PLAINTEXT))
+                .orElse(plaintext);
+    }
 
-        boolean hasQueuedMessages(SessionID sessionId) {
-            return getEventHandlingStrategy().getQueueSize(sessionId) > 0;
-        }
+    private void startBackgroundThread(Consumer<List<SymbolDefinition>> symbolsHandler) {
+        Agent watcher = new SymbolsFileWatcher(resources.symbolsFile(), clock, symbolsHandler);
+        startThread(
+                "venue-background",
+                TransportContext.createTcp().poller(),
+                0,
+                List.of(new LedgerSyncAgent(disk, clock), watcher));
+    }
+
+    private void startThread(String name, Poller poller, long spinDurationNs, List<Agent> agents) {
+        AgentThread thread = new AgentThread(name, poller, spinDurationNs, BLOCK_TIMEOUT_MS);
+        closeables.push(thread);
+        thread.start(agents, termination::completeExceptionally);
     }
 
     private record MarketAgent(FixMarket market) implements Agent {

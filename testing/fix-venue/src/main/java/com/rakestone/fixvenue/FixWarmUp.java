@@ -5,38 +5,52 @@ import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.config.SymbolsFile;
 import com.rakestone.protocol.reference.SymbolDefinition;
 import com.rakestone.protocol.sbe.Side;
-import com.rakestone.storage.disk.FileSystemDisk;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import org.agrona.IoUtil;
 import quickfix.ConfigError;
 import quickfix.NoopStoreFactory;
 import quickfix.SessionID;
 import quickfix.field.ClOrdID;
 
-/** Compiles QuickFIX/J's request and resend paths, by trading with a temporary venue before the real one starts. */
+/** Compiles an acceptor's request and resend paths, by trading with a temporary venue before the real one starts. */
 public final class FixWarmUp {
     private static final int ROUNDS_PER_BATCH = 50;
     private static final int REQUESTS_PER_ROUND = 4;
     private static final int REQUESTS_PER_RESEND = 20_000;
     private static final int RESENT_REPORT_COUNT = 5000;
+    private static final int STORE_CAPACITY = 4 << 20;
 
     private FixWarmUp() {}
 
     /** The temporary venue has its own port and its own ledger, which is deleted afterwards. */
-    public static void run(ClusterConfiguration configuration, String venueName, Duration duration) {
-        FixVenueOptions options = FixVenueOptions.create(configuration, venueName);
+    public static void run(ClusterConfiguration configuration, FixVenueOptions options, Duration duration) {
+        String venueName = options.getVenueName();
         List<SymbolDefinition> symbols = SymbolsFile.read(configuration.symbolsFile());
         if (duration.isZero() || options.sessions().isEmpty() || symbols.isEmpty()) {
             return;
         }
         Path directory = configuration.getVenue(venueName).getDataDirectory().resolve("warm-up");
         IoUtil.delete(directory.toFile(), true);
-        try (FixVenueProcess venue = FixVenueProcess.startTemporary(
-                options.withWarmUpSwitches(), FileSystemDisk.create(directory), configuration.symbolsFile())) {
-            SessionID sessionId = options.sessions().values().iterator().next();
-            tradeUntil(System.nanoTime() + duration.toNanos(), venue.getAddress(), sessionId, symbols.get(0));
+        FixVenueOptions reducedOptions = options.reduceForWarmUp();
+        AcceptorResources resources = new AcceptorResources(
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+                Optional.empty(),
+                directory,
+                configuration.symbolsFile(),
+                STORE_CAPACITY,
+                0);
+        try (FixVenueProcess venue = FixVenueProcess.start(reducedOptions, resources)) {
+            SessionID sessionId = reducedOptions.sessions().values().iterator().next();
+            tradeUntil(
+                    System.nanoTime() + duration.toNanos(),
+                    Address.ofLoopback(venue.getPort()),
+                    sessionId,
+                    symbols.get(0));
         } catch (ConfigError | InterruptedException cause) {
             throw new IllegalStateException("the warm-up of venue " + venueName + " failed", cause);
         } finally {

@@ -57,7 +57,8 @@ final class OrderStatuses {
         if (filledQuantities.size() == MAX_ORDER_COUNT) {
             throw new UnsupportedMessageType();
         }
-        FixOrderId id = RequestParser.parseOrderId(request, ClOrdID.FIELD);
+        FixOrderId id = new FixOrderId();
+        RequestParser.parseOrderId(request, ClOrdID.FIELD, id);
         LedgerRow row = new LedgerRow()
                 .setField(LedgerField.SESSION_ID, sessionId)
                 .setField(LedgerField.TRADING_DAY, id.getTradingDay())

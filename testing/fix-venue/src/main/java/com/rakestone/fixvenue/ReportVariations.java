@@ -31,10 +31,7 @@ final class ReportVariations {
 
     private record OrderKey(int tradingDay, int strategyId, long orderId) {
         static OrderKey of(FixReport report) {
-            return new OrderKey(
-                    report.row().getTradingDay(),
-                    report.row().getStrategyId(),
-                    report.row().getOrderId());
+            return new OrderKey(report.row.getTradingDay(), report.row.getStrategyId(), report.row.getOrderId());
         }
     }
 
@@ -61,8 +58,7 @@ final class ReportVariations {
 
     /** Returns the messages that replace {@code message}, the encoding of {@code report}. {@code laterReports} are not sent yet. */
     List<Message> varyReport(FixReport report, Message message, Queue<FixReport> laterReports) {
-        LedgerRowType type = report.row().getType();
-        if (type == LedgerRowType.CANCEL_REJECTED || type == LedgerRowType.REPLACE_REJECTED) {
+        if (report.isCancelReject()) {
             varyCancelReject(report, message);
             return List.of(message);
         }
@@ -75,8 +71,8 @@ final class ReportVariations {
             return appendDelayedFill(report, message, delayedFill);
         }
         List<Message> messages = new ArrayList<>();
-        if (report.row().getRequestNumber() != 0 && drawVariation()) {
-            addPendingReport(type, message, messages);
+        if (report.row.getRequestNumber() != 0 && drawVariation()) {
+            addPendingReport(report.row.getType(), message, messages);
         }
         messages.add(message);
         if (drawVariation()) {
@@ -84,7 +80,7 @@ final class ReportVariations {
                 renameRepetition(repetition);
                 messages.add(repetition);
             }
-            repeatedOrder = report.row().getType().isExecution() ? OrderKey.of(report) : null;
+            repeatedOrder = report.row.getType().isExecution() ? OrderKey.of(report) : null;
             repetition = (Message) message.clone();
             repetition.getHeader().setBoolean(PossResend.FIELD, true);
         }
@@ -95,15 +91,15 @@ final class ReportVariations {
     private void varyOrderId(FixReport report, Message message, Queue<FixReport> laterReports) {
         OrderKey order = OrderKey.of(report);
         if (isAcceptedAmendment(report)) {
-            lastAmendments.put(order, Objects.requireNonNull(report.cause()));
-        } else if (report.row().getType().isExecution() && !report.row().restoresQuantity() && drawVariation()) {
+            lastAmendments.put(order, Objects.requireNonNull(report.cause));
+        } else if (report.row.getType().isExecution() && !report.row.restoresQuantity() && drawVariation()) {
             laterReports.stream()
                     .filter(later ->
                             isAcceptedAmendment(later) && OrderKey.of(later).equals(order))
                     .findFirst()
-                    .map(FixReport::cause)
+                    .map(later -> later.cause)
                     .or(() -> Optional.ofNullable(lastAmendments.get(order)))
-                    .filter(amendment -> amendment.type() == LedgerRowType.CANCEL)
+                    .filter(amendment -> amendment.type == LedgerRowType.CANCEL)
                     .ifPresent(cancel -> setRequestIds(message, cancel));
         }
     }
@@ -118,42 +114,41 @@ final class ReportVariations {
 
     private boolean tryDelayFill(FixReport report, Message message, @Nullable FixReport nextReport) {
         boolean isDelayed = delaysFills
-                && report.row().getType() == LedgerRowType.FILLED
+                && report.row.getType() == LedgerRowType.FILLED
                 && nextReport != null
-                && nextReport.row().getType() == LedgerRowType.CANCELED
-                && nextReport.row().getTimeNs() == report.row().getTimeNs()
+                && nextReport.row.getType() == LedgerRowType.CANCELED
+                && nextReport.row.getTimeNs() == report.row.getTimeNs()
                 && OrderKey.of(nextReport).equals(OrderKey.of(report));
         if (isDelayed) {
             delayedFill = message;
-            delayedQuantity = report.row().getQuantity();
+            delayedQuantity = report.row.getQuantity();
         }
         return isDelayed;
     }
 
     private List<Message> appendDelayedFill(FixReport report, Message cancel, Message fill) {
         delayedFill = null;
-        cancel.setString(CumQty.FIELD, Long.toString(report.filledQuantity() - delayedQuantity));
+        cancel.setString(CumQty.FIELD, Long.toString(report.filledQuantity - delayedQuantity));
         fill.setChar(OrdStatus.FIELD, OrdStatus.CANCELED);
         fill.setInt(LeavesQty.FIELD, 0);
         return List.of(cancel, fill);
     }
 
     private static boolean isAcceptedAmendment(FixReport report) {
-        LedgerRowType type = report.row().getType();
-        return (type == LedgerRowType.CANCELED || type == LedgerRowType.REPLACED)
-                && report.row().getRequestNumber() != 0;
+        LedgerRowType type = report.row.getType();
+        return (type == LedgerRowType.CANCELED || type == LedgerRowType.REPLACED) && report.row.getRequestNumber() != 0;
     }
 
     private static void setRequestIds(Message message, FixRequest amendment) {
-        message.setString(ClOrdID.FIELD, amendment.clOrdId());
-        message.setString(OrigClOrdID.FIELD, amendment.origClOrdId());
+        message.setString(ClOrdID.FIELD, amendment.formatClOrdId());
+        message.setString(OrigClOrdID.FIELD, amendment.formatOrigClOrdId());
     }
 
     private void varyCancelReject(FixReport report, Message message) {
         if (drawVariation()) {
             message.setChar(OrdStatus.FIELD, OrdStatus.REJECTED);
         }
-        if (report.row().getType() == LedgerRowType.CANCEL_REJECTED && drawVariation()) {
+        if (report.row.getType() == LedgerRowType.CANCEL_REJECTED && drawVariation()) {
             message.setString(OrigClOrdID.FIELD, "NONE");
         }
     }
@@ -163,16 +158,13 @@ final class ReportVariations {
             message.removeField(Account.FIELD);
             message.removeField(TimeInForce.FIELD);
         }
-        if (report.row().getSide() == com.rakestone.protocol.sbe.Side.SELL_SHORT && drawVariation()) {
+        if (report.row.getSide() == com.rakestone.protocol.sbe.Side.SELL_SHORT && drawVariation()) {
             message.setChar(Side.FIELD, Side.SELL);
         }
         if (!message.isSetField(OrigClOrdID.FIELD) && drawVariation()) {
             message.setString(
                     OrigClOrdID.FIELD,
-                    FixOrderId.format(
-                            report.row().getTradingDay(),
-                            report.row().getStrategyId(),
-                            report.row().getOrderId()));
+                    FixOrderId.format(report.row.getTradingDay(), report.row.getStrategyId(), report.row.getOrderId()));
         }
     }
 

@@ -1,14 +1,14 @@
 package com.rakestone.fixvenue;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import com.rakestone.config.FixVenueSettings;
 import com.rakestone.protocol.FixOrderId;
 import com.rakestone.protocol.Names;
 import com.rakestone.protocol.OrderInstructions;
 import com.rakestone.protocol.OrderInstructions.Field;
 import com.rakestone.protocol.Prices;
-import com.rakestone.protocol.sbe.TimeInForce;
 import com.rakestone.venue.ledger.LedgerRowType;
-import java.util.HashMap;
 import java.util.Map;
 import quickfix.FieldNotFound;
 import quickfix.IncorrectTagValue;
@@ -27,11 +27,9 @@ import quickfix.field.Symbol;
 
 /** Decodes requests on any thread. QuickFIX/J answers each exception with a Reject or a BusinessMessageReject. */
 final class RequestParser {
-    private final Map<String, String> symbolsByVenueName = new HashMap<>();
     private final Map<Field, Integer> instructionTags;
 
     RequestParser(FixVenueSettings settings) {
-        settings.getVenueSymbols().forEach((symbol, venueName) -> symbolsByVenueName.put(venueName, symbol));
         instructionTags = Map.of(
                 Field.TRADER_TAG, settings.traderTag(),
                 Field.ALGORITHM_TAG, settings.algorithmTag(),
@@ -50,24 +48,29 @@ final class RequestParser {
         if (!isCancel && message.getChar(OrdType.FIELD) != OrdType.LIMIT) {
             throw new IncorrectTagValue(OrdType.FIELD, message.getString(OrdType.FIELD));
         }
-        FixOrderId id = parseOrderId(message, ClOrdID.FIELD);
+        FixRequest request = new FixRequest();
+        request.type = type;
+        request.sequenceNumber = message.getHeader().getInt(MsgSeqNum.FIELD);
+        parseOrderId(message, ClOrdID.FIELD, request.id, request.clOrdId);
         String symbol = message.getString(Symbol.FIELD);
-        return new FixRequest(
-                type,
-                message.getHeader().getInt(MsgSeqNum.FIELD),
-                isCancel && id.getStrategyId() == FixOrderId.GATEWAY_STRATEGY_ID ? 0 : id.getClientOrderId(),
-                isNew ? id : parseOrderId(message, OrigClOrdID.FIELD),
-                message.getString(ClOrdID.FIELD),
-                isNew ? "" : message.getString(OrigClOrdID.FIELD),
-                isNew ? requireName(Account.FIELD, message.getString(Account.FIELD)) : "",
-                requireName(Symbol.FIELD, symbolsByVenueName.getOrDefault(symbol, symbol)),
-                FixCodes.SIDES.readValue(message),
-                isCancel ? 0 : parseInteger(message, OrderQty.FIELD, 0),
-                isCancel ? 0 : parseInteger(message, Price.FIELD, Prices.DECIMAL_PLACES),
-                message.isSetField(FixCodes.TIMES_IN_FORCE.tag())
-                        ? FixCodes.TIMES_IN_FORCE.readValue(message)
-                        : TimeInForce.DAY,
-                isNew ? parseInstructions(message) : OrderInstructions.NONE);
+        if (isNew) {
+            Names.putName(request.account, 0, requireName(Account.FIELD, message.getString(Account.FIELD)));
+        } else {
+            parseOrderId(message, OrigClOrdID.FIELD, request.origId, request.origClOrdId);
+        }
+        Names.putName(request.symbol, 0, requireName(Symbol.FIELD, symbol));
+        request.side = FixCodes.SIDES.readValue(message);
+        if (!isCancel) {
+            request.quantity = parseInteger(message, OrderQty.FIELD, 0);
+            request.price = parseInteger(message, Price.FIELD, Prices.DECIMAL_PLACES);
+        }
+        if (message.isSetField(FixCodes.TIMES_IN_FORCE.tag())) {
+            request.timeInForce = FixCodes.TIMES_IN_FORCE.readValue(message);
+        }
+        if (isNew) {
+            request.instructions = parseInstructions(message);
+        }
+        return request;
     }
 
     private OrderInstructions parseInstructions(Message message) throws FieldNotFound, IncorrectTagValue {
@@ -87,12 +90,16 @@ final class RequestParser {
         return instructions;
     }
 
-    static FixOrderId parseOrderId(Message message, int tag) throws FieldNotFound, IncorrectTagValue {
-        FixOrderId id = new FixOrderId();
+    static void parseOrderId(Message message, int tag, FixOrderId id) throws FieldNotFound, IncorrectTagValue {
         if (!id.tryParse(message.getString(tag))) {
             throw new IncorrectTagValue(tag, message.getString(tag));
         }
-        return id;
+    }
+
+    private static void parseOrderId(Message message, int tag, FixOrderId id, byte[] text)
+            throws FieldNotFound, IncorrectTagValue {
+        parseOrderId(message, tag, id);
+        System.arraycopy(message.getString(tag).getBytes(US_ASCII), 0, text, 0, text.length);
     }
 
     private static long parseInteger(Message message, int tag, int decimalPlaces)

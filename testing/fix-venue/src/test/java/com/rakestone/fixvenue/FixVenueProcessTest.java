@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.rakestone.config.Address;
 import com.rakestone.config.ClusterBuilder;
 import com.rakestone.config.ClusterConfiguration;
+import com.rakestone.config.FixAcceptorName;
 import com.rakestone.config.SymbolsFile;
 import com.rakestone.config.VenueSwitches;
 import com.rakestone.protocol.FixOrderId;
@@ -25,10 +26,10 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.agrona.CloseHelper;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import quickfix.MemoryStore;
 import quickfix.Message;
 import quickfix.SessionID;
@@ -54,10 +55,15 @@ class FixVenueProcessTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"4.4, 150=F, 150=H", "4.2, 150=2 20=0, 150=2 20=1"})
-    void reportsEachOutcomeAndRecordsEveryArrival(String version, String fillFields, String bustFields)
-            throws Exception {
-        writeConfiguration(version, "bust_probability=1");
+    @CsvSource({
+        "QUICKFIXJ, 4.4, 150=F, 150=H",
+        "QUICKFIXJ, 4.2, 150=2 20=0, 150=2 20=1",
+        "LEAN, 4.4, 150=F, 150=H",
+        "LEAN, 4.2, 150=2 20=0, 150=2 20=1"
+    })
+    void reportsEachOutcomeAndRecordsEveryArrival(
+            FixAcceptorName acceptor, String version, String fillFields, String bustFields) throws Exception {
+        writeConfiguration(acceptor, version, "bust_probability=1");
         startProcesses();
 
         assertAnswer(initiator.createOrder(1, BUY, 10, RESTING_PRICE), "150=0 151=10 55=ACME.N 11=" + formatId(1));
@@ -82,13 +88,15 @@ class FixVenueProcessTest {
                         + " FILLED 1, BUSTED 1");
     }
 
-    @Test
-    void restartKeepsSequenceNumbersAndResendsTheCancelOnDisconnect() throws Exception {
-        writeConfiguration("4.4", "cancel_on_disconnect=true");
+    @ParameterizedTest
+    @EnumSource
+    void restartKeepsSequenceNumbersAndResendsTheCancelOnDisconnect(FixAcceptorName acceptor) throws Exception {
+        writeConfiguration(acceptor, "4.4", "cancel_on_disconnect=true");
         startProcesses();
         assertAnswer(initiator.createOrder(1, BUY, 10, RESTING_PRICE), "150=0");
         assertAnswer(initiator.createReplace(2, 1, BUY, 20, RESTING_PRICE), "150=5");
-        assertThatThrownBy(() -> FixVenueProcess.start(configuration, "ALPHA")).hasMessageContaining("is in use");
+        assertThatThrownBy(() -> FixVenueProcess.start(configuration, FixVenueOptions.create(configuration, "ALPHA")))
+                .hasMessageContaining("is in use");
 
         CloseHelper.closeAll(venue, initiator);
         startProcesses();
@@ -97,12 +105,12 @@ class FixVenueProcessTest {
         assertAnswer(initiator.createCancel(3, 2, BUY), "35=9 102=0 37=1-1");
     }
 
-    private void writeConfiguration(String version, String venueSwitch) throws IOException {
+    private void writeConfiguration(FixAcceptorName acceptor, String version, String venueSwitch) throws IOException {
         initiatorStore = new MemoryStore();
         AtomicInteger lastPort = new AtomicInteger();
         configuration = new ClusterBuilder()
                 .venueNames(List.of("ALPHA"))
-                .venueSwitches(VenueSwitches.DEFAULTS.withOverrides(List.of(venueSwitch)))
+                .venueSwitches(VenueSwitches.DEFAULTS.withOverrides(List.of(venueSwitch, acceptor.formatSwitch())))
                 .fixVenues(name -> true, List.of("version='" + version + "'", "symbols=['ACME=ACME.N']"))
                 .build(7, directory, () -> Address.ofLoopback(lastPort.incrementAndGet()));
         Address venueAddress = configuration.getVenue("ALPHA").address();
@@ -113,10 +121,11 @@ class FixVenueProcessTest {
     }
 
     private void startProcesses() throws Exception {
-        venue = FixVenueProcess.start(configuration, "ALPHA");
+        venue = FixVenueProcess.start(configuration, FixVenueOptions.create(configuration, "ALPHA"));
         SessionID sessionId =
                 FixVenueOptions.create(configuration, "ALPHA").sessions().get(1);
-        initiator = new FixInitiator(sessionId, venue.getAddress(), "ACME.N", ignored -> initiatorStore);
+        initiator =
+                new FixInitiator(sessionId, Address.ofLoopback(venue.getPort()), "ACME.N", ignored -> initiatorStore);
     }
 
     private void assertAnswer(Message request, String expectedFields) throws InterruptedException {

@@ -9,6 +9,7 @@ import com.rakestone.admin.status.TradingState;
 import com.rakestone.config.AdminRole;
 import com.rakestone.config.ClusterBuilder;
 import com.rakestone.config.ClusterConfiguration;
+import com.rakestone.config.FixAcceptorName;
 import com.rakestone.config.GroupConfiguration;
 import com.rakestone.config.VenueConfiguration;
 import java.io.File;
@@ -58,7 +59,7 @@ public final class LocalCluster implements AutoCloseable {
                     venue.getDataDirectory(),
                     List.of("venue", "--venue=" + venue.name()));
             node.addJvmOptions(JavaCommand.readOptions("participant.jvm.options"));
-            if (venue.isFix()) {
+            if (venue.isFix() && venue.simulator().fixAcceptor() == FixAcceptorName.QUICKFIXJ) {
                 node.addJvmOptions(JavaCommand.readOptions("fix-venue.jvm.options"));
             }
             venues.add(node);

@@ -2,6 +2,7 @@ package com.rakestone.simulation;
 
 import com.rakestone.config.ClusterBuilder;
 import com.rakestone.config.Durability;
+import com.rakestone.config.FixAcceptorName;
 import com.rakestone.config.Layout;
 import com.rakestone.config.StrategyConfiguration;
 import com.rakestone.config.VenueSwitches;
@@ -193,7 +194,8 @@ public final class RandomOptions {
                 random.nextInt(8) == 0 ? random.nextInt(200, 1000) : 0,
                 random.nextInt(6) == 0,
                 false,
-                false);
+                false,
+                FixAcceptorName.QUICKFIXJ);
     }
 
     private static long drawLatencyNs(RandomGenerator random) {

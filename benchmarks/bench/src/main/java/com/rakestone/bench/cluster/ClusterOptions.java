@@ -5,6 +5,7 @@ import com.rakestone.bench.support.Partitions;
 import com.rakestone.bench.support.Ranges;
 import com.rakestone.config.ClusterBuilder;
 import com.rakestone.config.Durability;
+import com.rakestone.config.FixAcceptorName;
 import com.rakestone.config.InvalidInputException;
 import com.rakestone.config.Layout;
 import com.rakestone.config.StrategyConfiguration;
@@ -54,6 +55,17 @@ public record ClusterOptions(
                 venueJvmOptions);
     }
 
+    /** Returns whether each venue trades on one thread per session, instead of on one thread. */
+    public boolean usesQuickFix() {
+        return venueProtocol.isFix() && createVenueSwitches().fixAcceptor() == FixAcceptorName.QUICKFIXJ;
+    }
+
+    private VenueSwitches createVenueSwitches() {
+        return VenueSwitches.DEFAULTS
+                .withOverrides(List.of("idle_spin=true", "fix_memory_store=" + venueProtocol.isFix()))
+                .withOverrides(venueOverrides);
+    }
+
     /** Returns a cluster that permits each strategy the accounts that it uses in {@code trace}. */
     ClusterBuilder createBuilder(TraceSummary trace) {
         List<String> venues = selectVenues(trace);
@@ -61,9 +73,7 @@ public record ClusterOptions(
                 .layout(layout)
                 .durability(durability)
                 .venueNames(venues)
-                .venueSwitches(VenueSwitches.DEFAULTS
-                        .withOverrides(List.of("idle_spin=true", "fix_memory_store=" + venueProtocol.isFix()))
-                        .withOverrides(venueOverrides))
+                .venueSwitches(createVenueSwitches())
                 .strategies(trace.strategies().stream()
                         .map(strategy -> new StrategyConfiguration(strategy.id(), strategy.accounts()))
                         .toList())

@@ -55,7 +55,7 @@ final class LocalClusterOptions extends CommonClusterOptions {
                         groupCount,
                         durability,
                         listOverrides(),
-                        venueSettings,
+                        listVenueOverrides(),
                         createVenueProtocolOptions(),
                         gatewayJvmOptions,
                         venueJvmOptions),

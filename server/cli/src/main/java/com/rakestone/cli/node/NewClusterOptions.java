@@ -59,7 +59,7 @@ final class NewClusterOptions extends CommonClusterOptions {
                 .groupCount(groupCount)
                 .durability(durability)
                 .venueNames(venueNames == null ? ClusterBuilder.DEFAULT_VENUES : venueNames)
-                .venueSwitches(VenueSwitches.DEFAULTS.withOverrides(venueSettings))
+                .venueSwitches(VenueSwitches.DEFAULTS.withOverrides(listVenueOverrides()))
                 .strategies(ClusterBuilder.createStrategies(strategyCount))
                 .addOverrides(listOverrides());
         createVenueProtocolOptions().configureBuilder(builder);

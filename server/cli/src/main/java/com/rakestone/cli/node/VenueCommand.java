@@ -1,8 +1,10 @@
 package com.rakestone.cli.node;
 
 import com.rakestone.config.Address;
+import com.rakestone.config.FixAcceptorName;
 import com.rakestone.config.InvalidInputException;
 import com.rakestone.config.VenueConfiguration;
+import com.rakestone.fixvenue.FixVenueOptions;
 import com.rakestone.fixvenue.FixVenueProcess;
 import com.rakestone.fixvenue.FixWarmUp;
 import com.rakestone.venue.VenueProcess;
@@ -27,6 +29,13 @@ public final class VenueCommand extends NodeCommand {
     @Nullable
     String venueName;
 
+    @Option(
+            names = "--fix-acceptor",
+            paramLabel = "NAME",
+            description = "quickfixj or lean. Overrides the switch fix_acceptor of a FIX venue.")
+    @Nullable
+    FixAcceptorName fixAcceptor;
+
     @Override
     Address getNodeAddress() {
         return configuration.get().getVenue(requireVenueName()).address();
@@ -39,7 +48,7 @@ public final class VenueCommand extends NodeCommand {
             return super.startWarmUp(duration, isSuspended);
         }
         if (isWarmUpFirst) {
-            FixWarmUp.run(configuration.get(), requireVenueName(), duration);
+            FixWarmUp.run(configuration.get(), createFixOptions(), duration);
         }
         return CompletableFuture.completedFuture(null);
     }
@@ -47,11 +56,19 @@ public final class VenueCommand extends NodeCommand {
     @Override
     RunningNode startNode() {
         if (configuration.get().getVenue(requireVenueName()).isFix()) {
-            FixVenueProcess venue = FixVenueProcess.start(configuration.get(), requireVenueName());
+            FixVenueProcess venue = FixVenueProcess.start(configuration.get(), createFixOptions());
             return new RunningNode(() -> {}, () -> false, venue::awaitTermination, venue::close);
+        }
+        if (fixAcceptor != null) {
+            throw new InvalidInputException("--fix-acceptor needs a FIX venue, but " + venueName + " is not one");
         }
         VenueProcess venue = VenueProcess.start(configuration.get(), requireVenueName());
         return new RunningNode(() -> {}, () -> false, venue::awaitTermination, venue::close);
+    }
+
+    private FixVenueOptions createFixOptions() {
+        FixVenueOptions options = FixVenueOptions.create(configuration.get(), requireVenueName());
+        return fixAcceptor == null ? options : options.withAcceptor(fixAcceptor);
     }
 
     private String requireVenueName() {

@@ -1,0 +1,137 @@
+package com.rakestone.fixvenue;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import com.rakestone.protocol.FixOrderId;
+import com.rakestone.protocol.LittleEndian;
+import com.rakestone.protocol.Names;
+import com.rakestone.protocol.Prices;
+import java.util.stream.IntStream;
+import org.agrona.concurrent.UnsafeBuffer;
+import quickfix.FieldMap;
+
+/** Writes {@code tag=value} fields to a byte array, without allocating. A tag has at most three digits. */
+final class FieldWriter {
+    static final byte SEPARATOR = 1;
+
+    /** By tag: its digits and the equals sign, as little-endian bytes. */
+    private static final int[] TAG_PREFIXES = IntStream.range(0, 1000)
+            .map(tag -> LittleEndian.getInt((tag + "=  ").getBytes(ISO_8859_1), 0))
+            .toArray();
+
+    final byte[] bytes;
+    int length;
+
+    private final UnsafeBuffer buffer;
+    private final Timestamps timestamps = new Timestamps();
+
+    FieldWriter(int capacity) {
+        bytes = new byte[capacity];
+        buffer = new UnsafeBuffer(bytes);
+    }
+
+    FieldWriter clear() {
+        length = 0;
+        return this;
+    }
+
+    FieldWriter putChar(int tag, char value) {
+        return beginField(tag).appendChar(value).endField();
+    }
+
+    FieldWriter putLong(int tag, long value) {
+        return beginField(tag).appendLong(value).endField();
+    }
+
+    FieldWriter putString(int tag, String value) {
+        beginField(tag);
+        for (int index = 0; index < value.length(); index++) {
+            appendChar(value.charAt(index));
+        }
+        return endField();
+    }
+
+    FieldWriter putBytes(int tag, byte[] value) {
+        return beginField(tag).appendBytes(value, 0, value.length).endField();
+    }
+
+    /** {@code name} is encoded as in {@link Names}. */
+    FieldWriter putName(int tag, byte[] name) {
+        beginField(tag);
+        int nameLength = 0;
+        for (int offset = 0; offset < Names.LENGTH; offset += Long.BYTES) {
+            long word = LittleEndian.getLong(name, offset);
+            LittleEndian.putLong(bytes, length + offset, word);
+            nameLength += Long.BYTES - Long.numberOfLeadingZeros(word) / Byte.SIZE;
+        }
+        length += nameLength;
+        return endField();
+    }
+
+    FieldWriter putOrderId(int tag, int tradingDay, int strategyId, long clientOrderId) {
+        beginField(tag);
+        FixOrderId.encode(bytes, length, tradingDay, strategyId, clientOrderId);
+        length += FixOrderId.LENGTH;
+        return endField();
+    }
+
+    /** Writes what {@link Prices#format} returns. */
+    FieldWriter putPrice(int tag, long price) {
+        beginField(tag);
+        if (price < 0) {
+            appendChar('-');
+        }
+        appendLong(Math.abs(price / Prices.SCALE));
+        long fraction = Math.abs(price % Prices.SCALE);
+        if (fraction != 0) {
+            appendChar('.');
+        }
+        for (; fraction != 0; fraction = fraction * 10 % Prices.SCALE) {
+            appendChar((char) ('0' + fraction * 10 / Prices.SCALE));
+        }
+        return endField();
+    }
+
+    FieldWriter putTimestamp(int tag, long unixTimeMs) {
+        return putBytes(tag, timestamps.formatTime(unixTimeMs));
+    }
+
+    FieldWriter beginField(int tag) {
+        LittleEndian.putInt(bytes, length, TAG_PREFIXES[tag]);
+        length += tag < 10 ? 2 : tag < 100 ? 3 : 4;
+        return this;
+    }
+
+    FieldWriter appendChar(char value) {
+        bytes[length++] = (byte) value;
+        return this;
+    }
+
+    FieldWriter appendLong(long value) {
+        length += buffer.putLongAscii(length, value);
+        return this;
+    }
+
+    FieldWriter appendBytes(byte[] source, int offset, int byteCount) {
+        System.arraycopy(source, offset, bytes, length, byteCount);
+        length += byteCount;
+        return this;
+    }
+
+    FieldWriter endField() {
+        bytes[length++] = SEPARATOR;
+        return this;
+    }
+
+    /** Sets each written field in {@code target}. Allocates. */
+    void copyFieldsTo(FieldMap target) {
+        String text = new String(bytes, 0, length, ISO_8859_1);
+        for (int offset = 0; offset < length; ) {
+            int equalsOffset = text.indexOf('=', offset);
+            int endOffset = text.indexOf(SEPARATOR, equalsOffset);
+            target.setString(
+                    Integer.parseInt(text, offset, equalsOffset, 10), text.substring(equalsOffset + 1, endOffset));
+            offset = endOffset + 1;
+        }
+    }
+}

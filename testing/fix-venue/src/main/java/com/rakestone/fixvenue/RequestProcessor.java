@@ -1,0 +1,134 @@
+package com.rakestone.fixvenue;
+
+import com.rakestone.protocol.sbe.Reason;
+import com.rakestone.venue.Throttle;
+import com.rakestone.venue.VenueSizes;
+import com.rakestone.venue.book.OrderTable;
+import com.rakestone.venue.ledger.Ledger;
+import com.rakestone.venue.ledger.LedgerField;
+import com.rakestone.venue.ledger.LedgerRow;
+import com.rakestone.venue.ledger.LedgerRowType;
+import com.rakestone.venue.market.Market;
+import com.rakestone.venue.market.VenueState;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
+import quickfix.FieldNotFound;
+import quickfix.IncorrectTagValue;
+import quickfix.Message;
+import quickfix.UnsupportedMessageType;
+
+/**
+ * The market behind either acceptor: it converts decoded requests to ledger rows, and rows to reports. Every request becomes
+ * a row, whatever its ClOrdID and PossDupFlag. The caller commits the ledger before a report leaves. Not thread-safe.
+ */
+final class RequestProcessor {
+    /** FIX has no epochs. */
+    private static final long NO_EPOCH = 0;
+
+    private final Int2ObjectHashMap<Throttle> throttles = new Int2ObjectHashMap<>();
+    private final OrderDirectory directory = new OrderDirectory();
+    private final OrderStatuses statuses = new OrderStatuses(directory);
+    private final FixReport report = new FixReport();
+    private final UnsafeBuffer name = new UnsafeBuffer();
+    private final SymbolAliases symbolAliases;
+    private final Consumer<FixReport> reportHandler;
+    private final Ledger ledger;
+    private final VenueState state;
+    private final Market market;
+    private @Nullable FixRequest currentRequest;
+    private boolean isRecovered;
+    private long timeNs;
+
+    /** Rebuilds the book from {@code ledger}. {@code reportHandler} gets each later report in one reused instance. */
+    RequestProcessor(
+            FixVenueOptions options,
+            Ledger ledger,
+            VenueSizes sizes,
+            long nowNs,
+            RandomGenerator random,
+            Consumer<FixReport> reportHandler) {
+        this.ledger = ledger;
+        this.reportHandler = reportHandler;
+        symbolAliases = SymbolAliases.createInbound(options.fix());
+        for (int sessionId : options.sessions().keySet()) {
+            throttles.put(sessionId, new Throttle(options.switches().maxRequestsPerSecond(), nowNs));
+        }
+        // The session layer's store serves resends, so the state needs no history.
+        state = new VenueState(
+                options.ledgerHeader().venueId(), ledger, sizes.expectedOrderCount(), 1, this::observeRow);
+        market = new Market(state, options.switches(), random, nowNs);
+        isRecovered = true;
+    }
+
+    Market getMarket() {
+        return market;
+    }
+
+    /** Sets the time of the rows that follow. */
+    void setTimeNs(long nowNs) {
+        timeNs = nowNs;
+        state.setTimeNs(nowNs);
+    }
+
+    void recordLogon(int sessionId) {
+        state.beginRow(sessionId, NO_EPOCH);
+        state.recordRow(LedgerRowType.LOGON, Reason.NONE);
+    }
+
+    void processRequest(FixRequest request, int sessionId) {
+        currentRequest = request;
+        LedgerRow row = state.beginRow(sessionId, NO_EPOCH)
+                .setField(LedgerField.REQUEST_NUMBER, request.sequenceNumber)
+                .setField(LedgerField.TRADING_DAY, request.getTarget().getTradingDay())
+                .setField(LedgerField.STRATEGY_ID, request.getTarget().getStrategyId())
+                .setField(LedgerField.CLIENT_ORDER_ID, request.getClientOrderId())
+                .setField(LedgerField.ORDER_ID, request.getTarget().getClientOrderId())
+                .setField(LedgerField.QUANTITY, request.quantity)
+                .setField(LedgerField.PRICE, request.price);
+        // A cancel uses the allowance, but is never rejected for exceeding it.
+        Reason rejection = Objects.requireNonNull(throttles.get(sessionId)).tryAcquire(timeNs)
+                ? Reason.NONE
+                : Reason.VENUE_THROTTLE;
+        if (request.type == LedgerRowType.NEW) {
+            submitOrder(request, row, rejection);
+        } else {
+            row.setField(LedgerField.ORDER_ID, directory.resolveOrderId(row, row.getOrderId()));
+            if (request.type == LedgerRowType.CANCEL) {
+                market.cancelOrder(row);
+            } else {
+                market.replaceOrder(row, rejection);
+            }
+        }
+        currentRequest = null;
+    }
+
+    Message answerStatusRequest(Message request, int sessionId)
+            throws FieldNotFound, IncorrectTagValue, UnsupportedMessageType {
+        return statuses.createAnswer(request, sessionId, state.getBook().getOrders());
+    }
+
+    private void submitOrder(FixRequest request, LedgerRow row, Reason rejection) {
+        name.wrap(request.account);
+        row.setField(LedgerField.ACCOUNT_ID, ledger.internAccount(name, 0));
+        name.wrap(symbolAliases.translateName(request.symbol));
+        row.setField(LedgerField.SYMBOL_ID, ledger.internSymbol(name, 0))
+                .setField(LedgerField.SIDE, request.side.value())
+                .setInstructions(request.instructions);
+        market.submitOrder(row, request.timeInForce, rejection);
+    }
+
+    private void observeRow(LedgerRow row, OrderTable orders) {
+        directory.applyRow(row);
+        statuses.applyRow(row);
+        if (isRecovered && row.getType().isReport()) {
+            report.loadRow(row, orders, ledger.getNames());
+            report.cause = currentRequest;
+            report.hasOrderArrived = !report.isCancelReject() || directory.hasOrderArrived(row);
+            reportHandler.accept(report);
+        }
+    }
+}
