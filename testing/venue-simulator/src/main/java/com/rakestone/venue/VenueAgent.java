@@ -20,7 +20,6 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
 import org.agrona.CloseHelper;
-import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.NanoClock;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * One simulated venue. A duty cycle reads every connection, writes the resulting rows to the ledger in one call, and only
  * then sends. It never waits for a socket: a slow connection's reports stay in memory or in the ledger.
  */
-public final class VenueAgent implements Agent {
+public final class VenueAgent implements TradingAgent {
     /** For each port. Each session has two, from its standbys. A further connection replaces the oldest one without a logon. */
     static final int MAX_CONNECTIONS_WITHOUT_LOGON = 1024;
 
@@ -75,12 +74,12 @@ public final class VenueAgent implements Agent {
         market.onDisconnect(Market.ALL_SESSIONS);
     }
 
-    /** Replaces the listed symbols at the start of the next duty cycle. Any thread may call this. */
+    @Override
     public void updateSymbols(List<SymbolDefinition> symbols) {
         symbolUpdate.set(List.copyOf(symbols));
     }
 
-    /** Ends the ledger after the current duty cycle. Later cycles only send its reports. Any thread may call this. */
+    @Override
     public void stopTrading() {
         isTrading = false;
     }

@@ -3,6 +3,7 @@ package com.rakestone.venue;
 import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.config.NodeTls;
 import com.rakestone.config.NodeTuning;
+import com.rakestone.config.VenueConfiguration;
 import com.rakestone.storage.disk.Disk;
 import com.rakestone.storage.disk.FileSystemDisk;
 import com.rakestone.transport.AgentThread;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.random.RandomGenerator;
 import org.agrona.CloseHelper;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.SystemEpochNanoClock;
@@ -36,13 +38,28 @@ public final class VenueProcess implements AutoCloseable {
     /** In closing order. */
     private final Deque<AutoCloseable> resources = new ArrayDeque<>();
 
+    /** Creates an agent that has recovered its ledger and is listening. */
+    public interface AgentFactory {
+        TradingAgent createAgent(TransportContext context, Disk disk, RandomGenerator random, long startUnixTimeNs);
+    }
+
     private VenueProcess() {}
 
     /** Starts the venue called {@code venueName}. When this returns, it has recovered its ledger and is listening. */
     public static VenueProcess start(ClusterConfiguration configuration, String venueName) {
+        VenueOptions options = VenueOptions.load(configuration, venueName);
+        return start(
+                configuration,
+                venueName,
+                (context, disk, random, startUnixTimeNs) ->
+                        new VenueAgent(options, context, disk, random, startUnixTimeNs));
+    }
+
+    /** As {@link #start(ClusterConfiguration, String)}, with the agent of another protocol. */
+    public static VenueProcess start(ClusterConfiguration configuration, String venueName, AgentFactory factory) {
         VenueProcess process = new VenueProcess();
         try {
-            process.startThreads(configuration, VenueOptions.load(configuration, venueName));
+            process.startThreads(configuration, configuration.getVenue(venueName), factory);
             return process;
         } catch (RuntimeException error) {
             process.close();
@@ -70,22 +87,16 @@ public final class VenueProcess implements AutoCloseable {
         }
     }
 
-    private void startThreads(ClusterConfiguration configuration, VenueOptions options) {
-        NodeTls tls = new NodeTls(
-                configuration,
-                NodeTls.Node.ofVenue(configuration.getVenue(options.name())),
-                List.of(),
-                BoringSsl.PROVIDER,
-                LOG::warn);
-        Disk disk = FileSystemDisk.create(configuration.getVenue(options.name()).getDataDirectory());
+    private void startThreads(ClusterConfiguration configuration, VenueConfiguration venue, AgentFactory factory) {
+        NodeTls tls = new NodeTls(configuration, NodeTls.Node.ofVenue(venue), List.of(), BoringSsl.PROVIDER, LOG::warn);
+        Disk disk = FileSystemDisk.create(venue.getDataDirectory());
         resources.push(disk.lock());
         TransportContext context = tls.wrapContext(TransportContext.createTcp());
         long blockTimeoutMs =
-                options.switches().reportLatencyUs() > 0 ? LATENCY_BLOCK_TIMEOUT_MS : IDLE_BLOCK_TIMEOUT_MS;
-        NodeTuning tuning = NodeTuning.of(
-                configuration, configuration.getVenue(options.name()).address());
+                venue.simulator().reportLatencyUs() > 0 ? LATENCY_BLOCK_TIMEOUT_MS : IDLE_BLOCK_TIMEOUT_MS;
+        NodeTuning tuning = NodeTuning.of(configuration, venue.address());
         long spinDurationNs = tuning.getSpinDuration().toNanos();
-        boolean isAlwaysSpinning = options.switches().idleSpin() && spinDurationNs > 0;
+        boolean isAlwaysSpinning = venue.simulator().idleSpin() && spinDurationNs > 0;
         AgentThread tradingThread = new AgentThread(
                 "venue", context.poller(), isAlwaysSpinning ? Long.MAX_VALUE : spinDurationNs, blockTimeoutMs);
         AgentThread backgroundThread =
@@ -94,12 +105,8 @@ public final class VenueProcess implements AutoCloseable {
         resources.push(backgroundThread);
         resources.push(context.poller());
 
-        VenueAgent agent = new VenueAgent(
-                options,
-                context,
-                disk,
-                new SplittableRandom(options.getLedgerHeader().venueId()),
-                new SystemEpochNanoClock().nanoTime());
+        TradingAgent agent = factory.createAgent(
+                context, disk, new SplittableRandom(venue.id()), new SystemEpochNanoClock().nanoTime());
         // The thread does not close an agent that never started or that threw.
         resources.push(agent::onClose);
         Agent watcher = new SymbolsFileWatcher(configuration.symbolsFile(), context.clock(), agent::updateSymbols);
@@ -112,9 +119,6 @@ public final class VenueProcess implements AutoCloseable {
             tradingThread.wake();
             Thread.sleep(DRAIN_DURATION_MS);
         });
-        LOG.info(
-                "Venue {} is listening on {}",
-                options.name(),
-                options.tradePort().address());
+        LOG.info("Venue {} is listening on {}", venue.name(), venue.address().toBindAddress(venue.bindHost()));
     }
 }

@@ -4,11 +4,15 @@ import static com.rakestone.venue.VenueFixture.getPrice;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.protocol.NameTable;
+import com.rakestone.storage.memory.MemoryDisk;
+import com.rakestone.venue.ledger.Ledger;
 import com.rakestone.venue.ledger.LedgerHeader;
 import com.rakestone.venue.ledger.LedgerReader;
 import com.rakestone.venue.ledger.LedgerRow;
 import com.rakestone.venue.ledger.LedgerRowType;
 import com.rakestone.venue.ledger.LedgerSyncAgent;
+import com.rakestone.venue.market.VenueState;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -21,6 +25,26 @@ import org.junit.jupiter.api.Test;
 class LedgerReaderTest {
     private final VenueFixture venue = new VenueFixture();
     private final FakeGateway gateway = venue.logOn(2, 3);
+
+    @Test
+    void readsRowsAndMessagesSeparately() {
+        MemoryDisk disk = new MemoryDisk();
+        ByteBuffer message = ByteBuffer.allocate(5_000).putLong(4_990, 42).position(10);
+        try (Ledger ledger = new Ledger(disk, new LedgerHeader(7, 3, "ALPHA"), 64)) {
+            VenueState state = new VenueState(3, ledger, 1, 1);
+            ledger.appendMessage(300, message);
+            state.recordStart(1);
+            ledger.appendMessage(2, ByteBuffer.allocate(0));
+            ledger.commit();
+
+            assertThat(readLines(ledger.createReader())).containsExactly("0,0,0,STARTED,0,0,0,,,NULL_VAL,0,0,0");
+            LedgerReader reader = ledger.createReader();
+            assertThat(reader.readMessage()).isEqualTo(message);
+            assertThat(reader.getMessageSessionId()).isEqualTo(300);
+            assertThat(reader.readMessage()).isEqualTo(ByteBuffer.allocate(0));
+            assertThat(reader.readMessage()).isNull();
+        }
+    }
 
     @Test
     void yieldsEveryColumnAndFollowsRunningVenue() {

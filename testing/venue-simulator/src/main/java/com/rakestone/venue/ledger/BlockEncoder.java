@@ -40,6 +40,16 @@ final class BlockEncoder {
         length += OrderInstructions.LENGTH;
     }
 
+    void appendMessage(int sessionId, ByteBuffer message) {
+        int messageLength = message.remaining();
+        ensureCapacity(MAX_RECORD_LENGTH + messageLength);
+        length = Varints.putUnsigned(bytes, length, BlockFormat.MESSAGE_TAG);
+        length = Varints.putUnsigned(bytes, length, sessionId);
+        length = Varints.putUnsigned(bytes, length, messageLength);
+        message.get(message.position(), bytes, length, messageLength);
+        length += messageLength;
+    }
+
     void appendRow(LedgerRow row) {
         if (!row.getInstructions().isEmpty()) {
             appendInstructions(row.getInstructions());
@@ -77,7 +87,11 @@ final class BlockEncoder {
     }
 
     private void ensureRecordCapacity() {
-        if (bytes.length - length < MAX_RECORD_LENGTH) {
+        ensureCapacity(MAX_RECORD_LENGTH);
+    }
+
+    private void ensureCapacity(int recordLength) {
+        while (bytes.length - length < recordLength) {
             bytes = Arrays.copyOf(bytes, Math.multiplyExact(bytes.length, 2));
             byteBuffer = ByteBuffer.wrap(bytes);
             buffer.wrap(bytes);

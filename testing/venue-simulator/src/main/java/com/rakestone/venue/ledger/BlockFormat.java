@@ -11,7 +11,8 @@ package com.rakestone.venue.ledger;
  * </pre>
  *
  * A name tag is followed by 24 bytes that define the next account ID or symbol ID, and the instructions tag by
- * the OrderInstructions of the next row. Any other tag is a row: a mask of the
+ * the OrderInstructions of the next row. The message tag is followed by a session ID and a length, as varints, and the bytes
+ * of a message that the venue sent. Any other tag is a row: a mask of the
  * {@link LedgerField}s that differ from the block's previous row, followed by each difference as a zigzag varint. The
  * first row is relative to zeros, so a reader that knows the names can start at any block.
  */
@@ -19,6 +20,7 @@ final class BlockFormat {
     static final int LENGTH_COMPLEMENT_OFFSET = 4;
     static final int CHECKSUM_OFFSET = 8;
     static final int HEADER_LENGTH = 12;
+    static final int MESSAGE_TAG = 1 << 24;
     static final int INSTRUCTIONS_TAG = 1 << 25;
     static final int ACCOUNT_NAME_TAG = 1 << 26;
     static final int SYMBOL_NAME_TAG = 1 << 27;

@@ -35,7 +35,7 @@ public final class Ledger implements AutoCloseable {
 
     /** Passes every stored row to {@code handler}, then truncates an incomplete last block, which was never reported. */
     public void recover(Consumer<LedgerRow> handler) {
-        LedgerReader reader = createReader(LedgerHeader.LENGTH);
+        LedgerReader reader = createReader();
         if (!reader.getHeader().equals(expectedHeader)) {
             throw new InvalidLedgerException(
                     path, "the file has " + reader.getHeader() + "; expected " + expectedHeader);
@@ -46,6 +46,11 @@ public final class Ledger implements AutoCloseable {
         }
         blockOffset = reader.getBlockOffset();
         file.truncate(blockOffset);
+    }
+
+    /** As {@link #createReader(long)}, from the first block. */
+    public LedgerReader createReader() {
+        return createReader(LedgerHeader.LENGTH);
     }
 
     /** Returns a reader from the block at {@code fileOffset}. It shares this ledger's file, so it is not closed. */
@@ -82,6 +87,11 @@ public final class Ledger implements AutoCloseable {
 
     public void appendRow(LedgerRow row) {
         block.appendRow(row);
+    }
+
+    /** Stores the remaining bytes of {@code message}, for a protocol that replays messages which the rows do not determine. */
+    public void appendMessage(int sessionId, ByteBuffer message) {
+        block.appendMessage(sessionId, message);
     }
 
     /**

@@ -39,6 +39,8 @@ public final class LedgerReader implements AutoCloseable {
     private long bufferFileOffset;
     private long blockFileOffset;
     private int blockEnd;
+    private int messageSessionId;
+    private int messageLength;
 
     LedgerReader(String path, DiskFile file, LedgerNames names, int bufferLength) {
         this.names = names;
@@ -93,18 +95,44 @@ public final class LedgerReader implements AutoCloseable {
      */
     public @Nullable LedgerRow readRow() {
         row.setInstructions(OrderInstructions.NONE);
+        return readUntilRecord(false) ? row : null;
+    }
+
+    /**
+     * Skips rows, and returns the next message of {@link Ledger#appendMessage}, or null at the current end of the ledger. The
+     * result is valid until the next read.
+     */
+    public @Nullable ByteBuffer readMessage() {
+        return readUntilRecord(true) ? buffer.slice(buffer.position() - messageLength, messageLength) : null;
+    }
+
+    public int getMessageSessionId() {
+        return messageSessionId;
+    }
+
+    /** Decodes up to the next message or row, and returns whether there was one. */
+    private boolean readUntilRecord(boolean isMessageExpected) {
         while (buffer.position() < blockEnd || loadBlock()) {
             int tag = (int) decodeVarint();
             switch (tag) {
                 case BlockFormat.ACCOUNT_NAME_TAG -> decodeName(names.accounts());
                 case BlockFormat.SYMBOL_NAME_TAG -> decodeName(names.symbols());
                 case BlockFormat.INSTRUCTIONS_TAG -> decodeInstructions();
+                case BlockFormat.MESSAGE_TAG -> {
+                    decodeMessage();
+                    if (isMessageExpected) {
+                        return true;
+                    }
+                }
                 default -> {
-                    return decodeRow(tag);
+                    decodeRow(tag);
+                    if (!isMessageExpected) {
+                        return true;
+                    }
                 }
             }
         }
-        return null;
+        return false;
     }
 
     @Override
@@ -169,7 +197,7 @@ public final class LedgerReader implements AutoCloseable {
         return true;
     }
 
-    private LedgerRow decodeRow(int fieldMask) {
+    private void decodeRow(int fieldMask) {
         if (fieldMask >>> LedgerField.COUNT != 0) {
             throw createCorruptionError("has the unknown tag " + fieldMask);
         }
@@ -179,7 +207,13 @@ public final class LedgerReader implements AutoCloseable {
         if (!row.hasValidCodes(names)) {
             throw createCorruptionError("has a row with an invalid type, session ID or name ID");
         }
-        return row;
+    }
+
+    private void decodeMessage() {
+        messageSessionId = (char) decodeVarint();
+        messageLength = (int) decodeVarint() & Integer.MAX_VALUE;
+        requireBlockBytes(messageLength);
+        buffer.position(buffer.position() + messageLength);
     }
 
     private void decodeInstructions() {

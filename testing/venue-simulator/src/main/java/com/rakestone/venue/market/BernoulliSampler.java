@@ -3,9 +3,9 @@ package com.rakestone.venue.market;
 import java.util.random.RandomGenerator;
 
 /** The random decisions of the switches. */
-record BernoulliSampler(RandomGenerator random) {
+public record BernoulliSampler(RandomGenerator random) {
     /** Returns true with the given probability. A switch that is off draws no random number. */
-    boolean drawEvent(double probability) {
+    public boolean drawEvent(double probability) {
         return probability > 0 && random.nextDouble() < probability;
     }
 }

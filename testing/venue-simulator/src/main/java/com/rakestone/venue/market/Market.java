@@ -102,6 +102,11 @@ public final class Market {
     public void replaceOrder(LedgerRow row, Reason sessionRejection) {
         int order = findTarget(row);
         state.recordRow(LedgerRowType.REPLACE, Reason.NONE);
+        answerReplace(row, order, sessionRejection);
+    }
+
+    /** Replaces {@code order} or rejects the replace, after the caller has recorded its arrival. */
+    public void answerReplace(LedgerRow row, int order, Reason sessionRejection) {
         boolean isTooLate = order == OrderTable.NO_ORDER || row.getQuantity() <= orders.getFilledQuantity(order);
         Reason rejection = isTooLate ? Reason.TOO_LATE : checkOrder(order, row, sessionRejection);
         if (rejection != Reason.NONE) {

@@ -114,7 +114,7 @@ public final class VenueState {
     }
 
     /** Starts a report on an open order, with its current ID, open quantity and limit price. */
-    LedgerRow beginOrderRow(int order, long requestNumber) {
+    public LedgerRow beginOrderRow(int order, long requestNumber) {
         OrderTable orders = book.getOrders();
         orders.copyIdentity(order, row);
         return row.setField(LedgerField.REQUEST_NUMBER, requestNumber)
@@ -144,7 +144,7 @@ public final class VenueState {
     }
 
     /** Records the end of an open order. {@code requestNumber} is 0 unless the report answers a cancel. */
-    void recordCancel(int order, long requestNumber, Reason reason) {
+    public void recordCancel(int order, long requestNumber, Reason reason) {
         beginOrderRow(order, requestNumber);
         recordRow(LedgerRowType.CANCELED, reason);
     }
