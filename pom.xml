@@ -31,6 +31,7 @@
     <module>testing/fakes</module>
     <module>testing/venue-simulator</module>
     <module>testing/fix-venue</module>
+    <module>testing/ouch-venue</module>
     <module>testing/simulation</module>
     <module>testing/checker</module>
     <module>testing/fuzz</module>

@@ -1,0 +1,77 @@
+# The OUCH test venue
+
+## The problem
+
+The FIX adapter had about 40 bugs that its test venue hid, because the two shared their assumptions. So the OUCH venue was written first, from
+the specifications, and the adapter's author gets only its [README](../testing/ouch-venue/README.md). It had to use the simulated venue's book and
+ledger, run in the seeded simulator, and cost about 1 µs a request.
+
+## What the specification changed
+
+- **OUCH 5.0 of April 2023 has no Mass Cancel,** although the plan listed one. A later revision has it. Its layout came from the Open Markets
+  Initiative's generated decoders, so its rules are less certain than the rest.
+- **A cancel has no ID:** 9 bytes, all in use. The ledger cannot name a strategy's cancel, so the checker cannot work unchanged. A debug packet
+  before each cancel could carry the ID, but the adapter would then send traffic that exists only for the test. The checker should instead match a
+  cancel without an ID to its order's acked cancels, and accept the gateway's own `CANCEL_REJECTED` for a late one.
+- **A strategy and a 64-bit ID do fit in ClOrdID.** They need 80 bits. Base 36 gives 14 characters 72 bits, but both letter cases are allowed,
+  and base 62 gives 83. So no option is needed for them, and Group ID is free to carry the account.
+- **Both sides of a trade share a match number,** while the checker needs an execution ID for each side. The realistic behaviour is therefore a
+  switch. An adapter that identifies an execution by its match number alone loses a fill when two of the firm's orders trade.
+- **The size of a partial cancel is ambiguous** about earlier executions. The venue includes them, as a replace does.
+
+## Replays and restarts
+
+A replay must repeat each report's bytes, which include echoed options and the venue's random choices. Only the last option was built.
+
+| Option | Why not, or its cost |
+|---|---|
+| Encode again from the rows, as the simulated venue does | The rows lack the raw ClOrdID, the options and most reason codes. |
+| A file of reports for each account | A crash can separate it from the ledger, which is the FIX venue's known limit. |
+| Only a ring in memory | No replay from sequence 1, and no restart |
+| **The reports' bytes in the ledger's blocks** | One write for both. The ledger grows by 78 bytes a request, of which the reports are about 52. |
+
+OUCH's own state (UserRefNums, open quantities, pending cancels) is computed only from those reports, so a restart runs the code that live trading
+runs. The Order Reference Number contains the order's index in the book, which restores that link without another record.
+
+The Order State of an Accepted is known only after matching, but the Accepted precedes the executions. So the answer waits for the order's first
+fill or for the end of matching.
+
+## Time for a request
+
+`VenueBenchmark DIRECTORY BUSY IDLE BATCH` measures the thread's CPU time in the duty cycles, with loopback socket calls and the ledger's write. It has
+3,000 skewed symbols, and cancels and replaces random orders among up to 250,000. The figures are rounds 3 to 5 of a million requests each, with G1,
+on a shared Xeon whose load average was about 20. Identical runs differed by 30%.
+
+| Busy sessions | Idle sessions | Requests in a read | ns a request |
+|---|---|---|---|
+| 32 | 0 | 64 | 1,360 to 1,840 |
+| 32 | 0 | 8 | 1,680 to 2,100 |
+| 32 | 0 | 1 | 4,180 to 5,070 |
+| 1 | 0 | 64 | 1,790 to 1,920 |
+| 1 | 500 | 64 | 1,340 to 1,420 |
+
+The venue allocates 0.02 to 0.15 bytes a request on average. Idle sessions cost nothing measurable. With one request in a read, the two system calls
+dominate. An earlier pair of runs with the parallel collector gave 940 to 980 ns for one session, and 940 to 1,030 ns with 500 idle ones.
+**The aim of 1 µs is missed by about half on this machine.**
+
+A profile put a fifth of the samples in `ArrayDeque.addLast` and the bucket store, and I guessed at G1's write barrier. Three alternating runs did not
+confirm that (32 sessions, 64 requests in a read; the median round of each run, in ns):
+
+| Variant | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| References, and a FIFO of free orders | 1,441 | 1,850 | 1,644 |
+| A stack of free orders | 1,441 | 1,809 | 1,476 |
+| The same with slot numbers for references (kept) | 1,838 | 1,640 | 1,383 |
+
+The samples are more likely cache misses: a cancel of a random order touches a bucket, two objects and the book's record. The next step would be
+flat records and a prefetch pass over each read, as `RequestPrefetcher` does for the simulated protocol.
+
+## Tests
+
+The property test compares a client's view, built only from report bytes, with the book that the ledger's rows yield, under every switch, repetitions and
+crashes. It also requires every kind of report in each seed. Seeds 143 and 156 of the first 200 produced no Cancel Reject, because most partial cancels
+asked for more than was open; the generator now draws smaller sizes. No seed, and none of 16,000 coverage-guided fuzz inputs, found a fault in the venue.
+
+## Not built
+
+Auctions, market and pegged orders, expiry times, real self match prevention, and `report_latency_us`. The first four need support in the book.
