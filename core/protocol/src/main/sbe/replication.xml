@@ -58,6 +58,11 @@
     <field name="lagNs" id="12" type="int64"/>
     <field name="meanLagNs" id="170" type="int64"/>
     <field name="syncedIndex" id="171" type="int64"/>
+    <field name="heartbeatNumber" id="180" type="int64" description="Counts from 1 on each connection"/>
+    <field name="echoedHeartbeatNumber" id="181" type="int64" description="Of the last heartbeat that the sender received"/>
+    <field name="quorumRoundTripNs" id="182" type="int64" description="To the farthest member of the sender's nearest quorum"/>
+    <field name="stallTimeNs" id="183" type="int64" description="The total time in which the sender's process did not run"/>
+    <field name="requestDelayNs" id="184" type="int64" description="How long a primary's requests wait until they are applied"/>
     <field name="venueCount" id="8" type="uint16"/>
     <field name="role" id="9" type="ReplicaRole"/>
     <field name="flags" id="10" type="ReplicaFlags"/>

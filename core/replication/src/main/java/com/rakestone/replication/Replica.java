@@ -7,6 +7,7 @@ import com.rakestone.replication.election.Health;
 import com.rakestone.replication.election.PrimaryRole;
 import com.rakestone.replication.election.RoleState;
 import com.rakestone.replication.election.RoleTransitions;
+import com.rakestone.replication.election.StallMeter;
 import com.rakestone.replication.election.StoppedRole;
 import com.rakestone.replication.log.LocalRole;
 import com.rakestone.replication.log.ReplicatedLog;
@@ -81,7 +82,7 @@ public final class Replica implements AutoCloseable {
         log = new ReplicatedLog(context, options, clock, peers, localRole, application, restoredIndex);
         log.durableState.requireNotExcluded(replicaId);
         log.durableState.requireVoterCount(membership.quorum().voterCount());
-        health = new Health(clock, log.journal, log.snapshotDownload);
+        health = new Health(clock, peers, log);
         members = new MemberRegistry(membership, peers, log.durableState, localRole, transport.random());
         roles = new RoleTransitions(
                 new ElectionContext(options, clock, peers, log, health),
@@ -189,6 +190,16 @@ public final class Replica implements AutoCloseable {
     /** A primary that cannot accept commands hands over to a standby that can, even if that reaches less. */
     public void setCommandsBlocked(boolean areCommandsBlocked) {
         health.reachability.setCommandsBlocked(areCommandsBlocked);
+    }
+
+    /** Reports the age of the oldest request that was recently admitted. A slow primary hands over only while requests wait. */
+    public void setRequestAgeNs(long ageNs) {
+        health.speed.setRequestAgeNs(ageNs);
+    }
+
+    /** Returns the meter that another thread must sample. Otherwise this process counts as always stalled. */
+    public StallMeter getStallMeter() {
+        return health.speed.stallMeter;
     }
 
     /** Sets the reason that a handover for an impairment logs. */

@@ -64,6 +64,11 @@ final class StateReporter {
                 .lagNs(log.lag.getLagNs())
                 .meanLagNs(log.lag.getMeanLagNs())
                 .syncedIndex(log.journal.getSyncedIndex())
+                .heartbeatNumber(peer.createHeartbeatNumber())
+                .echoedHeartbeatNumber(peer.heartbeat.heartbeatNumber())
+                .quorumRoundTripNs(health.speed.computeQuorumRoundTripNs())
+                .stallTimeNs(health.speed.getStallTimeNs())
+                .requestDelayNs(health.speed.getRequestDelayNs())
                 .venueCount(health.reachability.getVenueCount())
                 .role(role.getRole());
         encodeFlags(peerHeartbeat.flags());

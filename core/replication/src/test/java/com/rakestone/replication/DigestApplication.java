@@ -85,6 +85,13 @@ final class DigestApplication implements Application {
         stalledJournalTimeNs = journalTimeNs;
     }
 
+    /** Reports one more entry as applied. */
+    void advanceStalledPosition() {
+        if (stalledIndex < appliedPosition.index()) {
+            stalledJournalTimeNs = group.history.getEntry(++stalledIndex).journalTimeNs();
+        }
+    }
+
     @Override
     public void onBecamePrimary(Takeover takeover) {
         group.history.recordTakeover(replicaId, takeover);

@@ -14,6 +14,7 @@ import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import org.agrona.LangUtil;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.NanoClock;
@@ -131,6 +132,7 @@ final class TestNode {
 
     void runReplica() {
         if (isRunning() && !isPaused) {
+            replica.getStallMeter().recordSample(TimeUnit.MILLISECONDS.toNanos(1));
             try {
                 replica.doWork();
             } catch (ReplicaExcludedException exclusion) {

@@ -47,6 +47,7 @@ public final class GatewayProcess implements AutoCloseable {
     private final GatewayThreads threads;
     private final MonitoringServer monitoring;
     private final CommitPositionRecorder commitPositions;
+    private final StallSampler stallSampler;
 
     /** Completes with the exception that stopped a stage, or empty after {@link #close}. */
     private final CompletableFuture<Optional<Throwable>> termination = new CompletableFuture<>();
@@ -57,6 +58,8 @@ public final class GatewayProcess implements AutoCloseable {
     private GatewayProcess(Gateway gateway, GatewayThreads threads, MonitoringServer monitoring, Disk disk) {
         this.gateway = gateway;
         commitPositions = new CommitPositionRecorder(disk, () -> gateway.callReplica(Replica::getSyncedCommitPosition));
+        stallSampler = new StallSampler(
+                gateway.getReplica().getStallMeter(), gateway.getChannels().strategies()::hasResponsiveStrategy);
         this.monitoring = monitoring;
         this.threads = threads;
     }
@@ -90,6 +93,7 @@ public final class GatewayProcess implements AutoCloseable {
             monitoring =
                     MonitoringServer.bindPort(gateway.createMonitoringOptions(LIVENESS_TIMEOUT, tls, certificates));
             GatewayProcess process = new GatewayProcess(gateway, threads, monitoring, environment.disk());
+            process.stallSampler.start();
             threads.start(gateway.getAgents(), gateway.getChannels(), process::onStageFailure);
             // Last, so that loading its classes does not delay a restarted replica's recovery.
             monitoring.startServing();
@@ -155,6 +159,7 @@ public final class GatewayProcess implements AutoCloseable {
         CloseHelper.closeAll(
                 failure -> LOG.warn("A resource failed to close", failure),
                 watchdog,
+                stallSampler,
                 commitPositions,
                 threads,
                 gateway,

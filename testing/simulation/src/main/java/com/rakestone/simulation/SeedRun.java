@@ -29,6 +29,7 @@ public final class SeedRun implements ClusterListener {
 
     private static final int SEEDS_PER_RESTORE_RUN = 12;
     private static final int SEEDS_PER_PROCEDURE_RUN = 4;
+    private static final int SEEDS_PER_SLOW_PRIMARY_RUN = 12;
     private static final int SEEDS_PER_SCHEDULED_RESET_RUN = 4;
 
     private final int phaseCount;
@@ -116,6 +117,9 @@ public final class SeedRun implements ClusterListener {
                                 protocol,
                                 name -> run.paths.countPath("procedure", name))
                         .runProcedures();
+            }
+            if (seed % SEEDS_PER_SLOW_PRIMARY_RUN == 2) {
+                new SlowPrimaryRun(new SplittableRandom(seed), layout, hasFixVenues, run.paths).runSlowdown();
             }
             if (hasFixVenues && seed % SEEDS_PER_SCHEDULED_RESET_RUN == 0) {
                 SeedRun scheduledRun = new SeedRun(~seed, layout, true, true);

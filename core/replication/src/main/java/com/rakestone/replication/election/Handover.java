@@ -1,6 +1,7 @@
 package com.rakestone.replication.election;
 
 import com.rakestone.protocol.sbe.ReplicaRole;
+import com.rakestone.replication.Application;
 import com.rakestone.replication.CommandReply;
 import com.rakestone.replication.Replica;
 import com.rakestone.replication.ReplicaOptions;
@@ -12,6 +13,7 @@ import com.rakestone.replication.peer.Peer;
 import com.rakestone.replication.peer.Peers;
 import com.rakestone.replication.peer.TimeoutClock;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,6 +46,10 @@ public final class Handover {
     private final Peers peers;
     private final ReplicatedLog log;
     private final Health health;
+    private final RoleTransitions roles;
+    private final SlowPrimaryDetector slowPrimary;
+    private final PrimaryLag primaryLag;
+    private final Predicate<Peer> fasterStandbyFilter = this::isFaster;
     private final long epoch;
     private final Deadline attemptDeadline;
 
@@ -59,17 +65,17 @@ public final class Handover {
     private final Deadline holdDown;
     private @Nullable Peer target;
     private boolean isRequestSent;
+    private boolean isNetworkSlow;
 
-    Handover(
-            ReplicaOptions options,
-            TimeoutClock clock,
-            Peers peers,
-            ReplicatedLog log,
-            Health health,
-            Takeover takeover) {
-        this.peers = peers;
-        this.log = log;
-        this.health = health;
+    Handover(ElectionContext context, RoleTransitions roles, Application application, Takeover takeover) {
+        this.roles = roles;
+        ReplicaOptions options = context.options();
+        TimeoutClock clock = context.clock();
+        peers = context.peers();
+        log = context.log();
+        health = context.health();
+        slowPrimary = new SlowPrimaryDetector(options, clock, peers, health.speed);
+        primaryLag = new PrimaryLag(clock, log.lag, application::getAppliedIndex);
         epoch = takeover.epoch();
         attemptDeadline = new Deadline(clock, options.failureTimeoutNs());
         conditionDelay = new Deadline(clock, CONDITION_DELAY_NS);
@@ -97,7 +103,7 @@ public final class Handover {
         if (targetId == peers.getLocalId()) {
             return new CommandReply(true, "replica " + targetId + " is already the primary");
         }
-        Peer standby = findBestStandby(targetId);
+        Peer standby = findBestStandby(peer -> targetId == Replica.NO_REPLICA || targetId == peer.id);
         if (standby == null) {
             String subject = targetId == Replica.NO_REPLICA ? "no replica is" : "replica " + targetId + " is not";
             return new CommandReply(false, subject + " a healthy, caught-up standby");
@@ -107,8 +113,15 @@ public final class Handover {
     }
 
     public void doWork() {
+        slowPrimary.update();
+        primaryLag.update();
         if (target == null) {
-            startIfNeeded();
+            if (!tryStartForSlowness()) {
+                startIfNeeded();
+            }
+        } else if (attemptDeadline.isExpired() && isNetworkSlow) {
+            abandonEpoch();
+            return;
         } else if (attemptDeadline.isExpired()) {
             LOG.warn("Replica {} resumes: its handover to replica {} timed out", peers.getLocalId(), target.id);
             target = null;
@@ -120,8 +133,35 @@ public final class Handover {
         }
     }
 
+    /** The request can wait for seconds behind the batches in a slow link's socket. A closed connection resets at once. */
+    private void abandonEpoch() {
+        String reason = "the handover request is delayed by this replica's slow network";
+        roles.becomeStandby(reason);
+        for (Peer peer : peers.getVoters()) {
+            peer.disconnect(reason);
+        }
+    }
+
+    private boolean tryStartForSlowness() {
+        Peer standby = holdDown.isExpired() ? findBestStandby(fasterStandbyFilter) : null;
+        SlowPrimaryDetector.Cause cause = standby == null ? null : slowPrimary.findCause(standby);
+        if (standby == null || cause == null) {
+            return false;
+        }
+        startAttempt(standby, cause.description);
+        // The successor calibrates only if a heartbeat has shown it the delay.
+        standby.nextHeartbeat.expire();
+        isNetworkSlow = cause == SlowPrimaryDetector.Cause.NETWORK;
+        return true;
+    }
+
+    /** A standby that reaches less would hand the role back. */
+    private boolean isFaster(Peer standby) {
+        return slowPrimary.findCause(standby) != null && !health.reachability.isStrictlyMoreThan(standby.reachability);
+    }
+
     private void startIfNeeded() {
-        Peer standby = findBestStandby(Replica.NO_REPLICA);
+        Peer standby = findBestStandby(peer -> true);
         String reason = standby == null ? null : findReason(standby);
         boolean hasOwnImpairment = standby != null
                 && health.reachability.isImpaired()
@@ -156,22 +196,21 @@ public final class Handover {
                 return "the standby hears a strategy, and this replica hears none";
             }
         }
-        return log.lag.isLagging() ? "the state machine is lagging" : health.findProblem();
+        return primaryLag.isStateMachineSlow() ? "the state machine is lagging" : health.findProblem();
     }
 
     private void startAttempt(Peer standby, String reason) {
         LOG.info("Replica {} hands epoch {} over to replica {}: {}", peers.getLocalId(), epoch, standby.id, reason);
         target = standby;
         isRequestSent = false;
+        isNetworkSlow = false;
         attemptDeadline.restart();
     }
 
-    private @Nullable Peer findBestStandby(int targetId) {
+    private @Nullable Peer findBestStandby(Predicate<Peer> filter) {
         Peer best = null;
         for (Peer peer : peers.getVoters()) {
-            if ((targetId == Replica.NO_REPLICA || targetId == peer.id)
-                    && isEligible(peer)
-                    && (best == null || isBetter(peer, best))) {
+            if (filter.test(peer) && isEligible(peer) && (best == null || isBetter(peer, best))) {
                 best = peer;
             }
         }

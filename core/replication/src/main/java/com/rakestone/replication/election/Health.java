@@ -1,8 +1,10 @@
 package com.rakestone.replication.election;
 
 import com.rakestone.replication.log.EntryDelay;
+import com.rakestone.replication.log.ReplicatedLog;
 import com.rakestone.replication.log.SnapshotDownload;
 import com.rakestone.replication.peer.Deadline;
+import com.rakestone.replication.peer.Peers;
 import com.rakestone.replication.peer.Reachability;
 import com.rakestone.replication.peer.TimeoutClock;
 import com.rakestone.storage.journal.Journal;
@@ -22,6 +24,7 @@ public final class Health {
     private static final Logger LOG = LoggerFactory.getLogger(Health.class);
 
     public final Reachability reachability = new Reachability();
+    public final HostSpeed speed;
     private final TimeoutClock clock;
     private final Journal journal;
     private final SnapshotDownload snapshotDownload;
@@ -33,10 +36,11 @@ public final class Health {
     private boolean isShuttingDown;
     private boolean hasPersistentProblem;
 
-    public Health(TimeoutClock clock, Journal journal, SnapshotDownload snapshotDownload) {
+    public Health(TimeoutClock clock, Peers peers, ReplicatedLog log) {
         this.clock = clock;
-        this.journal = journal;
-        this.snapshotDownload = snapshotDownload;
+        journal = log.journal;
+        snapshotDownload = log.snapshotDownload;
+        speed = new HostSpeed(clock, peers, log);
         problemDeadline = new Deadline(clock, PERSISTENT_PROBLEM_NS);
         problemDeadline.restart();
     }
@@ -48,6 +52,7 @@ public final class Health {
                 syncDelay.updateDelayNs(nowNs, journal.getSyncedIndex(), journal.getLastIndex()));
         isDiskStalled = delayNs >= DISK_STALL_TIMEOUT_NS;
         updatePersistentProblem();
+        speed.update();
     }
 
     public boolean hasPersistentProblem() {

@@ -58,7 +58,7 @@ public final class PrimaryRole extends VotingRole {
         clockSteps = new ClockStepDetector(wallClock, context.clock()::readMonotonicNs);
         batchBuilder = log.batchBuilder;
         epochStartIndex = takeover.epochStartIndex();
-        handover = new Handover(context.options(), context.clock(), peers, log, context.health(), takeover);
+        handover = new Handover(context, roles, application, takeover);
         quorumDeadline = new Deadline(context.clock(), context.options().quorumTimeoutNs());
         quorumDeadline.restart();
         commitDeadline = new Deadline(context.clock(), COMMIT_STALL_TIMEOUT_NS);

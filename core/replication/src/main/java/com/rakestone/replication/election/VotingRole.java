@@ -31,6 +31,7 @@ abstract class VotingRole extends RoleState {
 
     @Override
     public void onHeartbeat(Peer peer) {
+        context.health().speed.onHeartbeat(peer);
         long peerEpoch = peer.heartbeat.activeEpoch();
         if (peer.heartbeat.role() == ReplicaRole.PRIMARY) {
             roles.clockOffset.samplePrimaryHeartbeat(

@@ -45,6 +45,7 @@ public final class Peer {
     public @Nullable MemberTable members;
 
     private final int replicaId;
+    private final long heartbeatIntervalNs;
     private final TimeoutClock clock;
     private final PeerListener listener;
     private final UnsafeBuffer heartbeatBuffer = new UnsafeBuffer(new byte[PeerHeartbeatDecoder.BLOCK_LENGTH]);
@@ -57,6 +58,8 @@ public final class Peer {
 
     private @Nullable VersionRange versions;
     private long lastContactNs;
+    private long sentHeartbeatCount;
+    private long unechoedHeartbeatCount;
     private String connectionFailure = "the peer has not connected";
 
     Peer(
@@ -72,6 +75,7 @@ public final class Peer {
         this.clock = clock;
         this.listener = listener;
         this.id = id;
+        heartbeatIntervalNs = options.heartbeatIntervalNs();
         writer = new PeerWriter(chunkLength, this);
         nextHeartbeat = new Deadline(clock, options.heartbeatIntervalNs());
         failureDetector = new FailureDetector(
@@ -139,8 +143,18 @@ public final class Peer {
         connectionDeadline.restart();
     }
 
+    public long createHeartbeatNumber() {
+        return ++sentHeartbeatCount;
+    }
+
+    /** Returns a lower bound. It counts heartbeats, so a long duty cycle or a pause of this replica does not add to it. */
+    public long getRoundTripNs() {
+        return Math.max(0, unechoedHeartbeatCount - 1) * heartbeatIntervalNs;
+    }
+
     public void recordHeartbeat(DirectBuffer buffer, int offset) {
         heartbeatBuffer.putBytes(0, buffer, offset, PeerHeartbeatDecoder.BLOCK_LENGTH);
+        unechoedHeartbeatCount = Math.max(0, sentHeartbeatCount - heartbeat.echoedHeartbeatNumber());
         reachability.set(heartbeat.venueCount(), heartbeat.flags().strategiesConnected());
         reachability.setImpaired(heartbeat.flags().impaired());
         reachability.setCommandsBlocked(heartbeat.flags().commandsBlocked());
@@ -169,6 +183,7 @@ public final class Peer {
         if (isConnected()) {
             LOG.info("Replica {} disconnected from replica {}: {}", replicaId, id, connectionFailure);
             incarnation = 0;
+            sentHeartbeatCount = 0;
             heartbeatBuffer.setMemory(0, heartbeatBuffer.capacity(), (byte) 0);
             members = null;
             isSuperseded = false;

@@ -41,6 +41,9 @@ public final class StrategyChannel {
     /** The longest current wait of a request for its ID lookup. */
     public volatile long lookupWaitNs;
 
+    /** The highest age at which a request was admitted in the last tick, or 0. */
+    public volatile long requestAgeNs;
+
     /** By how much the stage's smoothed answer latency exceeds that at which writes are paced. */
     public volatile long excessLatencyNs;
 

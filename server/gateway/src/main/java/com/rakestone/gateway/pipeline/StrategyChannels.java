@@ -3,6 +3,7 @@ package com.rakestone.gateway.pipeline;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 
 /** The channels of all strategy stages. */
 public record StrategyChannels(List<StrategyChannel> list) {
@@ -32,11 +33,20 @@ public record StrategyChannels(List<StrategyChannel> list) {
 
     /** Returns the highest {@link StrategyChannel#excessLatencyNs}. */
     public long getExcessLatencyNs() {
-        long latencyNs = 0;
+        return findMaximum(channel -> channel.excessLatencyNs);
+    }
+
+    /** Returns the highest {@link StrategyChannel#requestAgeNs}. */
+    public long getRequestAgeNs() {
+        return findMaximum(channel -> channel.requestAgeNs);
+    }
+
+    private long findMaximum(ToLongFunction<StrategyChannel> field) {
+        long maximum = 0;
         for (int index = 0; index < list.size(); index++) {
-            latencyNs = Math.max(latencyNs, list.get(index).excessLatencyNs);
+            maximum = Math.max(maximum, field.applyAsLong(list.get(index)));
         }
-        return latencyNs;
+        return maximum;
     }
 
     private boolean hasChannel(Predicate<StrategyChannel> condition) {

@@ -49,6 +49,7 @@ final class HealthMonitor {
         if (timer.pollTick(nowNs)) {
             replica.setPipelineStalled(updateIdleTickCounts() > stalledTickCount);
             replica.setReachability(channels.venues().countReachableVenues(), channels.areStrategiesReachable());
+            replica.setRequestAgeNs(channels.strategies().getRequestAgeNs());
             channels.engine().appliedPosition.setConfirmedIndex(replica.getConfirmedIndex());
             if (channels.sequencer().isLagging != replica.isLagging()) {
                 channels.sequencer().isLagging = replica.isLagging();

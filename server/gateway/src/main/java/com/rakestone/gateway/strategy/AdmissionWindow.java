@@ -79,6 +79,7 @@ final class AdmissionWindow {
     }
 
     void appendRequest(Request request) {
+        stage.maxAdmittedAgeNs = Math.max(stage.maxAdmittedAgeNs, stage.cycleTimeNs - request.creationTimeNs);
         boolean isDenial = isDenial(request);
         if (isDenial && request.canExpire()) {
             appendExpiredRequest(request);

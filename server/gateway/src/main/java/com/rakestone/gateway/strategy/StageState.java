@@ -48,6 +48,9 @@ final class StageState {
 
     final int maxInFlightDenials;
 
+    /** The highest age at which a request was admitted since the last tick. */
+    long maxAdmittedAgeNs;
+
     private int logonSerial;
 
     StageState(StrategyContext context, StrategyChannel channel, NanoClock clock, AdmissionOptions options) {

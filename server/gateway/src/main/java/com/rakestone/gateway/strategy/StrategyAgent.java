@@ -194,6 +194,8 @@ public final class StrategyAgent implements Agent, AutoCloseable {
         channel.hasResponsiveStrategy = hasResponsiveStrategy;
         channel.hasRecentFrame = hasRecentFrame;
         channel.lookupWaitNs = lookupWaitNs;
+        channel.requestAgeNs = stage.maxAdmittedAgeNs;
+        stage.maxAdmittedAgeNs = 0;
         channel.excessLatencyNs = stage.inFlightLimit.pollExcessLatencyNs();
         removeClosedSessions();
     }

@@ -219,6 +219,11 @@ public final class GatewayNode extends Node {
     private int runAgents() throws Exception {
         double skipProbability = cluster.getOptions().threadSkipProbability;
         boolean isDiskReady = disk.pollReadiness(cluster.getTimeNs());
+        if (isRunning()) {
+            getReplica()
+                    .getStallMeter()
+                    .recordSample(Math.max(SimulatedCluster.MAX_IDLE_STEP_NS, cluster.getOptions().busyStepNs));
+        }
         int workCount = 0;
         if (poller != null) {
             poller.poll();

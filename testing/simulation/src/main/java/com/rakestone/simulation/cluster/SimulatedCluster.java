@@ -47,7 +47,7 @@ public final class SimulatedCluster {
     private static final Logger LOG = LoggerFactory.getLogger(SimulatedCluster.class);
     private static final long WALL_CLOCK_ORIGIN_NS =
             TimeUnit.SECONDS.toNanos(Instant.parse("2030-01-07T14:30:00Z").getEpochSecond());
-    private static final long MAX_IDLE_STEP_NS = TimeUnit.MILLISECONDS.toNanos(2);
+    static final long MAX_IDLE_STEP_NS = TimeUnit.MILLISECONDS.toNanos(2);
     private static final Duration CONDITION_TIMEOUT = Duration.ofSeconds(15);
     /** Longer than any report or event takes from a venue to a strategy without faults. */
     private static final Duration SETTLING_PERIOD = Duration.ofMillis(60);
