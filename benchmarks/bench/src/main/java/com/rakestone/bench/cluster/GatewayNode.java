@@ -18,6 +18,7 @@ public final class GatewayNode implements AutoCloseable {
     private final boolean hasWatchdog;
     private volatile boolean isPaused;
     private volatile boolean isClosed;
+    private boolean isThrottled;
     private boolean isStopped;
     private boolean hasCrashed;
 
@@ -68,6 +69,23 @@ public final class GatewayNode implements AutoCloseable {
         }
         node.getChild().resume();
         isPaused = false;
+    }
+
+    /** Stops or continues the process for a moment. Another fault's {@link #pause} lasts until its {@link #resume}. */
+    public synchronized void throttle(boolean isSuspended) {
+        isThrottled = true;
+        if (isSuspended) {
+            node.getChild().pause();
+        } else if (!isPaused) {
+            node.getChild().resume();
+        }
+    }
+
+    public synchronized void endThrottle() {
+        if (!isPaused) {
+            resume();
+        }
+        isThrottled = false;
     }
 
     /** Sends SIGKILL without waiting, so that several gateways can be killed at the same moment. */
@@ -127,7 +145,7 @@ public final class GatewayNode implements AutoCloseable {
     }
 
     private boolean isKilledByWatchdog() {
-        return hasWatchdog && isPaused && !isStopped && !node.isRunning();
+        return hasWatchdog && (isPaused || isThrottled) && !isStopped && !node.isRunning();
     }
 
     private void markStopped() {

@@ -82,7 +82,7 @@ public final class ChaosSchedule implements FaultSchedule {
             int weight = switch (action) {
                 case PAUSE, PARTITION -> 15;
                 case STALL_THEN_PAUSE, ISOLATE_FROM_VENUE, TRANSFER_PRIMARY -> 8;
-                case KILL, ISOLATE_FROM_STRATEGIES -> 4;
+                case KILL, ISOLATE_FROM_STRATEGIES, SLOW -> 4;
                 case TERMINATE, WIPE_DISK, ROLL_BACK_DISK -> 1;
                 // In memory mode, the group waits for an operator after overlapping crashes.
                 case KILL_ALL -> durability == Durability.DISK ? 1 : 0;

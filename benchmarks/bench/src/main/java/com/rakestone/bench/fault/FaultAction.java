@@ -12,7 +12,8 @@ public enum FaultAction {
     ROLL_BACK_DISK,
     TERMINATE,
     TRANSFER_PRIMARY,
-    ISOLATE_FROM_STRATEGIES;
+    ISOLATE_FROM_STRATEGIES,
+    SLOW;
 
     /** Returns whether the target cannot count toward a quorum until it has rejoined. */
     boolean removesReplica() {

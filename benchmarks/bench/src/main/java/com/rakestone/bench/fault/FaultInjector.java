@@ -42,6 +42,7 @@ public final class FaultInjector implements AutoCloseable {
             case KILL, KILL_ALL -> applyToEach(targets, GatewayNode::kill, GatewayNode::restart);
             case TERMINATE -> applyToEach(targets, GatewayNode::terminate, GatewayNode::restart);
             case PAUSE -> applyToEach(targets, GatewayNode::pause, GatewayNode::resume);
+            case SLOW -> new CpuThrottle(targets)::stop;
             case PARTITION -> cutLinks(collectLinks(targets, network::getPeerLinks));
             case ISOLATE_FROM_VENUE ->
                 cutLinks(collectLinks(targets, target -> network.getVenueLinks(target, fault.target()::includesVenue)));
