@@ -30,7 +30,7 @@ class GoldenStoreTest {
     private final CachedNanoClock clock = new CachedNanoClock();
 
     @ParameterizedTest
-    @ValueSource(strings = {"v1", "v2", "v3"})
+    @ValueSource(strings = {"v1", "v2", "v3", "v4"})
     void storeOfReleaseIsReadExtendedAndMerged(String version) throws IOException {
         List<Event> events = generateEvents();
         try (EventStore store = openStore(version)) {
@@ -49,7 +49,7 @@ class GoldenStoreTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"v2", "v3"})
+    @ValueSource(strings = {"v2", "v3", "v4"})
     void storeOfReleaseKeepsRetainedDayAndEventHash(String version) throws IOException {
         try (EventStore store = openStore(version)) {
             assertThat(formatEvents(readEvents(store, DAY - 1)))
