@@ -17,6 +17,7 @@
     <module>core/replication</module>
     <module>core/engine</module>
     <module>core/eventstore</module>
+    <module>legacy/engine-v4</module>
     <module>server/gateway</module>
     <module>server/admin</module>
     <module>server/config</module>

@@ -18,9 +18,35 @@
       <version>${project.version}</version>
     </dependency>
     <dependency>
+      <groupId>com.rakestone</groupId>
+      <artifactId>rakestone-engine-v4</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
       <groupId>com.code-intelligence</groupId>
       <artifactId>jazzer-junit</artifactId>
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <profiles>
+    <!-- With maven.test.skip no module has a test jar, so these dependencies could not be resolved. -->
+    <profile>
+      <id>test-fixtures</id>
+      <activation>
+        <property>
+          <name>!maven.test.skip</name>
+        </property>
+      </activation>
+      <dependencies>
+        <dependency>
+          <groupId>com.rakestone</groupId>
+          <artifactId>rakestone-engine-v4</artifactId>
+          <version>${project.version}</version>
+          <type>test-jar</type>
+          <scope>test</scope>
+        </dependency>
+      </dependencies>
+    </profile>
+  </profiles>
 </project>

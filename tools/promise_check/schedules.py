@@ -14,7 +14,7 @@ from rakestone import ClientConfiguration, ClientOptions, ClientTerminatedError,
 from .cluster import Cluster
 from .record import ADDED_VENUE, PRICE_SCALE, SECOND_NS, SYMBOLS, Halt, Record, Setting
 
-VERSION = 4
+VERSION = 5
 UPGRADE_TIMEOUT_S = 300
 FAULTS = ("kill primary", "freeze primary", "wipe primary", "wipe standby", "stop primary", "transfer", "kill group")
 DEFAULT_LIMITS = {"gross-notional": 10**10, "long-position": 10**6, "short-position": 10**6, "orders-per-second": 10**5}

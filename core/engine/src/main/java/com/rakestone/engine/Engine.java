@@ -353,6 +353,12 @@ public final class Engine {
         return state.tables.startSnapshot();
     }
 
+    /** Lets {@code conversion} replace the whole state with that of an earlier version's engine. */
+    public void replaceState(Consumer<State> conversion) {
+        conversion.accept(state);
+        output.onReferenceDataChanged(state.copyReferenceData());
+    }
+
     /**
      * Replaces the whole state, and reads no byte beyond the snapshot. The caller restores the event history.
      *

@@ -4,10 +4,10 @@ import com.rakestone.engine.api.Alarm;
 import com.rakestone.engine.api.AllocationOutbox;
 import com.rakestone.engine.api.OutboundQueue;
 import com.rakestone.engine.api.VenueQueue;
+import com.rakestone.legacy.v4.OutputLines;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.OutboundMessage;
 import com.rakestone.protocol.sbe.AllocationEntryEncoder;
-import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -17,9 +17,6 @@ import java.util.stream.Stream;
 
 /** Describes what an engine emits as lines of words. The golden journals have these lines, so their format is fixed. */
 final class Transcript extends RecordingOutput {
-    /** Starts a word that a later build may extend, because messages grow by appended fields. */
-    static final String BYTES_PREFIX = "bytes=";
-
     private static final int MAX_ID = 8;
 
     private final List<String> lines = new ArrayList<>();
@@ -36,26 +33,7 @@ final class Transcript extends RecordingOutput {
 
     @Override
     public void onEvent(int strategyId, Event event) {
-        lines.add(Stream.of(
-                        "event",
-                        strategyId,
-                        event.type,
-                        event.reason,
-                        event.sequence,
-                        event.journalIndex,
-                        event.journalTimeNs,
-                        event.clientOrderId,
-                        event.orderId,
-                        event.quantity,
-                        event.price,
-                        event.executionId,
-                        event.limitAmount,
-                        event.usedAmount,
-                        event.requestedAmount,
-                        event.isNotional,
-                        event.venueId)
-                .map(String::valueOf)
-                .collect(Collectors.joining(",")));
+        lines.add(OutputLines.describeEvent(strategyId, event));
     }
 
     @Override
@@ -65,11 +43,7 @@ final class Transcript extends RecordingOutput {
 
     /** Returns the outputs, venue requests and allocation messages since the last call. */
     List<String> drainLines(Engine engine) {
-        logouts.forEach(logout -> lines.add("logout" + describeFields("", logout)));
-        logons.forEach(logon -> lines.add("logon" + describeFields("", logon)));
-        if (lastResult != null) {
-            lines.add("result" + describeFields("", lastResult));
-        }
+        addOutputs();
         engine.getSummary().sessions().forEach(session -> addVenueRequests(engine, session.sessionId()));
         engine.getSummary().sessions().stream()
                 .filter(session -> hasFixSessions && session.lastReportSequence() > 0)
@@ -77,6 +51,29 @@ final class Transcript extends RecordingOutput {
         IntStream.rangeClosed(1, MAX_ID)
                 .filter(engine.getAllocationOutbox()::isPeer)
                 .forEach(groupId -> addMessages(engine.getAllocationOutbox(), groupId));
+        return takeLines();
+    }
+
+    /** Returns only the outputs since the last call. */
+    List<String> drainOutputs() {
+        addOutputs();
+        return takeLines();
+    }
+
+    /** A group that has ceased to be a peer keeps its messages, which {@code earlier} has described already. */
+    void skipMessagesOf(Transcript earlier) {
+        System.arraycopy(earlier.lastMessageNumbers, 0, lastMessageNumbers, 0, lastMessageNumbers.length);
+    }
+
+    private void addOutputs() {
+        logouts.forEach(logout -> lines.add(OutputLines.describeRecord("logout", logout)));
+        logons.forEach(logon -> lines.add(OutputLines.describeRecord("logon", logon)));
+        if (lastResult != null) {
+            lines.add(OutputLines.describeRecord("result", lastResult));
+        }
+    }
+
+    private List<String> takeLines() {
         List<String> drained = List.copyOf(lines);
         Stream.of(lines, logons, logouts).forEach(List::clear);
         lastResult = null;
@@ -131,32 +128,6 @@ final class Transcript extends RecordingOutput {
     }
 
     private void addBytes(String label, byte[] bytes, int length) {
-        lines.add(label + " " + BYTES_PREFIX + HexFormat.of().formatHex(bytes, 0, length));
-    }
-
-    /** Omits each {@code detail}, because a later build may reword a message. */
-    private static String describeFields(String path, Object value) {
-        StringBuilder words = new StringBuilder();
-        if (value instanceof List<?> list) {
-            words.append(describeFields(path + ".size", list.size()));
-            for (int index = 0; index < list.size(); index++) {
-                words.append(describeFields(path + "." + index, list.get(index)));
-            }
-        } else if (value instanceof Record) {
-            for (RecordComponent component : value.getClass().getRecordComponents()) {
-                words.append(describeFields(path + "." + component.getName(), readComponent(component, value)));
-            }
-        } else if (!path.endsWith(".detail")) {
-            words.append(" " + path + "=" + value);
-        }
-        return words.toString();
-    }
-
-    private static Object readComponent(RecordComponent component, Object record) {
-        try {
-            return component.getAccessor().invoke(record);
-        } catch (ReflectiveOperationException cause) {
-            throw new IllegalStateException(cause);
-        }
+        lines.add(label + " " + OutputLines.BYTES_PREFIX + HexFormat.of().formatHex(bytes, 0, length));
     }
 }

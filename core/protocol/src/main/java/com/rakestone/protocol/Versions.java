@@ -9,11 +9,13 @@ public final class Versions {
     public static final int V3 = 3;
     public static final int V4 = 4;
 
-    /** Every primary activates this version before it journals any input. Earlier versions are only replayed. */
-    public static final int MIN_ACTIVE = V2;
+    public static final int V5 = 5;
+
+    /** Every primary activates this version before it journals any input. Earlier versions are only replayed, by the frozen engine. */
+    public static final int MIN_ACTIVE = V5;
 
     /** A new group starts with the highest version. An existing one gets it when an operator activates it. */
-    public static final VersionRange SUPPORTED = new VersionRange(MIN_ACTIVE, V4);
+    public static final VersionRange SUPPORTED = new VersionRange(MIN_ACTIVE, V5);
 
     private Versions() {}
 }

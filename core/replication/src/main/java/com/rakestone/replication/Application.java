@@ -1,6 +1,5 @@
 package com.rakestone.replication;
 
-import com.rakestone.protocol.Rule;
 import com.rakestone.storage.journal.Batch;
 import com.rakestone.storage.snapshot.Snapshot;
 
@@ -36,9 +35,4 @@ public interface Application {
      * next batch follows the snapshot's index; the application may refuse it until it has finished loading.
      */
     void onSnapshotInstalled(Snapshot snapshot);
-
-    /** Returns whether an applied entry has activated {@code rule}, so that every replica supports it. */
-    default boolean isRuleActive(Rule rule) {
-        return false;
-    }
 }

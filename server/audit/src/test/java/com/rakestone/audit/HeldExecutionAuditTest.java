@@ -44,7 +44,7 @@ class HeldExecutionAuditTest {
         journal.addMessage(heartbeat);
         journal.addNewOrder(1, 10);
         journal.addMessage(createMessage(InboundType.CANCELED));
-        journal.activateVersion(Versions.V4);
+        journal.activateVersion(Versions.V5);
         addFill(false);
         addFill(true);
     }

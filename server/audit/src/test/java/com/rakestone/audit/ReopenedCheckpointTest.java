@@ -20,7 +20,7 @@ class ReopenedCheckpointTest {
         JournalScript journal = new JournalScript();
         VenueScript venue = new VenueScript(journal);
         Disk checkpoints = new MemoryDisk();
-        journal.activateVersion(Versions.V4);
+        journal.activateVersion(Versions.V5);
         venue.closeDay();
         journal.openDay(TODAY + 1);
         venue.closeDay();

@@ -8,7 +8,6 @@ import com.rakestone.audit.replay.Replay;
 import com.rakestone.audit.replay.ReplayListener;
 import com.rakestone.audit.replay.ReplicaJournal;
 import com.rakestone.engine.api.Alarm;
-import com.rakestone.engine.table.SnapshotCursor;
 import com.rakestone.protocol.TradingDays;
 import com.rakestone.protocol.VenueReport;
 import com.rakestone.protocol.Versions;
@@ -17,6 +16,7 @@ import com.rakestone.storage.disk.DiskOutputStream;
 import com.rakestone.storage.disk.NumberedFiles;
 import com.rakestone.storage.journal.JournalBackup;
 import com.rakestone.storage.memory.MemoryDisk;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
@@ -79,7 +79,7 @@ class RestoredJournalTest {
     @Test
     void mistypedLaterDateBeforeTheBaseIsReplayed() throws IOException {
         VenueScript venue = new VenueScript(restored);
-        restored.activateVersion(Versions.V4);
+        restored.activateVersion(Versions.V5);
         venue.closeDay();
         restored.openDay(MISTYPED_DAY);
         restored.addCancel(777, 1);
@@ -128,11 +128,9 @@ class RestoredJournalTest {
                 public void onAlarm(Alarm alarm) {}
             });
             UnsafeBuffer chunk = new UnsafeBuffer(new byte[4096]);
-            try (SnapshotCursor cursor = replay.getEngine().startSnapshot()) {
-                while (!cursor.isComplete()) {
-                    output.write(chunk.byteArray(), 0, cursor.read(chunk, 0, chunk.capacity()));
-                }
-            }
+            ByteArrayOutputStream snapshot = new ByteArrayOutputStream();
+            replay.getEngine().writeSnapshot(chunk, length -> snapshot.write(chunk.byteArray(), 0, length));
+            snapshot.writeTo(output);
         }
     }
 

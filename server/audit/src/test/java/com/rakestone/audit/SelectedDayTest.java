@@ -36,7 +36,7 @@ class SelectedDayTest {
 
     @BeforeEach
     void activateVersion() {
-        journal.activateVersion(Versions.V3);
+        journal.activateVersion(Versions.V5);
     }
 
     @Test

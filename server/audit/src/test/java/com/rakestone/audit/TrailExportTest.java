@@ -53,7 +53,7 @@ class TrailExportTest {
 
     @Test
     void eventOfAFixVenueHasItsIdsTimeAndText() {
-        journal.addEntry(new VersionEntryEncoder().wrap(journal.body, 0).version(Versions.V3));
+        journal.addEntry(new VersionEntryEncoder().wrap(journal.body, 0).version(Versions.V5));
         journal.addEntry(new SessionControlEntryEncoder()
                 .wrap(journal.body, 0)
                 .sessionId(1)

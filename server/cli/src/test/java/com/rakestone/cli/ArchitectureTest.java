@@ -29,7 +29,8 @@ class ArchitectureTest {
             protocol, protocol
             transport, protocol
             storage, protocol
-            engine, protocol
+            legacy, legacy
+            engine, protocol legacy
             replication, protocol transport storage
             eventstore, protocol storage
             client, protocol transport
@@ -54,6 +55,16 @@ class ArchitectureTest {
                 .resideInAPackage(toPackage(module))
                 .should()
                 .dependOnClassesThat(resideInAPackage("com.rakestone..").and(resideOutsideOfPackages(allowedPackages)))
+                .check(CLASSES);
+    }
+
+    @Test
+    void onlyConversionUsesFrozenEngine() {
+        ArchRuleDefinition.noClasses()
+                .that()
+                .resideOutsideOfPackages(toPackage("legacy"), toPackage("engine.upgrade"))
+                .should()
+                .dependOnClassesThat(resideInAPackage(toPackage("legacy")))
                 .check(CLASSES);
     }
 
@@ -99,8 +110,8 @@ class ArchitectureTest {
                 .noneMatch(artifactId -> artifactId.startsWith("quickfixj"));
         assertThat(artifactIds)
                 .filteredOn(artifactId -> artifactId.startsWith("rakestone-"))
-                .allMatch(artifactId ->
-                        artifactId.matches("rakestone-(protocol|transport|boringssl|storage|replication|engine"
+                .allMatch(artifactId -> artifactId.matches(
+                        "rakestone-(protocol|transport|boringssl|storage|replication|engine|engine-v4"
                                 + "|eventstore|client|config|admin|gateway|node|warmup|venue|\\w+-adapter)"));
     }
 

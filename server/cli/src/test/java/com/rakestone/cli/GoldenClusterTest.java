@@ -34,7 +34,7 @@ class GoldenClusterTest {
 
     @Test
     void killedClusterOfLatestReleaseGivesRecordedAnswers() throws IOException {
-        checkCluster("v3/shared-killed");
+        checkCluster("v4/shared-killed");
     }
 
     @ParameterizedTest
@@ -47,7 +47,12 @@ class GoldenClusterTest {
                 "v2/shared-killed",
                 "v3/shared-stopped",
                 "v3/shared-fix-killed",
-                "v3/per-venue-stopped"
+                "v3/shared-killed",
+                "v3/per-venue-stopped",
+                "v4/shared-fix-stopped",
+                "v4/shared-fix-killed",
+                "v4/per-venue-killed",
+                "v4/per-account-stopped"
             })
     void clusterOfReleaseGivesRecordedAnswers(String name) throws IOException {
         checkCluster(name);
@@ -71,14 +76,11 @@ class GoldenClusterTest {
 
             assertFields(primary.at("/engine/halts"), answers.at("/halts/0"), "halts");
             assertAnswers(answers.get("online"));
-            String activation = "activate-version " + Versions.SUPPORTED.max();
-            runCommand("status --timeout 10").expectOutput(activation);
-            runCommand("preflight").expectOutput(activation, "trading_day");
-            runCommand(activation).expectDone();
+            assertThat(status.groups())
+                    .allMatch(group -> group.findActiveVersion().orElseThrow() == Versions.V5);
             // The sessions of later releases have journaled the addresses from before relocateNodes.
             if (name.startsWith("v1/")) {
-                assertThat(runCommand("preflight").output())
-                        .doesNotContain(activation, "sessions or capacities are not in force");
+                assertThat(runCommand("preflight").output()).doesNotContain("sessions or capacities are not in force");
             }
             runCommand("day close").expectDone();
             runCommand("reconcile").expectDone();

@@ -4,6 +4,7 @@ import com.rakestone.config.InvalidInputException;
 import com.rakestone.config.NodeTls;
 import com.rakestone.config.ReplicaConfiguration;
 import com.rakestone.engine.Engine;
+import com.rakestone.engine.upgrade.VersionedEngine;
 import com.rakestone.gateway.admin.AdminAgent;
 import com.rakestone.gateway.admin.AdminOptions;
 import com.rakestone.gateway.admin.ReplicaDirectory;
@@ -75,7 +76,7 @@ public final class Gateway implements AutoCloseable {
     private final StageChannels channels;
     private final Storage storage;
     private final VenueStages venueStages;
-    private final Engine engine;
+    private final VersionedEngine engine;
     private final Replica replica;
     private final CommitLatencyRecorder commitLatency;
     private final StatusCollector statusCollector;
@@ -168,7 +169,7 @@ public final class Gateway implements AutoCloseable {
 
     /** Only the engine stage's thread may use the result. */
     public Engine getEngine() {
-        return engine;
+        return engine.getLiveEngine();
     }
 
     /** Reports the exception that stopped an agent. If it shows a corrupted event file, the next start rebuilds it. */
@@ -235,7 +236,7 @@ public final class Gateway implements AutoCloseable {
                 this::onVenueRefusal);
     }
 
-    private Engine createEngineStage() {
+    private VersionedEngine createEngineStage() {
         EventAgent eventStage =
                 new EventAgent(channels, options.queueCapacity() / QUEUE_BYTES_PER_EVENT_RECORD, environment.threads());
         addAgent(Stage.EVENTS, eventStage);
@@ -260,10 +261,7 @@ public final class Gateway implements AutoCloseable {
                 context,
                 identity.toMembership(),
                 options.replica(),
-                new CommitPublisher(
-                        channels.engine().commits,
-                        channels.engine().appliedPosition,
-                        () -> channels.events().referenceData.activeVersion()),
+                new CommitPublisher(channels.engine().commits, channels.engine().appliedPosition),
                 engine.getAppliedIndex()));
         addAgent(Stage.SEQUENCER, new SequencerAgent(created, options.replica(), channels, storage, clock));
         return created;
@@ -363,7 +361,7 @@ public final class Gateway implements AutoCloseable {
                 identity.listPeerGroups(),
                 channels.sequencer(),
                 channels.engine(),
-                engine));
+                engine.getLiveEngine()));
         replica.sharePort(identity::findPeerCredential, links::acceptConnection);
         directory.setMoveListener(links::onReplicaMoved);
         addAgent(Stage.ENGINE, links);

@@ -7,11 +7,11 @@ import com.rakestone.admin.status.ReplicationStatus;
 import com.rakestone.admin.status.SessionStatus;
 import com.rakestone.admin.status.TakeoverReport;
 import com.rakestone.admin.status.VersionStatus;
-import com.rakestone.engine.Engine;
 import com.rakestone.engine.admin.ExposureScan;
 import com.rakestone.engine.api.Capacities;
 import com.rakestone.engine.api.EngineSummary;
 import com.rakestone.engine.api.ExposureReport;
+import com.rakestone.engine.upgrade.VersionedEngine;
 import com.rakestone.gateway.metrics.CommitLatencyRecorder;
 import com.rakestone.gateway.metrics.Sample;
 import com.rakestone.gateway.pipeline.StageChannels;
@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 record StatusCollector(
         StageChannels channels,
         Replica replica,
-        Engine engine,
+        VersionedEngine engine,
         VenueStages venueStages,
         Storage storage,
         VersionRange supportedVersions,
@@ -75,7 +75,7 @@ record StatusCollector(
     /** Each step of the scan is a task of its own. */
     CompletableFuture<ExposureReport> collectExposures() {
         CompletableFuture<ExposureReport> report = new CompletableFuture<>();
-        channels.engine().tasks.execute(() -> runScanStep(engine.startExposureScan(), report));
+        channels.engine().tasks.execute(() -> runScanStep(engine.getLiveEngine().startExposureScan(), report));
         return report;
     }
 
@@ -94,7 +94,8 @@ record StatusCollector(
         HeapBudget smallestHeap = heap.limitHeap(replica.getMinPeerHeapBytes());
         return channels.engine()
                 .tasks
-                .submitCall(() -> smallestHeap.findDetachShortage(engine, fixSessionIds.size(), sharingGroupCount));
+                .submitCall(() -> smallestHeap.findDetachShortage(
+                        engine.getLiveEngine(), fixSessionIds.size(), sharingGroupCount));
     }
 
     private EngineStatus readEngineStatus() {
@@ -102,7 +103,7 @@ record StatusCollector(
                 engine.getSummary(),
                 engine.getActiveVersion(),
                 engine.getCapacities(),
-                engine.estimateExtraBytes(false));
+                engine.getLiveEngine().estimateExtraBytes(false));
     }
 
     private ReplicaStatus addReplicationStatus(EngineStatus engineStatus, VenueStatus venueStatus) {

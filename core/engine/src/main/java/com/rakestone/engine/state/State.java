@@ -218,12 +218,17 @@ public final class State {
                     .filter(order -> orders.getAttributes(order) == 0)
                     .forEach(this::migrateFormat8Order);
         } finally {
-            requests.rebuildPageOrder();
-            orderScopes.clear();
-            orders.streamRows()
-                    .filter(order -> orders.isSet(order, OrderTable.IS_OPEN))
-                    .forEach(this::indexOpenOrder);
+            rebuildDerivedIndexes();
         }
+    }
+
+    /** Recomputes the indexes that span tables, after their rows were replaced. */
+    public void rebuildDerivedIndexes() {
+        requests.rebuildPageOrder();
+        orderScopes.clear();
+        orders.streamRows()
+                .filter(order -> orders.isSet(order, OrderTable.IS_OPEN))
+                .forEach(this::indexOpenOrder);
     }
 
     /** Adds an order whose row is complete to the derived indexes. */

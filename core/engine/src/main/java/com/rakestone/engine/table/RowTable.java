@@ -182,6 +182,11 @@ public class RowTable {
         this.maxRow = maxRow;
     }
 
+    /** Returns the column that {@code row} has under this name, as a snapshot describes it, or null. */
+    public final @Nullable Column findColumn(int row, String name) {
+        return layout.findColumn(row, name);
+    }
+
     /** Makes {@code row} addressable. */
     public final void ensureRow(int row) {
         if (row >= rowLimit) {

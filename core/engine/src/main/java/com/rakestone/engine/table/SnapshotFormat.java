@@ -20,9 +20,8 @@ import org.agrona.concurrent.UnsafeBuffer;
  * </pre>
  */
 final class SnapshotFormat {
-    static final int VERSION = 9;
-    /** Its header has no description. format-8.txt has it, and must never change. */
-    static final int UNDESCRIBED_VERSION = 8;
+    /** The frozen engine reads the formats 8 and 9. */
+    static final int VERSION = 10;
 
     static final int MAX_TEXT_LENGTH = 1 << 20;
     static final int END_MARKER = 0;

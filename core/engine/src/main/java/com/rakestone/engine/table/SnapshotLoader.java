@@ -1,9 +1,6 @@
 package com.rakestone.engine.table;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
 import java.io.IOException;
-import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -12,18 +9,9 @@ import java.util.stream.Stream;
 
 /** Reads a snapshot into empty tables. */
 record SnapshotLoader(TableSet tables, SnapshotReader reader, ObjIntConsumer<RowTable> beforeAllocation) {
-    private static final String FORMAT_8_DESCRIPTION = "format-8.txt";
-
     void readTables() throws IOException {
-        long version = reader.readNumber();
-        boolean isFormat8 = version == SnapshotFormat.UNDESCRIBED_VERSION;
-        if (!isFormat8 && version != SnapshotFormat.VERSION) {
-            throw reader.createError("format version is " + version + ", expected " + SnapshotFormat.UNDESCRIBED_VERSION
-                    + " or " + SnapshotFormat.VERSION);
-        }
-        List<String> descriptions = (isFormat8 ? readFormat8Description() : reader.readText())
-                .lines()
-                .toList();
+        reader.expectNumber("format version", SnapshotFormat.VERSION);
+        List<String> descriptions = reader.readText().lines().toList();
         reader.expectNumber("table count", descriptions.size());
         List<StoredTable> storedTables = new ArrayList<>();
         for (String description : descriptions) {
@@ -33,13 +21,7 @@ record SnapshotLoader(TableSet tables, SnapshotReader reader, ObjIntConsumer<Row
         while ((marker = reader.readIndex("table marker", storedTables.size() + 1)) != SnapshotFormat.END_MARKER) {
             storedTables.get(marker - 1).readRow(reader);
         }
-        reader.expectNumber(
-                "digest",
-                isFormat8
-                        ? storedTables.stream()
-                                .mapToLong(StoredTable::getFormat8Digest)
-                                .reduce(0, Hashes::combineHash)
-                        : tables.getDigest());
+        reader.expectNumber("digest", tables.getDigest());
     }
 
     private StoredTable readTable(String description) throws IOException {
@@ -60,12 +42,6 @@ record SnapshotLoader(TableSet tables, SnapshotReader reader, ObjIntConsumer<Row
                             .toList());
         } catch (IllegalArgumentException invalid) {
             throw reader.createError("table " + name + ": " + invalid.getMessage());
-        }
-    }
-
-    private static String readFormat8Description() throws IOException {
-        try (InputStream input = SnapshotLoader.class.getResourceAsStream(FORMAT_8_DESCRIPTION)) {
-            return new String(Objects.requireNonNull(input).readAllBytes(), US_ASCII);
         }
     }
 }

@@ -22,7 +22,6 @@ final class StoredTable {
     private final Mapping[] mappings;
     private final long[] words;
     private final int rowLimit;
-    private long format8Digest;
 
     /** Each column goes to the first of {@code tables} that has its name. */
     StoredTable(String name, TableLayout layout, int rowLimit, List<RowTable> tables) {
@@ -39,9 +38,6 @@ final class StoredTable {
         int row = reader.readIndex("row number", rowLimit);
         for (int word = 0; word < words.length; word++) {
             words[word] = reader.readNumber();
-            format8Digest += words[word]
-                    * (Integer.reverseBytes((word + 1) * (int) Hashes.MULTIPLIER) | 1)
-                    * RowTable.getRowFactor(row);
         }
         for (Mapping mapping : row == 0 ? firstRowMappings : mappings) {
             Column source = mapping.source();
@@ -64,11 +60,6 @@ final class StoredTable {
                 throw reader.createError("row " + row + " of table " + name + " has bits outside its columns");
             }
         }
-    }
-
-    /** Returns the digest that format 8 computes over the stored words of the rows read so far. */
-    long getFormat8Digest() {
-        return format8Digest;
     }
 
     private Mapping[] mapColumns(TableLayout layout, int row) {

@@ -2,6 +2,7 @@ package com.rakestone.engine.table;
 
 import java.util.LinkedHashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The columns of a table.
@@ -23,6 +24,14 @@ record TableLayout(RowLayout rows, RowLayout header) {
 
     String describeColumns() {
         return rows.describeColumns() + (header.getWordCount() == 0 ? "" : HEADER_SEPARATOR + header.describeColumns());
+    }
+
+    @Nullable
+    Column findColumn(int row, String name) {
+        if (row == 0 && header.getWordCount() > 0) {
+            return getColumnsByName(row).get(name);
+        }
+        return rows.getColumnsByName().get(name);
     }
 
     Map<String, Column> getColumnsByName(int row) {

@@ -3,10 +3,12 @@ package com.rakestone.engine.table;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 import org.agrona.CloseHelper;
 import org.agrona.collections.LongArrayList;
@@ -78,11 +80,23 @@ public final class TableSet {
             tables.forEach(RowTable::clearRows);
             throw failure;
         } finally {
-            tables.forEach(RowTable::rebuildIndexes);
+            rebuildIndexes();
         }
     }
 
-    Map<String, RowTable> getTablesByName() {
-        return tablesByName;
+    /** Empties every table, and lets {@code writer} set their columns without regard to their indexes. */
+    public void replaceRows(Consumer<Map<String, RowTable>> writer) {
+        CloseHelper.close(lastSnapshot);
+        tables.forEach(RowTable::clearRows);
+        writer.accept(getTablesByName());
+        rebuildIndexes();
+    }
+
+    public void rebuildIndexes() {
+        tables.forEach(RowTable::rebuildIndexes);
+    }
+
+    public Map<String, RowTable> getTablesByName() {
+        return Collections.unmodifiableMap(tablesByName);
     }
 }

@@ -1,7 +1,6 @@
 package com.rakestone.replication.election;
 
 import com.rakestone.protocol.Frame;
-import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.sbe.ClockOffsetEntryEncoder;
 import com.rakestone.protocol.sbe.ReplicaRole;
 import com.rakestone.replication.Application;
@@ -198,7 +197,7 @@ public final class PrimaryRole extends VotingRole {
     }
 
     private void appendClockOffset(long offsetNs) {
-        if (offsetNs != 0 && application.isRuleActive(Rule.CLOCK_OFFSET_CORRECTION)) {
+        if (offsetNs != 0) {
             UnsafeBuffer body = new UnsafeBuffer(new byte[ClockOffsetEntryEncoder.BLOCK_LENGTH]);
             new ClockOffsetEntryEncoder().wrap(body, 0).offsetNs(offsetNs);
             batchBuilder.append(ClockOffsetEntryEncoder.TEMPLATE_ID, body, 0, body.capacity());

@@ -5,7 +5,6 @@ import com.rakestone.config.Routes;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.LimitValues;
 import com.rakestone.engine.api.ResultData;
-import com.rakestone.protocol.Rule;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -63,7 +62,7 @@ final class AccountTransfers {
 
     /** The copy is from the release, after which the holder may have booked busts and position changes. */
     private void updateCopy(int holderId, String account) {
-        if (states.getState(holderId).isActive(Rule.RELEASED_ACCOUNT_COPIES) && !holders.isRouted(account)) {
+        if (!holders.isRouted(account)) {
             requests.executeStep(holderId, new Command.CopyAccount(account));
         }
     }
@@ -92,7 +91,7 @@ final class AccountTransfers {
     /** A restore books the fills of an exported account that had returned. Its next move has copied them to its holder. */
     private Set<String> findRecoveredAccounts(int groupId) {
         ResultData.GroupState state = states.getState(groupId);
-        if (!state.isRestoreUnconfirmed() || !state.isActive(Rule.MOVED_EXECUTION_TRANSFER)) {
+        if (!state.isRestoreUnconfirmed()) {
             return Set.of();
         }
         Set<String> exportedAccounts = state.unroutedAccounts().stream()
@@ -131,9 +130,6 @@ final class AccountTransfers {
 
     /** The closed day's date may be corrected, which continues its filled notional. Only the new home group books it. */
     private void copyFilledNotionals(int holderId, int targetId, Set<String> accounts) {
-        if (!states.getState(targetId).isActive(Rule.MOVED_FILLED_NOTIONAL)) {
-            return;
-        }
         for (ResultData.AccountExposure exposure : requests.executeStep(holderId, new Command.QueryExposure("", false))
                 .getData(ResultData.Exposures.class)
                 .accounts()) {

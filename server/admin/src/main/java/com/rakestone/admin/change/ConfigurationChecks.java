@@ -6,7 +6,6 @@ import com.rakestone.admin.GroupRequests;
 import com.rakestone.admin.GroupResult;
 import com.rakestone.admin.Outcome;
 import com.rakestone.admin.status.ReplicaStatus;
-import com.rakestone.admin.status.VersionStatus;
 import com.rakestone.config.SessionConfiguration;
 import com.rakestone.config.VenueProtocolName;
 import com.rakestone.engine.api.Command;
@@ -14,7 +13,6 @@ import com.rakestone.engine.api.EngineSummary;
 import com.rakestone.engine.api.KeyChange;
 import com.rakestone.engine.api.ResultData;
 import com.rakestone.engine.api.Topology;
-import com.rakestone.protocol.Rule;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -96,7 +94,6 @@ record ConfigurationChecks(GroupRequests requests, GroupStates states) {
     private boolean mayRepeatLostRemovals(int groupId, Map<Integer, TopologyChange> changesByGroupId) {
         ResultData.GroupState state = states.getState(groupId);
         return state.isRestoreUnconfirmed()
-                && state.isActive(Rule.REMOVALS_AFTER_RESTORE)
                 && changesByGroupId.entrySet().stream()
                         .allMatch(group -> group.getKey() == groupId
                                 || Set.copyOf(group.getValue().current().routes())
@@ -141,12 +138,8 @@ record ConfigurationChecks(GroupRequests requests, GroupStates states) {
     }
 
     private static Optional<String> findMissingFixSupport(ReplicaStatus status, int sessionId) {
-        int requiredVersion = Rule.SEQUENCED_SESSIONS.getVersion();
         if (!status.isReachable()) {
             return Optional.of("is unreachable");
-        }
-        if (status.replication().versions().map(VersionStatus::active).orElse(0) < requiredVersion) {
-            return Optional.of("needs 'rakestone activate-version " + requiredVersion + "'");
         }
         return status.fixSessionIds().contains(sessionId)
                 ? Optional.empty()

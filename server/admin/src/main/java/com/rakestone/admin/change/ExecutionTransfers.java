@@ -6,7 +6,6 @@ import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.ResultData;
 import com.rakestone.engine.api.ResultData.GroupState;
 import com.rakestone.engine.api.ResultData.MovedExecution;
-import com.rakestone.protocol.Rule;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -33,9 +32,7 @@ final class ExecutionTransfers {
     private static void repeatLostTransfers(GroupRequests requests, GroupStates states) {
         AccountHolders holders = new AccountHolders(states);
         Set<String> duplicateAccounts = Set.copyOf(holders.listDuplicateAccounts());
-        List<Integer> groupIds = states.getGroupIds().stream()
-                .filter(groupId -> states.getState(groupId).isActive(Rule.MOVED_EXECUTION_TRANSFER))
-                .toList();
+        List<Integer> groupIds = List.copyOf(states.getGroupIds());
         for (int holderId : groupIds) {
             if (!states.getState(holderId).isRestoreUnconfirmed()) {
                 continue;
@@ -82,8 +79,7 @@ final class ExecutionTransfers {
             int holderId = holders.findHolderId(account).orElse(sourceId);
             if (!duplicateAccounts.contains(account)
                     && (hasEveryGroup(states) || !isRestored)
-                    && (holders.isRouted(account) || states.failures().isEmpty())
-                    && states.getState(holderId).isActive(Rule.MOVED_EXECUTION_TRANSFER)) {
+                    && (holders.isRouted(account) || states.failures().isEmpty())) {
                 Optional<Integer> bookingId =
                         isRestored ? findBookingGroupId(requests, states, execution) : Optional.empty();
                 if (bookingId.isEmpty()) {
@@ -123,7 +119,6 @@ final class ExecutionTransfers {
     private static Optional<Integer> findBookingGroupId(
             GroupRequests requests, GroupStates states, MovedExecution execution) {
         return states.getGroupIds().stream()
-                .filter(groupId -> states.getState(groupId).isActive(Rule.MOVED_EXECUTION_TRANSFER))
                 .filter(groupId -> requests.executeStep(
                                 groupId, new Command.QueryBookedTransfer(execution.transferId()))
                         .getData(ResultData.BookedTransfer.class)

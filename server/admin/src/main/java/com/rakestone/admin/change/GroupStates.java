@@ -8,7 +8,6 @@ import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.config.GroupConfiguration;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.ResultData.GroupState;
-import com.rakestone.protocol.Rule;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -93,7 +92,6 @@ record GroupStates(Set<Integer> configuredIds, Map<Integer, GroupState> statesBy
     /** An added group has no date from which it could tell a correction, so it follows the other groups. */
     Command selectOpening(GroupState state, int tradingDay, Command open) {
         boolean isCorrection = state.tradingDay() == 0
-                && state.isActive(Rule.MOVED_FILLED_NOTIONAL)
                 && streamStates()
                         .anyMatch(other -> other.correctionDay() == tradingDay
                                 || (!other.isDayOpen() && tradingDay < other.tradingDay()));

@@ -6,7 +6,6 @@ import com.rakestone.config.Routes;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.engine.api.ResultData;
-import com.rakestone.protocol.Rule;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -17,9 +16,7 @@ record LostAccounts(GroupStates states, Routes plannedRoutes) {
     /** Returns the group with the copy. With several former groups, no copy is known to fit the restored one's fills. */
     Optional<Integer> findSourceId(String account) {
         List<Integer> plannedIds = plannedRoutes.getGroupIds(account);
-        if (plannedIds.size() != 1
-                || !states.getState(plannedIds.get(0)).isRestoreUnconfirmed()
-                || !states.getState(plannedIds.get(0)).isActive(Rule.RELEASED_ACCOUNT_COPIES)) {
+        if (plannedIds.size() != 1 || !states.getState(plannedIds.get(0)).isRestoreUnconfirmed()) {
             return Optional.empty();
         }
         // The copy of an account that has returned can include busts of its earlier stay, which the restore recovers.

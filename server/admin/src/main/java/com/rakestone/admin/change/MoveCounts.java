@@ -3,7 +3,6 @@ package com.rakestone.admin.change;
 import com.rakestone.admin.GroupRequests;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.ResultData;
-import com.rakestone.protocol.Rule;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,14 +19,11 @@ final class MoveCounts {
     MoveCounts(GroupStates states) {
         this.states = states;
         holders = new AccountHolders(states);
-        states.statesByGroupId().forEach((groupId, state) -> {
-            if (state.isActive(Rule.ACCOUNT_MOVE_COUNTS)) {
-                state.moveCounts()
+        states.statesByGroupId()
+                .forEach((groupId, state) -> state.moveCounts()
                         .forEach(move -> groupCountsByAccount
                                 .computeIfAbsent(move.account(), account -> new HashMap<>())
-                                .put(groupId, move.moveCount()));
-            }
-        });
+                                .put(groupId, move.moveCount())));
     }
 
     /** Describes each account whose holder was restored from before its stay in another group. */
@@ -38,7 +34,6 @@ final class MoveCounts {
                 .flatMap(account -> holders
                         .findHolderId(account)
                         .filter(holderId -> states.getState(holderId).isRestoreUnconfirmed()
-                                && states.getState(holderId).isActive(Rule.ACCOUNT_MOVE_COUNTS)
                                 && getCount(account, holderId) < getMaxCount(account))
                         .map(holderId -> "account '" + account
                                 + "' has moved to another group since the backup of group "
@@ -56,9 +51,8 @@ final class MoveCounts {
                         .map(ResultData.UnroutedAccount::account)
                         .flatMap(account -> holders
                                 .findHolderId(account)
-                                .filter(holderId -> states.getState(holderId).isRestoreUnconfirmed()
-                                        && (getMaxCount(account) == 0
-                                                || !states.getState(holderId).isActive(Rule.ACCOUNT_MOVE_COUNTS)))
+                                .filter(holderId ->
+                                        states.getState(holderId).isRestoreUnconfirmed() && getMaxCount(account) == 0)
                                 .map(holderId -> "account '" + account + "' has been in group " + group.getKey()
                                         + ", and without version 4 no journal shows whether that was after the backup of group "
                                         + holderId
@@ -99,9 +93,7 @@ final class MoveCounts {
     }
 
     private void recordCount(GroupRequests requests, String account, int groupId, int moveCount) {
-        if (states.getState(groupId).isActive(Rule.ACCOUNT_MOVE_COUNTS)) {
-            requests.executeStep(groupId, new Command.RecordMoveCount(account, moveCount));
-        }
+        requests.executeStep(groupId, new Command.RecordMoveCount(account, moveCount));
     }
 
     private int getCount(String account, int groupId) {

@@ -8,13 +8,10 @@ import com.rakestone.admin.Outcome;
 import com.rakestone.config.Routes;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.EngineSummary;
-import com.rakestone.engine.api.ResultData;
-import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.reference.LimitTable;
 import com.rakestone.protocol.reference.OpeningPosition;
 import com.rakestone.protocol.reference.SymbolLimits;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -158,30 +155,16 @@ public final class PositionLoad {
                 .toList());
     }
 
-    /**
-     * Applies the planned changes. A fill of the current day since the groups were read stays booked on top of them.
-     *
-     * @param isRetry whether {@code origin} may have been applied. Its rows can differ now, which a group before
-     *     version 4 refuses, so such a group is not asked again if it has them all.
-     */
-    public List<GroupResult> applyChanges(CommandOrigin origin, boolean isRetry) {
-        List<GroupResult> results = new ArrayList<>();
+    /** Applies the planned changes. A fill of the current day since the groups were read stays booked on top of them. */
+    public List<GroupResult> applyChanges(CommandOrigin origin) {
         Map<Integer, Command> commands = new TreeMap<>();
-        positionsByGroupId.forEach((groupId, group) -> {
-            if (group.state().isActive(Rule.INPUT_FINGERPRINTS)) {
-                commands.put(groupId, new Command.DerivedLoad(buildVersion4Load(groupId, group), inputFingerprint));
-            } else if (isRetry && isLoaded(group, getNewQuantities(groupId))) {
-                results.add(new GroupResult(groupId, Outcome.DONE, "", 0, 0, true, new ResultData.None()));
-            } else {
-                commands.put(groupId, group.buildLoad(getNewQuantities(groupId)));
-            }
-        });
-        results.addAll(requests.executeCommands(commands, origin));
-        return states.mergeFailures(results);
+        positionsByGroupId.forEach((groupId, group) ->
+                commands.put(groupId, new Command.DerivedLoad(buildLoad(groupId, group), inputFingerprint)));
+        return states.mergeFailures(requests.executeCommands(commands, origin));
     }
 
     /** A set position may include an execution that a member group has yet to receive, so that group gets a row too. */
-    private Command buildVersion4Load(int groupId, GroupPositions group) {
+    private Command buildLoad(int groupId, GroupPositions group) {
         Map<PositionKey, Long> quantities = getNewQuantities(groupId);
         if (setKeys.isEmpty() || !group.state().isDayOpen()) {
             return group.buildLoad(quantities);
@@ -240,11 +223,5 @@ public final class PositionLoad {
 
     private Map<PositionKey, Long> getNewQuantities(int groupId) {
         return newQuantitiesByGroupId.computeIfAbsent(groupId, id -> new LinkedHashMap<>());
-    }
-
-    private static boolean isLoaded(GroupPositions group, Map<PositionKey, Long> newQuantities) {
-        Map<PositionKey, Long> quantities = group.mapLoadedQuantities();
-        return newQuantities.entrySet().stream()
-                .allMatch(entry -> entry.getValue().equals(quantities.getOrDefault(entry.getKey(), 0L)));
     }
 }

@@ -4,7 +4,6 @@ import com.rakestone.admin.GroupRequests;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.ResultData.GroupState;
 import com.rakestone.engine.api.Topology;
-import com.rakestone.protocol.Rule;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -58,8 +57,7 @@ final class SessionReservations {
     /** Describes each restored group whose backup lacks sessions of a removed group that another group has recorded. */
     Stream<String> streamUnknownRemovals() {
         return states.statesByGroupId().entrySet().stream()
-                .filter(group -> group.getValue().isRestoreUnconfirmed()
-                        && group.getValue().isActive(Rule.SESSION_RESERVATIONS))
+                .filter(group -> group.getValue().isRestoreUnconfirmed())
                 .flatMap(group -> {
                     Set<Integer> sessionIds = new TreeSet<>(groupIdsBySession.keySet());
                     sessionIds.removeIf(sessionId -> groupIdsBySession.getOrDefault(sessionId, 0) != REMOVED_GROUP_ID);
@@ -77,9 +75,7 @@ final class SessionReservations {
         states.statesByGroupId()
                 .forEach((targetId, state) -> groupIdsBySession.forEach((sessionId, groupId) -> {
                     Command.ReserveSession reservation = new Command.ReserveSession(sessionId, groupId);
-                    if (!groupId.equals(targetId)
-                            && state.isActive(Rule.SESSION_RESERVATIONS)
-                            && !state.reservedSessions().contains(reservation)) {
+                    if (!groupId.equals(targetId) && !state.reservedSessions().contains(reservation)) {
                         requests.executeStep(targetId, reservation);
                     }
                 }));

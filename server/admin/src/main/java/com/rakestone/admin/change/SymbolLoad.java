@@ -8,8 +8,6 @@ import com.rakestone.config.InvalidInputException;
 import com.rakestone.config.SymbolsFile;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.ResultData;
-import com.rakestone.engine.api.ResultData.GroupState;
-import com.rakestone.protocol.Rule;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -44,15 +42,13 @@ public final class SymbolLoad {
                                 }));
             }
         }
-        return states.mergeFailures(
-                requests.executeInGroups(groupIds, origin, groupId -> buildCommand(rows, states.getState(groupId))));
+        return states.mergeFailures(requests.executeInGroups(groupIds, origin, groupId -> buildCommand(rows)));
     }
 
-    /** From version 4, only a row with a valuation can end one. */
-    private static Command buildCommand(List<SymbolsFile.Row> rows, GroupState state) {
+    /** Only a row with a valuation can end one. */
+    private static Command buildCommand(List<SymbolsFile.Row> rows) {
         return new Command.ApplySymbols(rows.stream()
-                .map(row -> state.isActive(Rule.EXPLICIT_VALUATION_END)
-                                && !row.emptyColumns().containsAll(List.of("multiplier", "currency"))
+                .map(row -> !row.emptyColumns().containsAll(List.of("multiplier", "currency"))
                         ? row.symbol().withExplicitValuation()
                         : row.symbol())
                 .toList());

@@ -21,7 +21,6 @@ final class SessionReconciler implements AutoCloseable {
     private final int sessionId;
     private final String venue;
     private final Reconciliation result;
-    private final VenueQueue queue;
     private final SessionRows rows;
     private final RowComparator comparator;
 
@@ -41,10 +40,13 @@ final class SessionReconciler implements AutoCloseable {
         this.sessionId = sessionId;
         this.result = result;
         venue = ledger.venue();
-        queue = replay.getEngine().getVenueQueue(sessionId);
-        lastArrivalNumber = queue.getLastRequestNumber();
+        lastArrivalNumber = getQueue().getLastRequestNumber();
         rows = new SessionRows(
-                ledger, sessionId, queue.getLastReportSequence(), queue::getIncarnation, replay::isDaySelected);
+                ledger,
+                sessionId,
+                getQueue().getLastReportSequence(),
+                () -> getQueue().getIncarnation(),
+                replay::isDaySelected);
         comparator = new RowComparator(rows.getNames());
     }
 
@@ -93,7 +95,7 @@ final class SessionReconciler implements AutoCloseable {
                         requestCount,
                         reportCount,
                         executionCount,
-                        replay.isCurrentDaySelected() ? queue.getUnansweredCount() : 0),
+                        replay.isCurrentDaySelected() ? getQueue().getUnansweredCount() : 0),
                 rows.getOtherSessionIds());
     }
 
@@ -105,13 +107,13 @@ final class SessionReconciler implements AutoCloseable {
     /** Returns the ledger's row for a journaled report; null if it has none, or if the engine ignores the report. */
     private @Nullable LedgerRow seekReport(VenueReport report) {
         long sequence = report.sequence;
-        if (sequence != queue.getLastReportSequence() + 1) {
+        if (sequence != getQueue().getLastReportSequence() + 1) {
             return null;
         }
         LedgerRow row = rows.peekRow();
         for (; row != null && row.getSequence() < sequence; row = rows.advanceRow()) {
             handleEarlyArrival();
-            if (row.getType().isArrival() && row.getRequestNumber() > queue.getLastRequestNumber()) {
+            if (row.getType().isArrival() && row.getRequestNumber() > getQueue().getLastRequestNumber()) {
                 earlyArrival = new LedgerRow().copyFrom(row);
             } else {
                 handleUnmatchedRow(row);
@@ -150,7 +152,7 @@ final class SessionReconciler implements AutoCloseable {
             lastArrivalNumber = Math.max(lastArrivalNumber, number);
         } else if (number <= lastArrivalNumber) {
             addRowBreak(Kind.REQUEST_REPEATED, row, "arrived after request " + lastArrivalNumber);
-        } else if (queue.findNextRequestNumber(number - 1) != number) {
+        } else if (getQueue().findNextRequestNumber(number - 1) != number) {
             addRowBreak(Kind.REQUEST_MISSING_IN_JOURNAL, row, comparator.describeRow(row));
         } else {
             compareArrival(row, number);
@@ -159,14 +161,16 @@ final class SessionReconciler implements AutoCloseable {
 
     /** The fields of such a request can no longer be compared, but those of its reports are. */
     private boolean isDeletedByDetach(long number) {
-        return queue.isResetDue() && queue.getUnansweredCount() == 0 && number <= queue.getLastRequestNumber();
+        return getQueue().isResetDue()
+                && getQueue().getUnansweredCount() == 0
+                && number <= getQueue().getLastRequestNumber();
     }
 
     private void compareArrival(LedgerRow row, long number) {
         skipRequests(number);
         lastArrivalNumber = number;
         requestCount += replay.isCurrentDaySelected() ? 1 : 0;
-        String differences = comparator.compareRequest(queue, replay.getReferenceData(), row);
+        String differences = comparator.compareRequest(getQueue(), replay.getReferenceData(), row);
         if (!differences.isEmpty()) {
             addRowBreak(Kind.REQUEST_MISMATCH, row, differences);
         }
@@ -177,9 +181,9 @@ final class SessionReconciler implements AutoCloseable {
         if (lastArrivalNumber + 1 >= endNumber) {
             return;
         }
-        for (long number = queue.findNextRequestNumber(lastArrivalNumber);
+        for (long number = getQueue().findNextRequestNumber(lastArrivalNumber);
                 number != VenueQueue.NO_REQUEST && number < endNumber;
-                number = queue.findNextRequestNumber(number)) {
+                number = getQueue().findNextRequestNumber(number)) {
             skippedNumbers.offerLong(number);
             lastArrivalNumber = number;
         }
@@ -189,11 +193,11 @@ final class SessionReconciler implements AutoCloseable {
     private void reportMissingArrivals(long lastNumber, long wallClockNs) {
         while (!skippedNumbers.isEmpty() && skippedNumbers.peekLong() <= lastNumber) {
             long number = skippedNumbers.pollLong();
-            if (replay.isCurrentDaySelected() && !queue.isWithheld(number, wallClockNs)) {
+            if (replay.isCurrentDaySelected() && !getQueue().isWithheld(number, wallClockNs)) {
                 addBreak(
                         Kind.REQUEST_MISSING_AT_VENUE,
-                        queue.getStrategyId(number),
-                        queue.getClientOrderId(number),
+                        getQueue().getStrategyId(number),
+                        getQueue().getClientOrderId(number),
                         "request " + number);
             }
         }
@@ -220,5 +224,9 @@ final class SessionReconciler implements AutoCloseable {
                 strategyId,
                 orderId,
                 "session " + sessionId + " " + detail));
+    }
+
+    private VenueQueue getQueue() {
+        return replay.getEngine().getVenueQueue(sessionId);
     }
 }

@@ -1,6 +1,6 @@
 package com.rakestone.audit.replay;
 
-import com.rakestone.engine.Engine;
+import com.rakestone.engine.upgrade.VersionedEngine;
 import com.rakestone.storage.snapshot.SnapshotFiles;
 import java.io.IOException;
 import java.io.InputStream;
@@ -9,11 +9,11 @@ import java.util.Comparator;
 import java.util.function.Supplier;
 
 /** The states from which a group was restored. Each replaces the journal before it, for the later trading days. */
-record AuditBases(GroupJournal journal, Supplier<Engine> idleEngines) {
+record AuditBases(GroupJournal journal, Supplier<VersionedEngine> idleEngines) {
     private record Base(SnapshotFiles files, long index) {}
 
     /** Loads the latest base that is ahead of {@code engine} and precedes {@code tradingDay}, if there is one. */
-    void loadLatest(Engine engine, int tradingDay) {
+    void loadLatest(VersionedEngine engine, int tradingDay) {
         journal.listArchiveDisks().stream()
                 .map(SnapshotFiles::new)
                 .flatMap(files -> files.listAuditBaseIndexes().stream().map(index -> new Base(files, index)))
@@ -26,7 +26,7 @@ record AuditBases(GroupJournal journal, Supplier<Engine> idleEngines) {
     }
 
     /** A mistyped later date can have ended before the base's day opened. */
-    private static boolean precedesDay(Engine base, int tradingDay) {
+    private static boolean precedesDay(VersionedEngine base, int tradingDay) {
         return base.getTradingDay() < tradingDay && !base.isDayUsed(tradingDay);
     }
 
@@ -35,7 +35,7 @@ record AuditBases(GroupJournal journal, Supplier<Engine> idleEngines) {
         return journal.testBatch(base.index() + 1, batch -> GroupJournal.startsEpochAt(batch, base.index() + 1));
     }
 
-    private static Engine loadBase(Engine engine, Base base) {
+    private static VersionedEngine loadBase(VersionedEngine engine, Base base) {
         try (InputStream input = base.files().openAuditBase(base.index())) {
             engine.loadSnapshot(input);
             return engine;

@@ -1,8 +1,7 @@
 package com.rakestone.audit.replay;
 
 import com.rakestone.config.InvalidInputException;
-import com.rakestone.engine.Engine;
-import com.rakestone.engine.table.SnapshotCursor;
+import com.rakestone.engine.upgrade.VersionedEngine;
 import com.rakestone.storage.disk.Disk;
 import com.rakestone.storage.disk.DiskFile;
 import com.rakestone.storage.disk.DiskInputStream;
@@ -16,6 +15,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
+import org.agrona.collections.MutableLong;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
@@ -23,11 +23,11 @@ import org.agrona.concurrent.UnsafeBuffer;
  * whole journal before it. A file is the format version (4 bytes), the wall-clock time of the batch that opened the day
  * (8), which ties it to its journal, and an engine snapshot, which has its own checksums.
  */
-record Checkpoints(Disk disk, GroupJournal journal, Supplier<Engine> idleEngines) {
+record Checkpoints(Disk disk, GroupJournal journal, Supplier<VersionedEngine> idleEngines) {
     private static final int VERSION = 1;
     private static final int HEADER_LENGTH = Integer.BYTES + Long.BYTES;
 
-    void saveIfAbsent(Engine engine, long wallClockNs) {
+    void saveIfAbsent(VersionedEngine engine, long wallClockNs) {
         String name = getFileName(engine.getTradingDay(), engine.getJournalGeneration());
         if (disk.exists(name)) {
             return;
@@ -35,20 +35,17 @@ record Checkpoints(Disk disk, GroupJournal journal, Supplier<Engine> idleEngines
         String temporaryName = name + ".tmp";
         disk.delete(temporaryName);
         UnsafeBuffer chunk = new UnsafeBuffer(new byte[disk.getChunkLength()]);
-        try (DiskFile file = disk.open(temporaryName, OpenMode.WRITE);
-                SnapshotCursor cursor = engine.startSnapshot()) {
+        try (DiskFile file = disk.open(temporaryName, OpenMode.WRITE)) {
             file.write(
                     0,
                     ByteBuffer.allocate(HEADER_LENGTH)
                             .putInt(VERSION)
                             .putLong(wallClockNs)
                             .flip());
-            long fileOffset = HEADER_LENGTH;
-            while (!cursor.isComplete()) {
-                int length = cursor.read(chunk, 0, chunk.capacity());
-                file.write(fileOffset, ByteBuffer.wrap(chunk.byteArray(), 0, length));
-                fileOffset += length;
-            }
+            MutableLong fileOffset = new MutableLong(HEADER_LENGTH);
+            engine.writeSnapshot(
+                    chunk,
+                    length -> file.write(fileOffset.getAndAdd(length), ByteBuffer.wrap(chunk.byteArray(), 0, length)));
             file.sync();
         }
         disk.rename(temporaryName, name);
@@ -56,7 +53,7 @@ record Checkpoints(Disk disk, GroupJournal journal, Supplier<Engine> idleEngines
     }
 
     /** Loads the latest checkpoint that is not after {@code tradingDay}, if there is one. */
-    void loadLatest(Engine engine, int tradingDay) {
+    void loadLatest(VersionedEngine engine, int tradingDay) {
         List<String> names = disk.list(getPrefix()).stream()
                 .filter(name -> name.endsWith(".bin") && name.compareTo(getFileName(tradingDay, 0)) <= 0)
                 .sorted(Comparator.reverseOrder())
@@ -78,7 +75,7 @@ record Checkpoints(Disk disk, GroupJournal journal, Supplier<Engine> idleEngines
         }
     }
 
-    private void loadMatchingFile(Engine engine, String name) {
+    private void loadMatchingFile(VersionedEngine engine, String name) {
         if (!loadFile(engine, name)) {
             throw createLoadError(
                     name,
@@ -88,12 +85,12 @@ record Checkpoints(Disk disk, GroupJournal journal, Supplier<Engine> idleEngines
     }
 
     private boolean isOfLostHistory(String name) {
-        Engine engine = idleEngines.get();
+        VersionedEngine engine = idleEngines.get();
         return !loadFile(engine, name) && engine.getJournalGeneration() < journal.getGeneration();
     }
 
     /** Returns whether the checkpoint is of this journal. */
-    private boolean loadFile(Engine engine, String name) {
+    private boolean loadFile(VersionedEngine engine, String name) {
         try (InputStream file =
                 new DiskInputStream(disk, name, disk.getFileLength(name), disk.allocateBuffer(disk.getChunkLength()))) {
             DataInputStream input = new DataInputStream(file);

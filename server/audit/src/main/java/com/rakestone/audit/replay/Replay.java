@@ -2,10 +2,10 @@ package com.rakestone.audit.replay;
 
 import com.rakestone.config.InvalidInputException;
 import com.rakestone.engine.CommandFrames;
-import com.rakestone.engine.Engine;
 import com.rakestone.engine.api.Capacities;
 import com.rakestone.engine.api.EngineSummary;
 import com.rakestone.engine.api.ReferenceSnapshot;
+import com.rakestone.engine.upgrade.VersionedEngine;
 import com.rakestone.eventstore.EventStore;
 import com.rakestone.eventstore.EventStoreContext;
 import com.rakestone.protocol.Frame;
@@ -33,7 +33,7 @@ public final class Replay implements AutoCloseable {
     private final ReplayOutput output = new ReplayOutput();
     private final @Nullable Checkpoints checkpoints;
     private final EventStore eventStore;
-    private final Engine engine;
+    private final VersionedEngine engine;
     private long index;
     private final ExpandableArrayBuffer entry = new ExpandableArrayBuffer();
     private long wallClockNs;
@@ -53,15 +53,16 @@ public final class Replay implements AutoCloseable {
         Disk scratchDisk = options.scratchDisk();
         eventStore = EventStore.openEmpty(new EventStoreContext(
                 scratchDisk, scratchDisk::delete, SystemNanoClock.INSTANCE, options.eventStore()));
-        engine = new Engine(
+        engine = new VersionedEngine(
                 Capacities.MINIMAL,
                 new ReplayHistory(eventStore, () -> getEngine().getActiveVersion() == Versions.V1, this::onDayStarted),
-                output);
+                output,
+                Versions.SUPPORTED.max());
     }
 
     /** Returns an engine in which to inspect a snapshot. It must apply no entry. */
-    private Engine createIdleEngine() {
-        return new Engine(Capacities.MINIMAL, eventStore, new ReplayOutput());
+    private VersionedEngine createIdleEngine() {
+        return new VersionedEngine(Capacities.MINIMAL, eventStore, new ReplayOutput(), Versions.SUPPORTED.max());
     }
 
     /** Points {@code decoder} at the body of the entry. */
@@ -106,7 +107,7 @@ public final class Replay implements AutoCloseable {
     }
 
     /** Returns the engine, for queries only. */
-    public Engine getEngine() {
+    public VersionedEngine getEngine() {
         return engine;
     }
 

@@ -1,9 +1,9 @@
 package com.rakestone.audit.trail;
 
-import com.rakestone.engine.Engine;
 import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.engine.api.LimitValues;
 import com.rakestone.engine.api.ResultData;
+import com.rakestone.engine.upgrade.VersionedEngine;
 import com.rakestone.protocol.Prices;
 import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.reference.ScopeLimitType;
@@ -25,7 +25,7 @@ import java.util.stream.Stream;
 public record LimitUsage(
         String name, Optional<BigDecimal> limit, Optional<BigDecimal> allocation, Optional<BigDecimal> used) {
     /** Returns the current usage of each limit; nothing if the account or the symbol is unknown. */
-    static List<LimitUsage> measureAll(Engine engine, int strategyId, String account, String symbol) {
+    static List<LimitUsage> measureAll(VersionedEngine engine, int strategyId, String account, String symbol) {
         if (account.isEmpty() || symbol.isEmpty()) {
             return List.of();
         }
@@ -49,7 +49,7 @@ public record LimitUsage(
                 selector.apply(row.usages()));
     }
 
-    private static Stream<LimitUsage> measureAccountLimits(Engine engine, String account, String symbol) {
+    private static Stream<LimitUsage> measureAccountLimits(VersionedEngine engine, String account, String symbol) {
         ResultData.AccountExposure exposure = engine.getExposure(account);
         LimitValues limits = engine.getEffectiveLimits(account, symbol);
         List<ResultData.Allocation> allocations = engine.getAllocations().stream()

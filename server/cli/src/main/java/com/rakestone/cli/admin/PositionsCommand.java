@@ -44,8 +44,7 @@ public final class PositionsCommand {
             PositionLoad load = new PositionLoad(session.createRequests(origin), isDryRun);
             List<PositionLoad.Change> changes = load.planChanges(positions, mode);
             checkChanges(changes);
-            GroupResults results =
-                    new GroupResults(isDryRun ? load.validateChanges() : load.applyChanges(origin, commandId != null));
+            GroupResults results = new GroupResults(isDryRun ? load.validateChanges() : load.applyChanges(origin));
             int exitCode =
                     isDryRun ? results.reportOutcomes(report) : AllocationTables.awaitCut(session, results, report);
             // A group that recognizes a retry does not make the planned changes.

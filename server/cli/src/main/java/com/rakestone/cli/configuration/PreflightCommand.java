@@ -18,7 +18,6 @@ import com.rakestone.engine.api.LimitValues;
 import com.rakestone.engine.api.ResultData;
 import com.rakestone.engine.api.Topology;
 import com.rakestone.protocol.TradingDays;
-import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.reference.SymbolDefinition;
 import com.rakestone.protocol.reference.Valuation;
@@ -78,17 +77,13 @@ public final class PreflightCommand extends AdminCommand {
                                             new GroupCommands(session.configuration(), groupId).buildTopology()),
                                     checkKeys(state, session.configuration()))));
             problemsByCheck.put("limits", checkLimits(session));
-            // Version 2 cannot list its symbols.
-            if (status.groups().stream()
-                    .allMatch(group -> group.findActiveVersion().orElse(0) >= Versions.V3)) {
-                List<SymbolDefinition> symbols =
-                        SymbolsFile.read(session.configuration().symbolsFile());
-                problemsByCheck.put(
-                        "symbols",
-                        checkGroups(
-                                queryGroups(session, new Command.QuerySymbols(""), ResultData.SymbolRows.class),
-                                (groupId, rows) -> checkSymbols(rows.rows(), symbols)));
-            }
+            List<SymbolDefinition> symbols =
+                    SymbolsFile.read(session.configuration().symbolsFile());
+            problemsByCheck.put(
+                    "symbols",
+                    checkGroups(
+                            queryGroups(session, new Command.QuerySymbols(""), ResultData.SymbolRows.class),
+                            (groupId, rows) -> checkSymbols(rows.rows(), symbols)));
             if (states.size() > 1) {
                 problemsByCheck.put("groups", session.compareGroups().listDifferences(""));
             }

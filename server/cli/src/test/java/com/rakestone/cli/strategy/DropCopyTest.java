@@ -12,8 +12,6 @@ import com.rakestone.config.Layout;
 import com.rakestone.config.StrategyConfiguration;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.HaltTarget;
-import com.rakestone.protocol.VersionRange;
-import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.Role;
 import com.rakestone.simulation.cluster.ClusterListener;
 import com.rakestone.simulation.cluster.ClusterOptions;
@@ -27,7 +25,6 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -102,10 +99,8 @@ class DropCopyTest {
     }
 
     /** Before version 4, a strategy can lose an account while the day is open. */
-    @ParameterizedTest
-    @ValueSource(ints = {Versions.V3, Versions.V4})
-    void strategyThatHasLostTheAccountIsObserved(int version) {
-        options.versions = new VersionRange(Versions.V1, version);
+    @Test
+    void strategyThatHasLostTheAccountIsObserved() {
         options.builder.strategies(DropCopyFixture.createStrategies(List.of("ACCOUNT2", ACCOUNT)));
         DropCopyFixture fixture = new DropCopyFixture(1, options);
         fixture.submitOrder(2, ACCOUNT, 7, CROSSING_PRICE);
@@ -140,25 +135,6 @@ class DropCopyTest {
                                 ? List.of("FILLED 1", "FILLED 2", "FILLED 3")
                                 : List.of("FILLED 1", "FILLED 3"));
         assertThat(fixture.printer.hasGap()).isEqualTo(hasMissedDayTraded);
-    }
-
-    @Test
-    void eventsFromBeforeVersion3AreOmittedAndReported() {
-        options.versions = new VersionRange(Versions.V1, Versions.V2);
-        DropCopyFixture fixture = new DropCopyFixture(1, options);
-        fixture.submitOrder(1, "ACCOUNT2", 100, CROSSING_PRICE);
-        fixture.cluster.getGroup(1).replicas().forEach(replica -> {
-            replica.installBuild(Versions.SUPPORTED);
-            replica.restart();
-            fixture.cluster.runFor(Duration.ofSeconds(1));
-        });
-        fixture.cluster.getOperator().executeCommand(1, new Command.ActivateVersion(Versions.V3));
-        fixture.submitOrder(1, ACCOUNT, 7, CROSSING_PRICE);
-
-        fixture.startDropCopy();
-
-        assertThat(listFills(fixture)).containsExactly("FILLED 7");
-        assertThat(fixture.printer.listOmissions()).singleElement().asString().startsWith("2 events of strategy 1");
     }
 
     @Test
@@ -207,12 +183,6 @@ class DropCopyTest {
     }
 
     @Test
-    void strategyThatWasRemovedAfterTheCloseIsReportedBeforeVersion4() {
-        options.versions = new VersionRange(Versions.V1, Versions.V3);
-        assertThat(copyDayOfRemovedStrategy().errors.toString()).contains("strategy 2", "its events are omitted");
-    }
-
-    @Test
     void strategyThatWasRemovedAfterTheCloseIsObserved() {
         assertThat(listFills(copyDayOfRemovedStrategy())).containsExactly("FILLED 7");
     }
@@ -231,9 +201,8 @@ class DropCopyTest {
 
     /** The first bust is of another account. */
     @ParameterizedTest
-    @CsvSource({"3, false", "4, false", "4, true"})
-    void bustOfAnAccountThatItsStrategyLostOvernightIsPrinted(int version, boolean startsBeforeBusts) {
-        options.versions = new VersionRange(Versions.V1, version);
+    @ValueSource(booleans = {false, true})
+    void bustOfAnAccountThatItsStrategyLostOvernightIsPrinted(boolean startsBeforeBusts) {
         options.builder.strategies(DropCopyFixture.createStrategies(List.of("ACCOUNT2", ACCOUNT)));
         DropCopyFixture fixture = new DropCopyFixture(1, options);
         fixture.submitOrder(2, "ACCOUNT2", 9, CROSSING_PRICE);
@@ -274,17 +243,15 @@ class DropCopyTest {
     }
 
     /** The copy starts on the day of the bust. */
-    @ParameterizedTest
-    @CsvSource({"3, false", "4, true"})
-    void lateBustOfAStrategyWithARevokedKeyFailsTheCopy(int version, boolean expectsGap) {
-        options.versions = new VersionRange(Versions.V1, version);
+    @Test
+    void lateBustOfAStrategyWithARevokedKeyFailsTheCopy() {
         DropCopyFixture fixture = removeStrategyAfterItsFill();
         fixture.cluster.getOperator().executeCommand(1, new Command.RevokeKeys(Role.STRATEGY, 2, 2));
         bustFirstFill(fixture, true);
 
         fixture.startDropCopy();
 
-        assertThat(fixture.printer.hasGap()).isEqualTo(expectsGap);
+        assertThat(fixture.printer.hasGap()).isTrue();
     }
 
     private static void bustFirstFill(DropCopyFixture fixture, boolean opensNextDay) {

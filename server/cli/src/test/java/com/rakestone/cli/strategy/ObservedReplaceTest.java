@@ -7,22 +7,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.rakestone.client.GatewayClient;
 import com.rakestone.config.StrategyClients;
 import com.rakestone.protocol.Event;
-import com.rakestone.protocol.VersionRange;
-import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Role;
 import com.rakestone.simulation.cluster.ClusterOptions;
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.api.Test;
 
 class ObservedReplaceTest {
-    @ParameterizedTest
-    @CsvSource({"3, FILLED", "4, WORKING"})
-    void observedOrderStaysOpenWhileALargerReplaceIsPending(int version, String expectedStatus) {
+    @Test
+    void observedOrderStaysOpenWhileALargerReplaceIsPending() {
         ClusterOptions options = DropCopyFixture.createOptions();
-        options.versions = new VersionRange(Versions.V1, version);
         DropCopyFixture fixture = new DropCopyFixture(1, options);
         List<Event> events = new ArrayList<>();
         GatewayClient observer = new GatewayClient(
@@ -44,7 +39,7 @@ class ObservedReplaceTest {
         assertThat(events)
                 .filteredOn(event -> event.type == EventType.FILLED || event.type == EventType.REPLACE_REJECTED)
                 .map(event -> event.order.status().name())
-                .containsExactly(expectedStatus, "FILLED");
+                .containsExactly("WORKING", "FILLED");
         assertThat(events)
                 .filteredOn(event -> event.type == EventType.ACKED)
                 .map(event -> event.quantity)

@@ -9,7 +9,6 @@ import com.rakestone.admin.GroupCommands;
 import com.rakestone.admin.Outcome;
 import com.rakestone.admin.status.ReplicaStatus;
 import com.rakestone.config.VenueProtocolName;
-import com.rakestone.engine.CommandEncoder;
 import com.rakestone.engine.Engine;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.KeyIdentity;
@@ -17,7 +16,6 @@ import com.rakestone.engine.api.Topology;
 import com.rakestone.gateway.pipeline.TaskQueue;
 import com.rakestone.gateway.recovery.Finding;
 import com.rakestone.gateway.state.HeapBudget;
-import com.rakestone.protocol.Versions;
 import com.rakestone.replication.CommandReply;
 import java.util.List;
 import java.util.Optional;
@@ -145,14 +143,6 @@ final class AdminRequestHandler {
                 && control.getReferenceData().journalGeneration() == 0) {
             // A replica of an earlier build would halt at the entry.
             return completedFuture(AdminReply.ofRefusal("group " + options.groupId() + " was not restored"));
-        }
-        if (CommandEncoder.needsVersion3(request.command())
-                && control.getReferenceData().activeVersion() < Versions.V3) {
-            return completedFuture(AdminReply.ofRefusal("the command needs 'rakestone activate-version 3'"));
-        }
-        if (CommandEncoder.needsVersion4(request.command())
-                && control.getReferenceData().activeVersion() < Versions.V4) {
-            return completedFuture(AdminReply.ofRefusal("the command needs 'rakestone activate-version 4'"));
         }
         Command command = new FileAddresses(
                         configuredSessions, control.getReferenceData().sessions())

@@ -9,8 +9,6 @@ import com.rakestone.config.InvalidInputException;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.ReferenceSnapshot;
 import com.rakestone.engine.api.Topology;
-import com.rakestone.protocol.Rule;
-import com.rakestone.protocol.Versions;
 import com.rakestone.transport.TransportContext;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -30,9 +28,6 @@ import org.slf4j.LoggerFactory;
 final class GroupBootstrap {
     private static final Logger LOG = LoggerFactory.getLogger(GroupBootstrap.class);
     private static final long RETRY_INTERVAL_NS = TimeUnit.SECONDS.toNanos(5);
-
-    /** The lowest version that accepts every symbol file and session. */
-    private static final int ADDED_GROUP_VERSION = Versions.V3;
 
     private final TransportContext context;
     private final AdminOptions options;
@@ -116,12 +111,10 @@ final class GroupBootstrap {
             return;
         }
         GroupCommands group = options.createGroupCommands();
-        boolean isEmpty = control.getReferenceData().sessions().isEmpty();
         boolean isAdded = data.addedGroupIds().contains(options.groupId());
-        if (isEmpty) {
-            // The other groups may still permit a rollback, so 'config apply' gives an added group their version.
-            int version = isAdded ? Math.min(options.maxVersion(), ADDED_GROUP_VERSION) : options.maxVersion();
-            remainingCommands.add(new Command.ActivateVersion(version));
+        // The other groups may still permit a rollback, so 'config apply' gives an added group their version.
+        if (!isAdded && control.getReferenceData().sessions().isEmpty()) {
+            remainingCommands.add(new Command.ActivateVersion(options.maxVersion()));
         }
         if (isAdded) {
             joinCluster(group.buildTopology(), data);
@@ -136,13 +129,9 @@ final class GroupBootstrap {
                     .groups()
                     .forEach(other -> remainingCommands.add(new Command.RegisterGroup(other.id())));
         }
-        if (options.maxVersion() >= Rule.SESSION_RESERVATIONS.getVersion()
-                && (isEmpty || control.getReferenceData().activeVersion() == options.maxVersion())) {
-            options.configuration().sessions().stream()
-                    .filter(session -> session.group() != options.groupId())
-                    .forEach(session ->
-                            remainingCommands.add(new Command.ReserveSession(session.id(), session.group())));
-        }
+        options.configuration().sessions().stream()
+                .filter(session -> session.group() != options.groupId())
+                .forEach(session -> remainingCommands.add(new Command.ReserveSession(session.id(), session.group())));
         remainingCommands.add(new Command.OpenDay(data.tradingDay()));
     }
 

@@ -1,7 +1,7 @@
 package com.rakestone.gateway.recovery;
 
-import com.rakestone.engine.Engine;
 import com.rakestone.engine.api.VenueQueue;
+import com.rakestone.engine.upgrade.VersionedEngine;
 import com.rakestone.gateway.pipeline.EngineChannel;
 import com.rakestone.gateway.pipeline.SequencerChannel;
 import com.rakestone.gateway.recovery.SessionCheck.JournaledSession;
@@ -25,7 +25,7 @@ public final class ComparisonAgent implements Agent, AutoCloseable {
     private final EngineChannel engineChannel;
     private final int replicaId;
     private final Replica replica;
-    private final Engine engine;
+    private final VersionedEngine engine;
     private final SessionEndpoints endpoints;
     private @Nullable JournalComparison comparison;
     private CompletableFuture<List<Finding>> result = new CompletableFuture<>();
@@ -37,7 +37,7 @@ public final class ComparisonAgent implements Agent, AutoCloseable {
             EngineChannel engineChannel,
             int replicaId,
             Replica replica,
-            Engine engine,
+            VersionedEngine engine,
             SessionEndpoints endpoints) {
         this.transport = transport;
         this.probeFactory = probeFactory;

@@ -3,22 +3,18 @@ package com.rakestone.gateway.sequencer;
 import com.rakestone.gateway.pipeline.AppliedPosition;
 import com.rakestone.gateway.pipeline.CommitQueue;
 import com.rakestone.gateway.pipeline.ReplicaMessage;
-import com.rakestone.protocol.Rule;
 import com.rakestone.replication.Application;
 import com.rakestone.replication.Takeover;
 import com.rakestone.storage.journal.Batch;
 import com.rakestone.storage.snapshot.Snapshot;
-import java.util.function.IntSupplier;
 
 /** Passes committed batches, role changes and installed snapshots from the replica to the engine stage. */
 public final class CommitPublisher implements Application {
     private final CommitQueue commits;
     private final AppliedPosition appliedPosition;
-    private final IntSupplier activeVersion;
     private boolean isPrimary;
 
-    public CommitPublisher(CommitQueue commits, AppliedPosition appliedPosition, IntSupplier activeVersion) {
-        this.activeVersion = activeVersion;
+    public CommitPublisher(CommitQueue commits, AppliedPosition appliedPosition) {
         this.commits = commits;
         this.appliedPosition = appliedPosition;
     }
@@ -31,11 +27,6 @@ public final class CommitPublisher implements Application {
             commits.wakeConsumer();
         }
         return isQueued;
-    }
-
-    @Override
-    public boolean isRuleActive(Rule rule) {
-        return activeVersion.getAsInt() >= rule.getVersion();
     }
 
     @Override

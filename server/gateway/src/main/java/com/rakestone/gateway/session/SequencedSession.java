@@ -4,7 +4,6 @@ import com.rakestone.engine.api.OutboundQueue;
 import com.rakestone.protocol.InboundMessage;
 import com.rakestone.protocol.OutboundMessage;
 import com.rakestone.protocol.RequestRecord;
-import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.SessionControlEntryEncoder;
 import com.rakestone.protocol.sbe.SessionControlType;
@@ -91,16 +90,14 @@ public final class SequencedSession {
         reorderBuffer.restartAt(0);
         readMonitor.reset();
         appendControl(SessionControlType.CONNECT, logonNumber);
-        if (!settings.resendsOrders()
-                && journal.getReferenceData().activeVersion() >= Rule.POSSIBLE_GAP_FILL_RECORD.getVersion()) {
+        if (!settings.resendsOrders()) {
             appendControl(SessionControlType.NO_RESENDS, 0);
         }
     }
 
     /** The venue's port is closed. Only the first refusal of an outage is journaled. */
     public void onConnectionRefused() {
-        if (!hasRefusal
-                && journal.getReferenceData().activeVersion() >= Rule.NO_RESEND_OF_INTERRUPTED_SLOT.getVersion()) {
+        if (!hasRefusal) {
             hasRefusal = true;
             appendControl(SessionControlType.REFUSED, 0);
         }
@@ -220,7 +217,7 @@ public final class SequencedSession {
     }
 
     private boolean isServing() {
-        return servingEpoch != 0 && journal.getReferenceData().activeVersion() >= Rule.SEQUENCED_SESSIONS.getVersion();
+        return servingEpoch != 0;
     }
 
     private static boolean isSentRequest(OutboundMessage message) {

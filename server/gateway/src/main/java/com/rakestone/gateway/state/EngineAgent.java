@@ -1,6 +1,7 @@
 package com.rakestone.gateway.state;
 
 import com.rakestone.engine.Engine;
+import com.rakestone.engine.upgrade.VersionedEngine;
 import com.rakestone.gateway.events.EventAgent;
 import com.rakestone.gateway.events.OutputMessage;
 import com.rakestone.gateway.events.OutputQueue;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 public final class EngineAgent implements Agent, AutoCloseable {
     private final StageChannels channels;
     private final ReplicatedState state;
+    private final Engine liveEngine;
     private final OutputRouter outputRouter;
     private final EventAgent eventStage;
     private final OutputQueue outputQueue;
@@ -51,16 +53,15 @@ public final class EngineAgent implements Agent, AutoCloseable {
         outputQueue = eventStage.getQueue();
         outputRouter = new OutputRouter(outputQueue, venueFeed);
         state = new ReplicatedState(context, options, outputRouter);
-        earlyPrefetch = new EarlyPrefetch(
-                channels.engine().uncommittedEntries, state.getEngine().getPrefetcher());
-        imageProducer =
-                new ImageProducer(channels.strategies().list(), getEngine().getImageSource(), eventStage);
-        coldStartGate = new ColdStartGate(channels.sequencer().engineEntries, outputQueue, state.getEngine());
+        liveEngine = state.getEngine().getLiveEngine();
+        earlyPrefetch = new EarlyPrefetch(channels.engine().uncommittedEntries, liveEngine.getPrefetcher());
+        imageProducer = new ImageProducer(channels.strategies().list(), liveEngine.getImageSource(), eventStage);
+        coldStartGate = new ColdStartGate(channels.sequencer().engineEntries, outputQueue, liveEngine);
         executionLookups = new ExecutionLookups(channels);
         localInputs = new LocalInputs(state, context.storage(), channels.sequencer().engineEntries, clock.nanoTime());
     }
 
-    public Engine getEngine() {
+    public VersionedEngine getEngine() {
         return state.getEngine();
     }
 
@@ -75,11 +76,11 @@ public final class EngineAgent implements Agent, AutoCloseable {
         int workCount = applyCommittedBatches();
         coldStartGate.publishState();
         outputQueue.publishRecords();
-        workCount += venueFeed.poll(state.getEngine(), coldStartGate.isEntryApplied());
+        workCount += pollVenueFeed();
         long nowNs = clock.nanoTime();
         if (servingEpoch != 0) {
             localInputs.poll(nowNs);
-            executionLookups.poll(state.getEngine());
+            executionLookups.poll(liveEngine);
             workCount += imageProducer.pollRequests();
         }
         channels.sequencer().engineEntries.publish();
@@ -118,12 +119,12 @@ public final class EngineAgent implements Agent, AutoCloseable {
         budget.beginCycle(servingEpoch != 0);
         while (!budget.isExhausted() && eventStage.hasCapacity() && window.fillFrom(channels.engine().commits)) {
             if (!earlyPrefetch.consumeEntries(window.getEntriesLength())) {
-                window.prefetchEntries(state.getEngine().getPrefetcher());
+                window.prefetchEntries(liveEngine.getPrefetcher());
             }
             while (window.hasNextBatch()) {
                 applyBatch(window.takeNextBatch());
             }
-            venueFeed.poll(state.getEngine(), coldStartGate.isEntryApplied());
+            pollVenueFeed();
             if (servingEpoch == 0) {
                 // One wakeup in each duty cycle is enough for a standby.
                 outputQueue.transferRecords();
@@ -133,6 +134,11 @@ public final class EngineAgent implements Agent, AutoCloseable {
         }
         budget.publishBacklog(!eventStage.hasCapacity());
         return servingEpoch != 0 || budget.isExhausted() ? budget.getEntryCount() : 0;
+    }
+
+    /** Returns the work count. The sessions read the live engine, so they start only when it has the state. */
+    private int pollVenueFeed() {
+        return state.getEngine().isLive() ? venueFeed.poll(liveEngine, coldStartGate.isEntryApplied()) : 0;
     }
 
     private void applyBatch(Batch batch) {
@@ -161,9 +167,16 @@ public final class EngineAgent implements Agent, AutoCloseable {
         return workCount;
     }
 
-    /** An elected primary serves only once it has applied its EpochStarted entry, and so every earlier entry. */
+    /**
+     * An elected primary serves only once it has applied its EpochStarted entry, and so every earlier entry. On the
+     * journal of an earlier release it also waits for its VersionEntry, which ends the frozen engine.
+     */
     private void updateServingEpoch() {
-        Takeover activeTakeover = takeover != null && takeover.epoch() == state.getAppliedEpoch() ? takeover : null;
+        Takeover activeTakeover = takeover != null
+                        && takeover.epoch() == state.getAppliedEpoch()
+                        && state.getEngine().isLive()
+                ? takeover
+                : null;
         long epoch = activeTakeover == null ? 0 : activeTakeover.epoch();
         if (epoch != servingEpoch) {
             servingEpoch = epoch;
@@ -173,7 +186,7 @@ public final class EngineAgent implements Agent, AutoCloseable {
             channels.engine().servingEpoch = epoch;
             earlyPrefetch.discardHints();
             executionLookups.cancelSearch();
-            getEngine().getImageSource().setEnabled(epoch != 0);
+            liveEngine.getImageSource().setEnabled(epoch != 0);
             channels.sequencer().engineEntries.setEpoch(epoch);
             outputQueue.appendMessage(
                     epoch == 0 ? new OutputMessage.SteppedDown() : new OutputMessage.BecamePrimary(epoch));

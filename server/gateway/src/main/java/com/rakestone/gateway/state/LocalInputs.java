@@ -36,7 +36,7 @@ final class LocalInputs {
         if (!timer.pollTick(nowNs) || !entries.hasCapacity()) {
             return;
         }
-        Engine engine = state.getEngine();
+        Engine engine = state.getEngine().getLiveEngine();
         if (estimateJournalTimeNs(nowNs) >= engine.getNextTimerNs()) {
             entries.claimFrame(TickEntryEncoder.TEMPLATE_ID, TickEntryEncoder.BLOCK_LENGTH);
         }

@@ -1,7 +1,7 @@
 package com.rakestone.gateway.state;
 
-import com.rakestone.engine.Engine;
 import com.rakestone.engine.api.EngineOutput;
+import com.rakestone.engine.upgrade.VersionedEngine;
 import com.rakestone.eventstore.EventStore;
 import com.rakestone.eventstore.EventStoreCapture;
 import com.rakestone.eventstore.EventStoreContext;
@@ -15,7 +15,6 @@ import com.rakestone.protocol.EventHistory;
 import com.rakestone.protocol.EventRecord;
 import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.RecordBuffer;
-import com.rakestone.protocol.Versions;
 import com.rakestone.storage.LogPosition;
 import com.rakestone.storage.Storage;
 import com.rakestone.storage.journal.Batch;
@@ -39,7 +38,7 @@ final class ReplicatedState implements AutoCloseable {
     private final SnapshotStore snapshots;
     private final StateOptions options;
     private final NanoClock clock;
-    private final Engine engine;
+    private final VersionedEngine engine;
     private final EventAgent eventStage;
     private final OutputQueue outputQueue;
     private final SnapshotSchedule snapshotSchedule;
@@ -63,14 +62,15 @@ final class ReplicatedState implements AutoCloseable {
         clock = context.clock();
         digestListener = context.digestListener();
         digestSchedule = new DigestSchedule(options.digestIntervalEntries(), clock.nanoTime());
-        engine = new Engine(options.heap().preallocation(), new CurrentHistory(), output, context.maxVersion());
+        engine =
+                new VersionedEngine(options.heap().preallocation(), new CurrentHistory(), output, context.maxVersion());
         snapshotSchedule = new SnapshotSchedule(options.snapshotIntervalEntries(), options.snapshotOffsetEntries());
         snapshots.setDerivedFileVerifier(name -> EventStoreVerifier.createChunkVerifier(name, options.eventStore()));
         eventStore = loadSnapshot(snapshots.getLatest());
         publishEventStore();
     }
 
-    Engine getEngine() {
+    VersionedEngine getEngine() {
         return engine;
     }
 
@@ -118,8 +118,8 @@ final class ReplicatedState implements AutoCloseable {
             while (length < SLICE_LENGTH && sliceOffset + length < endOffset) {
                 length += Frame.HEADER_LENGTH + Frame.getBodyLength(bytes, sliceOffset + length);
             }
-            engine.getPrefetcher().addEntries(bytes, sliceOffset, length);
-            engine.getPrefetcher().loadRows();
+            engine.getLiveEngine().getPrefetcher().addEntries(bytes, sliceOffset, length);
+            engine.getLiveEngine().getPrefetcher().loadRows();
             engine.applyEntries(engine.getAppliedIndex() + 1, bytes, sliceOffset, length);
             sliceOffset += length;
         }
@@ -153,15 +153,13 @@ final class ReplicatedState implements AutoCloseable {
             return 0;
         }
         snapshotSchedule.setRequested(false);
-        if (engine.getActiveVersion() >= Versions.V3) {
-            writer.enableFileDigests();
-        }
+        writer.enableFileDigests();
         CompletableFuture<EventStoreCapture> eventCapture = new CompletableFuture<>();
         outputQueue.appendMessage(new OutputMessage.SnapshotStarted(eventCapture));
         outputQueue.publishRecords();
         capture = new SnapshotCapture(
                 writer,
-                engine.startSnapshot(),
+                engine.getLiveEngine().startSnapshot(),
                 eventCapture,
                 () -> channels.engine().appliedPosition.getConfirmedIndex() >= index,
                 channels.history().tasks);
@@ -197,9 +195,12 @@ final class ReplicatedState implements AutoCloseable {
     /**
      * Copy-on-write would slow the rest of a replay, and the snapshot would be old when it is complete. But only
      * snapshots let segments be pruned, so a replica that stays behind must not defer them until its disk is full.
+     * The frozen engine gets none, so that its release can still read the directory until the activation.
      */
     private boolean isSnapshotDeferred() {
-        return (channels.sequencer().isLagging && !storage.isDiskSpaceLow()) || !eventStore.isReadyForCapture();
+        return !engine.isLive()
+                || (channels.sequencer().isLagging && !storage.isDiskSpaceLow())
+                || !eventStore.isReadyForCapture();
     }
 
     private void reportDigest(long index) {

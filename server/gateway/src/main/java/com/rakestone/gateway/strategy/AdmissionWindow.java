@@ -126,7 +126,7 @@ final class AdmissionWindow {
         isOverloaded = isDenying && (isOverloaded || stage.cycleTimeNs - lastNormalTickTimeNs > stage.maxOrderAgeNs);
         // A new primary starts slowly, so its first ticks do not predict how fast the takeover's backlog drains.
         drainRate.addTick(answerCountSinceTick, hasBacklog && !stage.isEpochYoungerThanMaxOrderAge());
-        int requestCount = stage.supportsShedRuns() ? updateSendWindow(hasBacklog || !isSocketDrained) : 0;
+        int requestCount = updateSendWindow(hasBacklog || !isSocketDrained);
         answerCountSinceTick = 0;
         hasShedRunSinceTick = false;
         return requestCount;

@@ -11,7 +11,6 @@ import com.rakestone.gateway.pipeline.ExpiredEntries;
 import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.Names;
 import com.rakestone.protocol.OrderInstructions;
-import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.CancelAllDecoder;
 import com.rakestone.protocol.sbe.CancelAllEntryEncoder;
 import com.rakestone.protocol.sbe.CancelEntryEncoder;
@@ -125,9 +124,7 @@ final class RequestJournal {
         ReferenceSnapshot names = referenceData.get();
         int accountId = names.accounts().findId(request.bytes, NewOrderDecoder.accountEncodingOffset());
         int symbolId = names.symbols().findId(request.bytes, NewOrderDecoder.symbolEncodingOffset());
-        // A replica of version 2 stops at a longer entry. Without the instructions, their flag gets the order denied.
-        int instructionsLength =
-                request.hasInstructions && names.activeVersion() >= Versions.V3 ? OrderInstructions.LENGTH : 0;
+        int instructionsLength = request.hasInstructions ? OrderInstructions.LENGTH : 0;
         int offset = claimOrderEntry(scope, request, accountId < 0 || symbolId < 0, ageFields, instructionsLength);
         byte[] bytes = entries.getBytes();
         putInt(bytes, offset + NewOrderEntryEncoder.accountIdEncodingOffset(), accountId);

@@ -209,8 +209,7 @@ final class RetryFilter {
     private boolean tryMarkOvertaken(QueuedRequest request) {
         if (!request.isLookupPending()
                 || !hasBlockedTooLong(request)
-                || (DeferredRequests.isBarrier(request) && !deferredRequests.isEmpty())
-                || !stage.supportsOvertakenRequests()) {
+                || (DeferredRequests.isBarrier(request) && !deferredRequests.isEmpty())) {
             return false;
         }
         markOvertaken(request);

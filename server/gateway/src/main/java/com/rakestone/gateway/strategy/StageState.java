@@ -3,8 +3,6 @@ package com.rakestone.gateway.strategy;
 import com.rakestone.gateway.pipeline.Notification;
 import com.rakestone.gateway.pipeline.RoleChange;
 import com.rakestone.gateway.pipeline.StrategyChannel;
-import com.rakestone.protocol.Rule;
-import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.RoleAnnouncementEncoder;
 import org.agrona.concurrent.NanoClock;
 import org.jspecify.annotations.Nullable;
@@ -70,14 +68,6 @@ final class StageState {
 
     boolean isEpochYoungerThanMaxOrderAge() {
         return cycleTimeNs - roleChangeTimeNs < maxOrderAgeNs;
-    }
-
-    boolean supportsOvertakenRequests() {
-        return context.referenceData().get().activeVersion() >= Rule.OVERTAKEN_REQUEST_DENIAL.getVersion();
-    }
-
-    boolean supportsShedRuns() {
-        return context.referenceData().get().activeVersion() >= Versions.V3;
     }
 
     void applyRoleChange(RoleChange change) {

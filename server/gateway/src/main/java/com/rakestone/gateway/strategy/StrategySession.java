@@ -4,7 +4,6 @@ import com.rakestone.engine.api.ReferenceSnapshot;
 import com.rakestone.gateway.pipeline.LogoutFrames;
 import com.rakestone.gateway.pipeline.Notification;
 import com.rakestone.protocol.Frame;
-import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.ClockProbeEncoder;
 import com.rakestone.protocol.sbe.CurrentTradingDayEncoder;
 import com.rakestone.protocol.sbe.HaltNoticeDecoder;
@@ -25,7 +24,6 @@ import com.rakestone.protocol.sbe.Role;
 import com.rakestone.protocol.sbe.RoleAnnouncementEncoder;
 import com.rakestone.protocol.sbe.ScopeLimitNoticeDecoder;
 import com.rakestone.protocol.sbe.SendWindowDecoder;
-import com.rakestone.protocol.sbe.ShedRunDecoder;
 import com.rakestone.protocol.sbe.WallClockOffsetDecoder;
 import com.rakestone.transport.Connection;
 import com.rakestone.transport.FrameHandler;
@@ -191,7 +189,7 @@ final class StrategySession implements FrameHandler, AutoCloseable {
             return true;
         }
         boolean isConsumed = true;
-        if (Request.isRequest(type, length) && (type != ShedRunDecoder.TEMPLATE_ID || stage.supportsShedRuns())) {
+        if (Request.isRequest(type, length)) {
             isConsumed = offerRequest(type, buffer, offset, length);
         } else if (type == LogonDecoder.TEMPLATE_ID && length == LogonDecoder.BLOCK_LENGTH) {
             handleLogon(new LogonDecoder().wrap(buffer, offset, length, 0));
@@ -322,12 +320,6 @@ final class StrategySession implements FrameHandler, AutoCloseable {
             connection.refuse(RefusalReason.MALFORMED_FRAME, "a second Logon in epoch " + request.epoch());
         } else if (principal.role() == Role.OBSERVER && !request.flags().observer()) {
             sendLogout(request.epoch(), LogoutReason.PROTOCOL_ERROR, "the key of " + principal + " can only observe");
-        } else if (request.flags().cache()
-                && stage.context.referenceData().get().activeVersion() < Versions.V3) {
-            sendLogout(
-                    request.epoch(),
-                    LogoutReason.PROTOCOL_ERROR,
-                    "a cache or an observer key needs 'rakestone activate-version 3'");
         } else if (needsObserverPermit(request)
                 && !stage.observerPermits.tryAcquirePermit(this, request.instanceId())) {
             sendLogout(

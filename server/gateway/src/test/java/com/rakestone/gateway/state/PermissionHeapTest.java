@@ -34,7 +34,7 @@ class PermissionHeapTest {
                 List.of(),
                 0,
                 false,
-                Versions.V4,
+                Versions.V5,
                 listAccounts(1001).stream()
                         .map(account -> new ReferenceSnapshot.Permission(1, account))
                         .toList());

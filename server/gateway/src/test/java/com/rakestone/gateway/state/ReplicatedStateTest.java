@@ -9,6 +9,7 @@ import com.rakestone.gateway.pipeline.StageChannels;
 import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.TickEntryEncoder;
+import com.rakestone.protocol.sbe.VersionEntryEncoder;
 import com.rakestone.storage.ReplicaIdentity;
 import com.rakestone.storage.Storage;
 import com.rakestone.storage.StorageContext;
@@ -100,7 +101,13 @@ class ReplicatedStateTest {
 
     private void applyEntries(int entryCount) throws Exception {
         BatchBuilder builder = new BatchBuilder(Batch.MAX_LENGTH);
-        for (int index = 0; index < entryCount; index++) {
+        boolean isFirstBatch = state.getEngine().getAppliedIndex() == 0;
+        if (isFirstBatch) {
+            ExpandableArrayBuffer body = new ExpandableArrayBuffer();
+            new VersionEntryEncoder().wrap(body, 0).version(Versions.MIN_ACTIVE);
+            builder.append(VersionEntryEncoder.TEMPLATE_ID, body, 0, VersionEntryEncoder.BLOCK_LENGTH);
+        }
+        for (int index = isFirstBatch ? 1 : 0; index < entryCount; index++) {
             builder.append(TickEntryEncoder.TEMPLATE_ID, new ExpandableArrayBuffer(), 0, TickEntryEncoder.BLOCK_LENGTH);
         }
         state.applyBatch(builder.seal(EPOCH, state.getEngine().getAppliedIndex() + 1, 0, 0));

@@ -7,7 +7,6 @@ import com.rakestone.config.StrategyConfiguration;
 import com.rakestone.protocol.FixOrderId;
 import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.Prices;
-import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.ClockOffsetEntryDecoder;
 import com.rakestone.protocol.sbe.DeadlineOrderEntryDecoder;
 import com.rakestone.protocol.sbe.ExpiredReplaceEntryDecoder;
@@ -161,9 +160,7 @@ final class StaleRequests implements Invariant {
                 new RequestId(id.groupId(), id.strategyId(), orderId), key -> new HashSet<>());
         sentVersions.add(version);
         hasClockOffset |= gateway.getWallClockTimeNs() != cluster.getWallClockTimeNs();
-        if (gateway.getPrimaryEpoch() == 0
-                || gateway.getEngine().getActiveVersion() < Versions.V3
-                || sentVersions.stream().anyMatch(earlier -> earlier.isReducedBy(version))) {
+        if (gateway.getPrimaryEpoch() == 0 || sentVersions.stream().anyMatch(earlier -> earlier.isReducedBy(version))) {
             return;
         }
         long delayNs = gateway.getWallClockTimeNs()

@@ -261,7 +261,7 @@ final class RiskOperations {
     private List<GroupResult> loadFile(List<OpeningPosition> rows, PositionLoad.Mode mode) {
         PositionLoad load = new PositionLoad(operator.createRequests(cluster.getConfiguration()));
         load.planChanges(rows, mode);
-        return load.applyChanges(operator.createOrigin(), false);
+        return load.applyChanges(operator.createOrigin());
     }
 
     private void resumeAfterDelay(HaltTarget target) {

@@ -77,7 +77,7 @@ final class Reconciler {
             incompleteDates.addAll(days.listCurrentDates());
             PositionLoad load = new PositionLoad(operator.createRequests(cluster.getConfiguration()));
             load.planChanges(comparison.listPositions(), PositionLoad.Mode.SET);
-            load.applyChanges(operator.createOrigin(), false).forEach(GroupResult::requireDone);
+            load.applyChanges(operator.createOrigin()).forEach(GroupResult::requireDone);
             mismatch = pollMismatch(this::findMismatch);
         }
         requireNoMismatch(mismatch);

@@ -89,29 +89,6 @@ class AccountHolderScenarioTest extends GroupChangeScenario {
     }
 
     @Test
-    void restoredGroupKeepsItsRoutesBeforeVersion4() {
-        options.versions = new VersionRange(Versions.MIN_ACTIVE, Versions.V3);
-        GroupRequests requests = restoreFromBeforeMove(1);
-
-        Command removal = new Command.ApplyTopology(new GroupCommands(requests.configuration(), 1).buildTopology());
-
-        assertThatThrownBy(() -> requests.executeStep(1, removal))
-                .hasMessageContaining("only while the trading day is closed");
-    }
-
-    @Test
-    void restoredNewGroupDoesNotStartTheAccountAnewUnasked() {
-        options.versions = new VersionRange(Versions.MIN_ACTIVE, Versions.V3);
-        GroupRequests requests = restoreFromBeforeMove(2);
-
-        assertThatThrownBy(() -> moveAccount(2)).hasMessageContaining("no group holds account 'ACCOUNT1'");
-
-        assertThat(listRoutingGroupIds()).isEmpty();
-        new ConfigurationChange(requests, Set.of(), Set.of("ACCOUNT1")).applyChange(createOrigin());
-        assertThat(listRoutingGroupIds()).containsExactly(2);
-    }
-
-    @Test
     void restoredNewGroupRegainsTheAccountsPosition() {
         GroupRequests requests = restoreFromBeforeMove(2);
 
@@ -178,28 +155,6 @@ class AccountHolderScenarioTest extends GroupChangeScenario {
         new GroupComparison(createRequests(buildMove(1), this::createOrigin)).requireConfirmableRestore();
 
         assertThat(queryState(1).moveCounts()).containsExactly(new Command.RecordMoveCount("ACCOUNT1", 2));
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void restoreFromBeforeARoundTripOfVersion3NeedsTheAccountsConfirmation(boolean activatesVersion4) {
-        options.versions = new VersionRange(Versions.MIN_ACTIVE, Versions.V3);
-        startUncheckedCluster();
-        closeDay();
-        Backup backup = cluster.getOperator().takeBackup(primary);
-        moveAccount(2);
-        moveAccount(1);
-        if (activatesVersion4) {
-            group.replicas().forEach(replica -> replica.installBuild(Versions.SUPPORTED));
-        }
-        restoreFirstGroup(backup);
-        if (activatesVersion4) {
-            executeCommand(new Command.ActivateVersion(Versions.V4));
-        }
-        GroupComparison comparison = new GroupComparison(createRequests(buildMove(1), this::createOrigin));
-
-        assertThatThrownBy(comparison::requireConfirmableRestore).hasMessageContaining("--confirm-account ACCOUNT1");
-        comparison.requireConfirmableRestore(Set.of("ACCOUNT1"));
     }
 
     @Test
@@ -417,15 +372,6 @@ class AccountHolderScenarioTest extends GroupChangeScenario {
     }
 
     @Test
-    void moveCountIsRefusedBeforeVersion4() {
-        options.versions = new VersionRange(Versions.MIN_ACTIVE, Versions.V3);
-        startUncheckedCluster();
-
-        assertThatThrownBy(() -> createRequests().executeStep(1, new Command.RecordMoveCount("ACCOUNT1", 1)))
-                .hasMessageContaining("version");
-    }
-
-    @Test
     void recoveredFillsOfAnAccountThatLeftAgainAreRemoved() {
         startUncheckedCluster();
         closeDay();
@@ -553,13 +499,14 @@ class AccountHolderScenarioTest extends GroupChangeScenario {
 
     @Test
     void addedGroupGetsTheVersionOfTheOthersOnlyFromTheConfigurationChange() {
+        options.versions = new VersionRange(Versions.MIN_ACTIVE, Versions.MIN_ACTIVE + 1);
         options.addedGroupIds = Set.of(2);
         cluster = new SimulatedCluster(1, options);
-        assertThat(queryState(2).activeVersion()).isEqualTo(Versions.V3);
+        assertThat(queryState(2).activeVersion()).isEqualTo(Versions.MIN_ACTIVE);
 
         new ConfigurationChange(createRequests(), Set.of()).applyChange(createOrigin());
 
-        assertThat(queryState(2).activeVersion()).isEqualTo(Versions.SUPPORTED.max());
+        assertThat(queryState(2).activeVersion()).isEqualTo(Versions.MIN_ACTIVE + 1);
     }
 
     private static Command createRateChange() {

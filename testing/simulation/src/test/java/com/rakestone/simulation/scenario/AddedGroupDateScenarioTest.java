@@ -8,7 +8,6 @@ import com.rakestone.config.Layout;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.ResultData;
 import com.rakestone.protocol.TradingDays;
-import com.rakestone.protocol.Versions;
 import com.rakestone.simulation.cluster.SimulatedCluster;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -32,7 +31,6 @@ class AddedGroupDateScenarioTest extends GroupChangeScenario {
         closeFirstGroup();
         cluster.getOperator().executeCommand(1, new Command.OpenConfirmedDay(TradingDays.fromDate(today.minusDays(3))));
         closeFirstGroup();
-        cluster.getOperator().executeCommand(2, new Command.ActivateVersion(Versions.V4));
         cluster.getOperator().executeCommand(2, new Command.BeginAccountImport("ACCOUNT1"));
         cluster.getOperator().executeCommand(2, new Command.ImportFilledNotional("ACCOUNT1", FILLED_NOTIONAL));
         int tradingDay = TradingDays.fromDate(today.plusDays(daysAfterToday));

@@ -7,8 +7,6 @@ import com.rakestone.admin.GroupResult;
 import com.rakestone.admin.change.ConfigurationChange;
 import com.rakestone.config.Address;
 import com.rakestone.config.ClusterConfiguration;
-import com.rakestone.protocol.VersionRange;
-import com.rakestone.protocol.Versions;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -37,15 +35,6 @@ class FixVenueAdditionScenarioTest extends ClusterScenario {
         cluster.runFor(Duration.ofSeconds(1));
         applyFile();
         assertThat(countSessions()).isEqualTo(3);
-    }
-
-    @Test
-    void additionIsRefusedInVersion2() {
-        options.versions = new VersionRange(Versions.V2, Versions.V2);
-        startUncheckedCluster();
-        addFixVenueToFile();
-
-        assertThatThrownBy(this::applyFile).hasMessageContaining("activate-version 3");
     }
 
     private void addFixVenueToFile() {

@@ -4,17 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.checker.history.Action;
 import com.rakestone.checker.history.TraceRow;
-import com.rakestone.engine.api.Command;
 import com.rakestone.protocol.OrderInstructions;
 import com.rakestone.protocol.OrderInstructions.Field;
-import com.rakestone.protocol.VersionRange;
-import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.EventType;
-import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.protocol.sbe.Side;
 import com.rakestone.protocol.sbe.TimeInForce;
 import com.rakestone.simulation.cluster.ClusterOptions;
-import com.rakestone.simulation.cluster.GatewayNode;
 import com.rakestone.venue.ledger.LedgerRow;
 import com.rakestone.venue.ledger.LedgerRowType;
 import org.junit.jupiter.api.AfterEach;
@@ -44,25 +39,6 @@ class OrderTermsScenarioTest extends ClusterScenario {
         assertThat(retryOrder(order, TAGS)).isEqualTo(EventType.ACKED);
         assertThat(retryOrder(order, TAGS.withText(Field.USER_TAG, "x"))).isEqualTo(EventType.ID_CONFLICT);
         assertThat(retryOrder(order, OrderInstructions.NONE)).isEqualTo(EventType.ID_CONFLICT);
-    }
-
-    @Test
-    void instructionsAreDeniedUntilVersion3IsActive() {
-        options.versions = new VersionRange(Versions.V2, Versions.V2);
-        startCluster();
-        TraceRow deniedOrder = sendTaggedOrder();
-        assertThat(awaitOutcome(deniedOrder).reason).isEqualTo(Reason.INVALID_ORDER);
-
-        for (GatewayNode replica : group.replicas()) {
-            replica.installBuild(Versions.SUPPORTED);
-            replica.restart();
-            cluster.runUntilSettled();
-        }
-        executeCommand(new Command.ActivateVersion(Versions.V3));
-        assertThat(retryOrder(deniedOrder, TAGS)).isEqualTo(EventType.DENIED);
-        TraceRow order = sendTaggedOrder();
-        awaitEvent(order, EventType.ACCEPTED);
-        assertArrivedOrders(order);
     }
 
     private EventType retryOrder(TraceRow order, OrderInstructions instructions) {

@@ -17,8 +17,6 @@ import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.engine.api.KeyIdentity;
 import com.rakestone.engine.api.LimitValues;
-import com.rakestone.protocol.VersionRange;
-import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.reference.LimitTable;
 import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.reference.ScopeLimitType;
@@ -86,7 +84,6 @@ class PartialCommandScenarioTest extends GroupChangeScenario {
     /** Version 3 does not check the modes itself. */
     @Test
     void groupWhoseLimitsCannotBeReadKeepsItsMode() {
-        options.versions = new VersionRange(Versions.MIN_ACTIVE, Versions.V3);
         startUncheckedCluster();
         executeCommand(createLimitChange(LimitType.REDUCE_ONLY));
         LimitTable file = new LimitTable(List.of(ClusterOptions.createAmpleLimits("ACCOUNT1")), List.of());

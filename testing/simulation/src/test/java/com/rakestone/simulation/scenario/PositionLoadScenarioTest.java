@@ -41,11 +41,11 @@ class PositionLoadScenarioTest extends GroupChangeScenario {
         assertThat(load.listOmittedPositions(List.of())).isEqualTo(createPositions(30));
         CommandOrigin origin = createOrigin();
         load.planChanges(List.of(), Mode.LOAD);
-        load.applyChanges(origin, false);
+        load.applyChanges(origin);
         assertThat(queryFirmPosition()).isZero();
         PositionLoad retry = new PositionLoad(createRequests());
         retry.planChanges(List.of(), Mode.LOAD);
-        assertThat(retry.applyChanges(origin, true)).allMatch(GroupResult::isRetry);
+        assertThat(retry.applyChanges(origin)).allMatch(GroupResult::isRetry);
     }
 
     @ParameterizedTest
@@ -70,7 +70,7 @@ class PositionLoadScenarioTest extends GroupChangeScenario {
         load.planChanges(createPositions(15), Mode.SET);
         fillOrder(venue);
 
-        load.applyChanges(createOrigin(), false);
+        load.applyChanges(createOrigin());
 
         assertThat(queryFirmPosition()).isEqualTo(15 + QUANTITY);
     }
@@ -86,7 +86,7 @@ class PositionLoadScenarioTest extends GroupChangeScenario {
 
         assertThat(queryFirmPosition()).isEqualTo(20);
         fillOrder(venue);
-        assertThat(load.applyChanges(createOrigin(), false))
+        assertThat(load.applyChanges(createOrigin()))
                 .extracting(GroupResult::outcome)
                 .containsExactly(expectedOutcome);
     }
@@ -185,7 +185,7 @@ class PositionLoadScenarioTest extends GroupChangeScenario {
     private List<PositionLoad.Change> applyPositions(List<OpeningPosition> positions, Mode mode) {
         PositionLoad load = new PositionLoad(createRequests());
         List<PositionLoad.Change> changes = load.planChanges(positions, mode);
-        load.applyChanges(createOrigin(), false).forEach(GroupResult::requireDone);
+        load.applyChanges(createOrigin()).forEach(GroupResult::requireDone);
         return changes;
     }
 

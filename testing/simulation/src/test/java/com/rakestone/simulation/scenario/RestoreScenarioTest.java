@@ -28,8 +28,6 @@ import com.rakestone.engine.api.ResultData;
 import com.rakestone.engine.api.Topology;
 import com.rakestone.gateway.Backup;
 import com.rakestone.protocol.Event;
-import com.rakestone.protocol.VersionRange;
-import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.reference.AccountLimits;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Reason;
@@ -124,8 +122,7 @@ class RestoreScenarioTest extends ClusterScenario {
     }
 
     @Test
-    void backupOfVersion2ContinuesOnTheLostTradingDay() {
-        options.versions = new VersionRange(Versions.MIN_ACTIVE, Versions.V2);
+    void backupContinuesOnTheLostTradingDay() {
         startWithoutStrategies();
         new Instance(ResumePoint.START_OF_DAY).submitOrder(1, otherVenue, RESTING_PRICE);
         Backup backup = cluster.getOperator().takeBackup(standbyA);
@@ -136,7 +133,6 @@ class RestoreScenarioTest extends ClusterScenario {
         cluster.runUntilSettled();
         ResultData.AccountExposure exposure = getExposure();
 
-        group.replicas().forEach(replica -> replica.installBuild(Versions.SUPPORTED));
         restoreGroup(backup);
         cluster.getOperator().confirmRestore(group.id());
 

@@ -12,7 +12,6 @@ import com.rakestone.protocol.FixOrderId;
 import com.rakestone.protocol.InboundMessage;
 import com.rakestone.protocol.Names;
 import com.rakestone.protocol.Prices;
-import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.TextView;
 import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.Reason;
@@ -93,7 +92,7 @@ final class ReportDecoder {
     }
 
     InboundType decodeExecutionReport(ReferenceSnapshot referenceData) throws InvalidFieldException {
-        decodeOrderState(referenceData, FIX42Tags.OrdRejReason);
+        decodeOrderState(FIX42Tags.OrdRejReason);
         return switch (getExecutionType()) {
             case NEW -> decodeAcceptance(InboundType.ACCEPTED, referenceData);
             case PENDING_NEW -> decodeAcceptance(InboundType.PENDING, referenceData);
@@ -111,7 +110,7 @@ final class ReportDecoder {
     }
 
     InboundType decodeCancelReject(ReferenceSnapshot referenceData) throws InvalidFieldException {
-        decodeOrderState(referenceData, FIX42Tags.CxlRejReason);
+        decodeOrderState(FIX42Tags.CxlRejReason);
         long reasonCode = fields.findCount(FIX42Tags.CxlRejReason);
         if (reasonCode == UNKNOWN_ORDER) {
             message.reason = Reason.UNKNOWN_ORDER;
@@ -148,14 +147,14 @@ final class ReportDecoder {
             return InboundType.IGNORED;
         }
         char executionType = fields.getCode(FIX42Tags.ExecType);
-        if (executionType == TRADE_CANCEL && hasOrderStateEntries(referenceData)) {
+        if (executionType == TRADE_CANCEL) {
             startReport(message.sequenceNumber, message.isPossibleDuplicate);
-            decodeOrderState(referenceData, FIX42Tags.OrdRejReason);
+            decodeOrderState(FIX42Tags.OrdRejReason);
             boolean hasReference = fields.hasTag(FIX42Tags.ExecRefID);
             return decodeExecution(
                     InboundType.BUSTED, hasReference ? FIX42Tags.ExecRefID : FIX42Tags.ExecID, referenceData);
         }
-        if (executionType == TRADE_CANCEL || executionType == TRADE_CORRECT) {
+        if (executionType == TRADE_CORRECT) {
             throw fields.createError(FIX42Tags.ExecType, "supported in a TradeCaptureReport");
         }
         return InboundType.IGNORED;
@@ -167,18 +166,11 @@ final class ReportDecoder {
                 && fields.getCode(FIX42Tags.ExecType) != TRADE;
     }
 
-    private static boolean hasOrderStateEntries(ReferenceSnapshot referenceData) {
-        return referenceData.activeVersion() >= Rule.ORDER_STATE_ENTRIES.getVersion();
-    }
-
-    private void decodeOrderState(ReferenceSnapshot referenceData, int rejectCodeTag) {
+    private void decodeOrderState(int rejectCodeTag) {
         parseId(requestId, FIX42Tags.ClOrdID);
         parseId(originalId, FIX42Tags.OrigClOrdID);
-        message.hasOrderState = hasOrderStateEntries(referenceData);
-        message.orderStatus = message.hasOrderState ? getOrderStatus() : VenueOrderStatus.ABSENT;
-        if (!message.hasOrderState) {
-            return;
-        }
+        message.hasOrderState = true;
+        message.orderStatus = getOrderStatus();
         message.requestId.setId(requestId);
         message.originalId.setId(originalId);
         message.orderQuantity = findCount(FIX42Tags.OrderQty);
@@ -324,7 +316,6 @@ final class ReportDecoder {
     /** A restore adds an account that its backup lacks. The file has every such account, but no name of the venue's own. */
     private boolean isRewrittenAccount(ReferenceSnapshot referenceData) {
         return referenceData.journalGeneration() != 0
-                && referenceData.activeVersion() >= Rule.ONLY_ACCOUNT_OF_LOST_ORDER.getVersion()
                 && !configuredAccounts.contains(
                         fields.getText(FIX42Tags.Account).toString());
     }

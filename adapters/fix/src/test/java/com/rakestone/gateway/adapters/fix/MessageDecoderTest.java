@@ -194,7 +194,7 @@ class MessageDecoderTest {
                 List.of(),
                 1,
                 false,
-                Versions.V4);
+                Versions.V5);
         String fill = createInbound("8", FILL.replace("ACCOUNT1", account));
 
         InboundMessage message = new MessageDecoder(CodecFixture.createProfile(), testRequestIds)

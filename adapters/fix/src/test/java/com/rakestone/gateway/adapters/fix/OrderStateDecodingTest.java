@@ -8,8 +8,6 @@ import com.rakestone.engine.api.ReferenceSnapshot;
 import com.rakestone.protocol.FixOrderId;
 import com.rakestone.protocol.InboundMessage;
 import com.rakestone.protocol.InboundMessageCodec;
-import com.rakestone.protocol.Versions;
-import com.rakestone.protocol.sbe.InboundMessageEntryDecoder;
 import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.protocol.sbe.VenueOrderStatus;
@@ -25,17 +23,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class OrderStateDecodingTest {
     private static final String GATEWAY_CANCEL_ID = FixOrderId.format(TRADING_DAY, FixOrderId.GATEWAY_STRATEGY_ID, 77);
     private static final String BUST = "150=H|11=" + GATEWAY_CANCEL_ID + "|17=B|19=A|";
-    private static final ReferenceSnapshot VERSION_3_DATA = new ReferenceSnapshot(
-            TRADING_DAY,
-            REFERENCE_DATA.accounts(),
-            REFERENCE_DATA.symbols(),
-            List.of(),
-            List.of(),
-            List.of(),
-            List.of(),
-            0,
-            false,
-            Versions.V3);
 
     private final MessageDecoder decoder = new MessageDecoder(CodecFixture.createProfile(), new TestRequestIds());
 
@@ -68,17 +55,6 @@ class OrderStateDecodingTest {
         assertThat(message.type).isEqualTo(InboundType.BUSTED);
         assertThat(message.requestId.isGatewayCancelId()).isTrue();
         assertThat(message.clientOrderId).isEqualTo(77);
-    }
-
-    @Test
-    void version3GetsOnlyItsOwnEntryAndTypes() {
-        assertThat(InboundMessageCodec.getEntryType(journalMessage("8", "150=0|39=0|11=#1|", VERSION_3_DATA)))
-                .isEqualTo(InboundMessageEntryDecoder.TEMPLATE_ID);
-        assertThat(journalMessage("8", "150=6|11=#2|41=#1|", VERSION_3_DATA).type)
-                .isEqualTo(InboundType.IGNORED);
-        assertThat(journalMessage("8", "150=2|20=3|11=#1|17=0|32=1|31=1|", VERSION_3_DATA).type)
-                .isEqualTo(InboundType.IGNORED);
-        assertThat(journalMessage("8", BUST, VERSION_3_DATA).type).isEqualTo(InboundType.UNEXPECTED);
     }
 
     @Test

@@ -1,0 +1,124 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+         xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>com.rakestone</groupId>
+    <artifactId>rakestone-parent</artifactId>
+    <version>0.4.0</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+  <artifactId>rakestone-engine-v4</artifactId>
+  <description>The frozen state machine of versions 1 to 4, which only replays their journals</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>org.agrona</groupId>
+      <artifactId>agrona</artifactId>
+    </dependency>
+  </dependencies>
+
+  <!-- The main sources never change, so only the tests get the static checks. -->
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-compiler-plugin</artifactId>
+        <executions>
+          <execution>
+            <id>default-compile</id>
+            <configuration combine.self="override">
+              <proc>none</proc>
+              <compileSourceRoots>
+                <root>${project.build.sourceDirectory}</root>
+                <root>${project.build.directory}/generated-sources/sbe</root>
+              </compileSourceRoots>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
+        <groupId>com.diffplug.spotless</groupId>
+        <artifactId>spotless-maven-plugin</artifactId>
+        <configuration>
+          <java>
+            <includes>
+              <include>src/test/java/**/*.java</include>
+            </includes>
+          </java>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
+
+  <profiles>
+    <!-- Generating the codecs again would make every build recompile this module and those that depend on it. -->
+    <profile>
+      <id>generate-codecs</id>
+      <activation>
+        <file>
+          <missing>${basedir}/target/generated-sources/sbe</missing>
+        </file>
+      </activation>
+      <build>
+        <plugins>
+          <plugin>
+            <groupId>org.codehaus.mojo</groupId>
+            <artifactId>exec-maven-plugin</artifactId>
+            <executions>
+              <execution>
+                <id>generate-codecs</id>
+                <phase>generate-sources</phase>
+                <goals>
+                  <goal>java</goal>
+                </goals>
+                <configuration>
+                  <mainClass>uk.co.real_logic.sbe.SbeTool</mainClass>
+                  <includeProjectDependencies>false</includeProjectDependencies>
+                  <includePluginDependencies>true</includePluginDependencies>
+                  <systemProperties>
+                    <systemProperty>
+                      <key>sbe.output.dir</key>
+                      <value>${project.build.directory}/generated-sources/sbe</value>
+                    </systemProperty>
+                    <systemProperty>
+                      <key>sbe.java.generate.interfaces</key>
+                      <value>true</value>
+                    </systemProperty>
+                    <systemProperty>
+                      <key>sbe.xinclude.aware</key>
+                      <value>true</value>
+                    </systemProperty>
+                    <systemProperty>
+                      <key>sbe.decode.unknown.enum.values</key>
+                      <value>true</value>
+                    </systemProperty>
+                    <systemProperty>
+                      <key>sbe.validation.stop.on.error</key>
+                      <value>true</value>
+                    </systemProperty>
+                    <!-- The warnings say that "type" is a keyword in Go. An error still fails the build with its message. -->
+                    <systemProperty>
+                      <key>sbe.validation.suppress.output</key>
+                      <value>true</value>
+                    </systemProperty>
+                  </systemProperties>
+                  <arguments>
+                    <argument>${project.basedir}/src/main/sbe/journal.xml</argument>
+                    <argument>${project.basedir}/src/main/sbe/other-types.xml</argument>
+                  </arguments>
+                </configuration>
+              </execution>
+            </executions>
+            <dependencies>
+              <dependency>
+                <groupId>uk.co.real-logic</groupId>
+                <artifactId>sbe-tool</artifactId>
+                <version>${sbe.version}</version>
+              </dependency>
+            </dependencies>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+  </profiles>
+</project>

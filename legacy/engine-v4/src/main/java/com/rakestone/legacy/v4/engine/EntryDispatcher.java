@@ -1,0 +1,404 @@
+package com.rakestone.legacy.v4.engine;
+
+import com.rakestone.legacy.v4.engine.admin.CommandHandler;
+import com.rakestone.legacy.v4.engine.admin.Staging;
+import com.rakestone.legacy.v4.engine.admin.VersionActivation;
+import com.rakestone.legacy.v4.engine.allocation.Allocations;
+import com.rakestone.legacy.v4.engine.allocation.RequestProcessor;
+import com.rakestone.legacy.v4.engine.allocation.WaitingRequests;
+import com.rakestone.legacy.v4.engine.api.UnsupportedJournalException;
+import com.rakestone.legacy.v4.engine.order.EngineServices;
+import com.rakestone.legacy.v4.engine.state.Alarms;
+import com.rakestone.legacy.v4.engine.state.GroupTable;
+import com.rakestone.legacy.v4.engine.state.SessionTable;
+import com.rakestone.legacy.v4.engine.strategy.DisconnectTimers;
+import com.rakestone.legacy.v4.engine.strategy.HeldRequests;
+import com.rakestone.legacy.v4.engine.strategy.LogonHandler;
+import com.rakestone.legacy.v4.engine.strategy.RequestEntry;
+import com.rakestone.legacy.v4.engine.strategy.RequestHandler;
+import com.rakestone.legacy.v4.engine.venue.JournalRestore;
+import com.rakestone.legacy.v4.engine.venue.ReportEntries;
+import com.rakestone.legacy.v4.engine.venue.SequencedSessions;
+import com.rakestone.legacy.v4.engine.venue.SessionHandler;
+import com.rakestone.legacy.v4.engine.venue.SessionResets;
+import com.rakestone.legacy.v4.protocol.Frame;
+import com.rakestone.legacy.v4.protocol.Rule;
+import com.rakestone.legacy.v4.protocol.VenueReport;
+import com.rakestone.legacy.v4.protocol.Versions;
+import com.rakestone.legacy.v4.protocol.sbe.AllocationConfirmationEntryDecoder;
+import com.rakestone.legacy.v4.protocol.sbe.AllocationEntryDecoder;
+import com.rakestone.legacy.v4.protocol.sbe.AuthenticatedCommandEntryDecoder;
+import com.rakestone.legacy.v4.protocol.sbe.CancelAllEntryDecoder;
+import com.rakestone.legacy.v4.protocol.sbe.CancelEntryDecoder;
+import com.rakestone.legacy.v4.protocol.sbe.ClockOffsetEntryDecoder;
+import com.rakestone.legacy.v4.protocol.sbe.ColdStartEntryDecoder;
+import com.rakestone.legacy.v4.protocol.sbe.CommandEntryDecoder;
+import com.rakestone.legacy.v4.protocol.sbe.DeadlineOrderEntryDecoder;
+import com.rakestone.legacy.v4.protocol.sbe.DisconnectEntryDecoder;
+import com.rakestone.legacy.v4.protocol.sbe.DiskSpaceEntryDecoder;
+import com.rakestone.legacy.v4.protocol.sbe.ExecutionLookupEntryDecoder;
+import com.rakestone.legacy.v4.protocol.sbe.ExecutionReportEntryDecoder;
+import com.rakestone.legacy.v4.protocol.sbe.ExpiredOrderEntryDecoder;
+import com.rakestone.legacy.v4.protocol.sbe.ExpiredReplaceEntryDecoder;
+import com.rakestone.legacy.v4.protocol.sbe.InboundMessageEntryDecoder;
+import com.rakestone.legacy.v4.protocol.sbe.InboundReportEntryDecoder;
+import com.rakestone.legacy.v4.protocol.sbe.LogonEntryDecoder;
+import com.rakestone.legacy.v4.protocol.sbe.MovedExecutionEntryDecoder;
+import com.rakestone.legacy.v4.protocol.sbe.NewOrderEntryDecoder;
+import com.rakestone.legacy.v4.protocol.sbe.OrderReportEntryDecoder;
+import com.rakestone.legacy.v4.protocol.sbe.OrderWithheldEntryDecoder;
+import com.rakestone.legacy.v4.protocol.sbe.OvertakenRequestEntryDecoder;
+import com.rakestone.legacy.v4.protocol.sbe.OvertakenShedRunEntryDecoder;
+import com.rakestone.legacy.v4.protocol.sbe.PeerGenerationEntryDecoder;
+import com.rakestone.legacy.v4.protocol.sbe.ReplaceEntryDecoder;
+import com.rakestone.legacy.v4.protocol.sbe.ReportRunEntryDecoder;
+import com.rakestone.legacy.v4.protocol.sbe.RestoreEntryDecoder;
+import com.rakestone.legacy.v4.protocol.sbe.RetryCountsEntryDecoder;
+import com.rakestone.legacy.v4.protocol.sbe.SessionBreakEntryDecoder;
+import com.rakestone.legacy.v4.protocol.sbe.SessionControlEntryDecoder;
+import com.rakestone.legacy.v4.protocol.sbe.SessionDownEntryDecoder;
+import com.rakestone.legacy.v4.protocol.sbe.SessionReconciledEntryDecoder;
+import com.rakestone.legacy.v4.protocol.sbe.SessionResetEntryDecoder;
+import com.rakestone.legacy.v4.protocol.sbe.ShedRunEntryDecoder;
+import com.rakestone.legacy.v4.protocol.sbe.StageBeginEntryDecoder;
+import com.rakestone.legacy.v4.protocol.sbe.StagePrepareEntryDecoder;
+import com.rakestone.legacy.v4.protocol.sbe.TickEntryDecoder;
+import com.rakestone.legacy.v4.protocol.sbe.UnknownNameOrderEntryDecoder;
+import com.rakestone.legacy.v4.protocol.sbe.UsedIdEntryDecoder;
+import com.rakestone.legacy.v4.protocol.sbe.VenueRequestNumberEntryDecoder;
+import com.rakestone.legacy.v4.protocol.sbe.VenueRestartEntryDecoder;
+import com.rakestone.legacy.v4.protocol.sbe.VersionEntryDecoder;
+import java.util.function.Consumer;
+import org.agrona.DirectBuffer;
+import org.agrona.ExpandableArrayBuffer;
+import org.agrona.collections.IntArrayList;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** Passes each entry to the handler of its type. */
+public final class EntryDispatcher implements RequestProcessor {
+    private final EntryDecoders decoders = new EntryDecoders();
+    private final UnsafeBuffer frames = new UnsafeBuffer();
+    private final ExpandableArrayBuffer body = new ExpandableArrayBuffer();
+    private final RequestEntry request = new RequestEntry();
+
+    private final Staging staging;
+
+    private final Alarms alarms;
+    private final DisconnectTimers timers;
+    private final RequestHandler requests;
+    private final LogonHandler logons;
+    private final SessionHandler sessions;
+    private final SessionResets sessionResets;
+    private final JournalRestore restore;
+    private final ReportEntries reports;
+    private final SequencedSessions sequencedSessions;
+    private final SessionTable sessionTable;
+    private final IntArrayList enqueuedSequencedSessions;
+    private final CommandHandler commands;
+    private final VersionActivation versions;
+    private final GroupTable group;
+    private final ClockOffsets clockOffsets;
+    private final Allocations allocations;
+    private final WaitingRequests waitingRequests;
+    private final HeldRequests heldRequests;
+
+    public EntryDispatcher(EngineServices services) {
+
+        alarms = services.alarms();
+        timers = new DisconnectTimers(
+                services.state().group, services.state().strategies, services.context(), services.bulkCancels());
+        requests = new RequestHandler(services);
+        logons = new LogonHandler(services, timers);
+        sessions = new SessionHandler(services);
+        sessionResets = new SessionResets(services);
+        commands = new CommandHandler(services, logons);
+        restore = new JournalRestore(services, logons, commands::startLostDay);
+        reports = new ReportEntries(services, sessions, restore);
+        sequencedSessions = new SequencedSessions(services, sessions, reports, restore);
+        sessionTable = services.state().sessions;
+        enqueuedSequencedSessions = services.state().requests.getEnqueuedSequencedSessions();
+        staging = commands.getStaging();
+        versions = new VersionActivation(services);
+        group = services.state().group;
+        clockOffsets = new ClockOffsets(group, services.context());
+        allocations = services.allocations();
+        waitingRequests = new WaitingRequests(allocations, this);
+        heldRequests = new HeldRequests(
+                services.state().group,
+                services.state().strategies,
+                services.state().positions,
+                services.state().heldRequests,
+                services.bulkCancels(),
+                frame -> dispatchValidEntry(frame, 0));
+    }
+
+    /** Decodes a request or a report in place, unless it may have to wait. */
+    public void dispatchEntry(int header, byte[] bytes, int frameOffset) {
+        if (!group.isSet(GroupTable.HAS_SHARED_ACCOUNTS) && tryDispatchInPlace(header, bytes, frameOffset)) {
+            timers.fireDueTimers();
+        } else {
+            frames.wrap(bytes);
+            dispatchEntry(frames, frameOffset);
+        }
+        if (!enqueuedSequencedSessions.isEmpty()) {
+            sequencedSessions.assignNewRequestSlots();
+        }
+    }
+
+    private boolean tryDispatchInPlace(int header, byte[] bytes, int frameOffset) {
+        int type = Frame.getType(header);
+        int length = Frame.getBodyLength(header);
+        if (type == ReportRunEntryDecoder.TEMPLATE_ID && length >= ReportRunEntryDecoder.BLOCK_LENGTH) {
+            applyReportRun(bytes, frameOffset + Frame.HEADER_LENGTH, length);
+            return true;
+        }
+        return decoders.isValidLength(type, length)
+                && !(isRequest(type) && heldRequests.mayHoldRequests())
+                && tryDispatchOrderEntry(type, bytes, frameOffset + Frame.HEADER_LENGTH, length, false);
+    }
+
+    private void dispatchEntry(DirectBuffer buffer, int frameOffset) {
+        if (!decoders.wrapFrame(buffer, frameOffset)) {
+            handleUnknownEntry(EntryDecoders.describeHeader(buffer, frameOffset));
+        } else if (!isRequest(Frame.getType(buffer, frameOffset))
+                || !heldRequests.tryHoldRequest(buffer, frameOffset)) {
+            dispatchValidEntry(buffer, frameOffset);
+        }
+        timers.fireDueTimers();
+    }
+
+    private void dispatchValidEntry(DirectBuffer buffer, int frameOffset) {
+        if (group.isSet(GroupTable.HAS_SHARED_ACCOUNTS)) {
+            dispatchWithAllocations(buffer, frameOffset);
+        } else {
+            applyValidEntry(buffer, frameOffset, false);
+        }
+    }
+
+    /** Returns whether a tick would continue a command or a bulk cancel. */
+    boolean hasPendingWork() {
+        return commands.hasPendingWork() || heldRequests.hasPendingWork();
+    }
+
+    @Override
+    public void applyValidEntry(DirectBuffer buffer, int frameOffset, boolean isIdKnownUnused) {
+        int length = Frame.getBodyLength(buffer, frameOffset);
+        body.putBytes(0, buffer, frameOffset + Frame.HEADER_LENGTH, length);
+        if (!tryDispatchOrderEntry(Frame.getType(buffer, frameOffset), body.byteArray(), 0, length, isIdKnownUnused)) {
+            dispatchOtherEntry(buffer, frameOffset);
+        }
+    }
+
+    @Override
+    public long resolveOrderId(int strategyId, long targetId) {
+        return requests.resolveOrderId(strategyId, targetId);
+    }
+
+    public void setReportObserver(Consumer<VenueReport> observer) {
+        reports.setObserver(observer);
+    }
+
+    private void applyReportRun(byte[] bytes, int bodyOffset, int bodyLength) {
+        if (!reports.tryApplyRun(bytes, bodyOffset, bodyLength)) {
+            handleUnknownEntry("invalid record in a ReportRunEntry with body length " + bodyLength);
+        }
+    }
+
+    private void handleUnknownEntry(String problem) {
+        if (group.isActive(Rule.UNKNOWN_ENTRY_STOP)) {
+            throw new UnsupportedJournalException(group.get(GroupTable.APPLIED_INDEX), problem);
+        }
+        alarms.raiseMalformedEntry(problem);
+    }
+
+    private void dispatchWithAllocations(DirectBuffer buffer, int frameOffset) {
+        int type = Frame.getType(buffer, frameOffset);
+        if (type == DisconnectEntryDecoder.TEMPLATE_ID) {
+            waitingRequests.expireRequests(decoders.disconnect);
+        }
+        if (isRequest(type)) {
+            waitingRequests.submitRequest(buffer, frameOffset);
+        } else {
+            applyValidEntry(buffer, frameOffset, false);
+        }
+        if (type != AllocationEntryDecoder.TEMPLATE_ID && !clockOffsets.isOffsetProvisional()) {
+            waitingRequests.finishEntry();
+        }
+    }
+
+    /** Returns false unless {@code type} is that of a request or an order report. */
+    private boolean tryDispatchOrderEntry(int type, byte[] bytes, int offset, int length, boolean isIdKnownUnused) {
+        switch (type) {
+            case NewOrderEntryDecoder.TEMPLATE_ID ->
+                requests.applyNewOrder(
+                        request.decodeNewOrder(bytes, offset)
+                                .decodeInstructions(bytes, offset, length, NewOrderEntryDecoder.BLOCK_LENGTH),
+                        isIdKnownUnused);
+            case DeadlineOrderEntryDecoder.TEMPLATE_ID ->
+                requests.applyNewOrder(
+                        request.decodeDeadlineOrder(bytes, offset)
+                                .decodeInstructions(bytes, offset, length, DeadlineOrderEntryDecoder.BLOCK_LENGTH),
+                        isIdKnownUnused);
+            case CancelEntryDecoder.TEMPLATE_ID -> requests.applyCancel(request.decodeCancel(bytes, offset));
+            case ReplaceEntryDecoder.TEMPLATE_ID ->
+                requests.applyReplace(request.decodeReplace(bytes, offset), isIdKnownUnused);
+            case ExpiredOrderEntryDecoder.TEMPLATE_ID ->
+                requests.applyNewOrder(
+                        request.decodeExpiredOrder(bytes, offset)
+                                .decodeInstructions(bytes, offset, length, ExpiredOrderEntryDecoder.BLOCK_LENGTH),
+                        false);
+            case ExpiredReplaceEntryDecoder.TEMPLATE_ID ->
+                requests.applyReplace(request.decodeExpiredReplace(bytes, offset), false);
+            case CancelAllEntryDecoder.TEMPLATE_ID ->
+                requests.applyCancelAll(request.decodeCommonFields(bytes, offset));
+            case ShedRunEntryDecoder.TEMPLATE_ID ->
+                requests.applyShedRun(
+                        request.decodeCancel(bytes, offset),
+                        bytes[offset + ShedRunEntryDecoder.endsWithOrderEncodingOffset()] != 0);
+            case OvertakenShedRunEntryDecoder.TEMPLATE_ID ->
+                requests.applyOvertakenShedRun(request.decodeCancel(bytes, offset));
+            case OvertakenRequestEntryDecoder.TEMPLATE_ID ->
+                requests.applyOvertakenRequest(
+                        request.decodeCancel(bytes, offset),
+                        bytes[offset + OvertakenRequestEntryDecoder.isCancelAllEncodingOffset()] != 0);
+            case OrderReportEntryDecoder.TEMPLATE_ID -> reports.applyOrderReport(bytes, offset);
+            default -> {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private void dispatchOtherEntry(DirectBuffer buffer, int frameOffset) {
+        switch (Frame.getType(buffer, frameOffset)) {
+            case ExecutionReportEntryDecoder.TEMPLATE_ID ->
+                reports.applyExecution(decoders.execution, body.byteArray());
+            case ReportRunEntryDecoder.TEMPLATE_ID ->
+                applyReportRun(body.byteArray(), 0, Frame.getBodyLength(buffer, frameOffset));
+            case EntryDecoders.EPOCH_STARTED -> {
+                logons.applyEpochStart();
+                sequencedSessions.applyEpochStart();
+                waitingRequests.shortenWaits();
+                staging.discardRows();
+                clockOffsets.applyEpochStart();
+            }
+            case ClockOffsetEntryDecoder.TEMPLATE_ID ->
+                clockOffsets.applyMeasuredOffset(decoders.clockOffset.offsetNs());
+            case LogonEntryDecoder.TEMPLATE_ID -> logons.applyLogon(decoders.logon);
+            case DisconnectEntryDecoder.TEMPLATE_ID -> logons.applyDisconnect(decoders.disconnect);
+            case UnknownNameOrderEntryDecoder.TEMPLATE_ID ->
+                requests.applyNewOrder(
+                        request.decodeUnknownNameOrder(body)
+                                .decodeInstructions(
+                                        body.byteArray(),
+                                        0,
+                                        Frame.getBodyLength(buffer, frameOffset),
+                                        UnknownNameOrderEntryDecoder.BLOCK_LENGTH),
+                        false);
+            case RetryCountsEntryDecoder.TEMPLATE_ID -> requests.applyRetryCounts(decoders.retryCounts);
+            case SessionReconciledEntryDecoder.TEMPLATE_ID -> {
+                restore.checkSession(decoders.reconciled.sessionId(), decoders.reconciled.lastRequestNumber());
+                sessions.applyReconciled(decoders.reconciled);
+            }
+            case ColdStartEntryDecoder.TEMPLATE_ID -> restore.applyColdStart();
+            case RestoreEntryDecoder.TEMPLATE_ID -> {
+                versions.activateVersion(Versions.V3);
+                restore.applyRestore();
+            }
+            case ExecutionLookupEntryDecoder.TEMPLATE_ID -> applyExecutionLookup(buffer, frameOffset);
+            case UsedIdEntryDecoder.TEMPLATE_ID -> restore.applyUsedId(decoders.usedId);
+            case PeerGenerationEntryDecoder.TEMPLATE_ID -> allocations.applyPeerGeneration(decoders.peerGeneration);
+            case MovedExecutionEntryDecoder.TEMPLATE_ID -> applyMovedExecution(buffer, frameOffset);
+            case SessionDownEntryDecoder.TEMPLATE_ID -> sessions.applyDown(decoders.sessionDown.sessionId());
+            case SessionBreakEntryDecoder.TEMPLATE_ID -> sessions.applyBreak(decoders.sessionBreak);
+            case VenueRequestNumberEntryDecoder.TEMPLATE_ID ->
+                restore.checkSession(decoders.venueNumber.sessionId(), decoders.venueNumber.lastRequestNumber());
+            case VenueRestartEntryDecoder.TEMPLATE_ID -> sessions.applyVenueRestart(decoders.venueRestart);
+            case SessionResetEntryDecoder.TEMPLATE_ID -> {
+                restore.checkSession(decoders.sessionReset.sessionId(), decoders.sessionReset.lastRequestNumber());
+                sessionResets.applyReset(decoders.sessionReset);
+                restore.finishIfReplayed();
+            }
+            case OrderWithheldEntryDecoder.TEMPLATE_ID -> applyOrderWithheld(decoders.orderWithheld);
+            case SessionControlEntryDecoder.TEMPLATE_ID,
+                    InboundMessageEntryDecoder.TEMPLATE_ID,
+                    InboundReportEntryDecoder.TEMPLATE_ID -> applySequencedEntry(buffer, frameOffset);
+            case TickEntryDecoder.TEMPLATE_ID -> {
+                timers.resumeTimers();
+                commands.continueCommands();
+                continueBulkCancels();
+            }
+            case DiskSpaceEntryDecoder.TEMPLATE_ID -> alarms.setDiskLow(decoders.diskSpace.isLow() != 0);
+            case VersionEntryDecoder.TEMPLATE_ID -> versions.activateVersion(decoders.version.version());
+            case CommandEntryDecoder.TEMPLATE_ID, AuthenticatedCommandEntryDecoder.TEMPLATE_ID -> {
+                commands.applyCommand(
+                        CommandFrames.decodeCommand(buffer, frameOffset), CommandFrames.decodeKey(buffer, frameOffset));
+                restore.followCommand();
+            }
+            case AllocationEntryDecoder.TEMPLATE_ID -> allocations.applyMessage(decoders.allocation);
+            case AllocationConfirmationEntryDecoder.TEMPLATE_ID -> {
+                int groupId = decoders.allocationConfirmation.groupId();
+                restore.checkConfirmation(
+                        groupId,
+                        decoders.allocationConfirmation.number()
+                                - allocations.getOutbox().getNumberBase(groupId));
+                allocations.applyConfirmation(decoders.allocationConfirmation);
+            }
+            case StageBeginEntryDecoder.TEMPLATE_ID -> staging.beginCommand(decoders.stageBegin.commandId());
+            case StagePrepareEntryDecoder.TEMPLATE_ID -> staging.prepareRows(decoders.stagePrepare.rowCount());
+            default -> staging.stageFrame(buffer, frameOffset);
+        }
+    }
+
+    private void applyOrderWithheld(OrderWithheldEntryDecoder entry) {
+        if (sessionTable.isSequenced(entry.sessionId())) {
+            sequencedSessions.applyGapFill(entry.sessionId(), entry.requestNumber());
+        } else {
+            sessions.applyOrderWithheld(entry);
+        }
+    }
+
+    private void applyExecutionLookup(DirectBuffer buffer, int frameOffset) {
+        if (group.isActive(Rule.EXECUTIONS_BY_ORDER)) {
+            sequencedSessions.applyExecutionLookup(decoders.executionLookup);
+        } else {
+            handleUnknownEntry(EntryDecoders.describeHeader(buffer, frameOffset));
+        }
+    }
+
+    private void applyMovedExecution(DirectBuffer buffer, int frameOffset) {
+        if (group.isActive(Rule.MOVED_EXECUTION_TRANSFER)) {
+            commands.applyMovedExecution(decoders.movedExecution);
+        } else {
+            handleUnknownEntry(EntryDecoders.describeHeader(buffer, frameOffset));
+        }
+    }
+
+    private void applySequencedEntry(DirectBuffer buffer, int frameOffset) {
+        int type = Frame.getType(buffer, frameOffset);
+        if (!group.isActive(
+                type == InboundReportEntryDecoder.TEMPLATE_ID ? Rule.ORDER_STATE_ENTRIES : Rule.SEQUENCED_SESSIONS)) {
+            handleUnknownEntry(EntryDecoders.describeHeader(buffer, frameOffset));
+        } else if (type == SessionControlEntryDecoder.TEMPLATE_ID) {
+            sequencedSessions.applyControl(decoders.sessionControl);
+        } else {
+            sequencedSessions.applyMessage(type, buffer, frameOffset + Frame.HEADER_LENGTH);
+        }
+    }
+
+    private static boolean isRequest(int type) {
+        return (type >= NewOrderEntryDecoder.TEMPLATE_ID && type <= CancelAllEntryDecoder.TEMPLATE_ID)
+                || type == ExpiredReplaceEntryDecoder.TEMPLATE_ID
+                || type == ShedRunEntryDecoder.TEMPLATE_ID
+                || type == OvertakenRequestEntryDecoder.TEMPLATE_ID
+                || type == OvertakenShedRunEntryDecoder.TEMPLATE_ID;
+    }
+
+    private void continueBulkCancels() {
+        long previousCount = group.get(GroupTable.BULK_CANCEL_COUNT);
+        heldRequests.takeStep();
+        if (group.get(GroupTable.BULK_CANCEL_COUNT) < previousCount) {
+            waitingRequests.resumeRequests();
+        }
+    }
+}

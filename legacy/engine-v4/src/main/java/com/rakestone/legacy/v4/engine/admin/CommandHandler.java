@@ -1,0 +1,272 @@
+package com.rakestone.legacy.v4.engine.admin;
+
+import com.rakestone.legacy.v4.engine.api.Attribution;
+import com.rakestone.legacy.v4.engine.api.CommandResult;
+import com.rakestone.legacy.v4.engine.api.CommandResult.Status;
+import com.rakestone.legacy.v4.engine.api.KeyIdentity;
+import com.rakestone.legacy.v4.engine.api.ResultData;
+import com.rakestone.legacy.v4.engine.api.UnsupportedJournalException;
+import com.rakestone.legacy.v4.engine.order.DoubtfulPositions;
+import com.rakestone.legacy.v4.engine.order.EngineServices;
+import com.rakestone.legacy.v4.engine.state.EntryContext;
+import com.rakestone.legacy.v4.engine.state.StagingTable;
+import com.rakestone.legacy.v4.engine.strategy.LogonHandler;
+import com.rakestone.legacy.v4.protocol.sbe.CommandEntryDecoder;
+import com.rakestone.legacy.v4.protocol.sbe.CommandType;
+import com.rakestone.legacy.v4.protocol.sbe.MovedExecutionEntryDecoder;
+import com.rakestone.legacy.v4.protocol.sbe.StagedCurrentPositionDecoder;
+import com.rakestone.legacy.v4.protocol.sbe.StagedLimitsDecoder;
+import com.rakestone.legacy.v4.protocol.sbe.StagedPositionDecoder;
+import com.rakestone.legacy.v4.protocol.sbe.StagedSymbolDecoder;
+import com.rakestone.legacy.v4.protocol.sbe.StagedValuedSymbolDecoder;
+import java.util.Map;
+import java.util.Optional;
+
+/** Applies each admin command at most once, and answers every command entry with one result. */
+public final class CommandHandler {
+    private static final int MAX_ERASED_ROWS_PER_STEP = 4096;
+    private static final ResultData NO_DATA = new ResultData.None();
+
+    private final EngineServices services;
+    private final StagingTable stagedRows;
+    private final Staging staging;
+    private final LimitReevaluation reevaluation;
+    private final OrderRevaluation revaluation;
+    private final PositionRevaluation positionRevaluation;
+    private final AppliedCommands appliedCommands;
+    private final TopologyCommands topology;
+    private final KeyCommands keys;
+    private final SymbolCommands symbols;
+    private final LimitCommands limits;
+    private final PositionCommands positions;
+    private final HaltCommands halts;
+    private final DayCommands days;
+    private final VersionActivation versions;
+    private final SessionCommands sessions;
+    private final AccountMoveCommands moves;
+    private final TransferHandler transfers;
+    private final QueryCommands queryCommands;
+
+    public CommandHandler(EngineServices services, LogonHandler logons) {
+        this.services = services;
+        stagedRows = services.state().staging;
+        reevaluation = new LimitReevaluation(services);
+        appliedCommands = new AppliedCommands(services.state());
+        Queries queries = new Queries(services);
+        topology = new TopologyCommands(services, logons, queries);
+        keys = new KeyCommands(services, logons);
+        positionRevaluation = new PositionRevaluation(services);
+        revaluation = new OrderRevaluation(services, positionRevaluation);
+        symbols = new SymbolCommands(services, revaluation, positionRevaluation);
+        limits = new LimitCommands(
+                services.state(), services.exposure().getOpenNotionals());
+        positions = new PositionCommands(services);
+        transfers = new TransferHandler(services, positions, appliedCommands);
+        staging = new Staging(
+                services,
+                Map.of(
+                        StagedSymbolDecoder.TEMPLATE_ID,
+                        symbols,
+                        StagedValuedSymbolDecoder.TEMPLATE_ID,
+                        symbols,
+                        StagedLimitsDecoder.TEMPLATE_ID,
+                        limits,
+                        StagedCurrentPositionDecoder.TEMPLATE_ID,
+                        positions,
+                        StagedPositionDecoder.TEMPLATE_ID,
+                        positions));
+        sessions = new SessionCommands(services);
+        halts = new HaltCommands(services);
+        moves = new AccountMoveCommands(services);
+        queryCommands = new QueryCommands(services.state(), queries, halts);
+        versions = new VersionActivation(services);
+        days = new DayCommands(services, logons, staging);
+    }
+
+    public Staging getStaging() {
+        return staging;
+    }
+
+    public boolean hasPendingWork() {
+        return services.kills().isPending()
+                || reevaluation.isPending()
+                || revaluation.isPending()
+                || services.state().sessions.findDetachingId() != 0
+                || positionRevaluation.isPending()
+                || services.state().replaceChainIndex.hasOrphans()
+                || staging.hasStaleRows();
+    }
+
+    /** Takes one bounded step of each kind of work that applied commands have left. */
+    public void continueCommands() {
+        services.kills().continueKills();
+        sessions.continueDetaches();
+        revaluation.continueRevaluation();
+        positionRevaluation.continueRevaluation();
+        services.state().replaceChainIndex.deleteOrphans();
+        reevaluation.continueReviews();
+        staging.eraseStaleRows(MAX_ERASED_ROWS_PER_STEP);
+    }
+
+    /** Opens a day that the lost history has opened. No session may have an order or a request. */
+    public void startLostDay(int tradingDay) {
+        while (reevaluation.isPending()) {
+            reevaluation.continueReviews();
+        }
+        days.startDay(tradingDay);
+    }
+
+    public void applyMovedExecution(MovedExecutionEntryDecoder entry) {
+        if (transfers.applyEntry(entry, services.context().index)) {
+            reevaluation.continueReviews();
+        }
+    }
+
+    public void applyCommand(CommandEntryDecoder entry, Optional<KeyIdentity> key) {
+        if (entry.type() == CommandType.SBE_UNKNOWN || entry.type() == CommandType.NULL_VAL) {
+            throw new UnsupportedJournalException(services.context().index, "unknown command type " + entry.typeRaw());
+        }
+        CommandResult result;
+        try {
+            result = executeCommand(entry, key);
+        } catch (CommandRefusal refusal) {
+            result = createFailure(entry, refusal.getStatus(), refusal.getDetail());
+        }
+        if (stagedRows.isStaging(entry.commandId())) {
+            staging.discardRows();
+            staging.eraseStaleRows(MAX_ERASED_ROWS_PER_STEP);
+        }
+        services.output().onCommandResult(result);
+    }
+
+    private CommandResult executeCommand(CommandEntryDecoder entry, Optional<KeyIdentity> key) {
+        key.ifPresent(keys::recordUse);
+        Validation.requireRange("rowCount", entry.rowCount(), 0, StagingTable.MAX_ROW_COUNT);
+        int stagedCount = stagedRows.isStaging(entry.commandId()) ? stagedRows.size() : 0;
+        if (stagedCount != entry.rowCount()) {
+            return createFailure(
+                    entry, Status.INCOMPLETE, stagedCount + " of " + entry.rowCount() + " rows are staged");
+        }
+        EntryContext context = services.context();
+        Attribution attribution = new Attribution(
+                context.index,
+                context.wallClockNs,
+                entry.author(),
+                entry.reason(),
+                key.map(KeyIdentity::toString).orElse(""));
+        if (entry.type() == CommandType.QUERY_LIMIT_CHANGES) {
+            return createSuccess(
+                    entry, staging.requireValidRows(entry.commandId(), limits).previewLimits(attribution));
+        }
+        if (entry.type() == CommandType.QUERY_TOPOLOGY_CHANGE) {
+            return createSuccess(entry, CommandEffect.ofCount(topology.applyTopology(true)));
+        }
+        if (entry.type() == CommandType.SET_REFERENCE_PRICES) {
+            // A feed would displace the operators' commands from the applied commands.
+            return createSuccess(
+                    entry,
+                    CommandEffect.ofCount(staging.requirePreparedRows(entry.commandId(), symbols)
+                            .setReferencePrices()));
+        }
+        ResultData answer = queryCommands.answerQuery(entry);
+        return answer != null
+                ? createSuccess(entry, new CommandEffect(0, answer))
+                : applyChangeOnce(entry, attribution);
+    }
+
+    private CommandResult applyChangeOnce(CommandEntryDecoder entry, Attribution attribution) {
+        long fingerprint = appliedCommands.computeFingerprint(entry);
+        CommandResult result = appliedCommands.findResult(entry.commandId(), fingerprint);
+        if (result == null) {
+            result = createSuccess(entry, applyChange(entry, attribution));
+            reevaluation.continueReviews();
+            appliedCommands.storeResult(result, fingerprint);
+        }
+        return result;
+    }
+
+    private CommandEffect applyChange(CommandEntryDecoder entry, Attribution attribution) {
+        long commandId = entry.commandId();
+        return switch (entry.type()) {
+            case APPLY_TOPOLOGY -> {
+                long changeCount = topology.applyTopology(false);
+                yield CommandEffect.ofCount(changeCount);
+            }
+            case REVOKE_KEYS -> CommandEffect.ofCount(keys.revokeKeys(entry));
+            case APPLY_KEYS -> CommandEffect.ofCount(keys.applyKeys(entry));
+            case REPLACE_KEY -> CommandEffect.ofCount(keys.replaceKey(entry));
+            case APPLY_SYMBOLS ->
+                CommandEffect.ofCount(
+                        staging.requirePreparedRows(commandId, symbols).applySymbols());
+            case SET_EXCHANGE_RATE -> symbols.setExchangeRate(entry);
+            case SET_LIMITS -> staging.requireValidRows(commandId, limits).setLimits(attribution);
+            case SET_SCOPE_LIMITS -> new ScopeLimitCommands(services).setLimits(entry, attribution);
+            case APPLY_LIMITS ->
+                staging.requirePreparedRows(commandId, limits).applyLimits(attribution, entry.targetId());
+            case LOAD_POSITIONS, LOAD_CLOSING_POSITIONS ->
+                CommandEffect.ofCount(
+                        staging.requirePreparedRows(commandId, positions).loadPositions(entry));
+            case HALT -> CommandEffect.ofCount(halts.haltOrders(entry, attribution));
+            case KILL -> CommandEffect.ofCount(halts.killOrders(entry, attribution));
+            case RESUME -> CommandEffect.ofCount(halts.resumeOrders(entry));
+            case CLOSE_DAY -> {
+                long sessionCount = days.closeDay();
+                sessions.closeDetachedSessions();
+                yield CommandEffect.ofCount(sessionCount);
+            }
+            case OPEN_DAY -> CommandEffect.ofCount(days.openDay(entry.targetId(), false));
+            case OPEN_CONFIRMED_DAY -> CommandEffect.ofCount(days.openDay(entry.targetId(), true));
+            case CORRECT_DAY -> CommandEffect.ofCount(days.correctDay(entry.targetId(), false));
+            case CORRECT_CONFIRMED_DAY -> CommandEffect.ofCount(days.correctDay(entry.targetId(), true));
+            case REOPEN_DAY -> CommandEffect.ofCount(days.reopenDay(entry.targetId()));
+            case BEGIN_ACCOUNT_IMPORT -> CommandEffect.ofCount(moves.beginImport(entry.targetName()));
+            case IMPORT_FILLED_NOTIONAL -> CommandEffect.ofCount(moves.importFilledNotional(entry));
+            case COPY_ACCOUNT -> CommandEffect.ofCount(moves.copyAccount(entry.targetName()));
+            case RECORD_MOVE_COUNT ->
+                CommandEffect.ofCount(moves.recordMoveCount(entry.targetName(), entry.targetId()));
+            case END_ACCOUNT_EXPORT -> CommandEffect.ofCount(moves.endExport(entry.targetName()));
+            case ADJUST_POSITION ->
+                CommandEffect.ofCount(
+                        staging.requirePreparedRows(commandId, positions).adjustPosition());
+            case END_EXECUTION_TRANSFER ->
+                CommandEffect.ofCount(moves.endExecutionTransfer(entry.targetName(), entry.targetId()));
+            case REGAIN_ACCOUNT ->
+                CommandEffect.ofCount(moves.regainAccount(
+                        entry.targetName(),
+                        () -> staging.requirePreparedRows(commandId, positions).addPositions()));
+            case RESERVE_SESSION ->
+                CommandEffect.ofCount(moves.reserveSession(entry.targetId(), entry.minKeyGeneration()));
+            case REGISTER_GROUP -> CommandEffect.ofCount(moves.registerGroup(entry.targetId()));
+            case UNREGISTER_GROUP -> CommandEffect.ofCount(moves.unregisterGroup(entry.targetId()));
+            case RESYNC_SESSIONS -> CommandEffect.ofCount(sessions.resyncSessions(entry.targetId()));
+            case DETACH_SESSIONS -> CommandEffect.ofCount(sessions.detachSessions(entry.targetId()));
+            case CLEAR_BREAKS -> {
+                sessions.releaseUnreconciledExposure();
+                new DoubtfulPositions(services).releaseAllPositions();
+                yield CommandEffect.ofCount(services.alarms().clearAlarms()
+                        + (long) new SessionRetirement(services).removeFailedSessions());
+            }
+            case ACTIVATE_VERSION -> CommandEffect.ofCount(versions.applyCommand(entry.targetId()));
+            case ACCEPT_JOURNAL -> CommandEffect.ofCount(sessions.acceptJournal());
+            case CONFIRM_RESTORE -> CommandEffect.ofCount(sessions.confirmRestore());
+            case TAKE_SNAPSHOT -> CommandEffect.ofCount(0);
+            case TRANSFER_PRIMARY, FORCE_JOIN, MOVE_REPLICA -> CommandEffect.ofCount(0);
+            default -> throw new IllegalStateException("command type " + entry.type() + " has no handler");
+        };
+    }
+
+    private CommandResult createSuccess(CommandEntryDecoder entry, CommandEffect effect) {
+        return new CommandResult(
+                entry.commandId(),
+                services.context().index,
+                Status.APPLIED,
+                "",
+                effect.affectedCount(),
+                false,
+                effect.data());
+    }
+
+    private CommandResult createFailure(CommandEntryDecoder entry, Status status, String detail) {
+        return new CommandResult(entry.commandId(), services.context().index, status, detail, 0, false, NO_DATA);
+    }
+}

@@ -1,0 +1,284 @@
+package com.rakestone.legacy.v4.engine.admin;
+
+import com.rakestone.legacy.v4.engine.order.EngineServices;
+import com.rakestone.legacy.v4.engine.order.SessionNotifier;
+import com.rakestone.legacy.v4.engine.state.AccountTable;
+import com.rakestone.legacy.v4.engine.state.DateTable;
+import com.rakestone.legacy.v4.engine.state.GroupTable;
+import com.rakestone.legacy.v4.engine.state.RequestTable;
+import com.rakestone.legacy.v4.engine.state.ReviewTable;
+import com.rakestone.legacy.v4.engine.state.SessionTable;
+import com.rakestone.legacy.v4.engine.state.State;
+import com.rakestone.legacy.v4.engine.state.StrategyTable;
+import com.rakestone.legacy.v4.engine.state.SymbolTable;
+import com.rakestone.legacy.v4.engine.strategy.LogonHandler;
+import com.rakestone.legacy.v4.engine.table.SlotTable;
+import com.rakestone.legacy.v4.engine.venue.ColdStartCheck;
+import com.rakestone.legacy.v4.engine.venue.LostDays;
+import com.rakestone.legacy.v4.protocol.Rule;
+import com.rakestone.legacy.v4.protocol.sbe.LogoutReason;
+import java.util.stream.IntStream;
+
+/** Closes, opens and reopens trading days. */
+final class DayCommands {
+
+    private final EngineServices services;
+    private final State state;
+    private final LogonHandler logons;
+    private final Staging staging;
+    private final DateValidator dates;
+
+    DayCommands(EngineServices services, LogonHandler logons, Staging staging) {
+        this.staging = staging;
+        this.services = services;
+        this.logons = logons;
+        state = services.state();
+        dates = new DateValidator(state, services.context());
+    }
+
+    /** Returns the number of sessions that were told. */
+    long closeDay() {
+        if (!state.group.isSet(GroupTable.IS_DAY_OPEN)) {
+            return 0;
+        }
+        state.group.setFlag(GroupTable.IS_DAY_OPEN, false);
+        // A session is still closing if the day was reopened before its venue answered.
+        state.sessions
+                .streamTopologyIds()
+                .filter(sessionId -> !state.sessions.isSet(sessionId, SessionTable.IS_CLOSING))
+                .forEach(sessionId -> {
+                    state.sessions.setFlag(sessionId, SessionTable.IS_CLOSING, true);
+                    state.requests.enqueueRequest(sessionId, RequestTable.END_OF_DAY, SlotTable.NO_ROW, 0);
+                });
+        return state.sessions.streamTopologyIds().count();
+    }
+
+    /** Returns 0 if {@code tradingDay} is already open. */
+    long openDay(int tradingDay, boolean isConfirmed) {
+        // A day that was opened today under a past date has had only today's trading.
+        boolean correctsPastDate =
+                tradingDay == state.group.getInt(GroupTable.LATE_OPENING_DATE) && dates.isToday(tradingDay);
+        return openDay(tradingDay, isConfirmed, precedesCurrentDay(tradingDay) || correctsPastDate);
+    }
+
+    /** As {@link #openDay(int, boolean)}. In general, only the operator can tell a correction from the next day. */
+    long correctDay(int tradingDay, boolean isConfirmed) {
+        if (new LostDays(services).tryRepeatCorrection(tradingDay)) {
+            return 1;
+        }
+        if (state.group.isSet(GroupTable.HAS_MOVE_SINCE_CLOSE) && state.counters.hasRequestOrExecution()) {
+            throw new CommandRefusal("'config apply' has ended trading day " + state.group.getTradingDay()
+                    + ", so its filled notional cannot continue; open the next day");
+        }
+        return openDay(tradingDay, isConfirmed, true);
+    }
+
+    private boolean precedesCurrentDay(int tradingDay) {
+        return tradingDay < state.group.getTradingDay();
+    }
+
+    private long openDay(int tradingDay, boolean isConfirmed, boolean isCorrection) {
+        if (state.group.isSet(GroupTable.IS_DAY_OPEN) && tradingDay == state.group.getTradingDay()) {
+            if (isConfirmed) {
+                state.replayedDays.endEveryDay();
+            }
+            return 0;
+        }
+        dates.validateDate(tradingDay, isConfirmed);
+        requireDayClosed();
+        if (state.review.isSet(ReviewTable.IS_PENDING)) {
+            throw CommandRefusal.ofTemporary("the latest limits or opening positions are still being reviewed");
+        }
+        new ColdStartCheck(
+                        services.state().group,
+                        services.state().sessions,
+                        services.state().shared,
+                        services.context(),
+                        services.alarms())
+                .findOpeningProblem(tradingDay)
+                .ifPresent(problem -> {
+                    throw new CommandRefusal(problem);
+                });
+        boolean isFirstDay = state.group.getTradingDay() == 0;
+        startDay(tradingDay, isCorrection);
+        if (!isFirstDay && state.group.isActive(Rule.CORRECTION_OF_PAST_DATE)) {
+            state.group.set(GroupTable.LATE_OPENING_DATE, dates.findTodayIfAfter(tradingDay));
+        }
+        state.replayedDays.endEveryDay();
+        state.formerNotionals.deleteAllRows();
+        state.group.setFlag(GroupTable.IS_HISTORY_LOST, false);
+        return 1;
+    }
+
+    void startDay(int tradingDay) {
+        startDay(tradingDay, precedesCurrentDay(tradingDay));
+    }
+
+    private void startDay(int tradingDay, boolean isCorrection) {
+        if (state.group.isSet(GroupTable.IS_NEXT_DAY_RESTORED)) {
+            state.group.setFlag(GroupTable.IS_NEXT_DAY_RESTORED, false);
+            state.group.raiseLastRestoredDay(tradingDay);
+        }
+        if (state.dates.getValue(tradingDay, DateTable.HAS_LOST_CLOSE) != 0) {
+            state.group.setFlag(GroupTable.IS_NEXT_DAY_RESTORED, true);
+            state.group.raiseLastRestoredDay(tradingDay);
+        }
+        if (isCorrection && state.group.isActive(Rule.CORRECTED_DATE_RECORD)) {
+            state.dates.recordCorrection(tradingDay);
+        }
+        if (state.group.isActive(Rule.END_OF_DAY_RECORD)) {
+            recordEndOfDay(isCorrection);
+        }
+        for (int strategyId = 1; strategyId < state.strategies.getRowLimit(); strategyId++) {
+            logons.logOutStrategy(
+                    strategyId, LogoutReason.WRONG_TRADING_DAY, "trading day " + tradingDay + " has opened");
+            state.strategies.resetDailyState(strategyId);
+            state.strategies.setFlag(
+                    strategyId, StrategyTable.HAS_KEPT_ACCOUNTS, state.group.isActive(Rule.KEPT_ACCOUNTS_RECORD));
+        }
+        continueDate(tradingDay);
+        state.shedRanges.deleteAllRows();
+        state.formerPermissions.deleteAllRows();
+        state.sentRequests.deleteAllRows();
+        // What was traded under a mistyped date belongs to the corrected day.
+        if (!isCorrection) {
+            carryExposureOver();
+        }
+        state.counters.resetCounters();
+        // Client order IDs restart. Ticks have usually deleted the orphans already.
+        while (state.replaceChainIndex.hasOrphans()) {
+            state.replaceChainIndex.deleteOrphans();
+        }
+        // A corrected day continues a closing load of the mistyped one, and follows every other load.
+        int loadedDay = state.group.getInt(GroupTable.LAST_LOADED_DAY);
+        boolean continuesLoad = isCorrection && loadedDay != 0 && loadedDay == state.group.getTradingDay();
+        state.group.set(GroupTable.LAST_LOADED_DAY, continuesLoad ? tradingDay : Math.min(loadedDay, tradingDay - 1));
+        state.group.set(GroupTable.TRADING_DAY, tradingDay);
+        state.group.set(GroupTable.LATE_OPENING_DATE, 0);
+        state.group.setFlag(
+                GroupTable.IS_DAY_OPENED_ON_ITS_DATE,
+                state.group.isActive(Rule.OPENING_DATE_RECORD) && dates.isToday(tradingDay));
+        state.group.setFlag(GroupTable.IS_DAY_OPEN, true);
+        services.exposure().reviewAllAccounts();
+        services.events().getHistory().startDay(tradingDay);
+        new SessionNotifier(state, services.events()).notifyNewDay();
+        services.output().onReferenceDataChanged(state.copyReferenceData());
+    }
+
+    /** Returns 0 if {@code tradingDay} is already open. */
+    long reopenDay(int tradingDay) {
+        int currentDay = state.group.getTradingDay();
+        if (tradingDay != currentDay || currentDay == 0) {
+            throw new CommandRefusal(
+                    "tradingDay " + tradingDay + " cannot be reopened; the current day is " + currentDay);
+        }
+        if (state.group.isSet(GroupTable.IS_DAY_OPEN)) {
+            return 0;
+        }
+        if (state.group.isSet(GroupTable.HAS_MOVE_SINCE_CLOSE)) {
+            throw new CommandRefusal(
+                    "an account, strategy, permission or venue has joined or left the group since trading day "
+                            + currentDay
+                            + " closed, without that day's client order IDs and filled notional; open the next day");
+        }
+        requireNoDetach();
+        // Allocation that a later day has freed must not be used a second time in this one.
+        int peerDay = state.group.getInt(GroupTable.LATEST_PEER_DAY);
+        if (peerDay > currentDay) {
+            throw new CommandRefusal("another group has already opened trading day " + peerDay);
+        }
+        state.group.setFlag(GroupTable.IS_DAY_OPEN, true);
+        return 1;
+    }
+
+    /** A day without trading does not displace the events of the day before it, and a correction frees its date. */
+    private void recordEndOfDay(boolean isCorrection) {
+        int endedDay = state.group.getTradingDay();
+        boolean hasTraded = state.counters.hasRequestOrExecution();
+        if (hasTraded) {
+            state.group.set(GroupTable.PREVIOUS_TRADING_DAY, endedDay);
+            IntStream.range(1, state.strategies.getRowLimit()).forEach(state.strategies::retainDailyState);
+            services.events().getHistory().retainDay();
+        }
+        boolean hasUsedIds = hasTraded || state.lostIds.hasIds(endedDay);
+        if (endedDay != 0 && (hasUsedIds || !(isCorrection || dates.canStayAvailable(endedDay)))) {
+            state.usedDays.addId(endedDay);
+        } else if (state.group.isActive(Rule.REOPENED_DATE_SEQUENCES) && endedDay != 0) {
+            long openingCount = state.dates.getValue(endedDay, DateTable.FORMER_OPENING_COUNT) + 1;
+            state.dates.raiseValue(endedDay, DateTable.FORMER_OPENING_COUNT, openingCount);
+            for (int strategyId = 1; strategyId < state.strategies.getRowLimit(); strategyId++) {
+                long lastSequence = state.strategies.get(strategyId, StrategyTable.LAST_SEQUENCE);
+                state.dates.raiseValue(endedDay, DateTable.FORMER_LAST_SEQUENCE, lastSequence);
+            }
+        }
+        if (hasTraded || state.group.mayLackRequestsOfDay()) {
+            state.nonTradingDays.listIds().forEach(state.nonTradingDays::removeId);
+        } else if (state.group.isActive(Rule.NON_TRADING_DAY_RECORD)) {
+            state.nonTradingDays.addId(endedDay);
+        }
+
+        state.group.setFlag(GroupTable.HAS_MOVE_SINCE_CLOSE, false);
+        state.group.set(GroupTable.LATEST_PEER_DAY, 0);
+    }
+
+    /** Applies what an earlier opening of {@code tradingDay}, in this history or a lost one, has left. */
+    private void continueDate(int tradingDay) {
+        if (state.dates.getValue(tradingDay, DateTable.FORMER_LAST_SEQUENCE) != 0) {
+            // An instance of the earlier opening must not pass for one that has logged on in this one.
+            for (int strategyId = 1; strategyId < state.strategies.getRowLimit(); strategyId++) {
+                state.strategies.set(strategyId, StrategyTable.INSTANCE_ID, 0);
+            }
+        }
+        if (state.dates.isLostDay(tradingDay)) {
+            state.usedDays.removeId(tradingDay);
+            state.group.raiseLastRestoredDay(tradingDay);
+            if (state.group.getInt(GroupTable.PREVIOUS_TRADING_DAY) == tradingDay) {
+                state.group.set(GroupTable.PREVIOUS_TRADING_DAY, 0);
+            }
+        }
+        state.lostIds.fenceIds(tradingDay, state.strategies);
+        if (!state.group.isSet(GroupTable.IS_RESTORE_UNCONFIRMED)) {
+            state.lostIds.deleteDays(state.usedDays);
+        }
+    }
+
+    private void carryExposureOver() {
+        state.recoveredFills.resetBookedNotional();
+        for (int accountId = 0; accountId < state.accounts.size(); accountId++) {
+            state.accounts.set(accountId, AccountTable.FILLED_NOTIONAL, 0);
+        }
+        for (int symbolId = 0; symbolId < state.symbols.size(); symbolId++) {
+            state.symbols.set(symbolId, SymbolTable.BUST_FACTOR, state.symbols.get(symbolId, SymbolTable.FACTOR));
+        }
+        if (state.group.isSet(GroupTable.HAS_SET_POSITION)) {
+            state.group.setFlag(GroupTable.HAS_SET_POSITION, false);
+            state.group.set(GroupTable.LAST_LOADED_DAY, state.group.getTradingDay());
+        }
+        state.positions.carryPositionsOver(state.limits.getActiveOverrides());
+        // Prepared rows may refer to the positions that were just deleted.
+        staging.discardRows();
+    }
+
+    private void requireNoDetach() {
+        int sessionId = state.sessions.findDetachingId();
+        if (sessionId != 0) {
+            throw CommandRefusal.ofTemporary(state.sessions.describeSession(sessionId) + " is still being detached");
+        }
+    }
+
+    private void requireDayClosed() {
+        requireNoDetach();
+        int currentDay = state.group.getTradingDay();
+        if (state.group.isSet(GroupTable.IS_DAY_OPEN)) {
+            throw new CommandRefusal("trading day " + currentDay + " is still open; close it first");
+        }
+        state.sessions
+                .streamIds()
+                .filter(sessionId -> state.sessions.isSet(sessionId, SessionTable.UNANSWERED_COUNT))
+                .findFirst()
+                .ifPresent(sessionId -> {
+                    throw new CommandRefusal(state.sessions.describeSession(sessionId)
+                            + " has not confirmed the end of trading day " + currentDay);
+                });
+    }
+}

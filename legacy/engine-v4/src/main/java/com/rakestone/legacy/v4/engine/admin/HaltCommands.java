@@ -1,0 +1,122 @@
+package com.rakestone.legacy.v4.engine.admin;
+
+import com.rakestone.legacy.v4.engine.api.Attribution;
+import com.rakestone.legacy.v4.engine.api.ResultData;
+import com.rakestone.legacy.v4.engine.api.ResultData.OpenOrders;
+import com.rakestone.legacy.v4.engine.order.EngineServices;
+import com.rakestone.legacy.v4.engine.order.Kills;
+import com.rakestone.legacy.v4.engine.state.HaltTable;
+import com.rakestone.legacy.v4.engine.state.OrderTable;
+import com.rakestone.legacy.v4.engine.state.State;
+import com.rakestone.legacy.v4.engine.table.SlotTable;
+import com.rakestone.legacy.v4.engine.venue.SequencedSessions;
+import com.rakestone.legacy.v4.protocol.Rule;
+import com.rakestone.legacy.v4.protocol.sbe.CommandEntryDecoder;
+import com.rakestone.legacy.v4.protocol.sbe.HaltScope;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Halt, kill and resume, and the query for what a kill has left open. */
+final class HaltCommands {
+    private final EngineServices services;
+    private final State state;
+    private final HaltTable halts;
+    private final OrderTable orders;
+    private final Kills kills;
+
+    HaltCommands(EngineServices services) {
+        this.services = services;
+        state = services.state();
+        halts = state.halts;
+        orders = state.orders;
+        kills = services.kills();
+    }
+
+    /** Returns 0 if the target was already halted. */
+    long haltOrders(CommandEntryDecoder entry, Attribution attribution) {
+        long oldCount = halts.size();
+        storeHalt(entry, attribution);
+        return halts.size() - oldCount;
+    }
+
+    long killOrders(CommandEntryDecoder entry, Attribution attribution) {
+        int halt = storeHalt(entry, attribution);
+        halts.setFlag(halt, HaltTable.IS_KILL, true);
+        return kills.startKill(halt);
+    }
+
+    long resumeOrders(CommandEntryDecoder entry) {
+        int halt = halts.findRow(entry.scope().value(), resolveTargetId(entry));
+        if (halt == SlotTable.NO_ROW) {
+            return 0;
+        }
+        if (halts.isSet(halt, HaltTable.NEXT_ORDER)) {
+            throw CommandRefusal.ofTemporary("the kill of this target has not queued all its cancels yet");
+        }
+        SequencedSessions.recordHaltedRequests(services);
+        halts.deleteRow(halt);
+        return 1;
+    }
+
+    OpenOrders findOpenOrders(CommandEntryDecoder entry) {
+        int targetId = resolveTargetId(entry);
+        int orderCount = state.orderScopes.countOpenOrders(entry.scope(), targetId);
+        int[] sample = new int[Math.min(orderCount, OpenOrders.MAX_SAMPLE_SIZE)];
+        state.orderScopes.findOpenOrders(entry.scope(), targetId, SlotTable.NO_ROW, sample);
+        Stream<ResultData.OpenOrder> openOrders = IntStream.of(sample).mapToObj(this::describeOrder);
+        if (!state.group.isActive(Rule.DETACHED_ORDER_TRACKING)) {
+            return new OpenOrders(orderCount, openOrders.toList());
+        }
+        DetachedOrderQuery detached = new DetachedOrderQuery(state, entry.scope(), targetId);
+        return new OpenOrders(
+                orderCount + detached.countOrders(),
+                Stream.concat(openOrders, detached.streamOrders())
+                        .limit(OpenOrders.MAX_SAMPLE_SIZE)
+                        .toList());
+    }
+
+    private int storeHalt(CommandEntryDecoder entry, Attribution attribution) {
+        if (entry.scope() == HaltScope.ACCOUNT) {
+            AccountMoveCommands.requireServedAccount(state.accounts, entry.targetName());
+        }
+        int halt = halts.findOrInsertRow(entry.scope().value(), resolveTargetId(entry));
+        HaltTable.ATTRIBUTION.writeAttribution(halts, halt, attribution);
+        return halt;
+    }
+
+    int resolveTargetId(CommandEntryDecoder entry) {
+        int id = entry.targetId();
+        return switch (entry.scope()) {
+            case FIRM -> 0;
+            case ACCOUNT -> Validation.requireKnownName("account", state.accounts, entry.targetName());
+            case SYMBOL -> Validation.requireKnownName("symbol", state.symbols, entry.targetName());
+            case STRATEGY -> requireKnownId(entry, "strategy", state.strategies.isConfigured(id));
+            case VENUE ->
+                requireKnownId(
+                        entry,
+                        "venue",
+                        state.sessions.listSessions().stream().anyMatch(session -> session.venueId() == id));
+            default -> throw new CommandRefusal("unknown scope " + entry.scopeRaw());
+        };
+    }
+
+    /** A halted target stays known after its removal from the topology, so that its halt can be ended. */
+    private int requireKnownId(CommandEntryDecoder entry, String fieldName, boolean isConfigured) {
+        if (!isConfigured && !halts.isHalted(entry.scope(), entry.targetId())) {
+            throw new CommandRefusal("unknown " + fieldName + " " + entry.targetId());
+        }
+        return entry.targetId();
+    }
+
+    private ResultData.OpenOrder describeOrder(int order) {
+        PositionKey key = PositionKey.ofPosition(state, orders.getInt(order, OrderTable.POSITION));
+        return new ResultData.OpenOrder(
+                orders.getInt(order, OrderTable.STRATEGY_ID),
+                orders.getCurrentId(order),
+                state.getVenueId(order),
+                key.account(),
+                key.symbol(),
+                orders.getOpenQuantity(order),
+                !orders.isCancelable(order));
+    }
+}

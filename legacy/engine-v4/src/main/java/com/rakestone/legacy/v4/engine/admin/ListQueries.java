@@ -1,0 +1,100 @@
+package com.rakestone.legacy.v4.engine.admin;
+
+import static com.rakestone.legacy.v4.engine.table.SlotTable.NO_ROW;
+
+import com.rakestone.legacy.v4.engine.api.ResultData;
+import com.rakestone.legacy.v4.engine.state.OrderTable;
+import com.rakestone.legacy.v4.engine.state.State;
+import com.rakestone.legacy.v4.engine.state.SymbolTable;
+import com.rakestone.legacy.v4.protocol.sbe.HaltScope;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/** Lists open orders and symbols, one bounded page at a time. */
+public final class ListQueries {
+    private static final int MAX_ROW_COUNT = 1024;
+    private static final int MAX_SCANNED_ORDER_COUNT = 1 << 17;
+
+    private final State state;
+
+    public ListQueries(State state) {
+        this.state = state;
+    }
+
+    /** Returns the order that has the ID {@code clientOrderId} in its chain, if its row still exists. */
+    public Optional<ResultData.OrderRow> findOrder(int strategyId, long clientOrderId) {
+        int order = state.orders.findRow(strategyId, clientOrderId);
+        if (order == NO_ROW) {
+            order = state.replaceChainIndex.findOrder(strategyId, clientOrderId);
+        }
+        return order == NO_ROW ? Optional.empty() : Optional.of(describeOrder(order));
+    }
+
+    /** {@code cursor} is an order row. */
+    ResultData listOrders(HaltScope scope, int targetId, int cursor) {
+        Validation.requireRange("cursor", cursor, 0, Integer.MAX_VALUE - MAX_SCANNED_ORDER_COUNT);
+        int rowLimit = state.orders.getRowLimit();
+        int endRow = Math.min(rowLimit, cursor + MAX_SCANNED_ORDER_COUNT);
+        List<ResultData.OrderRow> rows = new ArrayList<>();
+        int row = cursor;
+        for (; row < endRow && rows.size() < MAX_ROW_COUNT; row += Long.SIZE) {
+            for (long bits = state.orderScopes.matchOrders(scope, targetId, row); bits != 0; bits &= bits - 1) {
+                rows.add(describeOrder(row + Long.numberOfTrailingZeros(bits)));
+            }
+        }
+        return createPage(new ResultData.OrderRows(rows), row, rowLimit);
+    }
+
+    /** {@code cursor} is a symbol ID. An empty {@code symbol} selects every symbol. */
+    ResultData listSymbols(String symbol, int cursor) {
+        if (!symbol.isEmpty()) {
+            return new ResultData.SymbolRows(
+                    List.of(describeSymbol(Validation.requireKnownName("symbol", state.symbols, symbol))));
+        }
+        Validation.requireRange("cursor", cursor, 0, state.symbols.size());
+        int endId = Math.min(state.symbols.size(), cursor + MAX_ROW_COUNT);
+        return createPage(
+                new ResultData.SymbolRows(IntStream.range(cursor, endId)
+                        .filter(symbolId -> state.symbols.isSet(symbolId, SymbolTable.MAX_PRICE))
+                        .mapToObj(this::describeSymbol)
+                        .toList()),
+                endId,
+                state.symbols.size());
+    }
+
+    private static ResultData createPage(ResultData rows, int nextCursor, int endCursor) {
+        return nextCursor < endCursor ? new ResultData.Page(rows, nextCursor) : rows;
+    }
+
+    private ResultData.OrderRow describeOrder(int order) {
+        OrderTable orders = state.orders;
+        PositionKey key = PositionKey.ofPosition(state, orders.getInt(order, OrderTable.POSITION));
+        return new ResultData.OrderRow(
+                orders.getInt(order, OrderTable.STRATEGY_ID),
+                orders.get(order, OrderTable.ORDER_ID),
+                orders.getCurrentId(order),
+                state.getVenueId(order),
+                key.account(),
+                key.symbol(),
+                orders.getSide(order),
+                orders.get(order, OrderTable.QUANTITY),
+                orders.getFilledQuantity(order),
+                orders.get(order, OrderTable.PRICE),
+                !orders.isCancelable(order));
+    }
+
+    private ResultData.SymbolRow describeSymbol(int symbolId) {
+        SymbolTable symbols = state.symbols;
+        return new ResultData.SymbolRow(
+                symbols.getName(symbolId),
+                symbols.get(symbolId, SymbolTable.REFERENCE_PRICE),
+                symbols.get(symbolId, SymbolTable.MIN_PRICE),
+                symbols.get(symbolId, SymbolTable.MAX_PRICE),
+                symbols.get(symbolId, SymbolTable.TICK_SIZE),
+                symbols.get(symbolId, SymbolTable.LOT_SIZE),
+                symbols.getValuation(symbolId),
+                symbols.getInt(symbolId, SymbolTable.BAND_BASIS_POINTS));
+    }
+}

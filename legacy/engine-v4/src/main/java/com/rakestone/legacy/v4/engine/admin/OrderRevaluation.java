@@ -1,0 +1,180 @@
+package com.rakestone.legacy.v4.engine.admin;
+
+import static com.rakestone.legacy.v4.engine.risk.Amounts.SATURATED;
+import static com.rakestone.legacy.v4.engine.risk.Amounts.addSaturated;
+import static com.rakestone.legacy.v4.engine.risk.Amounts.multiplySaturated;
+import static com.rakestone.legacy.v4.engine.state.GroupTable.NEXT_REVALUED_ORDER;
+import static com.rakestone.legacy.v4.engine.table.SlotTable.NO_ROW;
+
+import com.rakestone.legacy.v4.engine.order.EngineServices;
+import com.rakestone.legacy.v4.engine.state.AccountTable;
+import com.rakestone.legacy.v4.engine.state.OrderTable;
+import com.rakestone.legacy.v4.engine.state.State;
+import com.rakestone.legacy.v4.engine.state.SymbolTable;
+import com.rakestone.legacy.v4.protocol.Rule;
+import com.rakestone.legacy.v4.protocol.reference.Valuation;
+import com.rakestone.legacy.v4.protocol.sbe.HaltScope;
+import java.util.BitSet;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/**
+ * Raises the valuation of working orders to {@link SymbolTable#SELL_VALUATION_PRICE} and {@link SymbolTable#BUY_FACTOR},
+ * in bounded steps. A band or a factor may rise only after the last step, or orders would be checked against too low a gross notional.
+ */
+final class OrderRevaluation {
+    private static final int MAX_ORDERS_PER_STEP = 8192;
+
+    private final EngineServices services;
+    private final PositionRevaluation positionRevaluation;
+    private final State state;
+    private final OrderTable orders;
+    private final SymbolTable symbols;
+
+    OrderRevaluation(EngineServices services, PositionRevaluation positionRevaluation) {
+        this.positionRevaluation = positionRevaluation;
+        this.services = services;
+        state = services.state();
+        orders = state.orders;
+        symbols = state.symbols;
+    }
+
+    /** Takes the first step. The arrays have the new values of the columns by symbol ID, and 0 where one does not rise. */
+    void startRevaluation(long[] sellPrices, long[] buyFactors, long[] maxPrices) {
+        if (mayOverflow(sellPrices, buyFactors)) {
+            validateNotionals(sellPrices, buyFactors);
+        }
+        if (state.group.isActive(Rule.DETACHED_ORDER_TRACKING)) {
+            new CarriedRevaluation(state, sellPrices, buyFactors).revalueRows();
+        }
+        for (int symbolId = 0; symbolId < sellPrices.length; symbolId++) {
+            if (sellPrices[symbolId] != 0) {
+                symbols.set(symbolId, SymbolTable.SELL_VALUATION_PRICE, sellPrices[symbolId]);
+            }
+            if (maxPrices[symbolId] != 0) {
+                symbols.set(symbolId, SymbolTable.RAISED_MAX_PRICE, maxPrices[symbolId]);
+            }
+            if (buyFactors[symbolId] != 0) {
+                symbols.setFactor(symbolId, SymbolTable.BUY_FACTOR, buyFactors[symbolId]);
+            }
+        }
+        state.group.set(NEXT_REVALUED_ORDER, NO_ROW + 1);
+        continueRevaluation();
+    }
+
+    boolean isPending() {
+        return state.group.isSet(NEXT_REVALUED_ORDER);
+    }
+
+    void continueRevaluation() {
+        if (!isPending()) {
+            return;
+        }
+        int[] rows = new int[MAX_ORDERS_PER_STEP];
+        int rowCount =
+                state.orderScopes.findOpenOrders(HaltScope.FIRM, 0, state.group.getInt(NEXT_REVALUED_ORDER), rows);
+        state.group.set(NEXT_REVALUED_ORDER, rowCount == rows.length ? rows[rowCount - 1] + 1 : NO_ROW);
+        for (int index = 0; index < rowCount; index++) {
+            if (!tryRevalueOrder(rows[index])) {
+                abortRevaluation();
+                break;
+            }
+        }
+        if (!isPending()) {
+            services.exposure().reviewAllAccounts();
+            services.allocations().reviewGrossNotionals();
+        }
+    }
+
+    /** Returns false if orders admitted since the validation make the working notional overflow. */
+    private boolean tryRevalueOrder(int order) {
+        int symbolId = state.getSymbolId(order);
+        long price = orders.isSell(order)
+                ? Math.max(
+                        symbols.get(symbolId, SymbolTable.SELL_VALUATION_PRICE),
+                        scaleSellPrice(order, symbols.getFactor(symbolId, SymbolTable.BUY_FACTOR)))
+                : symbols.convertPrice(symbolId, SymbolTable.BUY_FACTOR, state.getHighestPrice(order));
+        long bandTop = orders.isSell(order)
+                ? Math.max(orders.getHighestBandTop(order, symbols), symbols.getWorkingBandTop(symbolId))
+                : 0;
+        long increase = getNotionalIncrease(order, price);
+        if (increase > 0) {
+            int accountId = orders.getInt(order, OrderTable.ACCOUNT_ID);
+            if (addSaturated(getWorkingNotional(accountId), increase) == SATURATED) {
+                return false;
+            }
+            state.accounts.add(accountId, AccountTable.WORKING_NOTIONAL, increase);
+            services.lifecycle().revalueOrder(order, price);
+        }
+        if (orders.isSell(order) && state.group.isActive(Rule.SELL_VALUATION_FOLLOWS_FACTOR)) {
+            orders.setHighestBandTop(order, bandTop);
+        }
+        return true;
+    }
+
+    /** Returns the value of a sell's highest band top at {@code newFactor}, or 0 if the factor does not rise. */
+    private long scaleSellPrice(int order, long newFactor) {
+        boolean isRise = newFactor > symbols.getFactor(state.getSymbolId(order), SymbolTable.FACTOR);
+        return isRise && state.group.isActive(Rule.SELL_VALUATION_FOLLOWS_FACTOR)
+                ? Valuation.convertPrice(orders.getHighestBandTop(order, symbols), newFactor)
+                : 0;
+    }
+
+    /** The command's retry then validates its bands again. */
+    private void abortRevaluation() {
+        state.group.set(NEXT_REVALUED_ORDER, NO_ROW);
+        for (int symbolId = 0; symbolId < symbols.size(); symbolId++) {
+            symbols.resetWorkingValuation(symbolId);
+        }
+        BitSet symbolIds = new BitSet();
+        symbolIds.set(0, symbols.size());
+        positionRevaluation.startRevaluation(symbolIds, false);
+        positionRevaluation.reviewAccounts();
+    }
+
+    /** No order is valued below what is in force, so no working notional grows by a larger ratio than a band or a factor. */
+    private boolean mayOverflow(long[] prices, long[] factors) {
+        long maxRatio = 0;
+        for (int symbolId = 0; symbolId < prices.length; symbolId++) {
+            if (prices[symbolId] != 0) {
+                maxRatio = Math.max(maxRatio, prices[symbolId] / symbols.getBandTopValue(symbolId));
+            }
+            maxRatio = Math.max(maxRatio, factors[symbolId] / symbols.getFactor(symbolId, SymbolTable.FACTOR));
+        }
+        long maxNotional = LongStream.of(copyWorkingNotionals()).max().orElse(0);
+        return multiplySaturated(maxNotional, addSaturated(maxRatio, 1)) == SATURATED;
+    }
+
+    /** Working notional must stay exact, because each order later subtracts what it added. */
+    private void validateNotionals(long[] prices, long[] factors) {
+        long[] notionals = copyWorkingNotionals();
+        state.orderScopes.findOpenOrders(HaltScope.FIRM, 0).stream().forEach(order -> {
+            int accountId = orders.getInt(order, OrderTable.ACCOUNT_ID);
+            int symbolId = state.getSymbolId(order);
+            long price = orders.isSell(order)
+                    ? Math.max(prices[symbolId], scaleSellPrice(order, factors[symbolId]))
+                    : Valuation.convertPrice(state.getHighestPrice(order), factors[symbolId]);
+            notionals[accountId] = addSaturated(notionals[accountId], getNotionalIncrease(order, price));
+            if (notionals[accountId] == SATURATED) {
+                throw PositionKey.ofPosition(state, orders.getInt(order, OrderTable.POSITION))
+                        .createRefusal("the new " + (factors[symbolId] == 0 ? "price band" : "valuation")
+                                + " overflows the working notional");
+            }
+        });
+    }
+
+    private long getNotionalIncrease(int order, long price) {
+        long priceIncrease = price - orders.get(order, OrderTable.VALUATION_PRICE);
+        return multiplySaturated(orders.get(order, OrderTable.RESERVED_QUANTITY), Math.max(0, priceIncrease));
+    }
+
+    private long[] copyWorkingNotionals() {
+        return IntStream.range(0, state.accounts.size())
+                .mapToLong(this::getWorkingNotional)
+                .toArray();
+    }
+
+    private long getWorkingNotional(int accountId) {
+        return state.accounts.get(accountId, AccountTable.WORKING_NOTIONAL);
+    }
+}

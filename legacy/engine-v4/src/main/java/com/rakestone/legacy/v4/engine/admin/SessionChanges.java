@@ -1,0 +1,186 @@
+package com.rakestone.legacy.v4.engine.admin;
+
+import com.rakestone.legacy.v4.engine.api.Topology;
+import com.rakestone.legacy.v4.engine.state.CarriedExposureTable;
+import com.rakestone.legacy.v4.engine.state.GroupTable;
+import com.rakestone.legacy.v4.engine.state.PositionTable;
+import com.rakestone.legacy.v4.engine.state.SequencedSessionTable;
+import com.rakestone.legacy.v4.engine.state.SessionAddressTable;
+import com.rakestone.legacy.v4.engine.state.SessionTable;
+import com.rakestone.legacy.v4.engine.state.StagingTable;
+import com.rakestone.legacy.v4.engine.state.State;
+import com.rakestone.legacy.v4.protocol.Rule;
+import com.rakestone.legacy.v4.protocol.sbe.StagedSessionAddressDecoder;
+import com.rakestone.legacy.v4.protocol.sbe.StagedSessionDecoder;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Decodes the sessions of a staged topology, and refuses changes that would separate a session from its history. */
+final class SessionChanges {
+    private static final Pattern ADDRESS_SYNTAX = Pattern.compile("\\p{Graph}+:(\\d{1,5})");
+    private static final int MAX_PORT = 65_535;
+
+    private record AddressPart(int sessionId, String text, int keyGeneration) {
+        AddressPart appendPart(AddressPart next) {
+            Validation.requireRange(
+                    "address length",
+                    (long) text.length() + next.text.length(),
+                    1,
+                    SessionAddressTable.MAX_ADDRESS_LENGTH);
+            return new AddressPart(sessionId, text + next.text, keyGeneration);
+        }
+    }
+
+    private SessionChanges() {}
+
+    static List<Topology.Session> decodeSessions(StagingTable staging) {
+        Map<Integer, AddressPart> addresses = decodeAddresses(staging);
+        return staging.decodeRows(
+                new StagedSessionDecoder(), row -> addAddress(decodeSession(row), addresses.get(row.sessionId())));
+    }
+
+    /** Returns the omitted sessions that have a staged address, with that address. */
+    static List<Topology.Session> decodeOmittedSessions(State state, List<Topology.Session> plannedSessions) {
+        if (!state.group.isActive(Rule.RETIRED_SESSIONS)) {
+            return List.of();
+        }
+        Map<Integer, AddressPart> addresses = new HashMap<>(decodeAddresses(state.staging));
+        plannedSessions.forEach(session -> addresses.remove(session.sessionId()));
+        return state.sessions.listSessions().stream()
+                .filter(session -> addresses.containsKey(session.sessionId()))
+                .map(session -> addAddress(session, addresses.get(session.sessionId())))
+                .toList();
+    }
+
+    private static Map<Integer, AddressPart> decodeAddresses(StagingTable staging) {
+        return staging
+                .decodeRows(
+                        new StagedSessionAddressDecoder(),
+                        row -> new AddressPart(row.sessionId(), row.addressPart(), row.keyGeneration()))
+                .stream()
+                .collect(Collectors.toMap(AddressPart::sessionId, part -> part, AddressPart::appendPart));
+    }
+
+    static void validateChange(State state, Topology current, Topology planned) {
+        if (!state.group.isActive(Rule.SESSION_CHANGE_VALIDATION)) {
+            return;
+        }
+        SessionTable sessions = state.sessions;
+        planned.sessions().forEach(session -> requireSameVenue(sessions, session));
+        Set<Topology.Route> plannedRoutes = Set.copyOf(planned.routes());
+        Set<Integer> plannedIds =
+                planned.sessions().stream().map(Topology.Session::sessionId).collect(Collectors.toSet());
+        Stream.concat(
+                        sessions.streamTopologyIds().boxed().filter(sessionId -> !plannedIds.contains(sessionId)),
+                        current.routes().stream()
+                                .filter(route -> !plannedRoutes.contains(route))
+                                .map(Topology.Route::sessionId))
+                .forEach(sessionId -> requireAgreementWithVenue(state, sessionId));
+        for (Topology.Route route : current.routes()) {
+            if (!plannedRoutes.contains(route)) {
+                String subject = "the route of account '" + route.account() + "'";
+                requireNoCarriedExposure(state, route.sessionId(), plannedIds, subject);
+                requireNoCarriedExposure(
+                        state, sessions.getInt(route.sessionId(), SessionTable.SPARE_SESSION_ID), plannedIds, subject);
+                requireNoUnreconciledExposure(state, route.account());
+            }
+        }
+        sessions.streamTopologyIds()
+                .filter(sessionId ->
+                        sessions.isSet(sessionId, SessionTable.MAIN_SESSION_ID) && !plannedIds.contains(sessionId))
+                .forEach(spareId -> requireNoCarriedExposure(state, spareId, plannedIds, "it"));
+    }
+
+    private static void requireNoUnreconciledExposure(State state, String account) {
+        int accountId = state.accounts.findId(account);
+        CarriedExposureTable rows = state.carriedExposure;
+        if (rows.streamSessionRows(CarriedExposureTable.UNRECONCILED)
+                .anyMatch(
+                        row -> state.positions.getInt(rows.getPosition(row), PositionTable.ACCOUNT_ID) == accountId)) {
+            throw new CommandRefusal(
+                    "account '" + account
+                            + "' has exposure reserved for unknown fills; correct its positions and run 'clear-breaks' before removing a route");
+        }
+    }
+
+    /** Returns whether the session's removal releases the orders that a restore has kept for its venue's answer. */
+    static boolean hasExcusedOrders(State state, int sessionId) {
+        return isExcusedFromRestore(state, sessionId)
+                && state.sessions.isSequenced(sessionId)
+                && state.sequencedSessions.isSet(sessionId, SequencedSessionTable.HAS_REOPENED_ORDERS);
+    }
+
+    private static void requireNoCarriedExposure(State state, int sessionId, Set<Integer> plannedIds, String subject) {
+        if (state.sessions.isSet(sessionId, SessionTable.IS_DETACHED)
+                && (plannedIds.contains(sessionId) || !hasExcusedOrders(state, sessionId))
+                && state.carriedExposure.streamSessionRows(sessionId).findAny().isPresent()) {
+            throw new CommandRefusal(state.sessions.describeSession(sessionId)
+                    + " is detached with reserved exposure, so " + subject + " must stay until the venue answers");
+        }
+    }
+
+    /** Otherwise the venue may have fills that only this session and its routes can book. */
+    private static void requireAgreementWithVenue(State state, int sessionId) {
+        SessionTable sessions = state.sessions;
+        if (sessions.isSet(sessionId, SessionTable.HAS_BREAK) && !isExcusedFromRestore(state, sessionId)) {
+            throw new CommandRefusal(sessions.describeSession(sessionId)
+                    + " has a break; run 'session resync' before removing it or one of its routes");
+        }
+        if (state.group.isSet(GroupTable.IS_AWAITING_VENUES)
+                && sessions.isSet(sessionId, SessionTable.FIRST_UNKNOWN_NUMBER)) {
+            throw new CommandRefusal(
+                    sessions.describeSession(sessionId)
+                            + " has not confirmed the journal; it and its routes must stay until it has, or until 'accept-journal'");
+        }
+    }
+
+    /** Only the venue's answer ends the break of a restore, and 'accept-journal' has given up that answer. */
+    private static boolean isExcusedFromRestore(State state, int sessionId) {
+        return state.group.isActive(Rule.EXCUSED_SESSION_REMOVAL)
+                && !state.group.isSet(GroupTable.IS_RESTORING)
+                && state.sessions.isSet(sessionId, SessionTable.JOURNAL_GENERATION)
+                && state.sessions.isSet(sessionId, SessionTable.IS_RESYNC_REQUESTED)
+                && state.sessions.isSet(sessionId, SessionTable.FIRST_UNKNOWN_NUMBER);
+    }
+
+    /** Request numbers and report sequences belong to the pair of session and venue, even after a removal. */
+    private static void requireSameVenue(SessionTable sessions, Topology.Session session) {
+        int sessionId = session.sessionId();
+        if (sessionId < sessions.getRowLimit()
+                && sessions.isSet(sessionId, SessionTable.VENUE_ID)
+                && (sessions.get(sessionId, SessionTable.VENUE_ID) != session.venueId()
+                        || !sessions.getText(sessionId, SessionTable.VENUE_NAME).equals(session.venue()))) {
+            throw new CommandRefusal(sessions.describeSession(sessionId) + " cannot change to venue " + session.venue()
+                    + " with ID " + session.venueId() + "; add a session with an unused ID instead");
+        }
+    }
+
+    private static Topology.Session decodeSession(StagedSessionDecoder row) {
+        int sessionId = Validation.requireId("sessionId", row.sessionId());
+        int venueId = Validation.requireId("venueId", row.venueId());
+        String venue = Validation.requireName("venue", row.venueName());
+        return new Topology.Session(sessionId, venueId, venue);
+    }
+
+    private static Topology.Session addAddress(Topology.Session session, @Nullable AddressPart address) {
+        if (address == null) {
+            return session;
+        }
+        Matcher matcher = ADDRESS_SYNTAX.matcher(address.text());
+        if (!matcher.matches()) {
+            throw new CommandRefusal(
+                    "address '" + address.text() + "' of venue " + session.venue() + " is not host:port");
+        }
+        Validation.requireRange("port", Integer.parseInt(matcher.group(1)), 1, MAX_PORT);
+        Validation.requireRange("keyGeneration", address.keyGeneration(), 1, Integer.MAX_VALUE);
+        return new Topology.Session(
+                session.sessionId(), session.venueId(), session.venue(), address.text(), address.keyGeneration());
+    }
+}

@@ -1,0 +1,97 @@
+package com.rakestone.legacy.v4.engine.admin;
+
+import com.rakestone.legacy.v4.engine.allocation.Allocations;
+import com.rakestone.legacy.v4.engine.order.EngineServices;
+import com.rakestone.legacy.v4.engine.state.GroupTable;
+import com.rakestone.legacy.v4.engine.state.RestoreStatus;
+import com.rakestone.legacy.v4.engine.state.State;
+import com.rakestone.legacy.v4.engine.venue.ColdStartCheck;
+import com.rakestone.legacy.v4.engine.venue.SessionResets;
+import com.rakestone.legacy.v4.protocol.Rule;
+
+/** Resynchronizes or detaches the sessions of one venue, and ends the waits after a cold start or a restore. */
+final class SessionCommands {
+    private final State state;
+    private final SessionResets resets;
+    private final SessionRetirement retirement;
+    private final Allocations allocations;
+    private final ColdStartCheck coldStartCheck;
+
+    SessionCommands(EngineServices services) {
+        coldStartCheck = new ColdStartCheck(
+                services.state().group,
+                services.state().sessions,
+                services.state().shared,
+                services.context(),
+                services.alarms());
+        state = services.state();
+        resets = new SessionResets(services);
+        retirement = new SessionRetirement(services);
+        allocations = services.allocations();
+    }
+
+    long acceptJournal() {
+        if (state.group.isSet(GroupTable.IS_HISTORY_LOST)) {
+            throw new CommandRefusal(
+                    "a venue has proven the journal incomplete; resync, close the day and open a later one");
+        }
+        if (state.group.isSet(GroupTable.IS_RESTORE_UNCONFIRMED) && state.group.isSet(GroupTable.HAS_SHARED_ACCOUNTS)) {
+            throw new CommandRefusal("the group shares limits, so it needs the fills of every venue");
+        }
+        return coldStartCheck.acceptJournal();
+    }
+
+    /** Returns 0 if no restore awaits its confirmation. */
+    long confirmRestore() {
+        if (!state.group.isSet(GroupTable.IS_RESTORE_UNCONFIRMED)) {
+            return 0;
+        }
+        RestoreStatus.findObstacle(state).ifPresent(obstacle -> {
+            // The primary journals the keys of its file by itself.
+            throw obstacle.equals(RestoreStatus.STALE_KEYS)
+                            && state.group.isActive(Rule.RESTORE_DOUBTS_BLOCK_CONFIRMATION)
+                    ? CommandRefusal.ofTemporary("the restore " + obstacle)
+                    : new CommandRefusal("the restore " + obstacle);
+        });
+        state.replayedDays.deleteAllRows();
+        state.formerNotionals.deleteAllRows();
+        state.group.setFlag(GroupTable.IS_RESTORE_UNCONFIRMED, false);
+        allocations.reviewAllLimits();
+        return 1;
+    }
+
+    long resyncSessions(int venueId) {
+        return resets.requestResync(requireVenue(venueId));
+    }
+
+    long detachSessions(int venueId) {
+        int removedCount = retirement.removeFailedSessions(venueId);
+        if (removedCount > 0) {
+            return removedCount;
+        }
+        if (state.group.isSet(GroupTable.IS_DAY_OPEN)) {
+            throw new CommandRefusal(
+                    "trading day " + state.group.getTradingDay() + " is open; close it before detaching a venue");
+        }
+        return resets.detachSessions(requireVenue(venueId));
+    }
+
+    void closeDetachedSessions() {
+        resets.closeDetachedSessions();
+    }
+
+    void continueDetaches() {
+        resets.continueDetaches();
+    }
+
+    void releaseUnreconciledExposure() {
+        resets.releaseUnreconciledExposure();
+    }
+
+    private int requireVenue(int venueId) {
+        if (state.sessions.listSessions().stream().noneMatch(session -> session.venueId() == venueId)) {
+            throw new CommandRefusal("unknown venue " + venueId);
+        }
+        return venueId;
+    }
+}

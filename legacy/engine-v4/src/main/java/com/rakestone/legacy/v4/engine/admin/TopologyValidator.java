@@ -1,0 +1,132 @@
+package com.rakestone.legacy.v4.engine.admin;
+
+import com.rakestone.legacy.v4.engine.api.EngineSummary;
+import com.rakestone.legacy.v4.engine.api.Topology;
+import com.rakestone.legacy.v4.engine.state.DoubtfulPositionTable;
+import com.rakestone.legacy.v4.engine.state.GroupTable;
+import com.rakestone.legacy.v4.engine.state.State;
+import com.rakestone.legacy.v4.protocol.Rule;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Refuses a topology that is inconsistent, exceeds its own capacities, or could send one order ID to a venue twice. */
+final class TopologyValidator {
+    private final State state;
+    private final Topology topology;
+    private final StagedPermissions permissions;
+    private final Set<Integer> strategyIds;
+
+    TopologyValidator(State state, Topology topology, StagedPermissions permissions) {
+        this.permissions = permissions;
+        this.state = state;
+        this.topology = topology;
+        strategyIds = topology.strategies().stream()
+                .map(Topology.Strategy::strategyId)
+                .collect(Collectors.toSet());
+    }
+
+    void validateChange(Topology current) {
+        Validation.requireRange("rulesVersion", topology.rulesVersion(), 1, Topology.RULES_VERSION);
+        validateRoutes();
+        validateCounts();
+        SessionChanges.validateChange(state, current, topology);
+        boolean isDayClosed = state.getDayState() == EngineSummary.DayState.CLOSED;
+        SharingValidator.validateChange(current, topology.sharing(), isDayClosed || mayRepeatLostChanges());
+        for (Topology.SharedAccount shared : topology.sharing().accounts()) {
+            shared.groupIds().forEach(groupId -> ScopeLimitCommands.validateNewGroup(state, groupId));
+        }
+        if (!mayRepeatLostChanges()) {
+            requireRoutesOfDoubtfulPositions();
+        }
+        if (!isDayClosed) {
+            requireRetained("session", listFixedFields(current), Set.copyOf(listFixedFields(topology)));
+        }
+        if (!isDayClosed && !mayRepeatLostChanges()) {
+            requireRetained("route", current.routes(), Set.copyOf(topology.routes()));
+            requireRetained("strategy", state.strategies.streamIds().boxed().toList(), strategyIds);
+            if (state.group.isActive(Rule.MID_DAY_PERMISSION_RETENTION)) {
+                requireRetained("permission", permissions.findRemoval().stream().toList(), Set.of());
+            }
+        }
+    }
+
+    /** A restore opens the lost day, before which the lost history may have moved or shared an account. */
+    private boolean mayRepeatLostChanges() {
+        return state.group.isSet(GroupTable.IS_RESTORE_UNCONFIRMED)
+                && !state.group.isSet(GroupTable.IS_RESTORING)
+                && !state.group.isSet(GroupTable.OPEN_ORDER_COUNT)
+                && state.group.isActive(Rule.REMOVALS_AFTER_RESTORE);
+    }
+
+    /** A move copies only the net quantities. */
+    private void requireRoutesOfDoubtfulPositions() {
+        DoubtfulPositionTable rows = state.doubtfulPositions;
+        Set<String> accounts = rows.streamRows()
+                .mapToObj(row -> state.accounts.getName(rows.getInt(row, DoubtfulPositionTable.ACCOUNT_ID)))
+                .collect(Collectors.toCollection(LinkedHashSet::new));
+        topology.routes().forEach(route -> accounts.remove(route.account()));
+        accounts.stream()
+                .filter(account -> state.hasRoute(state.accounts.findId(account)))
+                .findFirst()
+                .ifPresent(account -> {
+                    throw new CommandRefusal(
+                            "account '" + account
+                                    + "' has a position that is in doubt after a late execution; correct it, or run 'clear-breaks', before the account leaves");
+                });
+    }
+
+    /** A venue confirms its identity at logon, so another address or key leaves the session's history intact. */
+    private List<Topology.Session> listFixedFields(Topology source) {
+        return state.group.isActive(Rule.MID_DAY_VENUE_ADDRESS_CHANGE)
+                ? source.sessions().stream()
+                        .map(Topology.Session::withoutAddress)
+                        .toList()
+                : source.sessions();
+    }
+
+    private void validateRoutes() {
+        Map<Integer, Integer> venueIdsBySession = new HashMap<>();
+        for (Topology.Session session : topology.sessions()) {
+            if (venueIdsBySession.put(session.sessionId(), session.venueId()) != null) {
+                throw new CommandRefusal("duplicate sessionId " + session.sessionId());
+            }
+        }
+        Set<Map.Entry<String, Integer>> routedVenues = new HashSet<>();
+        for (Topology.Route route : new LinkedHashSet<>(topology.routes())) {
+            Integer venueId = venueIdsBySession.get(route.sessionId());
+            if (venueId == null) {
+                throw new CommandRefusal(
+                        "account '" + route.account() + "' has a route to unknown sessionId " + route.sessionId());
+            }
+            if (!routedVenues.add(Map.entry(route.account(), venueId))) {
+                throw new CommandRefusal("account '" + route.account() + "' has two routes to venueId " + venueId);
+            }
+        }
+    }
+
+    private void validateCounts() {
+        Stream<String> accounts =
+                Stream.concat(topology.routes().stream().map(Topology.Route::account), permissions.streamNewAccounts());
+        Validation.requireCapacity(
+                "maxAccounts",
+                state.accounts.getSizeWith(accounts),
+                topology.capacities().maxAccounts());
+        Validation.requireCapacity(
+                "maxStrategies", strategyIds.size(), topology.capacities().maxStrategies());
+    }
+
+    private static <T> void requireRetained(String kind, List<T> currentItems, Set<T> newItems) {
+        for (T item : currentItems) {
+            if (!newItems.contains(item)) {
+                throw new CommandRefusal(
+                        kind + " " + item + " can be changed or removed only while the trading day is closed");
+            }
+        }
+    }
+}

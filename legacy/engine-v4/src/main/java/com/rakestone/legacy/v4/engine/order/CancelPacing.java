@@ -1,0 +1,38 @@
+package com.rakestone.legacy.v4.engine.order;
+
+import com.rakestone.legacy.v4.engine.state.GroupTable;
+import com.rakestone.legacy.v4.engine.state.OrderTable;
+import com.rakestone.legacy.v4.engine.state.SessionTable;
+import com.rakestone.legacy.v4.protocol.Rule;
+
+/**
+ * Shortens a step of a kill or bulk cancel while its cancels would only wait in a session's queue, ahead of other
+ * requests. A step is never skipped, so a slow or busy session cannot stop the cancels. See journal/bulk-commands.md.
+ */
+final class CancelPacing {
+    private static final int MAX_UNANSWERED_COUNT = 2048;
+
+    /** With a step every 5 ms, a kill still queues 100,000 cancels a second, and a bulk cancel half as many. */
+    private static final int BACKLOG_COST = 16;
+
+    private final GroupTable group;
+    private final OrderTable orders;
+    private final SessionTable sessions;
+
+    CancelPacing(GroupTable group, OrderTable orders, SessionTable sessions) {
+        this.group = group;
+        this.orders = orders;
+        this.sessions = sessions;
+    }
+
+    /** Returns how much of a step's budget the cancel of {@code order} takes. */
+    int computeCost(int order) {
+        int sessionId = orders.getInt(order, OrderTable.SESSION_ID);
+        // The queue of a throttled or down session outlasts the steps, so pacing would only delay the other sessions.
+        boolean isPaced = sessions.get(sessionId, SessionTable.UNANSWERED_COUNT) >= MAX_UNANSWERED_COUNT
+                && !sessions.isSet(sessionId, SessionTable.IS_DOWN)
+                && !sessions.isSet(sessionId, SessionTable.MAX_REQUESTS_PER_SECOND)
+                && group.isActive(Rule.PACED_CANCELS);
+        return isPaced ? BACKLOG_COST : 1;
+    }
+}

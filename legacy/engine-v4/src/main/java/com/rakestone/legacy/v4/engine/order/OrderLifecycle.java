@@ -1,0 +1,445 @@
+package com.rakestone.legacy.v4.engine.order;
+
+import static com.rakestone.legacy.v4.engine.state.Strides.ORDERS;
+import static com.rakestone.legacy.v4.engine.state.Strides.REQUESTS;
+import static com.rakestone.legacy.v4.engine.state.Strides.SESSIONS;
+import static com.rakestone.legacy.v4.engine.state.Strides.STRATEGIES;
+import static com.rakestone.legacy.v4.engine.table.SlotTable.NO_ROW;
+
+import com.rakestone.legacy.v4.engine.risk.Amounts;
+import com.rakestone.legacy.v4.engine.risk.Exposure;
+import com.rakestone.legacy.v4.engine.state.Candidate;
+import com.rakestone.legacy.v4.engine.state.GroupTable;
+import com.rakestone.legacy.v4.engine.state.OrderExtensionTable;
+import com.rakestone.legacy.v4.engine.state.OrderTable;
+import com.rakestone.legacy.v4.engine.state.RequestTable;
+import com.rakestone.legacy.v4.engine.state.SessionTable;
+import com.rakestone.legacy.v4.engine.state.State;
+import com.rakestone.legacy.v4.engine.state.StrategyTable;
+import com.rakestone.legacy.v4.engine.state.SymbolTable;
+import com.rakestone.legacy.v4.protocol.EventHistory;
+import com.rakestone.legacy.v4.protocol.EventRecord;
+import com.rakestone.legacy.v4.protocol.OrderTerms;
+import com.rakestone.legacy.v4.protocol.Rule;
+import com.rakestone.legacy.v4.protocol.sbe.EventType;
+import com.rakestone.legacy.v4.protocol.sbe.HaltScope;
+import com.rakestone.legacy.v4.protocol.sbe.Reason;
+
+/** The transitions of an order, from its admission to its deletion. It is the only writer of the order table. */
+public final class OrderLifecycle {
+
+    private final State state;
+    private final GroupTable group;
+    private final StrategyTable strategies;
+    private final OrderTable orders;
+    private final RequestTable requests;
+    private final Exposure exposure;
+    private final EventPublisher events;
+    private long killCancelCount;
+
+    OrderLifecycle(State state, Exposure exposure, EventPublisher events) {
+        this.state = state;
+        this.exposure = exposure;
+        this.events = events;
+        group = state.group;
+        strategies = state.strategies;
+        orders = state.orders;
+        requests = state.requests;
+    }
+
+    /** Reserves the exposure of an admitted order, whose position must exist, and queues it. */
+    public void openOrder(long orderId, Candidate candidate, long sendDeadlineNs) {
+        int order = orders.insertOrder(orderId, candidate);
+        if (state.symbols.isBandTopScaled(OrderTerms.getSymbolId(candidate.attributes))) {
+            recordBandTop(order);
+        }
+        state.indexOpenOrder(order);
+        if (hasConcurrentBulkCancel(candidate.strategyId) || hasReservedBulkCancel(candidate.strategyId)) {
+            orders.setFirstBulkCancelNumber(order, strategies.getNextBulkCancelNumber(candidate.strategyId));
+        }
+        countOpenOrder(candidate.strategyId, candidate.sessionId, 1);
+        exposure.addReservation(
+                candidate.accountId,
+                candidate.position,
+                candidate.attributes,
+                candidate.quantity,
+                candidate.quantity * candidate.valuationPrice);
+        state.ownBooks.updateOrder(candidate.accountId, order);
+        queueRequest(order, RequestTable.NEW, sendDeadlineNs);
+    }
+
+    /** Reserves the exposure of an admitted replace, queues it, and returns its alias. */
+    public int queueReplace(int order, long clientOrderId, long quantity, long price) {
+        orders.addExtension(order);
+        int alias = state.replaceChainIndex.addPendingAlias(order, clientOrderId, quantity, price);
+        updateReservation(order);
+        orders.add(order, OrderTable.UNANSWERED_COUNT, 1);
+        queueRequest(order, RequestTable.REPLACE, alias);
+        return alias;
+    }
+
+    /** Keeps the ID of a denied replace as a target, because the strategy may already have used it as one. */
+    public void recordDeniedReplace(int order, long clientOrderId) {
+        orders.addExtension(order);
+        state.replaceChainIndex.addDeniedAlias(order, clientOrderId);
+    }
+
+    /** Makes a replace the current version of an open order, with a REPLACED event. {@link #retireRequest} must follow. */
+    public void confirmReplace(int order, long clientOrderId, long quantity, long price) {
+        orders.setVersion(order, clientOrderId, quantity, price);
+        events.publishRecord(
+                EventRecord.createHeader(
+                        orders.getInt(order, OrderTable.STRATEGY_ID), EventRecord.REPLACED, Reason.NONE.value()),
+                clientOrderId,
+                quantity,
+                price,
+                orders.get(order, OrderTable.ORDER_ID),
+                EventHistory.NOT_FOUND);
+    }
+
+    /** Confirms a replace of an open order that a restored journal lacks. Its ID must be unused. */
+    public void adoptReplace(int order, long clientOrderId, long quantity, long price) {
+        orders.addExtension(order);
+        int alias = state.replaceChainIndex.addPendingAlias(order, clientOrderId, quantity, price);
+        confirmReplace(order, clientOrderId, quantity, price);
+        state.replaceChainIndex.settleAlias(alias);
+        refreshOrder(order);
+    }
+
+    /** Applies terms that the venue has set without a request, and that do not raise the open order's reservation. */
+    public void restateOrder(int order, long quantity, long price) {
+        orders.addExtension(order);
+        confirmReplace(order, orders.getCurrentId(order), quantity, price);
+        refreshOrder(order);
+    }
+
+    /** Releases the filled part of an open order's reservation, and finishes the order if nothing remains. */
+    public void fillOrder(int order, long quantity) {
+        if (orders.isDisputed(order)) {
+            long remainingQuantity = Math.max(0, orders.get(order, OrderTable.RESERVED_QUANTITY) - quantity);
+            setReservation(order, remainingQuantity, orders.get(order, OrderTable.VALUATION_PRICE));
+        }
+        orders.setFilledQuantity(order, Amounts.addSaturated(orders.getFilledQuantity(order), quantity));
+        refreshOrder(order);
+    }
+
+    /**
+     * Before version 4, a sell has only the value of its highest band top, at an unknown factor. So it starts from the
+     * current top, or from its own price if that is higher.
+     */
+    public void deriveBandTops() {
+        state.orderScopes.findOpenOrders(HaltScope.FIRM, 0).stream()
+                .filter(orders::isSell)
+                .forEach(order -> orders.setHighestBandTop(
+                        order,
+                        Math.max(
+                                state.symbols.getWorkingBandTop(state.getSymbolId(order)),
+                                state.getHighestPrice(order))));
+    }
+
+    private void recordBandTop(int order) {
+        if (orders.isSell(order) && group.isActive(Rule.SELL_VALUATION_FOLLOWS_FACTOR)) {
+            orders.setHighestBandTop(order, state.symbols.getWorkingBandTop(state.getSymbolId(order)));
+        }
+    }
+
+    /** The caller adds the increase to the account's working notional. */
+    public void revalueOrder(int order, long valuationPrice) {
+        orders.set(order, OrderTable.VALUATION_PRICE, valuationPrice);
+    }
+
+    /** Cancels an open order that is proven never to have reached the venue. */
+    public void endUnsentOrder(int order, Reason reason) {
+        orders.setFlag(order, OrderTable.IS_ENDED_UNSENT, true);
+        endOrder(order, EventType.CANCELED, reason);
+    }
+
+    private void queueRequest(int order, int kind, long argument) {
+        countRequest(order, kind, 1);
+        requests.enqueueRequest(orders.getInt(order, OrderTable.SESSION_ID), kind, order, argument);
+    }
+
+    /** The order must be cancelable. {@code clientOrderId} is 0 for a cancel that the gateway makes itself. */
+    public void queueCancel(int order, long clientOrderId, Reason reason) {
+        if (clientOrderId != 0 && hasPersistentCancels(order)) {
+            recordFirstBulkCancel(order);
+        }
+        killCancelCount += reason == Reason.KILL_SWITCH ? 1 : 0;
+        orders.addPendingCancel(order, reason.value());
+        queueRequest(order, RequestTable.CANCEL, clientOrderId);
+    }
+
+    /** Moves an unsent request to the end of the queue of its session's spare or main session. A NEW request takes its order with it. */
+    public void moveRequest(int request, int sessionId, int targetId) {
+        int order = requests.getInt(request, RequestTable.ORDER);
+        int kind = requests.getInt(request, RequestTable.KIND);
+        long argument = requests.get(request, RequestTable.ARGUMENT);
+        if (kind == RequestTable.NEW) {
+            orders.set(order, OrderTable.SESSION_ID, targetId);
+            long openCount = orders.get(order, OrderTable.IS_OPEN);
+            boolean isReturning = state.sessions.isSet(sessionId, SessionTable.MAIN_SESSION_ID);
+            state.sessions.add(
+                    isReturning ? sessionId : targetId,
+                    SessionTable.SPARE_ORDER_COUNT,
+                    isReturning ? -openCount : openCount);
+        } else if (kind == RequestTable.CANCEL) {
+            state.sessions.add(sessionId, SessionTable.UNANSWERED_CANCEL_COUNT, -1);
+            state.sessions.add(targetId, SessionTable.UNANSWERED_CANCEL_COUNT, 1);
+        }
+        requests.removeRequest(request);
+        requests.enqueueRequest(targetId, kind, order, argument);
+    }
+
+    /** Returns the cancels that kills have queued in this process. It is not replicated state. */
+    public long getKillCancelCount() {
+        return killCancelCount;
+    }
+
+    /**
+     * Queues a cancel that the gateway makes itself. Returns false if the order is finished or already has one. If that
+     * is the strategy's, which the venue may refuse, {@link #getCancelIntent} keeps {@code reason}.
+     */
+    public boolean tryCancelOrder(int order, Reason reason) {
+        boolean isCancelable = orders.isCancelable(order);
+        if (isCancelable) {
+            queueCancel(order, 0, reason);
+        } else if (orders.isSet(order, OrderTable.IS_OPEN)
+                && orders.getCancelReason(order) == Reason.CANCEL_REQUESTED
+                && hasPersistentCancels(order)
+                && getCancelIntent(order) == Reason.NONE) {
+            orders.addExtension(order);
+            orders.extensions.set(order, OrderExtensionTable.CANCEL_INTENT, reason.value());
+        }
+        return isCancelable;
+    }
+
+    /** Returns why an order must end even if the venue refuses its strategy's pending cancel, or NONE. */
+    public Reason getCancelIntent(int order) {
+        long reasonCode = orders.extensions.get(orders.getExtension(order), OrderExtensionTable.CANCEL_INTENT);
+        int strategyId = orders.getInt(order, OrderTable.STRATEGY_ID);
+        if (reasonCode == 0 && isCoveredByLatestBulkCancel(strategyId, order)) {
+            reasonCode = strategies.get(strategyId, StrategyTable.LAST_BULK_CANCEL_REASON);
+        }
+        return Reason.get((short) reasonCode);
+    }
+
+    /** Only the venue of a sequenced session can refuse the cancel of an open order. */
+    private boolean hasPersistentCancels(int order) {
+        return state.sessions.isSequenced(orders.getInt(order, OrderTable.SESSION_ID))
+                && group.isActive(Rule.PERSISTENT_CANCELS);
+    }
+
+    /** A bulk cancel passes over an order with a pending cancel, so the order records which ones cover it. */
+    private void recordFirstBulkCancel(int order) {
+        int strategyId = orders.getInt(order, OrderTable.STRATEGY_ID);
+        if (!strategies.hasBulkCancel(strategyId)) {
+            excludeFromStartedBulkCancels(strategyId, order);
+        }
+    }
+
+    private boolean isCoveredByLatestBulkCancel(int strategyId, int order) {
+        return orders.getFirstBulkCancelNumber(order) <= strategies.get(strategyId, StrategyTable.BULK_CANCEL_NUMBER);
+    }
+
+    /**
+     * Reserves at least {@code quantity} at {@code price} until the open order fills or ends. Terms that would overflow
+     * the working notional are not reserved.
+     */
+    public void disputeOrder(int order, long quantity, long price) {
+        orders.addExtension(order);
+        orders.extensions.setFlag(order, OrderExtensionTable.IS_DISPUTED, true);
+        long buyValue = orders.isSell(order)
+                ? 0
+                : state.symbols.convertPrice(state.getSymbolId(order), SymbolTable.BUY_FACTOR, price);
+        long valuationPrice = Math.max(buyValue, orders.get(order, OrderTable.VALUATION_PRICE));
+        long reservedQuantity = Math.max(quantity, orders.get(order, OrderTable.RESERVED_QUANTITY));
+        int accountId = orders.getInt(order, OrderTable.ACCOUNT_ID);
+        if (exposure.canAddReservation(accountId, reservedQuantity, valuationPrice)) {
+            setReservation(order, reservedQuantity, valuationPrice);
+            exposure.reviewPosition(orders.getInt(order, OrderTable.POSITION));
+            exposure.reviewAccount(accountId);
+        }
+    }
+
+    /** Lowers a disputed order's reservation to that of its versions. Returns whether it is still open. */
+    public boolean endDispute(int order) {
+        orders.extensions.setFlag(order, OrderExtensionTable.IS_DISPUTED, false);
+        refreshOrder(order);
+        return orders.isSet(order, OrderTable.IS_OPEN);
+    }
+
+    /** The order must have a pending cancel. */
+    public void setCancelReason(int order, Reason reason) {
+        orders.set(order, OrderTable.CANCEL_REASON, reason.value());
+    }
+
+    /** Makes an open order cancelable again, after the venue has rejected its cancel. */
+    public void clearPendingCancel(int order) {
+        orders.set(order, OrderTable.CANCEL_REASON, Reason.NONE.value());
+        int strategyId = orders.getInt(order, OrderTable.STRATEGY_ID);
+        state.cancelableOrders.addOrder(strategyId, order);
+        if (hasConcurrentBulkCancel(strategyId)) {
+            excludeFromStartedBulkCancels(strategyId, order);
+        }
+    }
+
+    /** A bulk cancel covers the orders that were cancelable at its start, however many steps it takes. */
+    private boolean hasConcurrentBulkCancel(int strategyId) {
+        return group.isSet(GroupTable.BULK_CANCEL_COUNT)
+                && strategies.hasBulkCancel(strategyId)
+                && group.isActive(Rule.CONCURRENT_BULK_CANCEL);
+    }
+
+    private boolean hasReservedBulkCancel(int strategyId) {
+        return state.overtakenRequests.size() > 0
+                && strategies.isSet(strategyId, StrategyTable.HAS_RESERVED_BULK_CANCEL);
+    }
+
+    /** An order stays excluded from a reserved bulk cancel that it has overtaken. */
+    private void excludeFromStartedBulkCancels(int strategyId, int order) {
+        long number = 1 + strategies.get(strategyId, StrategyTable.BULK_CANCEL_NUMBER);
+        orders.setFirstBulkCancelNumber(order, Math.max(number, orders.getFirstBulkCancelNumber(order)));
+    }
+
+    /** Finishes an open order with a CANCELED or REJECTED event. */
+    public void endOrder(int order, EventType type, Reason reason) {
+        events.publishRecord(
+                EventRecord.createHeader(orders.getInt(order, OrderTable.STRATEGY_ID), type.value(), reason.value()),
+                orders.getCurrentId(order),
+                type == EventType.CANCELED ? orders.getOpenQuantity(order) : 0,
+                0,
+                0,
+                EventHistory.NOT_FOUND);
+        finishOrder(order);
+    }
+
+    /** Releases an open order's reservation. The row is deleted unless a request of the order is unanswered. */
+    public void finishOrder(int order) {
+        long[] words = orders.getWords();
+        long offset = ORDERS.getOffset(order);
+        long quantity = OrderTable.RESERVED_QUANTITY.get(words, offset);
+        countOpenOrder(OrderTable.STRATEGY_ID.getInt(words, offset), OrderTable.SESSION_ID.getInt(words, offset), -1);
+        state.orderScopes.removeOrder(order);
+        state.ownBooks.removeOrder(OrderTable.ACCOUNT_ID.getInt(words, offset), order);
+        exposure.addReservation(
+                OrderTable.ACCOUNT_ID.getInt(words, offset),
+                OrderTable.POSITION.getInt(words, offset),
+                OrderTable.ATTRIBUTES.get(words, offset),
+                -quantity,
+                -quantity * OrderTable.VALUATION_PRICE.get(words, offset));
+        if (OrderTable.UNANSWERED_COUNT.isSet(words, offset)) {
+            orders.closeOrder(order);
+        } else {
+            deleteOrder(order);
+        }
+    }
+
+    /** Recomputes an open order's reservation, and finishes the order if no version of it has quantity left. */
+    private void refreshOrder(int order) {
+        updateReservation(order);
+        if (!orders.isSet(order, OrderTable.RESERVED_QUANTITY)) {
+            finishOrder(order);
+        }
+    }
+
+    /** Removes a request that was answered or will never be sent. A replace stops counting toward the reservation. */
+    public void retireRequest(int request) {
+        int order = RequestTable.ORDER.getInt(requests.getWords(), REQUESTS.getOffset(request));
+        int kind = RequestTable.KIND.getInt(requests.getWords(), REQUESTS.getOffset(request));
+        if (kind == RequestTable.REPLACE) {
+            state.replaceChainIndex.settleAlias(requests.getInt(request, RequestTable.ARGUMENT));
+            if (orders.isSet(order, OrderTable.IS_OPEN)) {
+                refreshOrder(order);
+            }
+        }
+        requests.removeRequest(request);
+        if (order != NO_ROW) {
+            countRequest(order, kind, -1);
+            if (!orders.removeUnansweredRequest(order)) {
+                deleteOrder(order);
+            }
+        }
+    }
+
+    /** Gives the orders and requests of version 1 the counts and links of version 2, which must be active. */
+    public void migrateOrders() {
+        orders.forEachRow(state.replaceChainIndex::migrateChain);
+        for (int request = 0; request < requests.getRowLimit(); request++) {
+            if (requests.isSet(request, RequestTable.ORDER)) {
+                countRequest(
+                        requests.getInt(request, RequestTable.ORDER), requests.getInt(request, RequestTable.KIND), 1);
+            }
+        }
+    }
+
+    /** Follows the activation of {@link Rule#ORDER_STATE_CHECKS}. */
+    public void markUntrackedFills() {
+        orders.forEachRow(order -> {
+            if (orders.getFilledQuantity(order) > 0
+                    && state.sessions.isSequenced(orders.getInt(order, OrderTable.SESSION_ID))) {
+                orders.extensions.setFlag(order, OrderExtensionTable.HAS_UNTRACKED_FILLS, true);
+            }
+        });
+    }
+
+    /** Reserves the largest remaining quantity at the highest valuation price among the versions of an open order. */
+    private void updateReservation(int order) {
+        if (orders.isDisputed(order)) {
+            return;
+        }
+        long quantity = orders.get(order, OrderTable.QUANTITY);
+        if (orders.getPendingReplaceCount(order) > 0) {
+            quantity = Math.max(quantity, state.replaceChainIndex.pending.getMaxQuantity(order));
+        }
+        setReservation(
+                order,
+                Math.max(0, quantity - orders.getFilledQuantity(order)),
+                orders.isSell(order)
+                        ? orders.get(order, OrderTable.VALUATION_PRICE)
+                        : state.symbols.convertPrice(
+                                state.getSymbolId(order), SymbolTable.BUY_FACTOR, state.getHighestPrice(order)));
+    }
+
+    private void setReservation(int order, long quantity, long valuationPrice) {
+        long oldQuantity = orders.get(order, OrderTable.RESERVED_QUANTITY);
+        exposure.addReservation(
+                orders.getInt(order, OrderTable.ACCOUNT_ID),
+                orders.getInt(order, OrderTable.POSITION),
+                orders.getAttributes(order),
+                quantity - oldQuantity,
+                quantity * valuationPrice - oldQuantity * orders.get(order, OrderTable.VALUATION_PRICE));
+        orders.setReservation(order, quantity, valuationPrice);
+        state.ownBooks.updateOrder(orders.getInt(order, OrderTable.ACCOUNT_ID), order);
+    }
+
+    private void countOpenOrder(int strategyId, int sessionId, int increment) {
+        if (SessionTable.MAIN_SESSION_ID.isSet(state.sessions.getWords(), SESSIONS.getOffset(sessionId))) {
+            state.sessions.add(sessionId, SessionTable.SPARE_ORDER_COUNT, increment);
+        }
+        StrategyTable.OPEN_ORDER_COUNT.add(strategies.getWords(), STRATEGIES.getOffset(strategyId), increment);
+        group.add(GroupTable.OPEN_ORDER_COUNT, increment);
+    }
+
+    private void countRequest(int order, int kind, int increment) {
+        if (!group.isActive(Rule.UNANSWERED_REQUEST_COUNTS)) {
+            return;
+        }
+        long[] words = orders.getWords();
+        long offset = ORDERS.getOffset(order);
+        if (kind == RequestTable.CANCEL) {
+            long session = SESSIONS.getOffset(OrderTable.SESSION_ID.getInt(words, offset));
+            SessionTable.UNANSWERED_CANCEL_COUNT.add(state.sessions.getWords(), session, increment);
+        } else {
+            long strategy = STRATEGIES.getOffset(OrderTable.STRATEGY_ID.getInt(words, offset));
+            StrategyTable.UNANSWERED_ADMISSION_COUNT.add(strategies.getWords(), strategy, increment);
+        }
+    }
+
+    private void deleteOrder(int order) {
+        state.orderIdentities.recordOrder(order);
+        if (orders.hasExtension(order)) {
+            state.replaceChainIndex.deleteChain(order);
+        }
+        orders.deleteOrder(order);
+    }
+}

@@ -1,0 +1,118 @@
+package com.rakestone.legacy.v4.engine.order;
+
+import com.rakestone.legacy.v4.engine.state.GroupTable;
+import com.rakestone.legacy.v4.engine.state.PermissionTable;
+import com.rakestone.legacy.v4.engine.state.SessionTable;
+import com.rakestone.legacy.v4.engine.state.State;
+import com.rakestone.legacy.v4.protocol.Event;
+import com.rakestone.legacy.v4.protocol.Rule;
+import com.rakestone.legacy.v4.protocol.sbe.EventType;
+import com.rakestone.legacy.v4.protocol.sbe.Reason;
+
+/** Sends SESSION_DOWN and SESSION_UP to each strategy that has an account routed through the session. */
+public final class SessionNotifier {
+    private final State state;
+    private final EventPublisher events;
+
+    public SessionNotifier(State state, EventPublisher events) {
+        this.state = state;
+        this.events = events;
+    }
+
+    public void notifyDisconnection(int sessionId) {
+        if (hasPairedEvents()) {
+            announceChange(sessionId, false);
+        } else {
+            publishEvents(sessionId, EventType.SESSION_DOWN);
+        }
+    }
+
+    /** Follows each entry that may have opened, closed or detached {@code sessionId}, which may be or have a spare. */
+    public void notifyChange(int sessionId) {
+        if (hasPairedEvents()) {
+            announceChange(sessionId, false);
+        }
+    }
+
+    /** The events of a day start with the outages that continue from the previous one. */
+    public void notifyNewDay() {
+        if (!hasPairedEvents()) {
+            return;
+        }
+        state.sessions.streamIds().forEach(sessionId -> recordAnnouncement(sessionId, false));
+        // A restore resets every session before a strategy can log on.
+        if (!state.group.isSet(GroupTable.IS_RESTORING)) {
+            state.sessions.streamIds().forEach(this::notifyChange);
+        }
+    }
+
+    public void notifyReconnection(int sessionId) {
+        if (hasPairedEvents()) {
+            announceChange(sessionId, !state.sessions.isSet(sessionId, SessionTable.MAIN_SESSION_ID));
+        } else if (!state.sessions.isSet(sessionId, SessionTable.HAS_BREAK)
+                || !state.group.isActive(Rule.SESSION_UP_AFTER_BREAK)) {
+            publishEvents(sessionId, EventType.SESSION_UP);
+        }
+    }
+
+    /** A session that is still down is announced at its reconnection. */
+    public void notifyBreakEnd(int sessionId) {
+        if (hasPairedEvents()) {
+            notifyReconnection(sessionId);
+        } else if (!state.sessions.isSet(sessionId, SessionTable.IS_DOWN)
+                && state.group.isActive(Rule.SESSION_UP_AFTER_BREAK)) {
+            publishEvents(sessionId, EventType.SESSION_UP);
+        }
+    }
+
+    void notifyBreak(int sessionId) {
+        if (hasPairedEvents()) {
+            announceChange(sessionId, false);
+        } else if (!state.sessions.isSet(sessionId, SessionTable.IS_DOWN)
+                && state.group.isActive(Rule.SESSION_DOWN_AT_BREAK)) {
+            publishEvents(sessionId, EventType.SESSION_DOWN);
+        }
+    }
+
+    private boolean hasPairedEvents() {
+        return state.group.isActive(Rule.PAIRED_SESSION_EVENTS);
+    }
+
+    /** {@code endsOutage} stands in for the latest event if that was published under an earlier version. */
+    private void announceChange(int sessionId, boolean endsOutage) {
+        SessionTable sessions = state.sessions;
+        int routedId = sessions.getRoutedSessionId(sessionId);
+        boolean isDown = sessions.isSet(routedId, SessionTable.HAS_BREAK)
+                || (sessions.isSet(routedId, SessionTable.IS_DOWN) && !state.hasOpenSpare(routedId));
+        boolean wasDown = sessions.isSet(routedId, SessionTable.IS_ANNOUNCED_DOWN)
+                || (endsOutage && !sessions.isSet(routedId, SessionTable.IS_ANNOUNCED_UP));
+        recordAnnouncement(routedId, isDown);
+        if (isDown != wasDown) {
+            publishEvents(routedId, isDown ? EventType.SESSION_DOWN : EventType.SESSION_UP);
+        }
+    }
+
+    private void recordAnnouncement(int sessionId, boolean isDown) {
+        state.sessions.setFlag(sessionId, SessionTable.IS_ANNOUNCED_DOWN, isDown);
+        state.sessions.setFlag(sessionId, SessionTable.IS_ANNOUNCED_UP, !isDown);
+    }
+
+    private void publishEvents(int sessionId, EventType type) {
+        if (state.group.getTradingDay() == 0) {
+            return;
+        }
+        int venueId = state.sessions.getInt(sessionId, SessionTable.VENUE_ID);
+        PermissionTable permissions = state.permissions;
+        permissions
+                .streamRows()
+                .filter(row -> state.routes.findSessionId(permissions.getInt(row, PermissionTable.ACCOUNT_ID), venueId)
+                        == sessionId)
+                .map(row -> permissions.getInt(row, PermissionTable.STRATEGY_ID))
+                .distinct()
+                .forEach(strategyId -> {
+                    Event event = events.prepareEvent(type, 0, Reason.NONE);
+                    event.venueId = venueId;
+                    events.publishEvent(strategyId, event);
+                });
+    }
+}

@@ -1,0 +1,57 @@
+package com.rakestone.legacy.v4.engine.state;
+
+import com.rakestone.legacy.v4.engine.table.Column;
+import com.rakestone.legacy.v4.engine.table.KeyedTable;
+import com.rakestone.legacy.v4.engine.table.RowLayout;
+import com.rakestone.legacy.v4.protocol.sbe.Side;
+import java.util.stream.IntStream;
+
+/**
+ * The reservations of detached sessions, summed by (session ID, position and side). They are part of the working totals
+ * of their accounts and positions. Orders cannot be kept instead, because their IDs are used again on the next day.
+ */
+public final class CarriedExposureTable extends KeyedTable {
+    /** The session ID of the rows with {@link #HAS_UNKNOWN_FILLS} that have outlasted their session's reset. */
+    public static final int UNRECONCILED = 0;
+
+    private static final RowLayout LAYOUT = createKeyedLayout();
+
+    public static final Column QUANTITY = LAYOUT.addLong("quantity");
+    public static final Column NOTIONAL = LAYOUT.addLong("notional");
+
+    /** The factor to which a revaluation has raised NOTIONAL; 0 if none has since an order was added. */
+    public static final Column FACTOR = LAYOUT.addLong("factor");
+
+    /** From version 4: the highest {@link OwnBooks#computePriority} of the row's orders; 0 if none can rest. */
+    public static final Column PRIORITY = LAYOUT.addLong("priority");
+
+    /** From version 4: one of the row's orders has ended with fills that may be unknown. */
+    public static final Column HAS_UNKNOWN_FILLS = LAYOUT.addFlag("has_unknown_fills");
+
+    CarriedExposureTable() {
+        super(LAYOUT, 0);
+    }
+
+    public static long toKey(int position, Side side) {
+        return 2L * position + (side == Side.BUY ? 0 : 1);
+    }
+
+    public IntStream streamSessionRows(int sessionId) {
+        return streamRows().filter(row -> getInt(row, OWNER) == sessionId);
+    }
+
+    /** A {@code priority} of 0 changes nothing. */
+    public void raisePriority(int row, long priority) {
+        if (priority != 0 && (!isSet(row, PRIORITY) || priority > get(row, PRIORITY))) {
+            set(row, PRIORITY, priority);
+        }
+    }
+
+    public int getPosition(int row) {
+        return (int) (get(row, KEY) / 2);
+    }
+
+    public boolean isSell(int row) {
+        return get(row, KEY) % 2 == 1;
+    }
+}

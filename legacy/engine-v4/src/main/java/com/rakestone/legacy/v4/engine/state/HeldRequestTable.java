@@ -1,0 +1,53 @@
+package com.rakestone.legacy.v4.engine.state;
+
+import static com.rakestone.legacy.v4.engine.state.StrategyTable.NEWEST_HELD_REQUEST;
+import static com.rakestone.legacy.v4.engine.state.StrategyTable.OLDEST_HELD_REQUEST;
+
+import com.rakestone.legacy.v4.engine.table.BytesColumn;
+import com.rakestone.legacy.v4.engine.table.Column;
+import com.rakestone.legacy.v4.engine.table.RowLayout;
+import com.rakestone.legacy.v4.engine.table.SlotTable;
+import org.agrona.DirectBuffer;
+
+/** Each strategy's FIFO queue of the request entries that wait for the last step of its bulk cancel. */
+public final class HeldRequestTable extends SlotTable {
+    public static final int FRAME_LENGTH = WaitingRequestTable.FRAME.getLength();
+
+    /** Each arrival beyond this takes a step, which bounds the table. A logon has far fewer requests in flight. */
+    public static final int MAX_ROW_COUNT = 65_536;
+
+    private static final RowLayout LAYOUT = createSlotLayout();
+    private static final Column NEXT = LAYOUT.addRowNumber("next");
+    private static final BytesColumn FRAME = LAYOUT.addBytes("frame", FRAME_LENGTH);
+
+    private final StrategyTable strategies;
+
+    HeldRequestTable(StrategyTable strategies) {
+        super(LAYOUT, 0);
+        this.strategies = strategies;
+    }
+
+    public boolean hasRequests(int strategyId) {
+        return strategies.isSet(strategyId, OLDEST_HELD_REQUEST);
+    }
+
+    /** {@code frame} has {@link #FRAME_LENGTH} bytes, with its padding. */
+    public void appendRequest(int strategyId, DirectBuffer frame) {
+        int row = allocateRow();
+        setBytes(row, FRAME, frame, 0);
+        if (hasRequests(strategyId)) {
+            set(strategies.getInt(strategyId, NEWEST_HELD_REQUEST), NEXT, row);
+        } else {
+            strategies.set(strategyId, OLDEST_HELD_REQUEST, row);
+        }
+        strategies.set(strategyId, NEWEST_HELD_REQUEST, row);
+    }
+
+    /** Moves the strategy's oldest request into {@code frame}. */
+    public void removeOldestRequest(int strategyId, byte[] frame) {
+        int row = strategies.getInt(strategyId, OLDEST_HELD_REQUEST);
+        getBytes(row, FRAME, frame, 0);
+        strategies.set(strategyId, OLDEST_HELD_REQUEST, get(row, NEXT));
+        freeRow(row);
+    }
+}

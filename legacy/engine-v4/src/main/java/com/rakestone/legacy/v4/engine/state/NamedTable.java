@@ -1,0 +1,98 @@
+package com.rakestone.legacy.v4.engine.state;
+
+import com.rakestone.legacy.v4.engine.table.BytesColumn;
+import com.rakestone.legacy.v4.engine.table.Column;
+import com.rakestone.legacy.v4.engine.table.RowLayout;
+import com.rakestone.legacy.v4.engine.table.RowTable;
+import com.rakestone.legacy.v4.protocol.NameTable;
+import com.rakestone.legacy.v4.protocol.Names;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** A table whose row number is the ID that a {@link NameTable} gives to the row's name. Names are never removed. */
+public class NamedTable extends RowTable {
+    private final BytesColumn nameColumn;
+    private final Column hashColumn;
+    private final List<String> namesById = new ArrayList<>();
+    private NameTable names = new NameTable();
+
+    NamedTable(RowLayout layout, BytesColumn nameColumn, Column hashColumn, int initialCapacity) {
+        super(layout, initialCapacity);
+        this.nameColumn = nameColumn;
+        this.hashColumn = hashColumn;
+    }
+
+    public final int size() {
+        return names.size();
+    }
+
+    /** Returns the size that the table would have if it held {@code requiredNames} too. */
+    public final long getSizeWith(Stream<String> requiredNames) {
+        return size()
+                + requiredNames.distinct().filter(name -> findId(name) < 0).count();
+    }
+
+    /** Returns a negative number for an unknown or invalid name. */
+    public final int findId(String name) {
+        return Names.isValid(name) ? names.findId(name) : -1;
+    }
+
+    public final int findId(DirectBuffer buffer, int offset) {
+        return names.findId(buffer, offset);
+    }
+
+    /** Returns the ID of a valid name, and adds its row if it is new. */
+    public final int internName(String name) {
+        int id = names.intern(name);
+        if (id == namesById.size()) {
+            // Growth rebuilds the name index from the rows, which do not hold this name yet.
+            ensureRow(id);
+            setText(id, nameColumn, name);
+            set(id, hashColumn, names.getHash(names.intern(name)));
+            namesById.add(name);
+        }
+        return id;
+    }
+
+    /** Returns the name hash for any result of {@link NameTable#findId}: it is equal before and after a name is added. */
+    public final int getNameHash(int findResult) {
+        return findResult < 0 ? ~findResult : getInt(findResult, hashColumn);
+    }
+
+    public final long getLongNameHash(int id) {
+        return names.getLongHash(id);
+    }
+
+    public final String getName(int id) {
+        return namesById.get(id);
+    }
+
+    public final String getNameOrEmpty(int id) {
+        return names.getNameOrEmpty(id);
+    }
+
+    public final void putName(int id, byte[] bytes, int offset) {
+        getBytes(id, nameColumn, bytes, offset);
+    }
+
+    final NameTable copyNames() {
+        return names.copy();
+    }
+
+    @Override
+    protected final void rebuildIndexes() {
+        names = new NameTable();
+        namesById.clear();
+        UnsafeBuffer encodedName = new UnsafeBuffer(new byte[Names.LENGTH]);
+        for (int id = 0; id < getRowLimit(); id++) {
+            getBytes(id, nameColumn, encodedName.byteArray(), 0);
+            if (encodedName.getByte(0) == 0) {
+                return;
+            }
+            namesById.add(names.getName(names.intern(encodedName, 0)));
+        }
+    }
+}

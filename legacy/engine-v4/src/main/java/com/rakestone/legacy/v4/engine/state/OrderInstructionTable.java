@@ -1,0 +1,42 @@
+package com.rakestone.legacy.v4.engine.state;
+
+import com.rakestone.legacy.v4.engine.table.BytesColumn;
+import com.rakestone.legacy.v4.engine.table.RowLayout;
+import com.rakestone.legacy.v4.engine.table.RowTable;
+import com.rakestone.legacy.v4.protocol.LittleEndian;
+import com.rakestone.legacy.v4.protocol.OrderInstructions;
+
+/** The encoded {@link OrderInstructions}, by the row of their order. An order without any never touches its row. */
+public final class OrderInstructionTable extends RowTable {
+    private static final RowLayout LAYOUT = new RowLayout();
+    private static final BytesColumn INSTRUCTIONS = LAYOUT.addBytes("instructions", OrderInstructions.LENGTH);
+
+    OrderInstructionTable(int initialCapacity) {
+        super(LAYOUT, initialCapacity + 1);
+        ensureRow(OrderTable.NO_ROW);
+    }
+
+    void setInstructions(int order, byte[] instructions) {
+        ensureRow(order);
+        for (int index = 0; index < OrderInstructions.WORD_COUNT; index++) {
+            setElement(order, INSTRUCTIONS, index, LittleEndian.getLong(instructions, index * Long.BYTES));
+        }
+    }
+
+    void copyRowFrom(OrderInstructionTable source, int sourceRow, int row) {
+        ensureRow(row);
+        for (int index = 0; index < OrderInstructions.WORD_COUNT; index++) {
+            setElement(row, INSTRUCTIONS, index, source.getElement(sourceRow, INSTRUCTIONS, index));
+        }
+    }
+
+    public void copyInstructions(int order, byte[] target, int offset) {
+        getBytes(order, INSTRUCTIONS, target, offset);
+    }
+
+    public void copyInstructions(int order, long[] target, int offset) {
+        for (int index = 0; index < OrderInstructions.WORD_COUNT; index++) {
+            target[offset + index] = getElement(order, INSTRUCTIONS, index);
+        }
+    }
+}

@@ -1,0 +1,169 @@
+package com.rakestone.legacy.v4.engine.state;
+
+import static com.rakestone.legacy.v4.engine.table.SlotTable.NO_ROW;
+
+import com.rakestone.legacy.v4.engine.table.Column;
+import com.rakestone.legacy.v4.engine.table.KeyedTable;
+import com.rakestone.legacy.v4.engine.table.RowLayout;
+import com.rakestone.legacy.v4.protocol.OrderTerms;
+import com.rakestone.legacy.v4.protocol.Rule;
+import com.rakestone.legacy.v4.protocol.reference.LimitType;
+import com.rakestone.legacy.v4.protocol.sbe.HaltScope;
+import com.rakestone.legacy.v4.protocol.sbe.TimeInForce;
+import java.util.BitSet;
+
+/**
+ * The best prices of the accounts that prevent self-trades, for each symbol, venue and side. An order counts at the most
+ * aggressive price of its versions. One that cannot rest does not count, because its venue ends it before the session's next request,
+ * unless a spare session can overtake it.
+ */
+public final class OwnBooks {
+    /** The lowest price of more pending replaces than this is not searched for after each answer, so it can stay too low. */
+    private static final int MAX_SCANNED_REPLACE_COUNT = 8;
+
+    private static final RowLayout ROOT_LAYOUT = KeyedTable.createKeyedLayout();
+    static final Column ROOT = ROOT_LAYOUT.addRowNumber("root");
+
+    /** A buy's priority is its price, and a sell's is its negated price. */
+    final RestingOrderTable heaps;
+
+    /** Keyed by the venue ID and {@link #toKey}. */
+    final KeyedTable roots;
+
+    private final State state;
+    private final AccountTable accounts;
+    private final OrderTable orders;
+
+    OwnBooks(State state, int initialCapacity) {
+        this.state = state;
+        accounts = state.accounts;
+        orders = state.orders;
+        heaps = new RestingOrderTable(initialCapacity);
+        roots = new KeyedTable(ROOT_LAYOUT, initialCapacity);
+    }
+
+    /** Returns the price of the account's best order on the other side if the candidate crosses it; otherwise 0. */
+    public long findCrossedPrice(Candidate candidate) {
+        int book = roots.findRow(
+                OrderTerms.getVenueId(candidate.attributes), toKey(candidate.position, !candidate.isSell()));
+        long crossedPrice = getCrossedPrice(heaps.getPriority(roots.getInt(book, ROOT)), candidate);
+        return (crossedPrice != 0 || state.carriedExposure.size() == 0)
+                ? crossedPrice
+                : findCrossedDetachedPrice(candidate);
+    }
+
+    /** A session's detached orders may still work while its spare trades, and the reverse. */
+    private long findCrossedDetachedPrice(Candidate candidate) {
+        int mainId = state.sessions.getInt(candidate.sessionId, SessionTable.MAIN_SESSION_ID);
+        int pairedId = mainId != 0 ? mainId : state.sessions.getInt(candidate.sessionId, SessionTable.SPARE_SESSION_ID);
+        return Math.max(
+                getCrossedPrice(getDetachedPriority(candidate.sessionId, candidate), candidate),
+                getCrossedPrice(getDetachedPriority(pairedId, candidate), candidate));
+    }
+
+    private long getDetachedPriority(int sessionId, Candidate candidate) {
+        CarriedExposureTable rows = state.carriedExposure;
+        return rows.get(
+                rows.findRow(sessionId, toKey(candidate.position, !candidate.isSell())), CarriedExposureTable.PRIORITY);
+    }
+
+    private static long getCrossedPrice(long priority, Candidate candidate) {
+        return priority + candidate.selectBySide(candidate.price, -candidate.price) >= 0 ? Math.abs(priority) : 0;
+    }
+
+    /** Follows the admission of an order, and each change of its versions. */
+    public void updateOrder(int accountId, int order) {
+        if (isEnabled(accountId)) {
+            setPriority(order, computePriority(order));
+        }
+    }
+
+    public void removeOrder(int accountId, int order) {
+        if (isEnabled(accountId)) {
+            setPriority(order, 0);
+        }
+    }
+
+    /** Follows a change of limits. Visits the open orders once if the mode of any account has changed. */
+    public void reviewModes() {
+        BitSet changedIds = new BitSet();
+        for (int accountId = 0; accountId < accounts.size(); accountId++) {
+            if (state.limits.isEnabled(accountId, LimitType.PREVENT_SELF_TRADES) != isEnabled(accountId)) {
+                accounts.setFlag(accountId, AccountTable.PREVENTS_SELF_TRADES, !isEnabled(accountId));
+                changedIds.set(accountId);
+            }
+        }
+        if (changedIds.isEmpty()) {
+            return;
+        }
+        BitSet openOrders = changedIds.cardinality() == 1
+                ? state.orderScopes.findOpenOrders(HaltScope.ACCOUNT, changedIds.nextSetBit(0))
+                : state.orderScopes.findOpenOrders(HaltScope.FIRM, 0);
+        openOrders.stream().forEach(order -> {
+            int accountId = orders.getInt(order, OrderTable.ACCOUNT_ID);
+            if (changedIds.get(accountId)) {
+                setPriority(order, isEnabled(accountId) ? computePriority(order) : 0);
+            }
+        });
+    }
+
+    public boolean isEnabled(int accountId) {
+        return AccountTable.PREVENTS_SELF_TRADES.isSet(accounts.getWords(), Strides.ACCOUNTS.getOffset(accountId));
+    }
+
+    /** Returns a buy's most aggressive price, or a sell's negated; 0 if the order does not count. */
+    public long computePriority(int order) {
+        long attributes = OrderTerms.removeInstructionsFlag(orders.getAttributes(order));
+        if (OrderTerms.getTimeInForceCode(attributes) != TimeInForce.DAY.value() && !canBeOvertaken(order)) {
+            return 0;
+        }
+        if (!OrderTerms.isSell(attributes)) {
+            return state.getHighestPrice(order);
+        }
+        PendingAliases pending = state.replaceChainIndex.pending;
+        int pendingCount = orders.getPendingReplaceCount(order);
+        long oldPriority = heaps.getPriority(order);
+        if (pendingCount > MAX_SCANNED_REPLACE_COUNT && oldPriority != 0) {
+            return Math.max(
+                    oldPriority, -state.replaceChains.get(pending.findNewestAlias(order), ReplaceChainTable.PRICE));
+        }
+        long price = orders.get(order, OrderTable.PRICE);
+        return pendingCount == 0 ? -price : -Math.min(price, pending.findMinPrice(order));
+    }
+
+    private boolean canBeOvertaken(int order) {
+        int sessionId = orders.getInt(order, OrderTable.SESSION_ID);
+        return (state.sessions.isSet(sessionId, SessionTable.SPARE_SESSION_ID)
+                        || state.sessions.isSet(sessionId, SessionTable.MAIN_SESSION_ID))
+                && state.group.isActive(Rule.IMMEDIATE_ORDERS_IN_OWN_BOOKS);
+    }
+
+    /** A priority of 0 removes the order. */
+    private void setPriority(int order, long priority) {
+        long oldPriority = heaps.getPriority(order);
+        if (priority == oldPriority) {
+            return;
+        }
+        int book = roots.findOrInsertRow(OrderTerms.getVenueId(orders.getAttributes(order)), getKey(order));
+        int root = roots.getInt(book, ROOT);
+        if (oldPriority != 0) {
+            root = heaps.removeOrder(root, order);
+        }
+        if (priority != 0) {
+            root = heaps.insertOrder(root, order, priority);
+        }
+        if (root == NO_ROW) {
+            roots.deleteRow(book);
+        } else {
+            roots.set(book, ROOT, root);
+        }
+    }
+
+    long getKey(int order) {
+        return toKey(orders.getInt(order, OrderTable.POSITION), orders.isSell(order));
+    }
+
+    static long toKey(int position, boolean isSell) {
+        return 2L * position + (isSell ? 1 : 0);
+    }
+}

@@ -1,0 +1,111 @@
+package com.rakestone.legacy.v4.engine.state;
+
+import static com.rakestone.legacy.v4.engine.state.Strides.POSITIONS;
+
+import com.rakestone.legacy.v4.engine.table.Column;
+import com.rakestone.legacy.v4.engine.table.KeyedTable;
+import com.rakestone.legacy.v4.engine.table.RowLayout;
+import com.rakestone.legacy.v4.protocol.OrderTerms;
+import java.util.stream.IntStream;
+
+/** Positions and working quantities, keyed by (account ID, symbol ID). */
+public final class PositionTable extends KeyedTable {
+    private static final RowLayout LAYOUT = createKeyedLayout().padToCacheLine();
+
+    public static final Column ACCOUNT_ID = OWNER;
+    public static final Column SYMBOL_ID = KEY;
+    public static final Column NEXT_POSITION = LAYOUT.addRowNumber("next_position");
+    public static final Column IS_OVER_LIMIT = LAYOUT.addFlag("is_over_limit");
+
+    /** The opening position plus the day's executions. */
+    public static final Column NET_QUANTITY = LAYOUT.addLong("net_quantity");
+
+    public static final Column WORKING_BUYS = LAYOUT.addLong("working_buys");
+    public static final Column WORKING_SELLS = LAYOUT.addLong("working_sells");
+
+    /** The position's rows in the two {@link OverrideTable}s. */
+    static final Column FIRST_OVERRIDE = LAYOUT.addRowNumber("first_override");
+
+    static final Column SECOND_OVERRIDE = LAYOUT.addRowNumber("second_override");
+    public static final Column OPENING_QUANTITY = LAYOUT.addLong("opening_quantity");
+
+    /** The position's term of its account's open notional; 0 without {@link AccountTable#HAS_OPEN_NOTIONAL_LIMIT}. */
+    public static final Column OPEN_NOTIONAL = LAYOUT.addLong("open_notional");
+
+    /** 'positions set' has replaced the position during the current trading day. */
+    public static final Column IS_SET_TODAY = LAYOUT.addFlag("is_set_today");
+
+    private final AccountTable accounts;
+
+    PositionTable(int initialCapacity, AccountTable accounts) {
+        super(LAYOUT, initialCapacity);
+        this.accounts = accounts;
+    }
+
+    public int findOrAddPosition(int accountId, int symbolId) {
+        int position = findRow(accountId, symbolId);
+        if (position == NO_ROW) {
+            position = insertRow(accountId, symbolId);
+            linkPosition(position);
+        }
+        return position;
+    }
+
+    /** Writes both sides, because a branch on the side would be mispredicted half of the time. */
+    public void addWorkingQuantity(int position, long attributes, long quantity) {
+        long sellQuantity = quantity & OrderTerms.getSellMask(attributes);
+        preserveRow(position);
+        long offset = POSITIONS.getOffset(position);
+        long[] words = getWords();
+        endWrite(
+                position,
+                WORKING_BUYS.add(words, offset, quantity - sellQuantity)
+                        + WORKING_SELLS.add(words, offset, sellQuantity));
+    }
+
+    /** Returns the previous value. */
+    public long replaceOpenNotional(int position, long notional) {
+        preserveRow(position);
+        long offset = POSITIONS.getOffset(position);
+        long oldNotional = OPEN_NOTIONAL.get(getWords(), offset);
+        endWrite(position, OPEN_NOTIONAL.set(getWords(), offset, notional));
+        return oldNotional;
+    }
+
+    public static boolean mayHaveOverride(long[] words, long offset) {
+        return FIRST_OVERRIDE.isSet(words, offset) || SECOND_OVERRIDE.isSet(words, offset);
+    }
+
+    public boolean hasExposure(int position) {
+        return isSet(position, NET_QUANTITY) || isSet(position, WORKING_BUYS) || isSet(position, WORKING_SELLS);
+    }
+
+    public IntStream streamPositions(int accountId) {
+        return IntStream.iterate(
+                accounts.getInt(accountId, AccountTable.FIRST_POSITION),
+                position -> position != NO_ROW,
+                position -> getInt(position, NEXT_POSITION));
+    }
+
+    /** Makes each position the next day's opening one, and deletes the rows that hold nothing. No order may be open. */
+    public void carryPositionsOver(OverrideTable overrides) {
+        for (int accountId = 0; accountId < accounts.size(); accountId++) {
+            accounts.set(accountId, AccountTable.FIRST_POSITION, NO_ROW);
+        }
+        forEachRow(position -> {
+            if (hasExposure(position) || isSet(position, OPEN_NOTIONAL) || overrides.findOverride(position) != NO_ROW) {
+                set(position, OPENING_QUANTITY, get(position, NET_QUANTITY));
+                setFlag(position, IS_SET_TODAY, false);
+                linkPosition(position);
+            } else {
+                deleteRow(position);
+            }
+        });
+    }
+
+    private void linkPosition(int position) {
+        int accountId = getInt(position, ACCOUNT_ID);
+        set(position, NEXT_POSITION, accounts.get(accountId, AccountTable.FIRST_POSITION));
+        accounts.set(accountId, AccountTable.FIRST_POSITION, position);
+    }
+}

@@ -1,0 +1,47 @@
+package com.rakestone.legacy.v4.engine.state;
+
+import com.rakestone.legacy.v4.engine.table.Column;
+import com.rakestone.legacy.v4.engine.table.KeyedTable;
+import com.rakestone.legacy.v4.engine.table.RowLayout;
+
+/** The executions of an unconfirmed restore, summed by (account ID, trading day and symbol ID). */
+public final class RecoveredFillTable extends KeyedTable {
+    private static final RowLayout LAYOUT = createKeyedLayout();
+
+    /** The sum of quantity times price, without the symbol's multiplier and exchange rate. */
+    public static final Column AMOUNT = LAYOUT.addLong("amount");
+
+    /** The row's part of its account's filled notional. */
+    public static final Column BOOKED_NOTIONAL = LAYOUT.addLong("booked_notional");
+
+    /** The position's change by busts, which may have followed a lost move of the account. */
+    public static final Column BUST_CHANGE = LAYOUT.addLong("bust_change");
+
+    /** A load has changed the position since, and may have erased these executions. */
+    public static final Column IS_POSITION_REPLACED = LAYOUT.addFlag("is_position_replaced");
+
+    RecoveredFillTable() {
+        super(LAYOUT, 0);
+    }
+
+    public int findOrAddRow(int tradingDay, int accountId, int symbolId) {
+        return findOrInsertRow(accountId, ((long) tradingDay << Integer.SIZE) | symbolId);
+    }
+
+    public int getTradingDay(int row) {
+        return (int) (get(row, KEY) >>> Integer.SIZE);
+    }
+
+    public int getAccountId(int row) {
+        return getInt(row, OWNER);
+    }
+
+    public int getSymbolId(int row) {
+        return (int) get(row, KEY);
+    }
+
+    /** Follows the reset of every account's filled notional. */
+    public void resetBookedNotional() {
+        streamRows().forEach(row -> set(row, BOOKED_NOTIONAL, 0));
+    }
+}

@@ -1,0 +1,166 @@
+package com.rakestone.legacy.v4.engine.state;
+
+import com.rakestone.legacy.v4.engine.api.Topology;
+import com.rakestone.legacy.v4.engine.table.BytesColumn;
+import com.rakestone.legacy.v4.engine.table.Column;
+import com.rakestone.legacy.v4.engine.table.RowLayout;
+import com.rakestone.legacy.v4.protocol.Names;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Venue sessions, by session ID. */
+public final class SessionTable extends TopologyTable {
+    private static final RowLayout LAYOUT = createTopologyLayout();
+
+    public static final Column VENUE_ID = LAYOUT.addBits("venue_id", Short.SIZE);
+    public static final Column IS_DOWN = LAYOUT.addFlag("is_down");
+    public static final Column HAS_BREAK = LAYOUT.addFlag("has_break");
+
+    /** VenueEndOfDay is queued and unanswered. */
+    public static final Column IS_CLOSING = LAYOUT.addFlag("is_closing");
+
+    /** 0 for no throttle. */
+    public static final Column MAX_REQUESTS_PER_SECOND = LAYOUT.addBits("max_requests_per_second", Integer.SIZE);
+
+    public static final Column LAST_REQUEST_NUMBER = LAYOUT.addLong("last_request_number");
+    public static final Column LAST_ANSWERED_NUMBER = LAYOUT.addLong("last_answered_number");
+    public static final Column LAST_REPORT_SEQUENCE = LAYOUT.addLong("last_report_sequence");
+    public static final Column UNANSWERED_COUNT = LAYOUT.addLong("unanswered_count");
+
+    /** The lowest and the highest number of an unanswered request; meaningless while there is none. */
+    static final Column FIRST_UNANSWERED_NUMBER = LAYOUT.addLong("first_unanswered_number");
+
+    static final Column LAST_UNANSWERED_NUMBER = LAYOUT.addLong("last_unanswered_number");
+    public static final Column RECONCILED_EPOCH = LAYOUT.addLong("reconciled_epoch");
+    public static final Column RECONCILED_LOGON_NUMBER = LAYOUT.addLong("reconciled_logon_number");
+    public static final BytesColumn VENUE_NAME = LAYOUT.addBytes("venue_name", Names.LENGTH);
+
+    /** The cancels among UNANSWERED_COUNT. */
+    public static final Column UNANSWERED_CANCEL_COUNT = LAYOUT.addBits("unanswered_cancel_count", Integer.SIZE);
+
+    /** Identifies the venue's start from which the last reports came; 0 before the first logon. */
+    public static final Column INCARNATION = LAYOUT.addLong("incarnation");
+
+    /** The next reset ends the break. */
+    public static final Column IS_RESYNC_REQUESTED = LAYOUT.addFlag("is_resync_requested");
+
+    /** A day closed without the venue. The session has no order, and its exposure is in {@link CarriedExposureTable}. */
+    public static final Column IS_DETACHED = LAYOUT.addFlag("is_detached");
+
+    /** From version 4: a detached session still has orders or requests, which later steps delete. */
+    public static final Column IS_DETACHING = LAYOUT.addFlag("is_detaching");
+
+    public static final Column DIRECT_CANCEL_COUNT = LAYOUT.addLong("direct_cancel_count");
+
+    /** The first request number that the journal lacked at a cold start; 0 once the venue has answered. */
+    public static final Column FIRST_UNKNOWN_NUMBER = LAYOUT.addLong("first_unknown_number");
+
+    /** The trading day after whose close the topology omitted the session; 0 unless it is retired. */
+    public static final Column RETIREMENT_DAY = LAYOUT.addBits("retirement_day", Integer.SIZE);
+
+    /** The journal generation whose restore has reset the session. */
+    public static final Column JOURNAL_GENERATION = LAYOUT.addLong("journal_generation");
+
+    /** In a restore: the last trading day that was current at one of the session's reports of it. */
+    public static final Column REPLAYED_DAY = LAYOUT.addBits("replayed_day", Integer.SIZE);
+
+    /** The state machine numbers the session's messages; see {@link SequencedSessionTable}. It is never cleared. */
+    public static final Column IS_SEQUENCED = LAYOUT.addFlag("is_sequenced");
+
+    /** In a spare session: the session whose new orders it can take. */
+    public static final Column MAIN_SESSION_ID = LAYOUT.addBits("main_session_id", Short.SIZE);
+
+    public static final Column SPARE_SESSION_ID = LAYOUT.addBits("spare_session_id", Short.SIZE);
+
+    /** The open orders of a spare session. */
+    public static final Column SPARE_ORDER_COUNT = LAYOUT.addBits("spare_order_count", Integer.SIZE);
+
+    /** The latest of SESSION_DOWN and SESSION_UP that strategies got. Neither is set until the first under version 4. */
+    public static final Column IS_ANNOUNCED_DOWN = LAYOUT.addFlag("is_announced_down");
+
+    public static final Column IS_ANNOUNCED_UP = LAYOUT.addFlag("is_announced_up");
+
+    public final SessionAddressTable addresses = new SessionAddressTable();
+
+    SessionTable() {
+        super(LAYOUT, 0);
+    }
+
+    /** A retired session has left the topology. It stays logged on to receive busts, and gets no request. */
+    public boolean isRetired(int sessionId) {
+        return isSet(sessionId, RETIREMENT_DAY);
+    }
+
+    /** Returns the session that the routes name for the orders of {@code sessionId}. */
+    public int getRoutedSessionId(int sessionId) {
+        return isSet(sessionId, MAIN_SESSION_ID) ? getInt(sessionId, MAIN_SESSION_ID) : sessionId;
+    }
+
+    public boolean isSequenced(int sessionId) {
+        return isConfigured(sessionId) && isSet(sessionId, IS_SEQUENCED);
+    }
+
+    /** A session that has logged on with another protocol may have sent requests that have no slot. */
+    public boolean mayBecomeSequenced(int sessionId) {
+        return isConfigured(sessionId) && !isSet(sessionId, RECONCILED_EPOCH);
+    }
+
+    public IntStream streamRetiredIds() {
+        return streamIds().filter(this::isRetired);
+    }
+
+    /** Omits the retired sessions. */
+    public IntStream streamTopologyIds() {
+        return streamIds().filter(sessionId -> !isRetired(sessionId));
+    }
+
+    public IntStream streamUncheckedIds() {
+        return streamIds().filter(sessionId -> isSet(sessionId, FIRST_UNKNOWN_NUMBER));
+    }
+
+    /** Returns 0 if no session has {@link #IS_DETACHING}. */
+    public int findDetachingId() {
+        for (int sessionId = 1; sessionId < getRowLimit(); sessionId++) {
+            if (isSet(sessionId, IS_DETACHING)) {
+                return sessionId;
+            }
+        }
+        return 0;
+    }
+
+    public boolean isAnyClosing() {
+        return streamIds().anyMatch(sessionId -> isSet(sessionId, IS_CLOSING));
+    }
+
+    /** Returns whether the session waits for a SessionResetEntry. A break keeps carried exposure until a resync. */
+    public boolean isResetDue(int sessionId) {
+        return isSet(sessionId, HAS_BREAK)
+                ? isSet(sessionId, IS_RESYNC_REQUESTED) || isSet(sessionId, IS_CLOSING)
+                : isSet(sessionId, IS_DETACHED);
+    }
+
+    public void addSession(Topology.Session session, boolean isInitialTopology) {
+        addId(session.sessionId());
+        set(session.sessionId(), RETIREMENT_DAY, 0);
+        set(session.sessionId(), VENUE_ID, session.venueId());
+        setText(session.sessionId(), VENUE_NAME, session.venue());
+        addresses.storeAddress(session, isInitialTopology);
+    }
+
+    public Topology.Session getSession(int sessionId) {
+        return new Topology.Session(
+                sessionId,
+                getInt(sessionId, VENUE_ID),
+                getText(sessionId, VENUE_NAME),
+                addresses.getAddress(sessionId),
+                addresses.getKeyGeneration(sessionId));
+    }
+
+    public List<Topology.Session> listSessions() {
+        return streamIds().mapToObj(this::getSession).toList();
+    }
+
+    public String describeSession(int sessionId) {
+        return "session " + sessionId + " (" + getText(sessionId, VENUE_NAME) + ")";
+    }
+}

@@ -1,0 +1,314 @@
+package com.rakestone.legacy.v4.engine.state;
+
+import com.rakestone.legacy.v4.engine.api.Capacities;
+import com.rakestone.legacy.v4.engine.api.EngineSummary;
+import com.rakestone.legacy.v4.engine.api.OutboundQueue;
+import com.rakestone.legacy.v4.engine.api.ReferenceSnapshot;
+import com.rakestone.legacy.v4.engine.table.Column;
+import com.rakestone.legacy.v4.engine.table.TableSet;
+import com.rakestone.legacy.v4.protocol.OrderTerms;
+import com.rakestone.legacy.v4.protocol.Rule;
+import java.io.IOException;
+import java.io.InputStream;
+
+/** All replicated state. Nothing outside these tables influences a later entry, except the event history. */
+public final class State {
+    /** Sessions whose request queues fit the preallocation while all are full and every order is being canceled. */
+    static final int PREALLOCATED_SESSION_COUNT = 4;
+
+    public final GroupTable group = new GroupTable();
+    public final CounterTable counters = new CounterTable();
+    public final SessionTable sessions = new SessionTable();
+    public final SequencedSessionTable sequencedSessions = new SequencedSessionTable();
+    public final OutboundSlotTable outboundSlots = new OutboundSlotTable();
+    public final RecentExecutionTable recentExecutions = new RecentExecutionTable(group);
+    public final OrderIdentityTable orderIdentities = new OrderIdentityTable(this);
+    public final HeldExecutionTable heldExecutions = new HeldExecutionTable(group);
+    public final SessionAccountTable sessionAccounts = new SessionAccountTable(group);
+    public final DetachedOrderTable detachedOrders = new DetachedOrderTable();
+    public final DetachedOutcomeTable detachedOutcomes = new DetachedOutcomeTable();
+    public final DetachedReplaceTable detachedReplaces = new DetachedReplaceTable();
+    public final CarriedExposureTable carriedExposure = new CarriedExposureTable();
+    public final RouteTable routes = new RouteTable();
+    public final PermissionTable permissions = new PermissionTable();
+
+    /** From version 4: the accounts that a strategy may have events of in the trading day, although it has lost them. */
+    public final PermissionTable formerPermissions = new PermissionTable();
+
+    public final RevocationTable revocations = new RevocationTable();
+    public final KeyTable keys = new KeyTable();
+    public final HaltTable halts = new HaltTable();
+    public final ScopeLimitTable scopeLimits = new ScopeLimitTable();
+    /** The ended trading days, which cannot be opened again. */
+    public final IdSetTable usedDays = new IdSetTable();
+    /** The days that have ended since the last one that may have had a request or an execution. */
+    public final IdSetTable nonTradingDays = new IdSetTable();
+
+    public final DateTable dates = new DateTable(group);
+    public final LostIdTable lostIds = new LostIdTable();
+    public final RecoveredFillTable recoveredFills = new RecoveredFillTable();
+    public final ReplayedDayTable replayedDays = new ReplayedDayTable();
+    public final FormerNotionalTable formerNotionals = new FormerNotionalTable();
+    public final ReleasedAccountTable releasedAccounts = new ReleasedAccountTable();
+
+    /** The moved executions that their holders have booked, and need again after a restore. */
+    public final MovedExecutionTable transferredExecutions = new MovedExecutionTable();
+    /** The groups of the cluster that may hold accounts. */
+    public final IdSetTable registeredGroups = new IdSetTable();
+
+    public final ReservedSessionTable reservedSessions = new ReservedSessionTable();
+    public final MovedExecutionTable movedExecutions = new MovedExecutionTable();
+
+    public final LoadChangeTable loadChanges = new LoadChangeTable(group);
+    public final DoubtfulPositionTable doubtfulPositions = new DoubtfulPositionTable();
+    public final AlarmTable alarms = new AlarmTable();
+    public final ChangedRowTable changedRows = new ChangedRowTable();
+    public final ReviewTable review = new ReviewTable();
+    public final CommandTable commands = new CommandTable();
+    public final FormerCommandTable formerCommands = new FormerCommandTable();
+    public final LimitHistoryTable limitHistory = new LimitHistoryTable();
+    public final ScopeLimitHistoryTable scopeLimitHistory = new ScopeLimitHistoryTable();
+    public final WallClockOffsetTable wallClockOffsets = new WallClockOffsetTable();
+    public final AllocationState shared = new AllocationState();
+    public final StagingTable staging;
+    public final StrategyTable strategies;
+    public final AccountTable accounts;
+    public final SymbolTable symbols;
+    public final PositionTable positions;
+    public final OrderTable orders;
+    public final ReplaceChainTable replaceChains;
+    public final ReplaceChainIndex replaceChainIndex;
+    public final RequestTable requests;
+    public final SentRequestTable sentRequests;
+    public final HeldRequestTable heldRequests;
+    public final ShedRangeTable shedRanges;
+    public final OvertakenRequestTable overtakenRequests;
+    public final RateWindowTable rateWindow;
+    public final Limits limits;
+    public final OwnBooks ownBooks;
+    public final OrderScopeIndex orderScopes;
+    public final CancelableOrderIndex cancelableOrders;
+    public final TableSet tables = new TableSet();
+
+    public State(Capacities preallocation) {
+        staging = new StagingTable(HeapEstimate.countFileRows(preallocation));
+        strategies = new StrategyTable(preallocation.maxStrategies());
+        accounts = new AccountTable(preallocation.maxAccounts());
+        symbols = new SymbolTable(preallocation.maxSymbols());
+        positions = new PositionTable(preallocation.maxPositions(), accounts);
+        orders = new OrderTable(preallocation.maxOpenOrders());
+        replaceChains = new ReplaceChainTable(HeapEstimate.countAliasRows(preallocation));
+        replaceChainIndex = new ReplaceChainIndex(replaceChains, orders, strategies, group);
+        requests = new RequestTable(HeapEstimate.countRequestRows(preallocation, PREALLOCATED_SESSION_COUNT), sessions);
+        sentRequests = new SentRequestTable(orders, requests, replaceChains, group);
+        heldRequests = new HeldRequestTable(strategies);
+        shedRanges = new ShedRangeTable(strategies);
+        overtakenRequests = new OvertakenRequestTable(group);
+        rateWindow = new RateWindowTable(preallocation.maxOrdersPerSecond(), group, accounts, strategies);
+        limits = new Limits(this, HeapEstimate.countFileRows(preallocation));
+        ownBooks = new OwnBooks(this, preallocation.maxOpenOrders());
+        orderScopes = new OrderScopeIndex(this, preallocation.maxOpenOrders());
+        cancelableOrders = new CancelableOrderIndex(orderScopes, preallocation.maxOpenOrders());
+        tables.addTable("group", group)
+                .addTable("counters", counters)
+                .addTable("sessions", sessions)
+                .addTable("session_addresses", sessions.addresses)
+                .addTable("carried_exposure", carriedExposure)
+                .addTable("routes", routes)
+                .addTable("permissions", permissions)
+                .addTable("revocations", revocations)
+                .addTable("keys", keys)
+                .addTable("halts", halts)
+                .addTable("scope_limits", scopeLimits)
+                .addTable("used_days", usedDays)
+                .addTable("dates", dates)
+                .addTable("lost_ids", lostIds)
+                .addTable("recovered_fills", recoveredFills)
+                .addTable("replayed_days", replayedDays)
+                .addTable("former_notionals", formerNotionals)
+                .addTable("released_accounts", releasedAccounts)
+                .addTable("transferred_executions", transferredExecutions)
+                .addTable("non_trading_days", nonTradingDays)
+                .addTable("registered_groups", registeredGroups)
+                .addTable("reserved_sessions", reservedSessions)
+                .addTable("moved_executions", movedExecutions)
+                .addTable("load_changes", loadChanges)
+                .addTable("doubtful_positions", doubtfulPositions)
+                .addTable("alarms", alarms)
+                .addTable("staging", staging)
+                .addTable("staging_status", staging.status)
+                .addTable("changed_rows", changedRows)
+                .addTable("review", review)
+                .addTable("first_overrides", limits.firstOverrides)
+                .addTable("second_overrides", limits.secondOverrides)
+                .addTable("commands", commands)
+                .addTable("former_commands", formerCommands)
+                .addTable("wall_clock_offsets", wallClockOffsets)
+                .addTable("limit_history", limitHistory)
+                .addTable("scope_limit_history", scopeLimitHistory)
+                .addTable("strategies", strategies)
+                .addTable("accounts", accounts)
+                .addTable("symbols", symbols)
+                .addTable("positions", positions)
+                .addTable("orders", orders)
+                .addExtension("orders", orders.extensions)
+                .addTable("order_instructions", orders.instructions)
+                .addTable("aliases", replaceChains)
+                .addTable("resting_orders", ownBooks.heaps)
+                .addTable("own_books", ownBooks.roots)
+                .addTable("requests", requests)
+                .addTable("request_pages", requests.pages)
+                .addTable("held_requests", heldRequests)
+                .addTable("shed_ranges", shedRanges)
+                .addTable("overtaken_requests", overtakenRequests)
+                .addTable("former_permissions", formerPermissions)
+                .addTable("rate_window", rateWindow)
+                .addTable("sequenced_sessions", sequencedSessions)
+                .addTable("outbound_slots", outboundSlots)
+                .addTable("sent_requests", sentRequests)
+                .addTable("order_identities", orderIdentities)
+                .addTable("held_executions", heldExecutions)
+                .addTable("session_accounts", sessionAccounts)
+                .addTable("detached_orders", detachedOrders)
+                .addTable("detached_instructions", detachedOrders.instructions)
+                .addTable("identity_instructions", orderIdentities.instructions)
+                .addTable("detached_outcomes", detachedOutcomes)
+                .addTable("detached_replaces", detachedReplaces)
+                .addTable("recent_executions", recentExecutions);
+        shared.addTables(tables);
+    }
+
+    /** After an exception the state is empty. */
+    public void loadSnapshot(InputStream input) throws IOException {
+        try {
+            tables.loadSnapshot(input);
+            orders.streamRows()
+                    .filter(order -> orders.getAttributes(order) == 0)
+                    .forEach(this::migrateFormat8Order);
+        } finally {
+            requests.rebuildPageOrder();
+            orderScopes.clear();
+            orders.streamRows()
+                    .filter(order -> orders.isSet(order, OrderTable.IS_OPEN))
+                    .forEach(this::indexOpenOrder);
+        }
+    }
+
+    /** Adds an order whose row is complete to the derived indexes. */
+    public void indexOpenOrder(int order) {
+        orderScopes.addOrder(order);
+        cancelableOrders.addOrder(orders.getInt(order, OrderTable.STRATEGY_ID), order);
+    }
+
+    /** A day is closed only when no request is unanswered, so no row of an order outlives its day. */
+    public EngineSummary.DayState getDayState() {
+        if (group.isSet(GroupTable.IS_DAY_OPEN)) {
+            return EngineSummary.DayState.OPEN;
+        }
+        return requests.isEmpty() ? EngineSummary.DayState.CLOSED : EngineSummary.DayState.CLOSING;
+    }
+
+    /** Returns whether {@code tradingDay} precedes the current day. A mistyped date does, although it is later. */
+    public boolean isEndedDay(int tradingDay) {
+        return tradingDay < group.getTradingDay()
+                || (tradingDay > group.getTradingDay()
+                        && group.isActive(Rule.CORRECTED_DATE_RECORD)
+                        && usedDays.containsId(tradingDay));
+    }
+
+    /** Returns whether {@code tradingDay} has ended, and its client order IDs would be reused if it opened again. */
+    public boolean isUnavailableDay(int tradingDay) {
+        return usedDays.containsId(tradingDay) && !dates.isLostDay(tradingDay);
+    }
+
+    /** Returns whether {@code tradingDay} ended before the backup of the current restore was taken. */
+    public boolean isEndedInBackup(int tradingDay) {
+        return group.isActive(Rule.CORRECTED_DATE_RECORD)
+                && isUnavailableDay(tradingDay)
+                && tradingDay != group.getInt(GroupTable.GENERATION_START_DAY);
+    }
+
+    /** {@code cause} is {@link AccountTable#HAS_NEW_LIMITS} or {@link AccountTable#HAS_NEW_POSITIONS}. */
+    public void scheduleReview(int accountId, Column cause) {
+        if (!accounts.isSet(accountId, cause)) {
+            accounts.setFlag(accountId, cause, true);
+            review.setFlag(ReviewTable.IS_PENDING, true);
+        }
+    }
+
+    public boolean hasRoute(int accountId) {
+        return sessions.streamIds()
+                .map(sessionId -> sessions.getInt(sessionId, SessionTable.VENUE_ID))
+                .anyMatch(venueId -> routes.findSessionId(accountId, venueId) != 0);
+    }
+
+    /** Returns whether {@code sessionId} has a spare session that can send new orders now. */
+    public boolean hasOpenSpare(int sessionId) {
+        int spareId = sessions.getInt(sessionId, SessionTable.SPARE_SESSION_ID);
+        return sessions.isSequenced(spareId)
+                && sessions.isSequenced(sessionId)
+                && sequencedSessions.getPhase(spareId) == OutboundQueue.Phase.OPEN
+                && !sessions.isRetired(spareId)
+                && !sessions.isSet(spareId, SessionTable.IS_DOWN)
+                && !sessions.isSet(spareId, SessionTable.HAS_BREAK)
+                && !sessions.isSet(spareId, SessionTable.IS_CLOSING);
+    }
+
+    /** Returns whether only the spare of {@code sessionId} can send its new orders now. */
+    public boolean isDivertedToSpare(int sessionId) {
+        return hasOpenSpare(sessionId)
+                && (sequencedSessions.getPhase(sessionId) != OutboundQueue.Phase.OPEN
+                        || sequencedSessions.isSet(sessionId, SequencedSessionTable.HAS_SEARCH_BACKLOG)
+                        || (sessions.isSet(sessionId, SessionTable.IS_DOWN)
+                                && group.isActive(Rule.SILENT_VENUE_TIMEOUT))
+                        || sessions.isSet(sessionId, SessionTable.IS_DETACHED));
+    }
+
+    public int getSymbolId(int order) {
+        return OrderTerms.getSymbolId(orders.getAttributes(order));
+    }
+
+    /** Returns the highest price among the confirmed version of an order and its pending replaces. */
+    public long getHighestPrice(int order) {
+        long price = orders.get(order, OrderTable.PRICE);
+        return orders.getPendingReplaceCount(order) > 0
+                ? Math.max(price, replaceChainIndex.pending.getMaxPrice(order))
+                : price;
+    }
+
+    public int getVenueId(int order) {
+        return OrderTerms.getVenueId(orders.getAttributes(order));
+    }
+
+    /** Returns the client order ID of a venue request; 0 for one that the gateway made itself. */
+    public long getRequestId(int request) {
+        return switch (requests.getInt(request, RequestTable.KIND)) {
+            case RequestTable.NEW -> orders.get(requests.getInt(request, RequestTable.ORDER), OrderTable.ORDER_ID);
+            case RequestTable.REPLACE ->
+                replaceChains.get(requests.getInt(request, RequestTable.ARGUMENT), ReplaceChainTable.CLIENT_ORDER_ID);
+            default -> requests.get(request, RequestTable.ARGUMENT);
+        };
+    }
+
+    public ReferenceSnapshot copyReferenceData() {
+        return new ReferenceSnapshot(
+                group.getTradingDay(),
+                accounts.copyNames(),
+                symbols.copyNames(),
+                sessions.listSessions(),
+                strategies.streamIds().boxed().toList(),
+                revocations.listRevocations(),
+                keys.listAdminKeys(),
+                group.get(GroupTable.JOURNAL_GENERATION),
+                group.isSet(GroupTable.HAS_STALE_KEYS),
+                group.getActiveVersion(),
+                permissions.listPermissions(formerPermissions, strategies, accounts));
+    }
+
+    private void migrateFormat8Order(int order) {
+        orders.migrateFormat8Order(
+                order,
+                positions.getInt(orders.getInt(order, OrderTable.POSITION), PositionTable.SYMBOL_ID),
+                sessions.getInt(orders.getInt(order, OrderTable.SESSION_ID), SessionTable.VENUE_ID));
+    }
+}

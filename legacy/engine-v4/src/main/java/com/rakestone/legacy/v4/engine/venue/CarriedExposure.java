@@ -1,0 +1,124 @@
+package com.rakestone.legacy.v4.engine.venue;
+
+import static com.rakestone.legacy.v4.engine.state.CarriedExposureTable.NOTIONAL;
+import static com.rakestone.legacy.v4.engine.state.CarriedExposureTable.QUANTITY;
+
+import com.rakestone.legacy.v4.engine.order.EngineServices;
+import com.rakestone.legacy.v4.engine.state.AccountTable;
+import com.rakestone.legacy.v4.engine.state.CarriedExposureTable;
+import com.rakestone.legacy.v4.engine.state.OrderTable;
+import com.rakestone.legacy.v4.engine.state.PositionTable;
+import com.rakestone.legacy.v4.engine.state.State;
+import com.rakestone.legacy.v4.engine.state.SymbolTable;
+import com.rakestone.legacy.v4.engine.table.SlotTable;
+import com.rakestone.legacy.v4.protocol.OrderTerms;
+import com.rakestone.legacy.v4.protocol.Rule;
+import com.rakestone.legacy.v4.protocol.VenueReport;
+
+/** Keeps the exposure of a detached session reserved after its orders are deleted. */
+final class CarriedExposure {
+    private final EngineServices services;
+    private final State state;
+    private final CarriedExposureTable rows;
+
+    CarriedExposure(EngineServices services) {
+        this.services = services;
+        state = services.state();
+        rows = state.carriedExposure;
+    }
+
+    /** Finishes an open order without an event, because its outcome is unknown, and keeps its reservation. */
+    void carryOrder(int order) {
+        OrderTable orders = state.orders;
+        int row = rows.findOrInsertRow(
+                orders.getInt(order, OrderTable.SESSION_ID),
+                CarriedExposureTable.toKey(orders.getInt(order, OrderTable.POSITION), orders.getSide(order)));
+        long quantity = orders.get(order, OrderTable.RESERVED_QUANTITY);
+        long notional = quantity * orders.get(order, OrderTable.VALUATION_PRICE);
+        if (state.group.isActive(Rule.DETACHED_ORDER_TRACKING)) {
+            rows.raisePriority(row, state.ownBooks.computePriority(order));
+        }
+        new DetachedOutcomes(services).recordOrder(order);
+        services.lifecycle().finishOrder(order);
+        rows.set(row, CarriedExposureTable.FACTOR, 0);
+        addAmounts(row, quantity, notional);
+    }
+
+    /**
+     * Reserves the quantity of a deleted order, unless the working notional would overflow. A sell, and a buy without a
+     * positive {@code price}, is valued at the top of the band.
+     */
+    void addOrder(int sessionId, int accountId, long attributes, long quantity, long price) {
+        int symbolId = OrderTerms.getSymbolId(attributes);
+        long valuationPrice = price > 0 && !OrderTerms.isSell(attributes)
+                ? state.symbols.convertPrice(symbolId, SymbolTable.BUY_FACTOR, price)
+                : Math.max(1, state.symbols.get(symbolId, SymbolTable.SELL_VALUATION_PRICE));
+        if (services.exposure().canAddReservation(accountId, quantity, valuationPrice)) {
+            int position = state.positions.findOrAddPosition(accountId, symbolId);
+            int row = rows.findOrInsertRow(
+                    sessionId, CarriedExposureTable.toKey(position, OrderTerms.getSide(attributes)));
+            rows.set(row, CarriedExposureTable.FACTOR, 0);
+            addAmounts(row, quantity, quantity * valuationPrice);
+            services.allocations().reviewPosition(position);
+        }
+    }
+
+    /** Releases the quantity of a fill, which its position is about to count, at the average valuation price.
+     * From version 4, it releases at most the fill's value, because its order may be valued below the average. */
+    void releaseFill(VenueReport fill, int position) {
+        int row = rows.findRow(fill.sessionId, CarriedExposureTable.toKey(position, fill.getSide()));
+        long fillQuantity = fill.quantity;
+        long quantity = rows.get(row, QUANTITY);
+        if (fillQuantity < quantity) {
+            long maxPrice = state.group.isActive(Rule.DETACHED_ORDER_TRACKING)
+                    ? state.symbols.convertPrice(fill.symbolId, SymbolTable.FACTOR, fill.price)
+                    : Long.MAX_VALUE;
+            addAmounts(row, -fillQuantity, -fillQuantity * Math.min(maxPrice, rows.get(row, NOTIONAL) / quantity));
+        } else if (row != SlotTable.NO_ROW) {
+            releaseRow(row);
+        }
+    }
+
+    /** Ends the session's deleted orders first. Returns whether the session has no row left. */
+    boolean releaseSession(int sessionId, int maxRowCount) {
+        if (!new DetachedOutcomes(services).endOrders(sessionId, maxRowCount)) {
+            return false;
+        }
+        int[] releasedRows =
+                rows.streamSessionRows(sessionId).limit(maxRowCount).toArray();
+        for (int row : releasedRows) {
+            if (rows.isSet(row, CarriedExposureTable.HAS_UNKNOWN_FILLS)) {
+                keepUnreconciledRow(row);
+            } else {
+                releaseRow(row);
+            }
+        }
+        return releasedRows.length < maxRowCount;
+    }
+
+    /** The account's totals do not change. */
+    private void keepUnreconciledRow(int row) {
+        int keptRow = rows.findOrInsertRow(CarriedExposureTable.UNRECONCILED, rows.get(row, CarriedExposureTable.KEY));
+        rows.set(keptRow, CarriedExposureTable.FACTOR, 0);
+        rows.add(keptRow, QUANTITY, rows.get(row, QUANTITY));
+        rows.add(keptRow, NOTIONAL, rows.get(row, NOTIONAL));
+        rows.deleteRow(row);
+    }
+
+    private void releaseRow(int row) {
+        addAmounts(row, -rows.get(row, QUANTITY), -rows.get(row, NOTIONAL));
+        rows.deleteRow(row);
+    }
+
+    private void addAmounts(int row, long quantity, long notional) {
+        int position = rows.getPosition(row);
+        int accountId = state.positions.getInt(position, PositionTable.ACCOUNT_ID);
+        rows.add(row, QUANTITY, quantity);
+        rows.add(row, NOTIONAL, notional);
+        state.accounts.add(accountId, AccountTable.WORKING_NOTIONAL, notional);
+        state.positions.add(
+                position, rows.isSell(row) ? PositionTable.WORKING_SELLS : PositionTable.WORKING_BUYS, quantity);
+        services.exposure().reviewPosition(position);
+        services.exposure().reviewAccount(accountId);
+    }
+}

@@ -1,0 +1,258 @@
+package com.rakestone.legacy.v4.engine.venue;
+
+import static com.rakestone.legacy.v4.engine.state.DetachedOutcomeTable.COUNTED_ADJUSTMENT;
+import static com.rakestone.legacy.v4.engine.state.DetachedOutcomeTable.CURRENT_ID;
+import static com.rakestone.legacy.v4.engine.state.DetachedOutcomeTable.FILLED_QUANTITY;
+import static com.rakestone.legacy.v4.engine.state.DetachedOutcomeTable.FILL_ADJUSTMENT;
+import static com.rakestone.legacy.v4.engine.state.DetachedOutcomeTable.HAS_PENDING_REPLACE;
+import static com.rakestone.legacy.v4.engine.state.DetachedOutcomeTable.ORDER_KEY;
+import static com.rakestone.legacy.v4.engine.state.DetachedOutcomeTable.SESSION_ID;
+import static com.rakestone.legacy.v4.engine.table.SlotTable.NO_ROW;
+
+import com.rakestone.legacy.v4.engine.order.EngineServices;
+import com.rakestone.legacy.v4.engine.risk.Amounts;
+import com.rakestone.legacy.v4.engine.state.CarriedExposureTable;
+import com.rakestone.legacy.v4.engine.state.DetachedOutcomeTable;
+import com.rakestone.legacy.v4.engine.state.DetachedReplaceTable;
+import com.rakestone.legacy.v4.engine.state.OrderTable;
+import com.rakestone.legacy.v4.engine.state.ReplaceChainTable;
+import com.rakestone.legacy.v4.engine.state.RequestTable;
+import com.rakestone.legacy.v4.engine.state.SequencedSessionTable;
+import com.rakestone.legacy.v4.engine.state.SessionTable;
+import com.rakestone.legacy.v4.engine.state.State;
+import com.rakestone.legacy.v4.engine.table.Column;
+import com.rakestone.legacy.v4.protocol.Event;
+import com.rakestone.legacy.v4.protocol.InboundMessage;
+import com.rakestone.legacy.v4.protocol.OrderKeys;
+import com.rakestone.legacy.v4.protocol.Rule;
+import com.rakestone.legacy.v4.protocol.VenueReport;
+import com.rakestone.legacy.v4.protocol.sbe.EventType;
+import com.rakestone.legacy.v4.protocol.sbe.Reason;
+
+/** Publishes the final events of the orders that were deleted before their outcome was known. */
+final class DetachedOutcomes {
+    private final EngineServices services;
+    private final State state;
+    private final DetachedOutcomeTable rows;
+    private final DetachedReplaceTable replaces;
+
+    DetachedOutcomes(EngineServices services) {
+        this.services = services;
+        state = services.state();
+        rows = state.detachedOutcomes;
+        replaces = state.detachedReplaces;
+    }
+
+    /** Must precede the deletion of {@code order}. */
+    void recordOrder(int order) {
+        if (!state.group.isActive(Rule.DETACHED_ORDER_OUTCOMES)) {
+            return;
+        }
+        OrderTable orders = state.orders;
+        int strategyId = orders.getInt(order, OrderTable.STRATEGY_ID);
+        long orderId = orders.get(order, OrderTable.ORDER_ID);
+        int row = rows.addOrder(strategyId, state.group.getTradingDay(), orderId);
+        rows.set(row, SESSION_ID, orders.get(order, OrderTable.SESSION_ID));
+        rows.setFlag(row, HAS_PENDING_REPLACE, orders.getPendingReplaceCount(order) > 0);
+        rows.set(
+                row,
+                ORDER_KEY,
+                OrderKeys.packKey(
+                        orders.getInt(order, OrderTable.ACCOUNT_ID), state.getSymbolId(order), orders.getSide(order)));
+        rows.set(row, CURRENT_ID, orders.getCurrentId(order));
+        rows.set(row, DetachedOutcomeTable.QUANTITY, orders.get(order, OrderTable.QUANTITY));
+        rows.set(row, DetachedOutcomeTable.PRICE, orders.get(order, OrderTable.PRICE));
+        rows.set(row, FILLED_QUANTITY, orders.getFilledQuantity(order));
+        rows.set(row, FILL_ADJUSTMENT, state.sentRequests.getFillAdjustment(strategyId, orderId));
+        rows.set(row, COUNTED_ADJUSTMENT, state.sentRequests.getCountedAdjustment(strategyId, orderId));
+    }
+
+    int findOrder(VenueReport report) {
+        int row = rows.size() == 0 ? NO_ROW : rows.findOrder(report.strategyId, report.tradingDay, report.orderId);
+        return rows.getInt(row, SESSION_ID) == report.sessionId ? row : NO_ROW;
+    }
+
+    /** The fill that completes an order is its final event. */
+    void countExecution(VenueReport report) {
+        int row = findOrder(report);
+        if (row == NO_ROW) {
+            return;
+        }
+        boolean isFill = report.getType() == EventType.FILLED;
+        Column column = isFill && !report.isCorrection ? FILLED_QUANTITY : FILL_ADJUSTMENT;
+        rows.set(row, column, Amounts.addSaturated(rows.get(row, column), isFill ? report.quantity : -report.quantity));
+        recordCountedAdjustment(row, report);
+        if (rows.getOpenQuantity(row) == 0 && !rows.isSet(row, HAS_PENDING_REPLACE)) {
+            rows.deleteRow(row);
+        }
+    }
+
+    /** A correction is booked as a bust and a fill, and its CumQty reflects both. */
+    private void recordCountedAdjustment(int row, VenueReport report) {
+        InboundMessage message = report.message;
+        if (message == null
+                || !message.changesEarlierFill()
+                || (report.correctedQuantity > 0 && !report.isCorrection)) {
+            return;
+        }
+        long change = report.isCorrection ? report.quantity - report.correctedQuantity : -report.quantity;
+        long countedAdjustment = rows.get(row, COUNTED_ADJUSTMENT) + change;
+        if (message.cumulativeQuantity >= 0
+                && message.cumulativeQuantity == rows.get(row, FILLED_QUANTITY) + countedAdjustment) {
+            rows.set(row, COUNTED_ADJUSTMENT, countedAdjustment);
+        }
+    }
+
+    /** Returns whether {@code message} shows that the venue has applied the replace to {@code quantity} that it names. */
+    boolean isReplaceConfirmed(int row, InboundMessage message, long quantity) {
+        if (row == NO_ROW) {
+            return false;
+        }
+        // A reset may have discarded the confirmation. A reject's OrderQty can be that of the rejected request.
+        return switch (message.type) {
+            case REPLACED -> true;
+            case FILLED, CANCELED, STATUS ->
+                message.hasFinishedStatus()
+                        && message.orderQuantity == quantity
+                        && quantity != rows.get(row, DetachedOutcomeTable.QUANTITY);
+            default -> false;
+        };
+    }
+
+    /** Must precede the removal of {@code request} from a detached session. A sequenced one has {@link DetachedOrders}. */
+    void recordRequest(int sessionId, long number, int request) {
+        if (state.requests.getInt(request, RequestTable.KIND) != RequestTable.REPLACE
+                || state.sessions.isSequenced(sessionId)
+                || !state.group.isActive(Rule.DETACHED_ORDER_OUTCOMES)) {
+            return;
+        }
+        int alias = state.requests.getInt(request, RequestTable.ARGUMENT);
+        int row = replaces.findOrInsertRow(sessionId, number);
+        replaces.set(row, DetachedReplaceTable.CLIENT_ORDER_ID, state.getRequestId(request));
+        replaces.set(row, DetachedReplaceTable.QUANTITY, state.replaceChains.get(alias, ReplaceChainTable.QUANTITY));
+        replaces.set(row, DetachedReplaceTable.PRICE, state.replaceChains.get(alias, ReplaceChainTable.PRICE));
+    }
+
+    /** Applies a REPLACED report that names a request number, if its order is detached. */
+    void applyConfirmation(VenueReport report) {
+        int row = findOrder(report);
+        if (row == NO_ROW) {
+            return;
+        }
+        // A detach in several steps removes the requests after the orders.
+        recordRequest(
+                report.sessionId, report.requestNumber, state.requests.findRow(report.sessionId, report.requestNumber));
+        int replace = replaces.findRow(report.sessionId, report.requestNumber);
+        if (replace != NO_ROW) {
+            confirmReplace(
+                    row,
+                    report.requestNumber,
+                    replaces.get(replace, DetachedReplaceTable.CLIENT_ORDER_ID),
+                    replaces.get(replace, DetachedReplaceTable.QUANTITY),
+                    replaces.get(replace, DetachedReplaceTable.PRICE));
+        }
+    }
+
+    /**
+     * Ignores a repeated or superseded confirmation. An earlier day's replace gets no event, because its IDs may belong
+     * to orders of the current day.
+     */
+    void confirmReplace(int row, long requestNumber, long replaceId, long quantity, long price) {
+        if (requestNumber <= rows.get(row, DetachedOutcomeTable.REPLACE_NUMBER)) {
+            return;
+        }
+        rows.set(row, DetachedOutcomeTable.REPLACE_NUMBER, requestNumber);
+        rows.set(row, CURRENT_ID, replaceId);
+        rows.set(row, DetachedOutcomeTable.QUANTITY, quantity);
+        rows.set(row, DetachedOutcomeTable.PRICE, price);
+        int strategyId = rows.getInt(row, DetachedOutcomeTable.OWNER);
+        if (rows.getInt(row, DetachedOutcomeTable.TRADING_DAY) == state.group.getTradingDay()
+                && state.strategies.isConfigured(strategyId)) {
+            Event event = services.events().prepareEvent(EventType.REPLACED, replaceId, Reason.NONE);
+            event.orderId = rows.getOrderId(row);
+            event.quantity = quantity;
+            event.price = price;
+            services.events().publishEvent(strategyId, event);
+        }
+    }
+
+    /** Returns false for {@code NO_ROW}. */
+    boolean mayLackFills(int row) {
+        int sessionId = rows.getInt(row, SESSION_ID);
+        return state.sessions.isSequenced(sessionId)
+                && state.sequencedSessions.isSet(sessionId, SequencedSessionTable.HAS_DISCARDED_REPORTS);
+    }
+
+    /** Applies a report that the order has ended. Unless its fills are then known, the order waits for {@link #endOrders}. */
+    void applyEnd(int row, InboundMessage message) {
+        if (row != NO_ROW && hasAllFills(row, message)) {
+            endOrder(row);
+        }
+    }
+
+    /** Applies a report that one of the order's IDs is filled. A pending replace may still have reopened it. */
+    void applyFilledVersion(int row, InboundMessage message) {
+        if (row != NO_ROW && message.cumulativeQuantity != InboundMessage.ABSENT) {
+            rows.setFlag(row, DetachedOutcomeTable.HAS_STATED_FILLS, hasAllFills(row, message));
+        }
+    }
+
+    private boolean hasAllFills(int row, InboundMessage message) {
+        return message.cumulativeQuantity == InboundMessage.ABSENT
+                ? !mayLackFills(row)
+                : message.cumulativeQuantity <= rows.getBookedQuantity(row);
+    }
+
+    /** The venue must have no open order of the session. Returns whether the session has no row left. */
+    boolean endOrders(int sessionId, int maxRowCount) {
+        int[] endedRows = rows.streamSessionRows(sessionId).limit(maxRowCount).toArray();
+        for (int row : endedRows) {
+            if (mayLackFills(row) && !rows.isSet(row, DetachedOutcomeTable.HAS_STATED_FILLS)) {
+                keepExposure(row);
+            }
+            endOrder(row);
+        }
+        int[] replaceRows =
+                replaces.streamSessionRows(sessionId).limit(maxRowCount).toArray();
+        for (int row : replaceRows) {
+            replaces.deleteRow(row);
+        }
+        return endedRows.length < maxRowCount && replaceRows.length < maxRowCount;
+    }
+
+    private void keepExposure(int row) {
+        long orderKey = rows.get(row, ORDER_KEY);
+        int sessionId = rows.getInt(row, SESSION_ID);
+        int position = state.positions.findRow(OrderKeys.getAccountId(orderKey), OrderKeys.getSymbolId(orderKey));
+        int carriedRow = state.carriedExposure.findRow(
+                sessionId, CarriedExposureTable.toKey(position, OrderKeys.getSide(orderKey)));
+        if (carriedRow != NO_ROW && !state.carriedExposure.isSet(carriedRow, CarriedExposureTable.HAS_UNKNOWN_FILLS)) {
+            state.carriedExposure.setFlag(carriedRow, CarriedExposureTable.HAS_UNKNOWN_FILLS, true);
+            services.alarms()
+                    .replaceReconciliationNeeded(
+                            sessionId,
+                            "the venue did not state the fills of order " + rows.get(row, CURRENT_ID) + " of strategy "
+                                    + rows.get(row, DetachedOutcomeTable.OWNER)
+                                    + ", so the exposure of its symbol and side stays reserved until 'clear-breaks'");
+        }
+    }
+
+    /** Client order IDs restart each day, so an earlier day's is negated, as in that day's executions. */
+    private void endOrder(int row) {
+        int strategyId = rows.getInt(row, DetachedOutcomeTable.OWNER);
+        if (rows.getOpenQuantity(row) > 0 && state.strategies.isConfigured(strategyId)) {
+            boolean isCurrentDay = rows.getInt(row, DetachedOutcomeTable.TRADING_DAY) == state.group.getTradingDay();
+            Reason currentDayReason = state.sessions.isSet(rows.getInt(row, SESSION_ID), SessionTable.HAS_BREAK)
+                    ? Reason.VENUE_BREAK
+                    : Reason.DAY_EXPIRED;
+            Event event = services.events()
+                    .prepareEvent(
+                            EventType.CANCELED,
+                            isCurrentDay ? rows.get(row, CURRENT_ID) : -rows.get(row, CURRENT_ID),
+                            isCurrentDay ? currentDayReason : Reason.PREVIOUS_DAY);
+            event.quantity = rows.getOpenQuantity(row);
+            services.events().publishEvent(strategyId, event);
+        }
+        rows.deleteRow(row);
+    }
+}

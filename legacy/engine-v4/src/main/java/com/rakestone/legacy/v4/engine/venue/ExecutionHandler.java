@@ -1,0 +1,318 @@
+package com.rakestone.legacy.v4.engine.venue;
+
+import static com.rakestone.legacy.v4.engine.table.SlotTable.NO_ROW;
+
+import com.rakestone.legacy.v4.engine.api.Alarm;
+import com.rakestone.legacy.v4.engine.order.DoubtfulPositions;
+import com.rakestone.legacy.v4.engine.order.EngineServices;
+import com.rakestone.legacy.v4.engine.order.FormerAccounts;
+import com.rakestone.legacy.v4.engine.risk.Amounts;
+import com.rakestone.legacy.v4.engine.state.CounterTable;
+import com.rakestone.legacy.v4.engine.state.GroupTable;
+import com.rakestone.legacy.v4.engine.state.OrderTable;
+import com.rakestone.legacy.v4.engine.state.PositionTable;
+import com.rakestone.legacy.v4.engine.state.SessionTable;
+import com.rakestone.legacy.v4.engine.state.State;
+import com.rakestone.legacy.v4.engine.state.SymbolTable;
+import com.rakestone.legacy.v4.engine.table.SlotTable;
+import com.rakestone.legacy.v4.protocol.Event;
+import com.rakestone.legacy.v4.protocol.EventRecord;
+import com.rakestone.legacy.v4.protocol.OrderKeys;
+import com.rakestone.legacy.v4.protocol.Rule;
+import com.rakestone.legacy.v4.protocol.VenueReport;
+import com.rakestone.legacy.v4.protocol.sbe.BreakCause;
+import com.rakestone.legacy.v4.protocol.sbe.EventType;
+import com.rakestone.legacy.v4.protocol.sbe.Reason;
+import com.rakestone.legacy.v4.protocol.sbe.Side;
+
+/** Books fills and busts. They are booked from the report's own fields, so their order may have finished. */
+public final class ExecutionHandler {
+    private final EngineServices services;
+    private final State state;
+    private final CarriedExposure carriedExposure;
+    private final RecoveredFills recoveredFills;
+    private final DetachedOutcomes detachedOutcomes;
+    private final OrderTable orders;
+
+    public ExecutionHandler(EngineServices services) {
+        this.services = services;
+
+        state = services.state();
+        orders = state.orders;
+        carriedExposure = new CarriedExposure(services);
+        recoveredFills = new RecoveredFills(services);
+        detachedOutcomes = new DetachedOutcomes(services);
+    }
+
+    public void applyReport(VenueReport report) {
+        if (!bookExecution(report)) {
+            services.alarms().raiseBreak(report.sessionId, BreakCause.CONTRADICTORY_REPORT, report.sequence);
+        }
+    }
+
+    /** Returns false if the report contradicts the journal. It is booked all the same if its fields are valid. */
+    private boolean bookExecution(VenueReport report) {
+        if (!hasKnownNames(report) || !hasValidFields(report)) {
+            reportUnbookedExecution(report);
+            return false;
+        }
+        int position = state.positions.findOrAddPosition(report.accountId, report.symbolId);
+        boolean isFill = report.getType() == EventType.FILLED;
+        boolean isCurrentDay = report.tradingDay == state.group.getTradingDay();
+        boolean mayBeLoaded = mayBeInLoadedPosition(report);
+        boolean mayBeSet = !mayBeLoaded && (mayBeInSetPosition(report, position) || followsLoadDuringRestore());
+        // The reservation is released first, so that the fill is never counted twice in the over-limit review.
+        boolean isConsistent = !isFill || !isCurrentDay || report.isCorrection || fillOrder(report, position);
+        if (isFill && !report.isCorrection && hasCarriedExposure(report)) {
+            carriedExposure.releaseFill(report, position);
+        }
+        detachedOutcomes.countExecution(report);
+        long sign = isFill ? 1 : -1;
+        if (report.message != null
+                && isCurrentDay
+                && (!isFill || report.isCorrection)
+                && state.group.isActive(Rule.ORDER_STATE_CHECKS)) {
+            state.sentRequests.addFillAdjustment(report.strategyId, report.orderId, sign * report.quantity);
+        }
+        long quantity = report.getSide() == Side.BUY ? report.quantity : -report.quantity;
+        long unitValue = state.symbols.convertPrice(
+                report.symbolId, isFill ? SymbolTable.FACTOR : SymbolTable.BUST_FACTOR, report.price);
+        boolean isPartOfCurrentDay = state.dates.isPartOfCurrentDay(report.tradingDay);
+        long notional = isPartOfCurrentDay ? Amounts.multiplySaturated(report.quantity, unitValue) : 0;
+        recoveredFills.recordExecution(report, sign, notional);
+        boolean isTransferred = tryKeepForTransfer(report, sign * quantity);
+        long positionChange = isTransferred ? 0 : sign * quantity;
+        if (!mayBeLoaded && state.group.getTradingDay() == state.group.getInt(GroupTable.LAST_LOADED_DAY)) {
+            // This fill follows the closing load of its reopened day, and a later bust may be its own.
+            state.loadChanges.forgetChange(report.accountId, report.symbolId);
+        }
+        long lateQuantity = mayBeLoaded || mayBeSet ? computeLateQuantity(report) : 0;
+        if (lateQuantity != 0) {
+            long lateChange = report.getSide() == Side.BUY ? lateQuantity : -lateQuantity;
+            if (mayBeLoaded) {
+                applyLateExecution(report, position, lateChange, isTransferred);
+            } else if (!isTransferred && !state.accounts.hasLeftGroup(report.accountId)) {
+                new DoubtfulPositions(services).reserveCurrentExecution(position, lateChange);
+            }
+        }
+        services.exposure().bookExecution(position, positionChange, sign * notional);
+        if (!isPartOfCurrentDay
+                && state.isEndedDay(report.tradingDay)
+                && state.group.isActive(Rule.PREVIOUS_DAY_OPENING_QUANTITY)) {
+            // Loaded opening positions include the executions of earlier days, so they must replace this one.
+            state.positions.add(position, PositionTable.OPENING_QUANTITY, positionChange);
+        }
+        services.allocations().reviewPosition(position);
+        state.counters.incrementCounter(isFill ? CounterTable.FILLS : CounterTable.BUSTS);
+        Reason currentDayReason = report.isCorrection ? Reason.CORRECTION : Reason.NONE;
+        publishExecution(report, isCurrentDay ? currentDayReason : Reason.PREVIOUS_DAY);
+        if (!isCurrentDay) {
+            services.alarms()
+                    .raiseOnce(
+                            Alarm.Kind.PREVIOUS_DAY_EXECUTION,
+                            report.getType() + " with executionId " + report.executionId + " for tradingDay "
+                                    + report.tradingDay);
+        }
+        // A route cannot be removed while its orders can fill, so today's fills skip the search.
+        if ((!isFill || !isCurrentDay || isTransferred)
+                && state.group.isActive(Rule.MOVED_ACCOUNT_ALARM)
+                && !state.hasRoute(report.accountId)) {
+            services.alarms()
+                    .raiseMovedAccountExecution(report.accountId, report.symbolId, sign * quantity, isTransferred);
+        }
+        return isConsistent && isKnownDay(report);
+    }
+
+    /** A FIX venue may also report a late fill of a finished order, which must not release that of the detached ones. */
+    private boolean hasCarriedExposure(VenueReport report) {
+        if (state.sessions.isSet(report.sessionId, SessionTable.IS_DETACHING)) {
+            return detachedOutcomes.findOrder(report) != SlotTable.NO_ROW;
+        }
+        return (report.message != null && state.group.isActive(Rule.DETACHED_ORDER_TRACKING))
+                ? state.detachedOrders.findOrder(report.strategyId, report.tradingDay, report.clientOrderId) != NO_ROW
+                : state.sessions.isSet(report.sessionId, SessionTable.IS_DETACHED);
+    }
+
+    private boolean tryKeepForTransfer(VenueReport report, long positionChange) {
+        // An order of a lost day shows that the account had returned, so its next move has copied the execution.
+        boolean hasLeft = state.accounts.hasLeftGroup(report.accountId) && !state.dates.isLostDay(report.tradingDay);
+        return (hasLeft || isBeingImported(report.accountId))
+                && state.group.isActive(Rule.MOVED_EXECUTION_TRANSFER)
+                && state.movedExecutions.tryAddExecution(
+                        report, positionChange, state.strategies.isConfigured(report.strategyId));
+    }
+
+    /** The import's position load would replace the execution. A restore books those of accounts that it lacks. */
+    private boolean isBeingImported(int accountId) {
+        return state.group.isSet(GroupTable.HAS_IMPORTED_ACCOUNT)
+                && !state.group.isSet(GroupTable.IS_RESTORE_UNCONFIRMED)
+                && !state.hasRoute(accountId);
+    }
+
+    /** A reopened day can have had a closing load. Its open orders are from after that. */
+    private boolean mayBeInLoadedPosition(VenueReport report) {
+        int loadedDay = state.group.getInt(GroupTable.LAST_LOADED_DAY);
+        if (!state.dates.isPartOfCurrentDay(report.tradingDay)) {
+            return report.tradingDay <= loadedDay;
+        }
+        return state.group.getTradingDay() <= loadedDay && !orders.isSet(findFilledOrder(report), OrderTable.IS_OPEN);
+    }
+
+    /** Only the fill of an order that was admitted after 'positions set' is known to follow it. */
+    private boolean mayBeInSetPosition(VenueReport report, int position) {
+        if (!state.positions.isSet(position, PositionTable.IS_SET_TODAY)) {
+            return false;
+        }
+        int order = findFilledOrder(report);
+        return !orders.isSet(order, OrderTable.IS_OPEN) || orders.isSet(order, OrderTable.PRECEDES_POSITION_SET);
+    }
+
+    /** Such a load may be of any day of the lost history. */
+    private boolean followsLoadDuringRestore() {
+        return state.group.isSet(GroupTable.IS_RESTORING)
+                && state.group.get(GroupTable.RESTORE_LOAD_INDEX) > state.group.get(GroupTable.GENERATION_START_INDEX);
+    }
+
+    /** Returns {@code NO_ROW} for a bust, a correction or another day's execution. */
+    private int findFilledOrder(VenueReport report) {
+        return report.getType() == EventType.FILLED
+                        && !report.isCorrection
+                        && report.tradingDay == state.group.getTradingDay()
+                ? orders.findRow(report.strategyId, report.orderId)
+                : NO_ROW;
+    }
+
+    /** A file has both parts of a correction or neither, so its fill counts for their difference. */
+    private static long computeLateQuantity(VenueReport report) {
+        if (report.getType() == EventType.FILLED) {
+            return report.quantity - report.correctedQuantity;
+        }
+        return report.correctedQuantity == 0 ? -report.quantity : 0;
+    }
+
+    /** Reverts the change of a position load that equals the late executions, and reserves what remains in doubt. */
+    private void applyLateExecution(VenueReport report, int position, long positionChange, boolean isTransferred) {
+        long includedQuantity = state.loadChanges.addLateExecution(
+                report.accountId, report.symbolId, report.tradingDay, positionChange);
+        if (!isTransferred && !state.accounts.hasLeftGroup(report.accountId)) {
+            new DoubtfulPositions(services).reserveLateExecution(position, positionChange, includedQuantity);
+        }
+        // A move has copied the loaded position, so the reversal follows the account like the execution.
+        if (includedQuantity != 0
+                && (!state.accounts.hasLeftGroup(report.accountId)
+                        || !state.movedExecutions.tryAddExecution(report, -includedQuantity, true))) {
+            state.positions.add(position, PositionTable.OPENING_QUANTITY, -includedQuantity);
+            services.exposure().bookExecution(position, -includedQuantity, 0);
+        }
+    }
+
+    private boolean hasKnownNames(VenueReport report) {
+        return report.accountId >= 0
+                && report.accountId < state.accounts.size()
+                && report.symbolId >= 0
+                && report.symbolId < state.symbols.size();
+    }
+
+    private boolean hasValidFields(VenueReport report) {
+        return (report.getType() == EventType.FILLED || report.getType() == EventType.BUSTED)
+                && hasValidSide(report)
+                && report.quantity > 0
+                && report.price > 0
+                && report.tradingDay > 0
+                && state.group.getTradingDay() > 0
+                && (isKnownDay(report) || state.group.isActive(Rule.UNKNOWN_DAY_EXECUTIONS));
+    }
+
+    private boolean hasValidSide(VenueReport report) {
+        Side side = report.getSide();
+        return side == Side.BUY
+                || side == Side.SELL
+                || (side == Side.SELL_SHORT && state.group.isActive(Rule.EXTENDED_ORDER_TERMS));
+    }
+
+    /** A journal that was restored from a backup may lack days on which the venue traded. */
+    private boolean isKnownDay(VenueReport report) {
+        return report.tradingDay <= state.group.getTradingDay() || state.usedDays.containsId(report.tradingDay);
+    }
+
+    /** No position can take the execution, so the operator and the strategy must learn of it. */
+    private void reportUnbookedExecution(VenueReport report) {
+        if (!state.group.isActive(Rule.UNBOOKED_EXECUTION_ALARM)) {
+            return;
+        }
+        String account = report.accountId < 0 ? report.unknownAccount : state.accounts.getNameOrEmpty(report.accountId);
+        String symbol = report.symbolId < 0 ? report.unknownSymbol : state.symbols.getNameOrEmpty(report.symbolId);
+        // The text is replicated state, and a build of version 2 has no name for the code of SELL_SHORT.
+        Side side = report.getSide() == Side.SELL_SHORT && !hasValidSide(report) ? Side.SBE_UNKNOWN : report.getSide();
+        String execution = report.getType() + " with executionId " + report.executionId + ": " + side + " "
+                + report.quantity + " of symbol '" + symbol + "' for account '" + account + "'";
+        if (report.message != null) {
+            execution += ", in order " + report.clientOrderId + " of strategy " + report.strategyId;
+        }
+        services.alarms().raiseUnbookedExecution(execution.replaceAll("\\P{Print}", "?"));
+        if (hasValidFields(report)) {
+            recoveredFills.reserveUnbookedFill(report);
+            publishExecution(
+                    report, report.tradingDay == state.group.getTradingDay() ? Reason.NONE : Reason.PREVIOUS_DAY);
+        }
+    }
+
+    /** Returns false if the fill does not match its order or exceeds it. A fill of a finished order is merely late. */
+    private boolean fillOrder(VenueReport report, int position) {
+        int order = orders.findRow(report.strategyId, report.orderId);
+        if (!orders.isSet(order, OrderTable.IS_OPEN)) {
+            return ExecutedOrders.isUsedId(state, report.strategyId, report.orderId);
+        }
+        if (orders.getInt(order, OrderTable.POSITION) != position
+                || orders.getSide(order) != report.getSide()
+                || orders.getInt(order, OrderTable.SESSION_ID) != report.sessionId) {
+            return false;
+        }
+        boolean isWithinOrder = report.quantity <= orders.get(order, OrderTable.RESERVED_QUANTITY);
+        services.lifecycle().fillOrder(order, report.quantity);
+        return isWithinOrder;
+    }
+
+    /** The repeated 'config apply' adds such a strategy, whose events and audit trail must then have its executions. */
+    private boolean isOfLostStrategy(VenueReport report) {
+        return report.strategyId > 0
+                && state.group.isSet(GroupTable.IS_RESTORE_UNCONFIRMED)
+                && state.group.isActive(Rule.RECOVERED_FILL_EVENTS);
+    }
+
+    /** The account's drop copy and audit trail need the event. That of a moved account is in its new group. */
+    private boolean isOfRemovedStrategy(VenueReport report) {
+        return report.strategyId > 0
+                && state.group.isActive(Rule.REMOVED_STRATEGY_EXECUTIONS)
+                && (state.isEndedDay(report.tradingDay)
+                        || ExecutedOrders.isUsedId(state, report.strategyId, report.orderId))
+                && state.hasRoute(report.accountId);
+    }
+
+    private void publishExecution(VenueReport report, Reason reason) {
+        if (state.strategies.isConfigured(report.strategyId)
+                || isOfLostStrategy(report)
+                || isOfRemovedStrategy(report)) {
+            state.strategies.ensureRow(report.strategyId);
+            // Client order IDs restart each day and are positive, so no order of the current day has the negated one.
+            boolean isNegated = reason != Reason.NONE && state.group.isActive(Rule.NEGATED_PREVIOUS_DAY_ID);
+            Event event = services.events()
+                    .prepareEvent(report.getType(), isNegated ? -report.clientOrderId : report.clientOrderId, reason);
+            if (isNegated || state.group.isActive(Rule.NAMED_EXECUTIONS)) {
+                event.setOrderKey(OrderKeys.packKey(report.accountId, report.symbolId, report.getSide()));
+            }
+            if (reason == Reason.PREVIOUS_DAY
+                    && report.message != null
+                    && state.group.isActive(Rule.EXECUTIONS_BY_ORDER)) {
+                event.setOrderDayCode(EventRecord.computeOrderDayCode(report.tradingDay));
+            }
+            event.executionId = report.executionId;
+            event.quantity = report.quantity;
+            event.price = report.price;
+            services.events().publishEvent(report.strategyId, event);
+            if (isNegated) {
+                FormerAccounts.recordExecution(services, report.strategyId, report.accountId);
+            }
+        }
+    }
+}

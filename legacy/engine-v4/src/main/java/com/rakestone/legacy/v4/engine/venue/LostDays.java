@@ -1,0 +1,89 @@
+package com.rakestone.legacy.v4.engine.venue;
+
+import static com.rakestone.legacy.v4.engine.state.FormerNotionalTable.NOTIONAL;
+
+import com.rakestone.legacy.v4.engine.order.EngineServices;
+import com.rakestone.legacy.v4.engine.risk.Amounts;
+import com.rakestone.legacy.v4.engine.state.AccountTable;
+import com.rakestone.legacy.v4.engine.state.FormerNotionalTable;
+import com.rakestone.legacy.v4.engine.state.GroupTable;
+import com.rakestone.legacy.v4.engine.state.RecoveredFillTable;
+import com.rakestone.legacy.v4.engine.state.State;
+import com.rakestone.legacy.v4.protocol.Rule;
+
+/** Lets an operator repeat the correction of a date, which no venue's report shows. */
+public final class LostDays {
+    private final State state;
+    private final FormerNotionalTable notionals;
+
+    public LostDays(EngineServices services) {
+        state = services.state();
+        notionals = state.formerNotionals;
+    }
+
+    /** Precedes the opening of {@code tradingDay} by a report. */
+    void recordFormerDay(int tradingDay) {
+        notionals.deleteAllRows();
+        int formerDay = state.group.getTradingDay();
+        if (tradingDay < formerDay || !state.group.isActive(Rule.REPEATED_DATE_CORRECTION)) {
+            return;
+        }
+        for (int accountId = 0; accountId < state.accounts.size(); accountId++) {
+            int row = notionals.insertRow(accountId, tradingDay);
+            notionals.set(row, FormerNotionalTable.FORMER_DAY, formerDay);
+            notionals.set(row, NOTIONAL, state.accounts.get(accountId, AccountTable.FILLED_NOTIONAL));
+        }
+        RecoveredFillTable fills = state.recoveredFills;
+        fills.streamRows()
+                .filter(fill -> fills.getTradingDay(fill) == formerDay)
+                .forEach(fill -> {
+                    int row = notionals.findRow(fills.getAccountId(fill), tradingDay);
+                    long recovered = fills.get(fill, RecoveredFillTable.BOOKED_NOTIONAL);
+                    notionals.set(row, NOTIONAL, Math.max(0, notionals.get(row, NOTIONAL) - recovered));
+                });
+    }
+
+    /** The current day continues {@code tradingDay}, and so not the day that a report has opened it after. */
+    void recordMistypedDay(int tradingDay) {
+        state.dates.recordCorrection(tradingDay, state.group.getTradingDay());
+        notionals.deleteAllRows();
+    }
+
+    /** A slower session shows a day that the faster one has passed without an order, so a correction continues that one. */
+    void recordPassedDay(int passedDay) {
+        int currentDay = state.group.getTradingDay();
+        int firstRow = notionals.findRow(0, currentDay);
+        if (firstRow == FormerNotionalTable.NO_ROW
+                || passedDay >= currentDay
+                || passedDay <= notionals.getInt(firstRow, FormerNotionalTable.FORMER_DAY)) {
+            return;
+        }
+        notionals.streamRows().forEach(row -> {
+            notionals.set(row, FormerNotionalTable.FORMER_DAY, passedDay);
+            notionals.set(row, NOTIONAL, 0);
+        });
+    }
+
+    /** Returns whether {@code tradingDay} is open, and now continues the former day. {@link RecoveredFills} adds the rest. */
+    public boolean tryRepeatCorrection(int tradingDay) {
+        int firstRow = notionals.findRow(0, tradingDay);
+        if (firstRow == FormerNotionalTable.NO_ROW
+                || tradingDay != state.group.getTradingDay()
+                || !state.group.isSet(GroupTable.IS_DAY_OPEN)) {
+            return false;
+        }
+        state.dates.recordCorrection(notionals.getInt(firstRow, FormerNotionalTable.FORMER_DAY), tradingDay);
+        notionals.streamRows().forEach(row -> {
+            int accountId = notionals.getInt(row, FormerNotionalTable.ACCOUNT_ID);
+            long filledNotional = state.accounts.get(accountId, AccountTable.FILLED_NOTIONAL);
+            state.accounts.set(
+                    accountId,
+                    AccountTable.FILLED_NOTIONAL,
+                    Amounts.addSaturated(filledNotional, notionals.get(row, NOTIONAL)));
+            state.scheduleReview(accountId, AccountTable.HAS_NEW_LIMITS);
+        });
+        notionals.deleteAllRows();
+        state.replayedDays.endEveryDay();
+        return true;
+    }
+}

@@ -1,0 +1,222 @@
+package com.rakestone.legacy.v4.engine.venue;
+
+import static com.rakestone.legacy.v4.engine.order.EventPublisher.NO_REASON;
+import static com.rakestone.legacy.v4.engine.state.OrderTable.IS_OPEN;
+import static com.rakestone.legacy.v4.engine.state.Strides.SESSIONS;
+import static com.rakestone.legacy.v4.engine.table.SlotTable.NO_ROW;
+
+import com.rakestone.legacy.v4.engine.api.VenueQueue;
+import com.rakestone.legacy.v4.engine.order.EngineServices;
+import com.rakestone.legacy.v4.engine.order.EventPublisher;
+import com.rakestone.legacy.v4.engine.order.OrderLifecycle;
+import com.rakestone.legacy.v4.engine.state.Alarms;
+import com.rakestone.legacy.v4.engine.state.OrderTable;
+import com.rakestone.legacy.v4.engine.state.ReplaceChainTable;
+import com.rakestone.legacy.v4.engine.state.RequestTable;
+import com.rakestone.legacy.v4.engine.state.SessionTable;
+import com.rakestone.legacy.v4.engine.state.State;
+import com.rakestone.legacy.v4.protocol.EventHistory;
+import com.rakestone.legacy.v4.protocol.EventRecord;
+import com.rakestone.legacy.v4.protocol.Rule;
+import com.rakestone.legacy.v4.protocol.VenueReport;
+import com.rakestone.legacy.v4.protocol.sbe.BreakCause;
+import com.rakestone.legacy.v4.protocol.sbe.EventType;
+import com.rakestone.legacy.v4.protocol.sbe.Reason;
+
+/** Books a venue's answers and unsolicited cancels. A method returns false if the report contradicts the journal. */
+public final class OrderReportHandler {
+    /** Bounds the work of an answer without a request number, and so how many requests it can overtake. */
+    private static final int MAX_SEARCHED_REQUEST_COUNT = 1024;
+
+    private final State state;
+    private final OrderTable orders;
+    private final RequestTable requests;
+    private final SessionHandler sessionHandler;
+    private final EventPublisher events;
+    private final OrderLifecycle lifecycle;
+    private final Alarms alarms;
+    private final ColdStartCheck coldStartCheck;
+    private final SessionOrders sessionOrders;
+    private final DetachedOutcomes detachedOutcomes;
+
+    public OrderReportHandler(EngineServices services, SessionHandler sessionHandler) {
+        this.sessionHandler = sessionHandler;
+        state = services.state();
+        orders = state.orders;
+        requests = state.requests;
+        events = services.events();
+        lifecycle = services.lifecycle();
+        alarms = services.alarms();
+        coldStartCheck = new ColdStartCheck(
+                services.state().group,
+                services.state().sessions,
+                services.state().shared,
+                services.context(),
+                services.alarms());
+        sessionOrders = new SessionOrders(services);
+        detachedOutcomes = new DetachedOutcomes(services);
+    }
+
+    public void applyReport(VenueReport report) {
+        if (report.typeCode == EventRecord.REPLACED) {
+            detachedOutcomes.applyConfirmation(report);
+        }
+        boolean isConsistent = report.tradingDay == state.group.getTradingDay() && bookReport(report);
+        if (!isConsistent) {
+            handleUnmatchedReport(report);
+        }
+    }
+
+    /** A direct cancel's report names no order, and a detached session's reports name deleted ones. */
+    private void handleUnmatchedReport(VenueReport report) {
+        coldStartCheck.recordReportedDay(report.tradingDay);
+        if (report.getType() == EventType.SESSION_DOWN && state.group.isActive(Rule.DIRECT_CANCEL_REPORT)) {
+            sessionHandler.applyDirectCancel(report.sessionId);
+        } else if (!state.sessions.isSet(report.sessionId, SessionTable.IS_DETACHED)) {
+            alarms.raiseBreak(report.sessionId, BreakCause.CONTRADICTORY_REPORT, report.sequence);
+        }
+    }
+
+    private boolean bookReport(VenueReport report) {
+        if (!report.hasOrderedAnswers) {
+            return bookUnorderedReport(report);
+        }
+        return report.requestNumber == 0 ? bookUnsolicitedCancel(report) : bookAnswer(report, report.requestNumber);
+    }
+
+    /** Such a venue may also repeat an ACCEPTED. */
+    private boolean bookUnorderedReport(VenueReport report) {
+        long number = report.requestNumber == 0 ? findAnsweredNumber(report) : report.requestNumber;
+        if (requests.findRow(report.sessionId, number) != NO_ROW) {
+            return bookAnswer(report, number);
+        }
+        return report.getType() == EventType.ACCEPTED || bookUnsolicitedCancel(report);
+    }
+
+    /** Returns the order's oldest request of the answered kind, among the session's oldest; or NO_REQUEST. */
+    private long findAnsweredNumber(VenueReport report) {
+        int order = orders.findRow(report.strategyId, report.orderId);
+        int remainingCount = orders.getInt(order, OrderTable.UNANSWERED_COUNT);
+        long number = requests.findNextNumber(report.sessionId, 0);
+        for (int count = 0;
+                count < MAX_SEARCHED_REQUEST_COUNT && remainingCount > 0 && number != VenueQueue.NO_REQUEST;
+                count++) {
+            int request = requests.findRow(report.sessionId, number);
+            if (requests.getInt(request, RequestTable.ORDER) == order) {
+                if (requests.getInt(request, RequestTable.KIND) == getAnsweredKind(report.getType())) {
+                    return number;
+                }
+                remainingCount--;
+            }
+            number = requests.findNextNumber(report.sessionId, number);
+        }
+        return VenueQueue.NO_REQUEST;
+    }
+
+    private boolean bookUnsolicitedCancel(VenueReport report) {
+        int order = orders.findRow(report.strategyId, report.orderId);
+        return report.getType() == EventType.CANCELED
+                && orders.getInt(order, OrderTable.SESSION_ID) == report.sessionId
+                && endOrder(order, EventType.CANCELED, report.getReason());
+    }
+
+    private boolean bookAnswer(VenueReport report, long number) {
+        EventType type = report.getType();
+        int sessionId = report.sessionId;
+
+        int request = requests.findRow(sessionId, number);
+        int order = requests.getInt(request, RequestTable.ORDER);
+        if (request == NO_ROW
+                || orders.get(order, OrderTable.ORDER_ID) != report.orderId
+                || orders.getInt(order, OrderTable.STRATEGY_ID) != report.strategyId
+                || getAnsweredKind(type) != requests.getInt(request, RequestTable.KIND)) {
+            return false;
+        }
+        long[] sessionWords = state.sessions.getWords();
+        long lastAnsweredNumber = SessionTable.LAST_ANSWERED_NUMBER.get(sessionWords, SESSIONS.getOffset(sessionId));
+        boolean isInRequestOrder = !report.hasOrderedAnswers
+                || number == lastAnsweredNumber + 1
+                || number == requests.findNextNumber(sessionId, lastAnsweredNumber);
+        boolean isConsistent = switch (type) {
+            case ACCEPTED, REPLACE_REJECTED -> publishAnswer(report, request);
+            case REJECTED -> endOrder(order, EventType.REJECTED, report.getReason());
+            case CANCELED -> endOrder(order, EventType.CANCELED, orders.getCancelReason(order));
+            case CANCEL_REJECTED -> rejectCancel(report, request, order);
+            case REPLACED -> confirmReplace(requests.getInt(request, RequestTable.ARGUMENT), order);
+            default -> confirmEndOfDay(sessionId, number);
+        };
+        SessionTable.LAST_ANSWERED_NUMBER.set(
+                sessionWords, SESSIONS.getOffset(sessionId), Math.max(number, lastAnsweredNumber));
+        lifecycle.retireRequest(request);
+        return isConsistent && isInRequestOrder;
+    }
+
+    private boolean publishAnswer(VenueReport report, int request) {
+        int reasonCode =
+                report.reasonCode == NO_REASON ? NO_REASON : report.getReason().value();
+        events.publishRecord(
+                EventRecord.createHeader(report.strategyId, report.typeCode, reasonCode),
+                state.getRequestId(request),
+                0,
+                0,
+                0,
+                EventHistory.NOT_FOUND);
+        return true;
+    }
+
+    private boolean endOrder(int order, EventType type, Reason reason) {
+        if (!orders.isSet(order, IS_OPEN)) {
+            return false;
+        }
+        lifecycle.endOrder(order, type, reason);
+        return true;
+    }
+
+    /** The strategy is not told about a cancel that the gateway made itself. */
+    private boolean rejectCancel(VenueReport report, int request, int order) {
+        if (orders.isSet(order, IS_OPEN)) {
+            lifecycle.clearPendingCancel(order);
+        }
+        return state.getRequestId(request) == 0 || publishAnswer(report, request);
+    }
+
+    private boolean confirmReplace(int alias, int order) {
+        if (!orders.isSet(order, IS_OPEN) && !isFilledBeforeConfirmation(alias, order)) {
+            return false;
+        }
+        long clientOrderId = state.replaceChains.get(alias, ReplaceChainTable.CLIENT_ORDER_ID);
+        long quantity = state.replaceChains.get(alias, ReplaceChainTable.QUANTITY);
+        long price = state.replaceChains.get(alias, ReplaceChainTable.PRICE);
+        lifecycle.confirmReplace(order, clientOrderId, quantity, price);
+
+        return true;
+    }
+
+    /** A FIX venue may report the fills that a replace causes before it confirms the replace. */
+    private boolean isFilledBeforeConfirmation(int alias, int order) {
+        return state.group.isActive(Rule.ORDER_STATE_CHECKS)
+                && state.sessions.isSequenced(orders.getInt(order, OrderTable.SESSION_ID))
+                && orders.getOpenQuantity(order) == 0
+                && orders.getFilledQuantity(order) >= state.replaceChains.get(alias, ReplaceChainTable.QUANTITY);
+    }
+
+    /** The venue has nothing left of the day, so orders and requests that it left unreported end here. */
+    private boolean confirmEndOfDay(int sessionId, long requestNumber) {
+        sessionOrders.retireRequests(sessionId, requestNumber, Integer.MAX_VALUE);
+        int unreportedCount = sessionOrders.finishOrders(
+                sessionId, Integer.MAX_VALUE, order -> endOrder(order, EventType.CANCELED, Reason.DAY_EXPIRED));
+        sessionOrders.finishClosing(sessionId);
+        return unreportedCount == 0;
+    }
+
+    /** Returns the kind of request that a report of this type answers, or 0. */
+    private static int getAnsweredKind(EventType type) {
+        return switch (type) {
+            case ACCEPTED, REJECTED -> RequestTable.NEW;
+            case CANCELED, CANCEL_REJECTED -> RequestTable.CANCEL;
+            case REPLACED, REPLACE_REJECTED -> RequestTable.REPLACE;
+            case DAY_CLOSED -> RequestTable.END_OF_DAY;
+            default -> 0;
+        };
+    }
+}

@@ -1,0 +1,115 @@
+package com.rakestone.legacy.v4.engine.venue;
+
+import static com.rakestone.legacy.v4.engine.state.RecoveredFillTable.AMOUNT;
+import static com.rakestone.legacy.v4.engine.state.RecoveredFillTable.BOOKED_NOTIONAL;
+
+import com.rakestone.legacy.v4.engine.api.Alarm;
+import com.rakestone.legacy.v4.engine.order.EngineServices;
+import com.rakestone.legacy.v4.engine.risk.Amounts;
+import com.rakestone.legacy.v4.engine.state.GroupTable;
+import com.rakestone.legacy.v4.engine.state.RecoveredFillTable;
+import com.rakestone.legacy.v4.engine.state.State;
+import com.rakestone.legacy.v4.engine.state.SymbolTable;
+import com.rakestone.legacy.v4.engine.table.Column;
+import com.rakestone.legacy.v4.protocol.Rule;
+import com.rakestone.legacy.v4.protocol.VenueReport;
+import com.rakestone.legacy.v4.protocol.sbe.EventType;
+import com.rakestone.legacy.v4.protocol.sbe.Side;
+import java.util.BitSet;
+
+/**
+ * Keeps the filled notional of a restore's fills right. They are booked before the operator repeats the lost multipliers
+ * and exchange rates, and possibly before their trading day is known to be the current one.
+ */
+public final class RecoveredFills {
+    private final EngineServices services;
+    private final State state;
+    private final RecoveredFillTable fills;
+
+    public RecoveredFills(EngineServices services) {
+        this.services = services;
+        state = services.state();
+        fills = state.recoveredFills;
+    }
+
+    /** {@code sign} is 1 for a fill and -1 for a bust. */
+    void recordExecution(VenueReport report, long sign, long bookedNotional) {
+        if (state.group.isSet(GroupTable.IS_RESTORE_UNCONFIRMED)
+                && state.group.isActive(Rule.RECOVERED_FILL_REVALUATION)) {
+            int row = fills.findOrAddRow(report.tradingDay, report.accountId, report.symbolId);
+            addAmount(row, AMOUNT, sign * Amounts.multiplySaturated(report.quantity, report.price));
+            addAmount(row, BOOKED_NOTIONAL, sign * bookedNotional);
+            if (sign < 0) {
+                fills.add(
+                        row,
+                        RecoveredFillTable.BUST_CHANGE,
+                        report.getSide() == Side.BUY ? -report.quantity : report.quantity);
+            }
+        }
+    }
+
+    /** Counts a fill without an account in the filled notional of each account that its order may have had. */
+    void reserveUnbookedFill(VenueReport report) {
+        if (!state.group.isSet(GroupTable.IS_RESTORE_UNCONFIRMED)
+                || !state.group.isActive(Rule.RESTORE_DOUBTS_BLOCK_CONFIRMATION)
+                || report.getType() != EventType.FILLED
+                || report.accountId >= 0
+                || report.symbolId < 0
+                || report.symbolId >= state.symbols.size()) {
+            return;
+        }
+        RestoredOrders.streamPossibleAccounts(state, report.sessionId, report.strategyId)
+                .forEach(accountId -> {
+                    int row = fills.findOrAddRow(report.tradingDay, accountId, report.symbolId);
+                    addAmount(row, AMOUNT, Amounts.multiplySaturated(report.quantity, report.price));
+                    if (state.dates.isPartOfCurrentDay(report.tradingDay)) {
+                        raiseNotional(row);
+                    }
+                });
+    }
+
+    /** Precedes the erasure of outdated accounts. No journal shows whether their new holders have the recovered busts. */
+    public void reportLateExecutions(BitSet accountIds) {
+        fills.streamRows()
+                .filter(row ->
+                        accountIds.get(fills.getAccountId(row)) && fills.isSet(row, RecoveredFillTable.BUST_CHANGE))
+                .forEach(row -> services.alarms()
+                        .raiseAlarm(
+                                Alarm.Kind.MOVED_ACCOUNT_EXECUTION,
+                                "account " + state.accounts.getName(fills.getAccountId(row))
+                                        + " has left this group, and its position in "
+                                        + state.symbols.getName(fills.getSymbolId(row)) + " may lack busts of "
+                                        + fills.get(row, RecoveredFillTable.BUST_CHANGE)
+                                        + "; compare it with the venue"));
+    }
+
+    /** The time of a lost rate is unknown, so a fill keeps the highest value that it has had. */
+    void revalueFills() {
+        if (fills.size() == 0) {
+            return;
+        }
+        fills.streamRows()
+                .filter(row -> state.dates.isPartOfCurrentDay(fills.getTradingDay(row)))
+                .forEach(this::raiseNotional);
+        if (!state.group.isSet(GroupTable.IS_RESTORE_UNCONFIRMED)) {
+            fills.deleteAllRows();
+        }
+    }
+
+    private void raiseNotional(int row) {
+        int symbolId = fills.getSymbolId(row);
+        long notional = state.symbols.convertPrice(symbolId, SymbolTable.FACTOR, fills.get(row, AMOUNT));
+        long increase = notional - fills.get(row, BOOKED_NOTIONAL);
+        if (increase > 0) {
+            fills.set(row, BOOKED_NOTIONAL, notional);
+            int position = state.positions.findOrAddPosition(fills.getAccountId(row), symbolId);
+            services.exposure().bookExecution(position, 0, increase);
+            services.allocations().reviewPosition(position);
+        }
+    }
+
+    /** A bust may be of a fill in the backup, which no row has. */
+    private void addAmount(int row, Column column, long change) {
+        fills.set(row, column, Math.max(0, Amounts.addSaturated(fills.get(row, column), change)));
+    }
+}

@@ -1,0 +1,94 @@
+package com.rakestone.legacy.v4.engine.venue;
+
+import static com.rakestone.legacy.v4.protocol.LittleEndian.getUnsignedShort;
+
+import com.rakestone.legacy.v4.engine.order.EngineServices;
+import com.rakestone.legacy.v4.engine.state.SessionTable;
+import com.rakestone.legacy.v4.engine.state.State;
+import com.rakestone.legacy.v4.protocol.ReportRunReader;
+import com.rakestone.legacy.v4.protocol.VenueReport;
+import com.rakestone.legacy.v4.protocol.sbe.ExecutionReportEntryDecoder;
+import com.rakestone.legacy.v4.protocol.sbe.OrderReportEntryDecoder;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Decodes the three entry types that hold venue reports, and applies each report that is next in its session. */
+public final class ReportEntries {
+    private final VenueReport singleReport = new VenueReport();
+    private final ReportRunReader runReader = new ReportRunReader();
+    private final State state;
+    private final SessionHandler sessionHandler;
+    private final JournalRestore restore;
+    private final OrderReportHandler orderReports;
+    private final ExecutionHandler executions;
+    private @Nullable Consumer<VenueReport> observer;
+
+    public ReportEntries(EngineServices services, SessionHandler sessionHandler, JournalRestore restore) {
+        this.sessionHandler = sessionHandler;
+        this.restore = restore;
+        state = services.state();
+        orderReports = new OrderReportHandler(services, sessionHandler);
+        executions = new ExecutionHandler(services);
+    }
+
+    public void setObserver(Consumer<VenueReport> observer) {
+        this.observer = observer;
+    }
+
+    /** Returns false if the run is malformed. The reports before the first malformed one are applied. */
+    public boolean tryApplyRun(byte[] bytes, int bodyOffset, int bodyLength) {
+        runReader.startRun(bytes, bodyOffset, bodyLength);
+        while (runReader.readReport(bytes)) {
+            applyReport(runReader.report);
+        }
+        return runReader.isAtEnd();
+    }
+
+    public void applyOrderReport(byte[] bytes, int bodyOffset) {
+        singleReport.decodeOrderReport(bytes, bodyOffset);
+        singleReport.sessionId =
+                getUnsignedShort(bytes, bodyOffset + OrderReportEntryDecoder.sessionIdEncodingOffset());
+        applyReport(singleReport);
+    }
+
+    /** {@code body} starts with a copy of the body of {@code entry}. */
+    public void applyExecution(ExecutionReportEntryDecoder entry, byte[] body) {
+        singleReport.decodeExecution(body, 0);
+        singleReport.sessionId = entry.sessionId();
+        singleReport.accountId = state.accounts.findId(
+                entry.buffer(), entry.offset() + ExecutionReportEntryDecoder.accountEncodingOffset());
+        singleReport.symbolId = state.symbols.findId(
+                entry.buffer(), entry.offset() + ExecutionReportEntryDecoder.symbolEncodingOffset());
+        if (singleReport.accountId < 0 || singleReport.symbolId < 0) {
+            singleReport.unknownAccount = entry.account();
+            singleReport.unknownSymbol = entry.symbol();
+        }
+        applyReport(singleReport);
+    }
+
+    /** Applies a report whose session has already deduplicated it. */
+    void applyNextReport(VenueReport report) {
+        report.sequence = state.sessions.get(report.sessionId, SessionTable.LAST_REPORT_SEQUENCE) + 1;
+        applyReport(report);
+    }
+
+    void observeReport(VenueReport report) {
+        if (observer != null) {
+            observer.accept(report);
+        }
+    }
+
+    private void applyReport(VenueReport report) {
+        restore.inspectReport(report);
+        observeReport(report);
+
+        if (!sessionHandler.acceptReport(report.sessionId, report.sequence)) {
+            return;
+        }
+        if (report.isExecution) {
+            executions.applyReport(report);
+        } else {
+            orderReports.applyReport(report);
+        }
+    }
+}

@@ -1,0 +1,116 @@
+package com.rakestone.legacy.v4.engine.venue;
+
+import static com.rakestone.legacy.v4.engine.state.SequencedSessionTable.DEFERRED_RESEND_SLOT;
+import static com.rakestone.legacy.v4.engine.state.SequencedSessionTable.FIRST_RESENDABLE_SLOT;
+import static com.rakestone.legacy.v4.engine.state.SequencedSessionTable.NEXT_SLOT;
+import static com.rakestone.legacy.v4.engine.table.SlotTable.NO_ROW;
+
+import com.rakestone.legacy.v4.engine.order.EngineServices;
+import com.rakestone.legacy.v4.engine.state.EntryContext;
+import com.rakestone.legacy.v4.engine.state.OutboundSlotTable;
+import com.rakestone.legacy.v4.engine.state.SentRequestTable;
+import com.rakestone.legacy.v4.engine.state.SequencedSessionTable;
+import com.rakestone.legacy.v4.engine.state.State;
+import com.rakestone.legacy.v4.protocol.Rule;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Answers a venue's ResendRequests. A venue that crashes after executing a request, and before storing its number,
+ * requests that one again. See journal/bugs/fix-resend-after-hidden-crash.md.
+ */
+final class Resends {
+    private static final long STALL_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
+
+    private final EntryContext context;
+    private final State state;
+    private final SequencedSessionTable layers;
+    private final Slots slots;
+
+    Resends(EngineServices services) {
+        context = services.context();
+        state = services.state();
+        layers = state.sequencedSessions;
+        slots = new Slots(services);
+    }
+
+    /** An unread report may show that the venue has a requested order, so that resend follows the inbound gap. */
+    void applyRequest(int sessionId, long beginSlot) {
+        if (layers.isSet(sessionId, SequencedSessionTable.GAP_END_NUMBER)
+                && state.group.isActive(Rule.NO_RESEND_OF_INTERRUPTED_SLOT)
+                && hasOrderFrom(sessionId, beginSlot)) {
+            layers.set(sessionId, DEFERRED_RESEND_SLOT, beginSlot);
+        } else {
+            startResend(sessionId, beginSlot, false);
+        }
+    }
+
+    /** A venue may close the inbound gap only after the resend. The first requested slot is then in doubt. */
+    void startDeferredResend(int sessionId) {
+        if (layers.isSet(sessionId, DEFERRED_RESEND_SLOT)) {
+            startResend(
+                    sessionId,
+                    layers.get(sessionId, DEFERRED_RESEND_SLOT),
+                    layers.isSet(sessionId, SequencedSessionTable.GAP_END_NUMBER));
+        }
+    }
+
+    /** Follows a Heartbeat or a new report. A venue that has ignored a resent message repeats its request only on a new connection. */
+    boolean pollStall(int sessionId) {
+        long confirmedSlot = layers.get(sessionId, SequencedSessionTable.CONFIRMED_SLOT);
+        if (!layers.isSet(sessionId, SequencedSessionTable.RESEND_COUNT)
+                || confirmedSlot >= layers.get(sessionId, SequencedSessionTable.RESEND_END_SLOT)
+                || !state.group.isActive(Rule.STALLED_RESEND_TIMEOUT)) {
+            return false;
+        }
+        if (confirmedSlot != layers.get(sessionId, SequencedSessionTable.RESEND_PROGRESS_SLOT)
+                || !layers.isSet(sessionId, SequencedSessionTable.RESEND_PROGRESS_TIME_NS)) {
+            recordProgress(sessionId);
+        }
+        return context.journalTimeNs - layers.get(sessionId, SequencedSessionTable.RESEND_PROGRESS_TIME_NS)
+                >= STALL_TIMEOUT_NS;
+    }
+
+    private void recordProgress(int sessionId) {
+        if (state.group.isActive(Rule.STALLED_RESEND_TIMEOUT)) {
+            layers.set(
+                    sessionId,
+                    SequencedSessionTable.RESEND_PROGRESS_SLOT,
+                    layers.get(sessionId, SequencedSessionTable.CONFIRMED_SLOT));
+            layers.set(sessionId, SequencedSessionTable.RESEND_PROGRESS_TIME_NS, context.journalTimeNs);
+        }
+    }
+
+    private void startResend(int sessionId, long beginSlot, boolean hasUnreadReports) {
+        if ((hasUnreadReports || layers.isSet(sessionId, SequencedSessionTable.MAY_HAVE_CRASHED))
+                && beginSlot >= layers.get(sessionId, FIRST_RESENDABLE_SLOT)) {
+            layers.set(sessionId, FIRST_RESENDABLE_SLOT, Math.min(beginSlot + 1, layers.get(sessionId, NEXT_SLOT)));
+        }
+        if (layers.isSet(sessionId, SequencedSessionTable.HAS_NO_RESENDS)) {
+            recordGapFills(sessionId, beginSlot);
+        }
+        layers.set(sessionId, DEFERRED_RESEND_SLOT, 0);
+        recordProgress(sessionId);
+        layers.add(sessionId, SequencedSessionTable.RESEND_COUNT, 1);
+        layers.set(sessionId, SequencedSessionTable.RESEND_BEGIN_SLOT, beginSlot);
+        layers.set(sessionId, SequencedSessionTable.RESEND_END_SLOT, layers.get(sessionId, NEXT_SLOT));
+        slots.sendTestRequest(sessionId);
+    }
+
+    private void recordGapFills(int sessionId, long beginSlot) {
+        OutboundSlotTable rows = state.outboundSlots;
+        for (long slot = Math.max(beginSlot, layers.get(sessionId, SequencedSessionTable.CONFIRMED_SLOT));
+                slot < layers.get(sessionId, NEXT_SLOT);
+                slot++) {
+            int sentRequest = state.sentRequests.findByNumber(
+                    sessionId, rows.get(rows.findRow(sessionId, slot), OutboundSlotTable.REQUEST_NUMBER));
+            if (sentRequest != NO_ROW) {
+                state.sentRequests.setFlag(sentRequest, SentRequestTable.MAY_BE_GAP_FILLED, true);
+            }
+        }
+    }
+
+    /** Only the slots of earlier connections count, because a venue's crash ends its connection. */
+    private boolean hasOrderFrom(int sessionId, long beginSlot) {
+        return slots.hasOrder(sessionId, beginSlot, layers.get(sessionId, SequencedSessionTable.LOGON_SLOT));
+    }
+}

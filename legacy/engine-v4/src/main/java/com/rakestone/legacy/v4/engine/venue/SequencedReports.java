@@ -1,0 +1,431 @@
+package com.rakestone.legacy.v4.engine.venue;
+
+import static com.rakestone.legacy.v4.engine.table.SlotTable.NO_ROW;
+
+import com.rakestone.legacy.v4.engine.order.EngineServices;
+import com.rakestone.legacy.v4.engine.order.OrderLifecycle;
+import com.rakestone.legacy.v4.engine.state.GroupTable;
+import com.rakestone.legacy.v4.engine.state.OrderTable;
+import com.rakestone.legacy.v4.engine.state.OutboundSlotTable;
+import com.rakestone.legacy.v4.engine.state.RequestTable;
+import com.rakestone.legacy.v4.engine.state.SentRequestTable;
+import com.rakestone.legacy.v4.engine.state.SequencedSessionTable;
+import com.rakestone.legacy.v4.engine.state.SessionTable;
+import com.rakestone.legacy.v4.engine.state.State;
+import com.rakestone.legacy.v4.protocol.FixOrderId;
+import com.rakestone.legacy.v4.protocol.InboundMessage;
+import com.rakestone.legacy.v4.protocol.OrderKeys;
+import com.rakestone.legacy.v4.protocol.Rule;
+import com.rakestone.legacy.v4.protocol.VenueReport;
+import com.rakestone.legacy.v4.protocol.sbe.EventType;
+import com.rakestone.legacy.v4.protocol.sbe.InboundType;
+import com.rakestone.legacy.v4.protocol.sbe.Reason;
+import com.rakestone.legacy.v4.protocol.sbe.VenueOrderStatus;
+
+/** Matches the in-sequence reports and rejects of sequenced sessions with their orders and requests, and books them. */
+final class SequencedReports {
+    private final VenueReport report = new VenueReport();
+    private final ReportBooking booking;
+    private final CancelRejects cancelRejects;
+    private final OrderStateChecks stateChecks;
+    private final ReopenedOrders reopenedOrders;
+    private final RestoredReplaces restoredReplaces;
+    private final RestoredOrders restoredOrders;
+    private final ExecutedOrders executedOrders;
+    private final EngineServices services;
+    private final State state;
+    private final OrderTable orders;
+    private final SentRequestTable sentRequests;
+    private final OrderLifecycle lifecycle;
+    private final InboundMessage message;
+    private final JournalRestore restore;
+    private final Slots slots;
+    private final LostRequests lostRequests;
+    private final DetachedOrders detachedOrders;
+    private final SequencedExecutions executions;
+
+    /** {@code message} holds each message while it is applied. */
+    SequencedReports(
+            EngineServices services,
+            InboundMessage message,
+            ReportEntries reports,
+            JournalRestore restore,
+            Slots slots) {
+        this.services = services;
+        this.message = message;
+        this.restore = restore;
+        this.slots = slots;
+        state = services.state();
+        orders = state.orders;
+        sentRequests = state.sentRequests;
+        lifecycle = services.lifecycle();
+        lostRequests = new LostRequests(services, slots);
+        detachedOrders = new DetachedOrders(services);
+        executions = new SequencedExecutions(services, message, reports);
+        report.message = message;
+        booking = new ReportBooking(services, message, report, reports, slots);
+        cancelRejects = new CancelRejects(services, message, booking, slots);
+        stateChecks = new OrderStateChecks(services, message, booking);
+        executedOrders = new ExecutedOrders(state);
+        restoredReplaces = new RestoredReplaces(services);
+        restoredOrders = new RestoredOrders(services, restore);
+        reopenedOrders = new ReopenedOrders(services, message, booking);
+    }
+
+    void applyReport(int sessionId) {
+        if (message.isExecution() || (mayNameOnlyCancel() && !detachedOrders.tryResolveId(message))) {
+            executions.resolveOrderId(sessionId);
+        }
+        int order = findOrder(sessionId);
+        report.sessionId = sessionId;
+        report.tradingDay = message.tradingDay;
+        report.strategyId = message.strategyId;
+        report.orderId = message.clientOrderId;
+        report.typeCode = EventType.ACCEPTED.value();
+        if (isUnknownRequest(order)) {
+            restore.checkSession(sessionId, Long.MAX_VALUE);
+        }
+        restore.inspectReport(report);
+        // After a restore, the report may have started its day, whose numbers must not be reset again.
+        if (state.group.getTradingDay() == message.tradingDay) {
+            state.sequencedSessions.set(sessionId, SequencedSessionTable.LAST_REQUEST_DAY, message.tradingDay);
+        }
+        if (order != NO_ROW && impliesAcceptance(message.type)) {
+            acceptOrder(order);
+        }
+        if (order == NO_ROW && isReportOfAbsentOrder()) {
+            booking.raiseBreak("order " + message.clientOrderId + " of strategy " + message.strategyId
+                    + " is live, after its cancel was rejected as unknown");
+        }
+        if (order == NO_ROW) {
+            detachedOrders.applyReport(sessionId, message);
+            restoredReplaces.applyReport(sessionId, message);
+            checkTradingDay();
+        }
+        long orderId = orders.get(order, OrderTable.ORDER_ID);
+        boolean wasOpen = orders.isSet(order, OrderTable.IS_OPEN);
+        boolean isRepeated = message.isPossibleResend;
+        if (message.isExecution()) {
+            isRepeated = !executions.applyExecution(sessionId, order);
+        } else if (order != NO_ROW) {
+            applyOrderReport(order);
+        } else if (!state.isEndedDay(message.tradingDay) && !isUsedId()) {
+            booking.raiseBreak("it names client order ID " + message.clientOrderId + " of strategy "
+                    + message.strategyId + ", which the journal lacks");
+        }
+        if (order == NO_ROW) {
+            restoredOrders.applyReport(sessionId, message);
+        }
+        if (hasStateChecks() && !isRepeated) {
+            int bookedOrder = order == NO_ROW ? NO_ROW : orders.findRow(message.strategyId, orderId);
+            detachedOrders.deleteEndedVersion(sessionId, message);
+            reopenedOrders.checkReport(
+                    bookedOrder, wasOpen, message.isExecution() ? executions.getOrderKey() : OrderKeys.NONE);
+            stateChecks.checkOrder(bookedOrder);
+        }
+    }
+
+    /** Returns false unless the rejected slot has an unanswered request. */
+    boolean tryApplyMessageReject(int sessionId) {
+        int row = state.outboundSlots.findRow(sessionId, message.argument);
+        if (detachedOrders.tryApplyMessageReject(sessionId, row, message.argument)) {
+            return true;
+        }
+        int sentRequest =
+                sentRequests.findByNumber(sessionId, state.outboundSlots.get(row, OutboundSlotTable.REQUEST_NUMBER));
+        if (row == NO_ROW && hasPersistentCancels()) {
+            // The answer to a later request has confirmed the slot.
+            sentRequest = lostRequests.findByFirstSlot(sessionId, message.argument);
+        }
+        if (sentRequest == NO_ROW) {
+            return false;
+        }
+        report.sessionId = sessionId;
+        int kind = sentRequests.getKind(sentRequest);
+        int order = sentRequests.getOrder(sentRequest);
+        if (kind == RequestTable.CANCEL && hasPersistentCancels()) {
+            cancelRejects.applyMessageReject(sentRequest);
+        } else if (kind == RequestTable.CANCEL) {
+            applyCancelRefusal(sentRequest, Reason.VENUE_REJECTED);
+        } else if (message.argument < state.sequencedSessions.get(sessionId, SequencedSessionTable.RESEND_END_SLOT)) {
+            // The venue may have rejected only the second copy.
+            lostRequests.cancelOrder(sentRequest);
+        } else if (kind == RequestTable.REPLACE) {
+            answerReplace(sentRequest, EventType.REPLACE_REJECTED, Reason.VENUE_REJECTED);
+        } else if (orders.isSet(order, OrderTable.IS_OPEN)) {
+            booking.bookAnswer(sentRequest, EventType.REJECTED, Reason.VENUE_REJECTED);
+        }
+        return true;
+    }
+
+    /** A report that answers no request repeats an earlier one, or follows a timeout. It changes nothing. */
+    private void applyOrderReport(int order) {
+        switch (message.type) {
+            case PENDING -> markPending(sentRequests.findNewOrder(order));
+            case REJECTED -> rejectOrder(order, sentRequests.findNewOrder(order));
+            case DUPLICATE_ORDER -> {
+                int newOrder = sentRequests.findNewOrder(order);
+                if (newOrder != NO_ROW) {
+                    lostRequests.cancelOrder(newOrder);
+                }
+            }
+            case CANCELED -> cancelOrder(order);
+            case CANCEL_REJECTED -> {
+                if (hasPersistentCancels()) {
+                    cancelRejects.applyReject(order);
+                } else {
+                    rejectCancel(order, sentRequests.findNewOrder(order));
+                }
+            }
+            case STATUS -> applyPendingStatus(order);
+            case REPLACED ->
+                answerReplace(sentRequests.findReplace(order, message.clientOrderId), EventType.REPLACED, Reason.NONE);
+            case REPLACE_REJECTED -> {
+                if (message.orderStatus == VenueOrderStatus.PENDING_NEW
+                        && message.reason != Reason.UNKNOWN_ORDER
+                        && hasPersistentCancels()) {
+                    markPending(sentRequests.findNewOrder(order));
+                }
+                answerReplace(
+                        sentRequests.findReplace(order, message.clientOrderId),
+                        EventType.REPLACE_REJECTED,
+                        booking.getReason(Reason.VENUE_REJECTED));
+            }
+            case RESTATED -> {
+                if (hasStateChecks()) {
+                    stateChecks.restateOrder(order);
+                } else {
+                    restateOrder(order);
+                }
+            }
+            default -> {}
+        }
+    }
+
+    /** Some venues send no acceptance before an order's first execution or cancel. */
+    private static boolean impliesAcceptance(InboundType type) {
+        return switch (type) {
+            case ACCEPTED, FILLED, CANCELED, REPLACED, RESTATED -> true;
+            default -> false;
+        };
+    }
+
+    private void acceptOrder(int order) {
+        if (orders.isSet(order, OrderTable.IS_OPEN)) {
+            booking.bookAnswer(sentRequests.findNewOrder(order), EventType.ACCEPTED, Reason.NONE);
+        }
+    }
+
+    private void markPending(int sentRequest) {
+        if (sentRequest != NO_ROW) {
+            sentRequests.setFlag(sentRequest, SentRequestTable.HAS_REPORT, true);
+            booking.confirmRequest(sentRequest);
+        }
+    }
+
+    private void applyPendingStatus(int order) {
+        if (!hasPersistentCancels() || !message.requestId.isPresent()) {
+            return;
+        }
+        if (message.orderStatus == VenueOrderStatus.PENDING_REPLACE && message.requestId.isStrategyId()) {
+            markPending(sentRequests.findReplace(order, message.requestId.getClientOrderId()));
+        } else if (message.orderStatus == VenueOrderStatus.PENDING_CANCEL) {
+            cancelRejects.applyPendingCancel(order);
+        }
+    }
+
+    /** Does nothing for {@code NO_ROW}. */
+    private void answerReplace(int replace, EventType type, Reason reason) {
+        if (replace == NO_ROW) {
+            return;
+        }
+        int order = sentRequests.getOrder(replace);
+        int cancel = sentRequests.findCancel(order);
+        booking.bookAnswer(replace, type, reason);
+        if (cancel != NO_ROW && hasPersistentCancels()) {
+            cancelRejects.repeatAfterReplaces(cancel);
+        }
+    }
+
+    private void rejectOrder(int order, int newOrder) {
+        if (!orders.isSet(order, OrderTable.IS_OPEN)) {
+            return;
+        }
+        boolean namesOrder = message.clientOrderId == orders.get(order, OrderTable.ORDER_ID)
+                || (hasStateChecks() && message.clientOrderId == orders.getCurrentId(order));
+        if (namesOrder && hasStateChecks() && !stateChecks.checkReject(order)) {
+            markPending(message.hasOpenStatus() ? newOrder : NO_ROW);
+        } else if (newOrder != NO_ROW && (namesOrder || !hasStateChecks())) {
+            booking.bookAnswer(newOrder, EventType.REJECTED, booking.getReason(Reason.VENUE_REJECTED));
+        } else if (namesOrder) {
+            booking.bookReport(order, 0, EventType.CANCELED, booking.getReason(Reason.VENUE_REJECTED));
+        } else {
+            answerReplace(
+                    sentRequests.findReplace(order, message.clientOrderId),
+                    EventType.REPLACE_REJECTED,
+                    booking.getReason(Reason.VENUE_REJECTED));
+        }
+    }
+
+    private void cancelOrder(int order) {
+        if (!orders.isSet(order, OrderTable.IS_OPEN)) {
+            return;
+        }
+        int cancel = sentRequests.findCancel(order);
+        boolean isAnswer = cancel != NO_ROW
+                && ((hasStateChecks() && message.requestId.isPresent())
+                        ? booking.namesCancel(cancel)
+                        : message.reason == Reason.NONE);
+        if (isAnswer && !message.hasWorkingQuantity() && booking.tryAwaitFills(order, cancel)) {
+            return;
+        }
+        if (hasStateChecks() && !stateChecks.checkCancel(order, isAnswer)) {
+            if (isAnswer) {
+                cancelRejects.applyIneffectiveAnswer(order);
+            }
+            return;
+        }
+        if (!isAnswer) {
+            booking.bookReport(
+                    order,
+                    0,
+                    EventType.CANCELED,
+                    hasStateChecks() ? stateChecks.getEndReason(order) : booking.getReason(Reason.VENUE_UNSOLICITED));
+            return;
+        }
+        Reason reason = orders.getCancelReason(order);
+        if (reason == Reason.SEND_DEADLINE || reason == Reason.HALTED || reason == Reason.UNSENT) {
+            // These reasons state that the order never reached the venue.
+            lifecycle.setCancelReason(order, Reason.UNANSWERED_REQUEST);
+        }
+        lostRequests.rejectReplaces(report.sessionId, cancel);
+        // Without its replaces, the order may have no quantity left.
+        boolean isOpen = orders.isSet(order, OrderTable.IS_OPEN);
+        booking.bookAnswer(
+                cancel,
+                isOpen ? EventType.CANCELED : EventType.CANCEL_REJECTED,
+                isOpen ? Reason.NONE : Reason.TOO_LATE);
+    }
+
+    /** Before version 4. */
+    private void rejectCancel(int order, int newOrder) {
+        int cancel = sentRequests.findCancel(order);
+        if (cancel == NO_ROW) {
+            return;
+        }
+        boolean isOpen = orders.isSet(order, OrderTable.IS_OPEN);
+        boolean isUnknown = message.reason == Reason.UNKNOWN_ORDER;
+        boolean isFinishedAtVenue = isUnknown || message.reason == Reason.TOO_LATE;
+        if (isOpen && isUnknown && newOrder != NO_ROW && !sentRequests.isSet(newOrder, SentRequestTable.HAS_REPORT)) {
+            booking.endAbsentOrder(order, cancel, true);
+        } else if (isOpen && booking.mayNameWrongVersion(cancel, order)) {
+            slots.repeatCancel(report.sessionId, cancel);
+        } else if (!isFinishedAtVenue || (isUnknown && newOrder != NO_ROW && !booking.isEndingOrders())) {
+            // A venue may not know an order that it has reported as pending.
+            applyCancelRefusal(cancel, booking.getReason(Reason.VENUE_REJECTED));
+        } else {
+            lostRequests.rejectReplaces(report.sessionId, cancel);
+            // Without its replaces, the order may be filled.
+            if (booking.isEndingOrders() && orders.isSet(order, OrderTable.IS_OPEN)) {
+                booking.endAbsentOrder(order, cancel, false);
+            } else {
+                booking.bookAnswer(cancel, EventType.CANCEL_REJECTED, message.reason);
+            }
+        }
+    }
+
+    /**
+     * The order may still be open at the venue. No strategy learns of the reject of the gateway's own cancel, such as a
+     * kill's, so that cancel stays unanswered and the report timeout repeats it. A close or a resync repeats its own.
+     */
+    private void applyCancelRefusal(int cancel, Reason reason) {
+        int order = sentRequests.getOrder(cancel);
+        if (!orders.isSet(order, OrderTable.IS_OPEN) || booking.isEndingOrders()) {
+            booking.bookAnswer(cancel, EventType.CANCEL_REJECTED, reason);
+        } else if (state.getRequestId(sentRequests.getRequest(cancel)) != 0) {
+            booking.bookAnswer(cancel, EventType.CANCEL_REJECTED, reason);
+            services.kills().cancelIfKilled(order);
+        }
+    }
+
+    /** Before version 4. No limit has checked terms that raise the exposure, so such an order is canceled instead. */
+    private void restateOrder(int order) {
+        long oldQuantity = orders.get(order, OrderTable.QUANTITY);
+        long oldPrice = orders.get(order, OrderTable.PRICE);
+        long quantity = message.quantity > 0 ? message.quantity : oldQuantity;
+        long price = message.price > 0 ? message.price : oldPrice;
+        if (!orders.isSet(order, OrderTable.IS_OPEN) || (quantity == oldQuantity && price == oldPrice)) {
+            return;
+        }
+        if (quantity > oldQuantity || (orders.isSell(order) ? price < oldPrice : price > oldPrice)) {
+            booking.raiseBreak("it restates client order ID " + message.clientOrderId + " of strategy "
+                    + message.strategyId + " to a higher quantity or a more aggressive price");
+            lifecycle.tryCancelOrder(order, Reason.VENUE_BREAK);
+            return;
+        }
+        booking.restateOrder(order, quantity, price);
+    }
+
+    private boolean mayNameOnlyCancel() {
+        return (message.type == InboundType.CANCELED || message.type == InboundType.CANCEL_REJECTED)
+                && message.hasOrderState
+                && !message.originalId.isStrategyId();
+    }
+
+    /** Some venues put the ID of a pending cancel in the ClOrdID of every report. */
+    private int findOrder(int sessionId) {
+        int order = executedOrders.findLiveOrder(sessionId, message);
+        FixOrderId originalId = message.originalId;
+        if (order != NO_ROW
+                || !originalId.isStrategyId()
+                || originalId.getStrategyId() != message.strategyId
+                || message.type == InboundType.REPLACED
+                || message.type == InboundType.REPLACE_REJECTED) {
+            return order;
+        }
+        long clientOrderId = message.clientOrderId;
+        message.clientOrderId = originalId.getClientOrderId();
+        order = executedOrders.findLiveOrder(sessionId, message);
+        message.clientOrderId = order == NO_ROW ? clientOrderId : message.clientOrderId;
+        return order;
+    }
+
+    /** Returns whether the venue answers a new order to which this journal has given no slot. */
+    private boolean isUnknownRequest(int order) {
+        return state.sessions.isSet(report.sessionId, SessionTable.FIRST_UNKNOWN_NUMBER)
+                && (message.type == InboundType.ACCEPTED || message.type == InboundType.REJECTED)
+                && (order == NO_ROW
+                        ? message.tradingDay == state.group.getTradingDay() && !isUsedId()
+                        : slots.isAwaitingSlot(report.sessionId, order));
+    }
+
+    private boolean isReportOfAbsentOrder() {
+        return (message.type == InboundType.PENDING || impliesAcceptance(message.type))
+                && message.tradingDay == state.group.getTradingDay()
+                && sentRequests.isAbsentOrder(message.strategyId, message.clientOrderId);
+    }
+
+    private boolean hasPersistentCancels() {
+        return state.group.isActive(Rule.PERSISTENT_CANCELS);
+    }
+
+    private boolean hasStateChecks() {
+        return state.group.isActive(Rule.ORDER_STATE_CHECKS);
+    }
+
+    /** A foreign ClOrdID of 19 digits can be decoded as an order of a day on which this group never traded. */
+    private void checkTradingDay() {
+        if (message.hasOrderState
+                && message.tradingDay < state.group.getTradingDay()
+                && message.tradingDay > state.group.getInt(GroupTable.LAST_UNRECORDED_DAY)
+                && !state.usedDays.containsId(message.tradingDay)) {
+            booking.raiseBreak(
+                    "its ClOrdID " + FixOrderId.format(message.tradingDay, message.strategyId, message.clientOrderId)
+                            + " is of no trading day of this group");
+        }
+    }
+
+    private boolean isUsedId() {
+        return ExecutedOrders.isUsedId(state, message.strategyId, message.clientOrderId);
+    }
+}

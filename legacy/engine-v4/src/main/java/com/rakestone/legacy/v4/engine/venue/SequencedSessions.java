@@ -1,0 +1,163 @@
+package com.rakestone.legacy.v4.engine.venue;
+
+import com.rakestone.legacy.v4.engine.order.EngineServices;
+import com.rakestone.legacy.v4.engine.order.EventPublisher;
+import com.rakestone.legacy.v4.engine.state.GroupTable;
+import com.rakestone.legacy.v4.engine.state.SequencedSessionTable;
+import com.rakestone.legacy.v4.engine.state.SessionTable;
+import com.rakestone.legacy.v4.engine.state.State;
+import com.rakestone.legacy.v4.protocol.InboundMessage;
+import com.rakestone.legacy.v4.protocol.InboundMessageCodec;
+import com.rakestone.legacy.v4.protocol.Rule;
+import com.rakestone.legacy.v4.protocol.sbe.ExecutionLookupEntryDecoder;
+import com.rakestone.legacy.v4.protocol.sbe.SequenceResetPolicy;
+import com.rakestone.legacy.v4.protocol.sbe.SessionControlEntryDecoder;
+import org.agrona.DirectBuffer;
+import org.agrona.collections.IntArrayList;
+
+/**
+ * Applies the entries of sequenced sessions, whose venues consume numbered messages once and in order, as in FIX. The
+ * numbers come from the journal, so every primary gives a message the same one. See journal/fix-sessions.md.
+ */
+public final class SequencedSessions {
+    private final InboundMessageCodec codec = new InboundMessageCodec();
+    private final InboundMessage message = new InboundMessage();
+    private final State state;
+    private final SessionTable sessions;
+    private final SequencedSessionTable layers;
+    private final SessionHandler sessionHandler;
+    private final EventPublisher events;
+    private final Slots slots;
+    private final LostRequests lostRequests;
+    private final Connections connections;
+    private final InboundSequence inbound;
+    private final SequencedTimers timers;
+    private final SpareSessions spares;
+    private final SequencedExecutions executions;
+
+    public SequencedSessions(
+            EngineServices services, SessionHandler sessionHandler, ReportEntries reports, JournalRestore restore) {
+        this.sessionHandler = sessionHandler;
+        state = services.state();
+        sessions = state.sessions;
+        layers = state.sequencedSessions;
+        events = services.events();
+        slots = new Slots(services);
+        lostRequests = new LostRequests(services, slots);
+        connections = new Connections(services, sessionHandler, restore);
+        inbound = new InboundSequence(services, message, reports, restore, connections);
+        executions = new SequencedExecutions(services, message, reports);
+        spares = new SpareSessions(services, connections);
+        timers = new SequencedTimers(services, sessionHandler, restore, connections);
+    }
+
+    public void applyControl(SessionControlEntryDecoder entry) {
+        int sessionId = entry.sessionId();
+        if (!sessionHandler.checkConnectionEntry(sessionId) || !tryMakeSequenced(entry)) {
+            return;
+        }
+        layers.set(sessionId, SequencedSessionTable.RESET_POLICY, entry.resetPolicyRaw());
+        layers.set(sessionId, SequencedSessionTable.HEARTBEAT_INTERVAL_MS, Math.max(0, entry.heartbeatIntervalMs()));
+        layers.set(sessionId, SequencedSessionTable.REPORT_TIMEOUT_MS, Math.max(0, entry.reportTimeoutMs()));
+        sessions.set(sessionId, SessionTable.MAX_REQUESTS_PER_SECOND, Math.max(0, entry.maxRequestsPerSecond()));
+        spares.pairSessions(sessionId, entry.mainSessionId());
+        switch (entry.type()) {
+            case CONNECT -> connections.startConnection(sessionId, entry.logonNumber());
+            case TIMER -> timers.applyTimer(sessionId, false);
+            case SILENT_TIMER -> timers.applyTimer(sessionId, state.group.isActive(Rule.SILENT_VENUE_TIMEOUT));
+            case PROBE -> timers.applyProbe(sessionId);
+            case NO_RESENDS ->
+                layers.setFlag(
+                        sessionId,
+                        SequencedSessionTable.HAS_NO_RESENDS,
+                        state.group.isActive(Rule.POSSIBLE_GAP_FILL_RECORD));
+            case REFUSED -> connections.applyRefusedConnection(sessionId);
+            default -> connections.applyLostConnection(sessionId);
+        }
+        spares.updateStandby(sessionId);
+        sendWaitingRequests(sessionId);
+    }
+
+    /** The entry's body must be valid. */
+    public void applyMessage(int entryType, DirectBuffer buffer, int bodyOffset) {
+        int sessionId = codec.decodeBody(entryType, buffer, bodyOffset, message);
+        if (sessionHandler.checkConnectionEntry(sessionId) && sessions.isSequenced(sessionId)) {
+            inbound.applyMessage(sessionId);
+            spares.observeMessage(sessionId, message);
+            events.discardVenueDetails();
+            sendWaitingRequests(sessionId);
+        }
+    }
+
+    public void applyExecutionLookup(ExecutionLookupEntryDecoder entry) {
+        executions.applyLookup(entry);
+        events.discardVenueDetails();
+    }
+
+    public void applyGapFill(int sessionId, long requestNumber) {
+        if (!slots.tryRejectUnwrittenReplace(sessionId, requestNumber)) {
+            lostRequests.applyGapFill(sessionId, requestNumber);
+        }
+        slots.confirmFullWindow(sessionId);
+    }
+
+    /** Must precede the end of a halt. The adapter may have gap-filled the requests that it covers. */
+    public static void recordHaltedRequests(EngineServices services) {
+        State state = services.state();
+        if (state.group.isActive(Rule.POSSIBLE_GAP_FILL_RECORD)) {
+            LostRequests lostRequests = new LostRequests(services, new Slots(services));
+            state.sessions.streamIds().filter(state.sessions::isSequenced).forEach(lostRequests::recordHaltedRequests);
+        }
+    }
+
+    /** The previous primary's connections get no further output. */
+    public void applyEpochStart() {
+        for (int sessionId = 1; sessionId < layers.getRowLimit(); sessionId++) {
+            if (sessions.isSet(sessionId, SessionTable.IS_SEQUENCED)) {
+                connections.abandonConnection(sessionId);
+                layers.set(sessionId, SequencedSessionTable.RECOVERY_DEADLINE_NS, 0);
+                spares.announceAvailability(sessionId);
+            }
+        }
+    }
+
+    /** Ends each entry that has queued a request for a sequenced session, so that sending needs no further entry. */
+    public void assignNewRequestSlots() {
+        IntArrayList sessionIds = state.requests.getEnqueuedSequencedSessions();
+        while (!sessionIds.isEmpty()) {
+            sendWaitingRequests(sessionIds.popInt());
+        }
+    }
+
+    private void sendWaitingRequests(int sessionId) {
+        if (layers.isSet(sessionId, SequencedSessionTable.HAS_SEARCH_BACKLOG)
+                || sessions.isSet(sessionId, SessionTable.IS_DOWN)) {
+            // The session still assigns slots, so its spare must take the new orders first.
+            spares.moveWaitingOrders(sessionId);
+        }
+        slots.assignRequestSlots(sessionId);
+        spares.moveWaitingOrders(sessionId);
+        spares.announceAvailability(sessionId);
+    }
+
+    private boolean tryMakeSequenced(SessionControlEntryDecoder entry) {
+        int sessionId = entry.sessionId();
+        if (sessions.isSequenced(sessionId)) {
+            return true;
+        }
+        if (!sessions.mayBecomeSequenced(sessionId)) {
+            sessionHandler.raiseProtocolChange(sessionId);
+            return false;
+        }
+        sessions.setFlag(sessionId, SessionTable.IS_SEQUENCED, true);
+        layers.ensureRow(sessionId);
+        layers.set(sessionId, SequencedSessionTable.NEXT_SLOT, 1);
+        slots.restartNumbering(sessionId);
+        layers.setFlag(
+                sessionId,
+                SequencedSessionTable.IS_RESET_PENDING,
+                entry.resetPolicy() == SequenceResetPolicy.LOGON_FLAG
+                        && !state.group.isSet(GroupTable.IS_RESTORE_UNCONFIRMED));
+        return true;
+    }
+}

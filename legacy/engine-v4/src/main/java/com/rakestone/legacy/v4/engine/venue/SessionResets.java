@@ -1,0 +1,240 @@
+package com.rakestone.legacy.v4.engine.venue;
+
+import static com.rakestone.legacy.v4.engine.state.SessionTable.HAS_BREAK;
+import static com.rakestone.legacy.v4.engine.state.SessionTable.IS_CLOSING;
+import static com.rakestone.legacy.v4.engine.state.SessionTable.IS_DETACHED;
+import static com.rakestone.legacy.v4.engine.state.SessionTable.IS_DETACHING;
+import static com.rakestone.legacy.v4.engine.state.SessionTable.IS_RESYNC_REQUESTED;
+import static com.rakestone.legacy.v4.engine.state.SessionTable.LAST_REQUEST_NUMBER;
+
+import com.rakestone.legacy.v4.engine.order.EngineServices;
+import com.rakestone.legacy.v4.engine.order.SessionNotifier;
+import com.rakestone.legacy.v4.engine.state.CarriedExposureTable;
+import com.rakestone.legacy.v4.engine.state.SequencedSessionTable;
+import com.rakestone.legacy.v4.engine.state.SessionTable;
+import com.rakestone.legacy.v4.engine.state.State;
+import com.rakestone.legacy.v4.engine.table.Column;
+import com.rakestone.legacy.v4.protocol.Rule;
+import com.rakestone.legacy.v4.protocol.sbe.BreakCause;
+import com.rakestone.legacy.v4.protocol.sbe.EventType;
+import com.rakestone.legacy.v4.protocol.sbe.Reason;
+import com.rakestone.legacy.v4.protocol.sbe.SessionResetEntryDecoder;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Ends a session's orders when the venue's answers cannot: after a break, or after a day that closed without the venue.
+ * A reset makes both sides agree on no open order and on the numbering. See journal/venue-breaks.md.
+ */
+public final class SessionResets {
+    private static final int MAX_ROWS_PER_STEP = 4096;
+
+    /** Leaves room to count on without an overflow. */
+    private static final long MAX_VENUE_NUMBER = Long.MAX_VALUE / 2;
+
+    private final EngineServices services;
+    private final State state;
+    private final SessionTable sessions;
+    private final SessionOrders sessionOrders;
+    private final SessionNotifier notifier;
+    private final CarriedExposure carriedExposure;
+
+    public SessionResets(EngineServices services) {
+        this.services = services;
+        state = services.state();
+        sessions = state.sessions;
+        notifier = new SessionNotifier(state, services.events());
+        sessionOrders = new SessionOrders(services);
+        carriedExposure = new CarriedExposure(services);
+    }
+
+    /** Returns the number of the venue's sessions that have a break, or whose logon needs new numbers. */
+    public long requestResync(int venueId) {
+        IntStream.of(findSessions(venueId, SessionTable.IS_SEQUENCED))
+                .filter(sessionId -> state.sequencedSessions.isSet(sessionId, SequencedSessionTable.MAY_NEED_RESET))
+                .forEach(this::raiseRefusalBreak);
+        int[] sessionIds = findSessions(venueId, HAS_BREAK);
+        IntStream.of(sessionIds).forEach(this::requestSessionResync);
+        return sessionIds.length;
+    }
+
+    /** Returns the number of the venue's sessions that had not confirmed the end of the day, or a cancel behind it. */
+    public long detachSessions(int venueId) {
+        int[] sessionIds = state.group.isActive(Rule.DAY_CLOSE_COMPLETION)
+                ? findSessions(venueId, IS_CLOSING, SessionTable.UNANSWERED_COUNT)
+                : findSessions(venueId, IS_CLOSING);
+        IntStream.of(sessionIds).forEach(this::detachSession);
+        return sessionIds.length;
+    }
+
+    /** A session that is still detached does not delay the end of a later day. */
+    public void closeDetachedSessions() {
+        sessions.streamIds()
+                .filter(sessionId -> sessions.isSet(sessionId, IS_DETACHED) && sessions.isSet(sessionId, IS_CLOSING))
+                .forEach(this::detachSession);
+    }
+
+    /** Takes one bounded step of an unfinished detach, if there is one. */
+    public void continueDetaches() {
+        int sessionId = sessions.findDetachingId();
+        if (sessionId != 0) {
+            continueDetach(sessionId);
+        }
+    }
+
+    /** With 'clear-breaks', the operator states that the positions have the fills that no venue has reported. */
+    public void releaseUnreconciledExposure() {
+        carriedExposure.releaseSession(CarriedExposureTable.UNRECONCILED, Integer.MAX_VALUE);
+    }
+
+    /** Releases the deleted orders of a session whose venue's answer the operator has given up. */
+    public void abandonOrders(int sessionId) {
+        carriedExposure.releaseSession(sessionId, Integer.MAX_VALUE);
+        IntStream.of(state.detachedOrders.streamSessionRows(sessionId).toArray())
+                .forEach(state.detachedOrders::deleteRow);
+        state.sequencedSessions.setFlag(sessionId, SequencedSessionTable.HAS_REOPENED_ORDERS, false);
+    }
+
+    /** Takes one bounded step. The primary repeats the entry while a reset is due. */
+    public void applyReset(SessionResetEntryDecoder entry) {
+        if (!sessions.isSequenced(entry.sessionId())) {
+            resetSession(entry.sessionId(), entry.lastRequestNumber());
+        }
+    }
+
+    /** Takes one bounded step, if a reset is due. */
+    void resetSession(int sessionId, long venueRequestNumber) {
+        if (!sessions.isConfigured(sessionId)
+                || !sessions.isResetDue(sessionId)
+                || sessions.isSet(sessionId, IS_DETACHING)) {
+            return;
+        }
+        if (venueRequestNumber < 0 || venueRequestNumber > MAX_VENUE_NUMBER) {
+            services.alarms().raiseMalformedEntry("lastRequestNumber " + venueRequestNumber + " is out of range");
+            return;
+        }
+        sessionOrders.retireRequests(sessionId, Long.MAX_VALUE, MAX_ROWS_PER_STEP);
+        if (!sessions.isSet(sessionId, SessionTable.UNANSWERED_COUNT)
+                && sessionOrders.finishOrders(sessionId, MAX_ROWS_PER_STEP, this::cancelOrder) < MAX_ROWS_PER_STEP
+                && carriedExposure.releaseSession(sessionId, MAX_ROWS_PER_STEP)) {
+            completeReset(sessionId, venueRequestNumber);
+        }
+    }
+
+    /** Cancels the session's orders and recovers their fills. The operator must still compare the positions. */
+    void startAutomaticResync(int sessionId) {
+        boolean isRequested = sessions.isSet(sessionId, IS_RESYNC_REQUESTED) && !isResyncAutomatic(sessionId);
+        requestSessionResync(sessionId);
+        state.sequencedSessions.setFlag(sessionId, SequencedSessionTable.IS_RESYNC_AUTOMATIC, !isRequested);
+    }
+
+    private boolean isResyncAutomatic(int sessionId) {
+        return sessions.isSequenced(sessionId)
+                && state.sequencedSessions.isSet(sessionId, SequencedSessionTable.IS_RESYNC_AUTOMATIC);
+    }
+
+    /** Numbers that contradict each other restart, with the operator's consent: the venue's unread reports are lost. */
+    private void requestSessionResync(int sessionId) {
+        sessions.setFlag(sessionId, IS_RESYNC_REQUESTED, true);
+        new DetachedOrders(services).deleteReportedOrders(sessionId);
+        if (sessions.isSequenced(sessionId)) {
+            state.sequencedSessions.setFlag(sessionId, SequencedSessionTable.IS_RESYNC_AUTOMATIC, false);
+            new GarbledMessages(services).applyResync(sessionId);
+        }
+        SequencedSessionTable layers = state.sequencedSessions;
+        if (sessions.isSequenced(sessionId) && layers.isSet(sessionId, SequencedSessionTable.HAS_NUMBERING_BREAK)) {
+            layers.setFlag(sessionId, SequencedSessionTable.HAS_NUMBERING_BREAK, false);
+            layers.setFlag(sessionId, SequencedSessionTable.IS_RESET_PENDING, true);
+            MissedFills.recordDiscardedReports(state, sessionId);
+        }
+    }
+
+    /** A refused logon proves no reset, so only the operator's resync makes it a numbering break. */
+    private void raiseRefusalBreak(int sessionId) {
+        SequencedSessionTable layers = state.sequencedSessions;
+        layers.setFlag(sessionId, SequencedSessionTable.HAS_NUMBERING_BREAK, true);
+        services.alarms()
+                .raiseBreak(
+                        sessionId,
+                        BreakCause.VENUE_STATE_LOST,
+                        layers.get(sessionId, SequencedSessionTable.NEXT_INBOUND_NUMBER),
+                        "the venue refuses logons of this numbering");
+    }
+
+    private void cancelOrder(int order) {
+        services.lifecycle().endOrder(order, EventType.CANCELED, Reason.VENUE_BREAK);
+    }
+
+    /** No request number is assigned twice, so the numbering continues after the higher of the two sides' numbers. */
+    private void completeReset(int sessionId, long venueRequestNumber) {
+        sessions.set(
+                sessionId,
+                LAST_REQUEST_NUMBER,
+                Math.max(sessions.get(sessionId, LAST_REQUEST_NUMBER), venueRequestNumber));
+        sessions.set(sessionId, SessionTable.LAST_ANSWERED_NUMBER, venueRequestNumber);
+        sessions.setFlag(sessionId, IS_DETACHED, false);
+        if (sessions.isSequenced(sessionId)) {
+            state.sequencedSessions.setFlag(sessionId, SequencedSessionTable.HAS_DISCARDED_REPORTS, false);
+        }
+        if (isResyncAutomatic(sessionId)) {
+            sessions.setFlag(sessionId, IS_RESYNC_REQUESTED, false);
+            state.sequencedSessions.setFlag(sessionId, SequencedSessionTable.IS_RESYNC_AUTOMATIC, false);
+        } else if (sessions.isSet(sessionId, IS_RESYNC_REQUESTED)) {
+            sessions.setFlag(sessionId, IS_RESYNC_REQUESTED, false);
+            services.alarms().endBreak(sessionId);
+            notifier.notifyBreakEnd(sessionId);
+        }
+        if (sessions.isSet(sessionId, IS_CLOSING)) {
+            sessionOrders.finishClosing(sessionId);
+        }
+    }
+
+    private void detachSession(int sessionId) {
+        if (state.group.isActive(Rule.BOUNDED_DETACH)) {
+            sessions.setFlag(sessionId, IS_DETACHING, true);
+            markDetached(sessionId);
+            continueDetach(sessionId);
+            return;
+        }
+        if (sessions.isSequenced(sessionId)) {
+            new DetachedOrders(services).recordOrders(sessionId);
+        }
+        // Orders come first, because retiring a pending replace would lower the reservation.
+        sessionOrders.finishOrders(sessionId, Integer.MAX_VALUE, carriedExposure::carryOrder);
+        sessionOrders.retireRequests(sessionId, Long.MAX_VALUE, Integer.MAX_VALUE);
+        markDetached(sessionId);
+        sessionOrders.finishClosing(sessionId);
+    }
+
+    private void markDetached(int sessionId) {
+        sessions.setFlag(sessionId, IS_DETACHED, true);
+        sessions.setFlag(sessionId, SessionTable.IS_DOWN, true);
+        services.alarms().raiseSessionDown(sessionId);
+        notifier.notifyChange(sessionId);
+    }
+
+    private void continueDetach(int sessionId) {
+        DetachedOrders detachedOrders = new DetachedOrders(services);
+        int orderCount = sessionOrders.finishOrders(sessionId, MAX_ROWS_PER_STEP, order -> {
+            if (sessions.isSequenced(sessionId)) {
+                detachedOrders.recordOrder(order, false);
+            }
+            carriedExposure.carryOrder(order);
+        });
+        if (orderCount == MAX_ROWS_PER_STEP) {
+            return;
+        }
+        sessionOrders.retireRequests(sessionId, Long.MAX_VALUE, MAX_ROWS_PER_STEP);
+        if (!sessions.isSet(sessionId, SessionTable.UNANSWERED_COUNT)) {
+            sessions.setFlag(sessionId, IS_DETACHING, false);
+            sessionOrders.finishClosing(sessionId);
+        }
+    }
+
+    private int[] findSessions(int venueId, Column... anyFlag) {
+        return sessions.streamIds()
+                .filter(sessionId -> sessions.get(sessionId, SessionTable.VENUE_ID) == venueId
+                        && Stream.of(anyFlag).anyMatch(flag -> sessions.isSet(sessionId, flag)))
+                .toArray();
+    }
+}

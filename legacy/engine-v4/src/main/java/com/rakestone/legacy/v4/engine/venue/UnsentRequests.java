@@ -1,0 +1,167 @@
+package com.rakestone.legacy.v4.engine.venue;
+
+import static com.rakestone.legacy.v4.engine.table.SlotTable.NO_ROW;
+
+import com.rakestone.legacy.v4.engine.api.VenueQueue;
+import com.rakestone.legacy.v4.engine.order.EngineServices;
+import com.rakestone.legacy.v4.engine.order.EventPublisher;
+import com.rakestone.legacy.v4.engine.order.OrderLifecycle;
+import com.rakestone.legacy.v4.engine.state.GroupTable;
+import com.rakestone.legacy.v4.engine.state.OrderTable;
+import com.rakestone.legacy.v4.engine.state.ReplaceChainTable;
+import com.rakestone.legacy.v4.engine.state.RequestTable;
+import com.rakestone.legacy.v4.engine.state.SessionTable;
+import com.rakestone.legacy.v4.engine.state.State;
+import com.rakestone.legacy.v4.protocol.RequestRecord;
+import com.rakestone.legacy.v4.protocol.Rule;
+import com.rakestone.legacy.v4.protocol.sbe.EventType;
+import com.rakestone.legacy.v4.protocol.sbe.Reason;
+
+/**
+ * Decides which queued requests must not be sent any more, and ends those that are proven unsent. The proof is an
+ * adapter's omission entry or a venue's answer to a logon, never a clock. See journal/withheld-orders.md.
+ */
+final class UnsentRequests {
+    private final EngineServices services;
+    private final State state;
+    private final OrderTable orders;
+    private final RequestTable requests;
+    private final ReplaceChainTable aliases;
+    private final OrderLifecycle lifecycle;
+
+    UnsentRequests(EngineServices services) {
+        this.services = services;
+        state = services.state();
+        orders = state.orders;
+        requests = state.requests;
+        aliases = state.replaceChains;
+        lifecycle = services.lifecycle();
+    }
+
+    /** Returns the send deadline of a request with these columns of the {@link RequestTable}, or 0. */
+    long getDeadline(int kind, int order, long argument) {
+        if (kind == RequestTable.NEW) {
+            return state.group.toWallClockDeadline(argument);
+        }
+        return isPerishable(kind, order, argument)
+                ? state.group.toWallClockDeadline(aliases.get((int) argument, ReplaceChainTable.SEND_DEADLINE_NS))
+                : 0;
+    }
+
+    /** Returns whether a halt withholds a request with these columns of the {@link RequestTable}. */
+    boolean isHalted(int kind, int order, long argument) {
+        return state.halts.size() > 0
+                && state.group.isActive(Rule.HALT_WITHHOLDS_REQUESTS)
+                && isPerishable(kind, order, argument)
+                && state.halts.isOrderHalted(
+                        orders.getInt(order, OrderTable.ACCOUNT_ID),
+                        orders.getInt(order, OrderTable.STRATEGY_ID),
+                        orders.getAttributes(order));
+    }
+
+    /** After a break an earlier connection may have sent the request, so it remains until the reset. */
+    void applyOmission(int sessionId, long requestNumber) {
+        int request = requests.findRow(sessionId, requestNumber);
+        boolean isProven = request != NO_ROW && !state.sessions.isSet(sessionId, SessionTable.HAS_BREAK);
+        endRequest(request, isProven ? findOmissionReason(request) : Reason.NONE);
+    }
+
+    /** Requests above {@code venueRequestNumber} are proven not to be at the venue. */
+    void dropStaleRequests(int sessionId, long venueRequestNumber, long wallClockNs) {
+        for (long number = requests.findNextNumber(sessionId, venueRequestNumber);
+                number != VenueQueue.NO_REQUEST;
+                number = requests.findNextNumber(sessionId, number)) {
+            int request = requests.findRow(sessionId, number);
+            endRequest(request, findEndReason(request, wallClockNs));
+        }
+    }
+
+    /** Returns whether a request that is proven unsent has ended, because it must not be sent any more. */
+    boolean tryDropRequest(int sessionId, long number) {
+        int request = requests.findRow(sessionId, number);
+        endRequest(request, findRefusalReason(request));
+        return !requests.isSet(request, RequestTable.KIND);
+    }
+
+    /** A cancel, and a replace that can only lower the quantity at the venue, are sent at any time. */
+    private boolean isPerishable(int kind, int order, long argument) {
+        return kind == RequestTable.NEW || (kind == RequestTable.REPLACE && !isReduction((int) argument, order));
+    }
+
+    private boolean isReduction(int alias, int order) {
+        return aliases.isSet(alias, ReplaceChainTable.IS_REDUCING)
+                && aliases.get(alias, ReplaceChainTable.PRICE) == orders.get(order, OrderTable.PRICE)
+                && aliases.get(alias, ReplaceChainTable.QUANTITY) < orders.get(order, OrderTable.QUANTITY);
+    }
+
+    /** With a reason of NONE, it only removes a request of an order that has ended unsent. */
+    private void endRequest(int request, Reason reason) {
+        int order = requests.getInt(request, RequestTable.ORDER);
+        int kind = requests.getInt(request, RequestTable.KIND);
+        if (reason != Reason.NONE && kind == RequestTable.NEW && orders.isSet(order, OrderTable.IS_OPEN)) {
+            lifecycle.endUnsentOrder(order, reason);
+        }
+        if (orders.isSet(order, OrderTable.IS_ENDED_UNSENT)) {
+            lifecycle.retireRequest(request);
+        } else if (reason != Reason.NONE
+                && kind == RequestTable.REPLACE
+                && state.group.isActive(Rule.UNSENT_REPLACE_REJECTION)) {
+            EventPublisher events = services.events();
+            events.publishEvent(
+                    orders.getInt(order, OrderTable.STRATEGY_ID),
+                    events.prepareEvent(EventType.REPLACE_REJECTED, state.getRequestId(request), reason));
+            lifecycle.retireRequest(request);
+        }
+    }
+
+    /** The cause of an omission can end before its entry is applied, as a halt does at its resume. */
+    private Reason findOmissionReason(int request) {
+        if (!state.group.isActive(Rule.UNSENT_REPLACE_REJECTION)) {
+            int order = requests.getInt(request, RequestTable.ORDER);
+            return orders.isCancelable(order) ? Reason.SEND_DEADLINE : orders.getCancelReason(order);
+        }
+        Reason reason = findRefusalReason(request);
+        return reason == Reason.NONE ? Reason.UNSENT : reason;
+    }
+
+    /** As {@link #findEndReason}, for a request that is due now, and so cannot wait for an order's status any longer. */
+    private Reason findRefusalReason(int request) {
+        Reason reason = findEndReason(request, services.context().wallClockNs);
+        if (reason != Reason.NONE || requests.getInt(request, RequestTable.KIND) != RequestTable.REPLACE) {
+            return reason;
+        }
+        long quantity = aliases.get(requests.getInt(request, RequestTable.ARGUMENT), ReplaceChainTable.QUANTITY);
+        return state.sentRequests.computeOrderQuantity(requests.getInt(request, RequestTable.ORDER), quantity) == 0
+                ? Reason.VENUE_QUANTITY_UNKNOWN
+                : Reason.NONE;
+    }
+
+    /** Returns why an unsent request must not be sent any more, or NONE. */
+    Reason findEndReason(int request, long wallClockNs) {
+        int kind = requests.getInt(request, RequestTable.KIND);
+        int order = requests.getInt(request, RequestTable.ORDER);
+        long argument = requests.get(request, RequestTable.ARGUMENT);
+        Reason cancelReason = kind == RequestTable.NEW ? findCancelReason(order) : Reason.NONE;
+        if (cancelReason != Reason.NONE) {
+            return cancelReason;
+        }
+        if (isHalted(kind, order, argument)) {
+            return Reason.HALTED;
+        }
+        if (RequestRecord.isExpired(getDeadline(kind, order, argument), wallClockNs)) {
+            return Reason.SEND_DEADLINE;
+        }
+        return kind == RequestTable.NEW && !state.group.isSet(GroupTable.IS_DAY_OPEN) ? Reason.UNSENT : Reason.NONE;
+    }
+
+    private Reason findCancelReason(int order) {
+        if (!orders.isCancelable(order)) {
+            return orders.getCancelReason(order);
+        }
+        Reason bulkCancelReason = services.bulkCancels().getPendingReason(order);
+        if (bulkCancelReason != Reason.NONE) {
+            return bulkCancelReason;
+        }
+        return services.kills().isAwaitingCancel(order) ? Reason.KILL_SWITCH : Reason.NONE;
+    }
+}

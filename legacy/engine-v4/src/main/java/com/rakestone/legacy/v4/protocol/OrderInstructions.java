@@ -1,0 +1,174 @@
+package com.rakestone.legacy.v4.protocol;
+
+import com.rakestone.legacy.v4.protocol.sbe.OrderInstructionsDecoder;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Collectors;
+import org.agrona.DirectBuffer;
+
+/**
+ * The optional terms of a new order, as an immutable copy of the composite in types.xml. A gateway copies and hashes its
+ * bytes without decoding them, and an order without instructions has none of these bytes in any message.
+ */
+public final class OrderInstructions {
+    public static final int LENGTH = OrderInstructionsDecoder.ENCODED_LENGTH;
+    public static final int WORD_COUNT = LENGTH / Long.BYTES;
+    public static final OrderInstructions NONE = new OrderInstructions(new byte[LENGTH]);
+    public static final List<Field> FIELDS = List.of(Field.values());
+
+    private static final byte[] DEFINED_BITS = computeDefinedBits();
+
+    /** The fields of the composite. The audit export has a column for each. */
+    public enum Field {
+        TRADER_TAG(OrderInstructionsDecoder.traderTagEncodingOffset(), OrderInstructionsDecoder.traderTagLength()),
+        ALGORITHM_TAG(
+                OrderInstructionsDecoder.algorithmTagEncodingOffset(), OrderInstructionsDecoder.algorithmTagLength()),
+        USER_TAG(OrderInstructionsDecoder.userTagEncodingOffset(), OrderInstructionsDecoder.userTagLength()),
+        POST_ONLY(OrderInstructionsDecoder.postOnlyEncodingOffset(), OrderInstructionsDecoder.postOnlyEncodingLength());
+
+        private final int offset;
+        private final int length;
+
+        Field(int offset, int length) {
+            this.offset = offset;
+            this.length = length;
+        }
+
+        public String getColumnName() {
+            return name().toLowerCase(Locale.ROOT);
+        }
+
+        /** A flag is one byte, 0 or 1. Every other field is a tag: text that is padded with NUL. */
+        public boolean isFlag() {
+            return length == 1;
+        }
+
+        /** Reads a flag from the composite in {@code bytes}. */
+        public boolean isSet(byte[] bytes) {
+            requireKind(true);
+            return bytes[offset] != 0;
+        }
+
+        /** Appends a tag from the composite in {@code bytes}. An unprintable byte becomes a question mark. */
+        public void appendText(byte[] bytes, StringBuilder text) {
+            requireKind(false);
+            int endOffset = offset + length;
+            while (endOffset > offset && bytes[endOffset - 1] == 0) {
+                endOffset--;
+            }
+            for (int index = offset; index < endOffset; index++) {
+                text.append(bytes[index] >= ' ' && bytes[index] <= '~' ? (char) bytes[index] : '?');
+            }
+        }
+
+        private void requireKind(boolean isFlagExpected) {
+            if (isFlag() != isFlagExpected) {
+                throw new IllegalArgumentException("field " + this + " is not a " + (isFlagExpected ? "flag" : "tag"));
+            }
+        }
+
+        public boolean isValidText(CharSequence text) {
+            return text.length() == 0 || (text.length() <= length && Names.isValid(text));
+        }
+
+        public String describeInvalidText(CharSequence text) {
+            return "'" + text + "' must have at most " + length + " printable ASCII characters";
+        }
+
+        /** Writes {@code text} to the composite in {@code bytes}, or throws {@link IllegalArgumentException}. */
+        public void putText(byte[] bytes, CharSequence text) {
+            requireKind(false);
+            if (!isValidText(text)) {
+                throw new IllegalArgumentException(getColumnName() + " " + describeInvalidText(text));
+            }
+            for (int index = 0; index < length; index++) {
+                bytes[offset + index] = index < text.length() ? (byte) text.charAt(index) : 0;
+            }
+        }
+    }
+
+    private final byte[] bytes;
+
+    private OrderInstructions(byte[] bytes) {
+        this.bytes = bytes;
+    }
+
+    public static OrderInstructions copyOf(DirectBuffer buffer, int offset) {
+        byte[] bytes = new byte[LENGTH];
+        buffer.getBytes(offset, bytes);
+        return new OrderInstructions(bytes);
+    }
+
+    public static OrderInstructions copyOf(byte[] bytes, int offset) {
+        return new OrderInstructions(Arrays.copyOfRange(bytes, offset, offset + LENGTH));
+    }
+
+    /** Returns whether the composite in {@code bytes} has only defaults. */
+    public static boolean isDefault(byte[] bytes) {
+        return Arrays.equals(bytes, NONE.bytes);
+    }
+
+    /** Returns false if the composite in {@code bytes} has a field that this build does not know. */
+    public static boolean hasOnlyDefinedBits(byte[] bytes) {
+        long undefinedBits = 0;
+        for (int offset = 0; offset < LENGTH; offset += Long.BYTES) {
+            undefinedBits |= LittleEndian.getLong(bytes, offset) & ~LittleEndian.getLong(DEFINED_BITS, offset);
+        }
+        return undefinedBits == 0;
+    }
+
+    public boolean hasFlag(Field field) {
+        return field.isSet(bytes);
+    }
+
+    /** Returns an empty string for a default, and "true" for a set flag. An unprintable byte becomes a question mark. */
+    public String getText(Field field) {
+        if (field.isFlag()) {
+            return hasFlag(field) ? "true" : "";
+        }
+        StringBuilder text = new StringBuilder();
+        field.appendText(bytes, text);
+        return text.toString();
+    }
+
+    public boolean isEmpty() {
+        return isDefault(bytes);
+    }
+
+    public void copyTo(byte[] target, int offset) {
+        System.arraycopy(bytes, 0, target, offset, LENGTH);
+    }
+
+    public String formatHex() {
+        return HexFormat.of().formatHex(bytes);
+    }
+
+    @Override
+    public boolean equals(Object other) {
+        return other instanceof OrderInstructions instructions && Arrays.equals(bytes, instructions.bytes);
+    }
+
+    @Override
+    public int hashCode() {
+        return Arrays.hashCode(bytes);
+    }
+
+    /** Lists the fields that differ from their defaults. */
+    @Override
+    public String toString() {
+        return FIELDS.stream()
+                .filter(field -> !getText(field).isEmpty())
+                .map(field -> field.getColumnName() + "=" + getText(field))
+                .collect(Collectors.joining(" "));
+    }
+
+    private static byte[] computeDefinedBits() {
+        byte[] bits = new byte[LENGTH];
+        for (Field field : FIELDS) {
+            Arrays.fill(bits, field.offset, field.offset + field.length, (byte) (field.isFlag() ? 1 : -1));
+        }
+        return bits;
+    }
+}

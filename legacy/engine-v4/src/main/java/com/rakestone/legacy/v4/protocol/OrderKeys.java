@@ -1,0 +1,44 @@
+package com.rakestone.legacy.v4.protocol;
+
+import com.rakestone.legacy.v4.protocol.sbe.Side;
+
+/** Packs an order's account ID, symbol ID and side into one non-zero word, for the event of an execution or an ack. */
+public final class OrderKeys {
+    public static final long NONE = 0;
+
+    private static final int ACCOUNT_SHIFT = 33;
+    private static final int TIME_IN_FORCE_SHIFT = 31;
+    private static final int TIME_IN_FORCE_MASK = 3;
+    private static final int SYMBOL_SHIFT = 2;
+    private static final int SYMBOL_MASK = (1 << (TIME_IN_FORCE_SHIFT - SYMBOL_SHIFT)) - 1;
+    private static final int SIDE_MASK = 3;
+
+    private OrderKeys() {}
+
+    /** {@code side} is one of {@link OrderTerms#SIDES}. Returns {@link #NONE} if an ID is negative. */
+    public static long packKey(int accountId, int symbolId, Side side) {
+        return (accountId | symbolId) < 0
+                ? NONE
+                : ((long) accountId << ACCOUNT_SHIFT) | ((long) symbolId << SYMBOL_SHIFT) | side.value();
+    }
+
+    /** Returns the key of an admitted order's ack, which also has its time in force. */
+    public static long packAckKey(int accountId, long attributes) {
+        return ((long) accountId << ACCOUNT_SHIFT)
+                | ((long) (OrderTerms.getTimeInForceCode(attributes) & TIME_IN_FORCE_MASK) << TIME_IN_FORCE_SHIFT)
+                | ((long) OrderTerms.getSymbolId(attributes) << SYMBOL_SHIFT)
+                | OrderTerms.getSideCode(attributes);
+    }
+
+    public static int getAccountId(long key) {
+        return (int) (key >>> ACCOUNT_SHIFT);
+    }
+
+    public static int getSymbolId(long key) {
+        return (int) (key >>> SYMBOL_SHIFT) & SYMBOL_MASK;
+    }
+
+    public static Side getSide(long key) {
+        return Side.get((short) (key & SIDE_MASK));
+    }
+}

@@ -1,0 +1,159 @@
+package com.rakestone.legacy.v4.protocol;
+
+import static com.rakestone.legacy.v4.protocol.InboundMessageCodec.MAX_ID_LENGTH;
+import static com.rakestone.legacy.v4.protocol.InboundMessageCodec.MAX_TEXT_LENGTH;
+
+import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.StringJoiner;
+import org.agrona.AsciiSequenceView;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The values of the FIX message that caused an event. An instance is a view of reused bytes, so a handler that keeps one
+ * must {@link #copy} it. A text that the message lacks is empty. Event frames and event pages have the same encoding:
+ *
+ * <pre>
+ * 0   int64  transactTimeNs
+ * 8   uint8  the lengths of the order ID, the execution ID and the text
+ * 11  ASCII  those three
+ * </pre>
+ */
+public final class VenueDetails {
+    private static final int LENGTHS_OFFSET = Long.BYTES;
+    private static final int ORDER_ID_INDEX = 0;
+    private static final int EXECUTION_ID_INDEX = 1;
+    private static final int TEXT_INDEX = 2;
+    private static final int STRING_COUNT = 3;
+    private static final int HEADER_LENGTH = LENGTHS_OFFSET + STRING_COUNT;
+
+    public static final int MAX_LENGTH = HEADER_LENGTH + 2 * MAX_ID_LENGTH + MAX_TEXT_LENGTH;
+
+    private final byte[] bytes;
+    private int offset;
+
+    /** Creates a view of {@code bytes}, at offset 0. */
+    public VenueDetails(byte[] bytes) {
+        this.bytes = bytes;
+    }
+
+    /** Creates empty details with a buffer of their own. */
+    public VenueDetails() {
+        this(new byte[MAX_LENGTH]);
+    }
+
+    /** Returns OrderID (37), truncated to 64 characters. */
+    public String getOrderId() {
+        return getString(ORDER_ID_INDEX);
+    }
+
+    /** Returns ExecID (17), truncated to 64 characters. */
+    public String getExecutionId() {
+        return getString(EXECUTION_ID_INDEX);
+    }
+
+    /** Returns Text (58), truncated to 200 characters. */
+    public String getText() {
+        return getString(TEXT_INDEX);
+    }
+
+    /** Returns TransactTime (60) as Unix time, or 0 if the message has none. */
+    public long getTransactTimeNs() {
+        return LittleEndian.getLong(bytes, offset);
+    }
+
+    public VenueDetails copy() {
+        return new VenueDetails(toByteArray());
+    }
+
+    /** Overwrites the viewed bytes, and truncates each text to its limit. */
+    public VenueDetails setValues(
+            CharSequence orderId, CharSequence executionId, long transactTimeNs, CharSequence text) {
+        LittleEndian.putLong(bytes, offset, transactTimeNs);
+        putString(ORDER_ID_INDEX, orderId, MAX_ID_LENGTH);
+        putString(EXECUTION_ID_INDEX, executionId, MAX_ID_LENGTH);
+        putString(TEXT_INDEX, text, MAX_TEXT_LENGTH);
+        return this;
+    }
+
+    public int getEncodedLength() {
+        return getStringOffset(STRING_COUNT) - offset;
+    }
+
+    /** Writes the encoding at {@code targetOffset}, and returns its length. */
+    public int copyTo(byte[] target, int targetOffset) {
+        int length = getEncodedLength();
+        System.arraycopy(bytes, offset, target, targetOffset, length);
+        return length;
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof VenueDetails details && Arrays.equals(toByteArray(), details.toByteArray());
+    }
+
+    /** Contributes to the state digest. Snapshots store the result, so it must not change. */
+    @Override
+    public int hashCode() {
+        int hash = 1;
+        int endOffset = getStringOffset(STRING_COUNT);
+        for (int index = offset; index < endOffset; index++) {
+            hash = 31 * hash + bytes[index];
+        }
+        return hash;
+    }
+
+    /** Returns the values that are present, under the names of their columns in the audit export. */
+    @Override
+    public String toString() {
+        StringJoiner fields = new StringJoiner(" ");
+        addIfSet(fields, "venue_order_id", getOrderId());
+        addIfSet(fields, "venue_execution_id", getExecutionId());
+        if (getTransactTimeNs() != 0) {
+            fields.add("venue_time=" + Instant.EPOCH.plusNanos(getTransactTimeNs()));
+        }
+        addIfSet(fields, "venue_text", getText());
+        return fields.toString();
+    }
+
+    private static void addIfSet(StringJoiner fields, String fieldName, String value) {
+        if (!value.isEmpty()) {
+            fields.add(fieldName + "=\"" + value.replace("\\", "\\\\").replace("\"", "\\\"") + '"');
+        }
+    }
+
+    private byte[] toByteArray() {
+        return Arrays.copyOfRange(bytes, offset, offset + getEncodedLength());
+    }
+
+    private String getString(int stringIndex) {
+        return new String(bytes, getStringOffset(stringIndex), getStringLength(stringIndex), StandardCharsets.US_ASCII);
+    }
+
+    /** The strings before {@code stringIndex} must be written first. */
+    private void putString(int stringIndex, CharSequence value, int maxLength) {
+        int length = Math.min(maxLength, value.length());
+        int stringOffset = getStringOffset(stringIndex);
+        bytes[offset + LENGTHS_OFFSET + stringIndex] = (byte) length;
+        if (length > 0 && value instanceof AsciiSequenceView view) {
+            view.buffer().getBytes(view.offset(), bytes, stringOffset, length);
+            return;
+        }
+        for (int index = 0; index < length; index++) {
+            bytes[stringOffset + index] = (byte) value.charAt(index);
+        }
+    }
+
+    private int getStringOffset(int stringIndex) {
+        int stringOffset = offset + HEADER_LENGTH;
+        for (int index = 0; index < stringIndex; index++) {
+            stringOffset += getStringLength(index);
+        }
+        return stringOffset;
+    }
+
+    private int getStringLength(int stringIndex) {
+        return Byte.toUnsignedInt(bytes[offset + LENGTHS_OFFSET + stringIndex]);
+    }
+}
