@@ -101,15 +101,26 @@ abstract class FixAdapterFixture {
                 .toList();
     }
 
-    int countRefusedLogons(int durationMs) {
+    /** Returns the number of connections. */
+    int refuseLogons(int durationMs, boolean hasLogout) throws IOException {
         int logonCount = 0;
         for (int elapsedMs = 0; elapsedMs < durationMs; elapsedMs++) {
             runCycles(adapter, 1);
             logonCount += venueSockets.size();
-            venueSockets.forEach(Socket::close);
-            venueSockets.clear();
+            if (hasLogout && !venueSockets.isEmpty()) {
+                venueSockets
+                        .get(0)
+                        .write(CodecFixture.toBuffer(
+                                CodecFixture.frameBody("FIX.4.4", "35=5|34=1|49=ALPHA|56=FIRM1|58=Invalid password|")));
+            }
+            closeConnections();
         }
         return logonCount;
+    }
+
+    void closeConnections() {
+        venueSockets.forEach(Socket::close);
+        venueSockets.clear();
     }
 
     /** Returns the latest control entry's type. */

@@ -223,20 +223,20 @@ class FixAdapterTest extends FixAdapterFixture {
     }
 
     @Test
-    void replicaWhoseLogonsFailLosesTheVenueUntilTheOutageEnds() {
+    void replicaWhoseLogonsFailLosesTheVenueUntilTheOutageEnds() throws IOException {
         channel.isDownDuringDay = true;
         adapter.setServingEpoch(EPOCH);
-        countRefusedLogons(9_000);
+        refuseLogons(9_000, true);
         assertThat(adapter.isDirectlyReachable()).isTrue();
 
-        countRefusedLogons(1_100);
+        refuseLogons(1_100, true);
         assertThat(adapter.isDirectlyReachable()).isFalse();
         adapter.setServingEpoch(0);
-        countRefusedLogons(30_000);
+        refuseLogons(30_000, true);
         assertThat(adapter.isDirectlyReachable()).isFalse();
 
         channel.isDownDuringDay = false;
-        countRefusedLogons(1);
+        refuseLogons(1, true);
         assertThat(adapter.isDirectlyReachable()).isTrue();
     }
 

@@ -2,10 +2,8 @@ package com.rakestone.gateway.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.rakestone.gateway.adapters.fix.CodecFixture;
 import com.rakestone.protocol.sbe.SessionControlType;
 import com.rakestone.transport.Listener;
-import com.rakestone.transport.Socket;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import org.junit.jupiter.api.Test;
@@ -117,27 +115,5 @@ class LogonRetryTest extends FixAdapterFixture {
                 .transport
                 .network()
                 .listen(InetSocketAddress.createUnresolved("server", 2), environment.transport.poller());
-    }
-
-    /** Returns the number of connections. */
-    private int refuseLogons(int durationMs, boolean hasLogout) throws IOException {
-        int logonCount = 0;
-        for (int elapsedMs = 0; elapsedMs < durationMs; elapsedMs++) {
-            runCycles(adapter, 1);
-            logonCount += venueSockets.size();
-            if (hasLogout && !venueSockets.isEmpty()) {
-                venueSockets
-                        .get(0)
-                        .write(CodecFixture.toBuffer(
-                                CodecFixture.frameBody("FIX.4.4", "35=5|34=1|49=ALPHA|56=FIRM1|58=Invalid password|")));
-            }
-            closeConnections();
-        }
-        return logonCount;
-    }
-
-    private void closeConnections() {
-        venueSockets.forEach(Socket::close);
-        venueSockets.clear();
     }
 }

@@ -12,6 +12,7 @@ public final class VenueChannel {
 
     public final Runnable wakeup;
     public volatile int reachableVenueCount;
+    public volatile int refusedLogonCount;
 
     VenueChannel(int queueCapacity, Runnable wakeup, Runnable sequencerWakeup) {
         this.wakeup = wakeup;

@@ -18,11 +18,17 @@ public record VenueChannels(List<VenueChannel> list, ProgressFlag progress, Prog
         watchdogProgress.recordProgress(channelIndex);
     }
 
+    /**
+     * A venue that refuses logons may be closed, and a handover cancels orders at the others. So it counts as reachable
+     * unless no other venue is.
+     */
     public int countReachableVenues() {
         int count = 0;
+        int refusedCount = 0;
         for (int index = 0; index < list.size(); index++) {
             count += list.get(index).reachableVenueCount;
+            refusedCount += list.get(index).refusedLogonCount;
         }
-        return count;
+        return count == 0 ? 0 : count + refusedCount;
     }
 }

@@ -41,6 +41,11 @@ public interface VenueAdapter extends AutoCloseable {
         return isReachable();
     }
 
+    /** Returns whether the venue is not {@link #isDirectlyReachable} only because it refuses this replica's logons. */
+    default boolean isLogonRefused() {
+        return false;
+    }
+
     Phase getPhase();
 
     /** Returns how many requests in doubt the venue lacked at this logon. */

@@ -58,6 +58,7 @@ public final class VenueStage implements Agent, AutoCloseable {
     private long resentCount;
     private long servingEpoch;
     private int reachableCount;
+    private int refusedCount;
 
     VenueStage(
             int stageIndex,
@@ -95,7 +96,8 @@ public final class VenueStage implements Agent, AutoCloseable {
             messageCount += receiveQueue.takeItem().receiveReports(nowNs);
         }
         context.entries().publish();
-        if (channel.reachableVenueCount != reachableCount) {
+        if (channel.reachableVenueCount != reachableCount || channel.refusedLogonCount != refusedCount) {
+            channel.refusedLogonCount = refusedCount;
             channel.reachableVenueCount = reachableCount;
         }
         pollTakeover();
@@ -194,6 +196,7 @@ public final class VenueStage implements Agent, AutoCloseable {
         private final DeadlineQueue.Timer timer = deadlines.createTimer(sendEntry::markReady);
         private final VenueSession session;
         private boolean isReachable;
+        private boolean isRefused;
 
         ScheduledSession(Assignment assignment) {
             SessionEndpoint endpoint = assignment.endpoint();
@@ -230,7 +233,7 @@ public final class VenueStage implements Agent, AutoCloseable {
         int receiveReports(long nowNs) {
             int messageCount = session.adapter.receiveReports(MAX_MESSAGES_PER_READ);
             session.journal.flushReports();
-            setReachable(session.adapter.isDirectlyReachable());
+            setReachability(session.adapter.isDirectlyReachable(), session.adapter.isLogonRefused());
             long delayNs = messageCount > 0 ? 0 : session.getPollDelayNs(nowNs);
             if (delayNs > 0) {
                 timer.scheduleNoLaterThan(nowNs + delayNs);
@@ -242,13 +245,15 @@ public final class VenueStage implements Agent, AutoCloseable {
 
         @Override
         public void close() {
-            setReachable(false);
+            setReachability(false, false);
             CloseHelper.closeAll(sendEntry, receiveEntry, session);
         }
 
-        private void setReachable(boolean isReachableNow) {
+        private void setReachability(boolean isReachableNow, boolean isRefusedNow) {
             reachableCount += (isReachableNow ? 1 : 0) - (isReachable ? 1 : 0);
             isReachable = isReachableNow;
+            refusedCount += (isRefusedNow ? 1 : 0) - (isRefused ? 1 : 0);
+            isRefused = isRefusedNow;
         }
     }
 }

@@ -74,6 +74,7 @@ final class FixAcceptor {
     private final Map<SessionID, Long> latestConnectionNumbers = new HashMap<>();
 
     boolean ignoresNextOrder;
+    VenueNode.LogonResponse logonResponse = VenueNode.LogonResponse.ACCEPT;
 
     /** {@code stores} outlive the process, as the numbers and messages of a venue must. */
     FixAcceptor(
@@ -151,6 +152,9 @@ final class FixAcceptor {
     }
 
     private @Nullable Session findSession(String logon, long connectionNumber) {
+        if (logonResponse == VenueNode.LogonResponse.CLOSE) {
+            return null;
+        }
         SessionID id = MessageUtils.getReverseSessionID(logon);
         boolean isDelayedReset = latestConnectionNumbers.merge(id, connectionNumber, Math::max) > connectionNumber
                 && MessageUtils.getStringField(logon, ResetSeqNumFlag.FIELD) != null;
@@ -193,6 +197,9 @@ final class FixAcceptor {
 
         @Override
         public void fromAdmin(Message message, SessionID id) throws FieldNotFound, RejectLogon {
+            if (logonResponse == VenueNode.LogonResponse.LOGOUT) {
+                throw new RejectLogon("the venue is closed");
+            }
             if (cluster.getOptions().requiresNumberOneAfterReset
                     && message.getHeader().getString(MsgType.FIELD).equals(MsgType.LOGON)
                     && message.getHeader().getInt(MsgSeqNum.FIELD) > 1

@@ -48,6 +48,13 @@ public final class VenueNode extends Node {
     private boolean isRestored;
 
     /** @param dutyCycle returns the work count */
+    /** A FIX venue's answer to a valid Logon. */
+    public enum LogonResponse {
+        ACCEPT,
+        CLOSE,
+        LOGOUT
+    }
+
     private record VenueRun(IntSupplier dutyCycle, LedgerReader ledger) {}
 
     VenueNode(SimulatedCluster cluster, VenueConfiguration venue) {
@@ -67,6 +74,11 @@ public final class VenueNode extends Node {
 
     public boolean isFix() {
         return configuration.isFix();
+    }
+
+    /** Sets how the running FIX venue answers each Logon. */
+    public void setLogonResponse(LogonResponse response) {
+        Objects.requireNonNull(fixAcceptor).logonResponse = response;
     }
 
     /** Makes the running FIX venue consume its next new order or replace without a ledger row or an answer. */

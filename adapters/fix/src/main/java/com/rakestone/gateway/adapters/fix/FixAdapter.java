@@ -167,6 +167,11 @@ final class FixAdapter implements VenueAdapter {
     }
 
     @Override
+    public boolean isLogonRefused() {
+        return !isCountedAsReachable && logonFailures.isRefused();
+    }
+
+    @Override
     public boolean isDirectlyReachable() {
         return isCountedAsReachable;
     }
@@ -261,12 +266,14 @@ final class FixAdapter implements VenueAdapter {
     private void applyClose(String cause) {
         if (!hasLogonReply && logoutText == null) {
             backoff.recordRefusal(false, clock.nanoTime());
+            logonFailures.recordOutcome(LogonFailures.Outcome.CLOSED);
         }
         disconnectAtEndOfInput(cause);
     }
 
     /** The venue may not learn of the close. */
     private void abandonConnection(String cause) {
+        logonFailures.recordOutcome(LogonFailures.Outcome.UNANSWERED);
         disconnectAtEndOfInput(cause);
         if (hasLogonReply) {
             backoff.recordAbandonedLogon(clock.nanoTime());
@@ -282,6 +289,7 @@ final class FixAdapter implements VenueAdapter {
         } else if (message.type == InboundType.LOGOUT) {
             if (!hasOpened) {
                 backoff.recordRefusal(true, clock.nanoTime());
+                logonFailures.recordOutcome(LogonFailures.Outcome.REFUSED);
             }
             logoutText = formatText(message);
         } else if (message.type == InboundType.GARBLED) {

@@ -5,9 +5,18 @@ import java.util.concurrent.TimeUnit;
 /**
  * Remembers that this replica could not log on to a venue, as with a wrong clock, CA file or password, so that it hands
  * over. A standby cannot test a logon, so the failure lasts until the outage ends. If the venue refuses every replica,
- * the role therefore stays with the last one. See journal/bugs/fix-logon-fails-only-on-primary.md.
+ * the role therefore stays with the last one. See journal/bugs/fix-logon-fails-only-on-primary.md and journal/slow-primary.md.
  */
 final class LogonFailures {
+    /** How the latest attempt ended. */
+    enum Outcome {
+        /** With a Logout or a TLS error. The cause may be this replica, or the venue's hours. */
+        REFUSED,
+        /** The venue closed the connection without a message. The path works, and a standby would get the same result. */
+        CLOSED,
+        UNANSWERED
+    }
+
     /** A venue keeps a frozen primary's logon for about three heartbeat intervals; this is the margin. */
     private static final long TIMEOUT_MARGIN_SECONDS = 7;
 
@@ -17,6 +26,7 @@ final class LogonFailures {
     private static final int MAX_DOUBLING_COUNT = 6;
 
     private final long initialTimeoutNs;
+    private Outcome outcome = Outcome.REFUSED;
     private int doublingCount;
     private boolean hasFailed;
     private long startTimeNs;
@@ -28,10 +38,21 @@ final class LogonFailures {
 
     void recordOpenSession() {
         doublingCount = 0;
+        outcome = Outcome.REFUSED;
+    }
+
+    void recordOutcome(Outcome latestOutcome) {
+        outcome = latestOutcome;
+    }
+
+    /** Returns whether {@link #pollFailure} reports a failure that the venue's answers have caused. */
+    boolean isRefused() {
+        return hasFailed && outcome != Outcome.UNANSWERED;
     }
 
     /** Returns whether this replica counts as unable to log on. Each failure doubles the timeout of the next. */
-    boolean pollFailure(boolean isSessionDown, boolean isConnecting, long nowNs) {
+    boolean pollFailure(boolean isSessionDown, boolean isLoggingOn, long nowNs) {
+        boolean isConnecting = isLoggingOn && outcome != Outcome.CLOSED;
         long timeoutNs = initialTimeoutNs << doublingCount;
         if (!isSessionDown || (hasFailed && !isConnecting && nowNs - startTimeNs >= TIMEOUTS_PER_RETRY * timeoutNs)) {
             doublingCount = Math.min(MAX_DOUBLING_COUNT, doublingCount + (hasFailed ? 1 : 0));
