@@ -2,7 +2,9 @@ package com.rakestone.bench;
 
 import com.rakestone.bench.activity.ActivityPeriod;
 import com.rakestone.bench.cluster.BenchCluster;
+import com.rakestone.bench.cluster.CapacityPlan;
 import com.rakestone.bench.cluster.ClusterOptions;
+import com.rakestone.bench.cluster.GatewayHeap;
 import com.rakestone.bench.cluster.GatewayNode;
 import com.rakestone.bench.fault.FaultInjector;
 import com.rakestone.bench.fault.FaultRecord;
@@ -29,7 +31,6 @@ import com.rakestone.protocol.TradingDays;
 import com.rakestone.storage.disk.DiskInterrupts;
 import com.rakestone.supervisor.FileTrees;
 import com.rakestone.supervisor.LocalNode;
-import com.rakestone.supervisor.ReferenceData;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -81,11 +82,15 @@ public final class Bench {
                         findJournalCpu(),
                         options.cluster().usesQuickFix()
                                 ? 0
-                                : ClusterOptions.selectVenues(files.getTrace()).size())
+                                : ClusterOptions.selectVenues(options.run().workload(), files.getTrace())
+                                        .size())
                 : Optional.empty();
-        cluster = createCluster(nodeAffinity
-                .map(affinity -> options.cluster().withDefault(affinity.formatGatewaySetting()))
-                .orElse(options.cluster()));
+        cluster = createCluster(options.cluster()
+                .withDefaults(nodeAffinity.stream()
+                        .map(NodeAffinity::formatGatewaySetting)
+                        .toList())
+                .withDefaults(planCapacities()));
+        sizeGatewayHeap();
         cluster.getGateways().stream()
                 .map(GatewayNode::getNode)
                 .forEach(node -> node.addJvmOptions(files.getTraceDirectory()
@@ -107,6 +112,24 @@ public final class Bench {
         }
     }
 
+    private List<String> planCapacities() {
+        List<String> assignments = CapacityPlan.listOverrides(options.run().workload(), files.getTrace());
+        if (!assignments.isEmpty()) {
+            output.accept("The workload's default capacities: " + String.join(" ", assignments));
+        }
+        return assignments;
+    }
+
+    private void sizeGatewayHeap() {
+        List<String> heapOptions = GatewayHeap.buildJvmOptions(
+                options.heapEstimator().applyAsLong(cluster.getConfiguration()),
+                options.cluster().gatewayJvmOptions());
+        if (!heapOptions.isEmpty()) {
+            output.accept("The gateways' heap: " + String.join(" ", heapOptions));
+        }
+        cluster.getGateways().forEach(gateway -> gateway.getNode().addJvmOptions(heapOptions));
+    }
+
     private Path createDataDirectory() {
         return Io.call(() -> Files.createDirectories(options.dataDirectory()));
     }
@@ -122,11 +145,7 @@ public final class Bench {
         Workload workload = options.run().workload();
         return cleanup.acquire(
                 () -> new BenchCluster(
-                        directory,
-                        clusterOptions,
-                        files.getTrace(),
-                        new ReferenceData(workload.symbols(), workload.limits()),
-                        files.getLedgerDirectory()),
+                        directory, clusterOptions, files.getTrace(), workload, files.getLedgerDirectory()),
                 created -> {
                     try (created) {
                         options.run()

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 
 /**
  * The parameters of a {@link Bench} run.
@@ -17,6 +18,7 @@ import java.util.function.Function;
  * @param dataDirectory the parent of the cluster's temporary directory, which selects the disk that is measured
  * @param scheduleFactory creates the faults, once the cluster's groups and venues are known
  * @param replayTimes when, after time 0, an observer starts to replay the busiest strategy's events
+ * @param heapEstimator returns the bytes of heap that a cluster's gateways need
  */
 public record BenchOptions(
         RunOptions run,
@@ -25,4 +27,5 @@ public record BenchOptions(
         GatewaySettings.Toggle nodeAffinity,
         Path dataDirectory,
         Function<ClusterConfiguration, FaultSchedule> scheduleFactory,
-        List<Duration> replayTimes) {}
+        List<Duration> replayTimes,
+        ToLongFunction<ClusterConfiguration> heapEstimator) {}

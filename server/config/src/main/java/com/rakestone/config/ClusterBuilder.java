@@ -31,7 +31,7 @@ public final class ClusterBuilder {
     private VenueSwitches venueSwitches = VenueSwitches.DEFAULTS;
     private Predicate<String> isFixVenue = name -> false;
     private List<String> fixOverrides = List.of();
-    private BiFunction<String, List<String>, List<List<String>>> fixAccountSplitter =
+    private BiFunction<String, List<String>, List<List<String>>> accountSplitter =
             (venue, accounts) -> List.of(accounts);
     private boolean hasFixSpares;
     private final List<String> overrides = new ArrayList<>();
@@ -89,17 +89,19 @@ public final class ClusterBuilder {
 
     /** Spreads each group's accounts over up to {@code count} sessions at each FIX venue. */
     public ClusterBuilder fixSessionCount(int count) {
-        return fixAccountSplitter((venue, accounts) -> IntStream.range(0, Math.min(count, accounts.size()))
-                .mapToObj(sessionIndex -> IntStream.range(0, accounts.size())
-                        .filter(index -> index % count == sessionIndex)
-                        .mapToObj(accounts::get)
-                        .toList())
-                .toList());
+        return accountSplitter((venue, accounts) -> !isFixVenue.test(venue)
+                ? List.of(accounts)
+                : IntStream.range(0, Math.min(count, accounts.size()))
+                        .mapToObj(sessionIndex -> IntStream.range(0, accounts.size())
+                                .filter(index -> index % count == sessionIndex)
+                                .mapToObj(accounts::get)
+                                .toList())
+                        .toList());
     }
 
-    /** {@code splitter} maps a FIX venue's name and a group's accounts to the accounts of each session. */
-    public ClusterBuilder fixAccountSplitter(BiFunction<String, List<String>, List<List<String>>> splitter) {
-        fixAccountSplitter = splitter;
+    /** {@code splitter} maps a venue's name and a group's accounts to the accounts of each session. */
+    public ClusterBuilder accountSplitter(BiFunction<String, List<String>, List<List<String>>> splitter) {
+        accountSplitter = splitter;
         return this;
     }
 
@@ -196,15 +198,12 @@ public final class ClusterBuilder {
         for (int groupId = 1; groupId <= getGroupCount(); groupId++) {
             List<String> accounts = layout == Layout.PER_ACCOUNT ? getAccountsOfGroup(groupId) : List.of();
             for (String venue : layout == Layout.PER_VENUE ? venueNames.subList(groupId - 1, groupId) : venueNames) {
-                if (!isFixVenue.test(venue)) {
-                    sessions.add(new SessionConfiguration(sessions.size() + 1, venue, groupId, accounts));
-                    continue;
-                }
                 for (List<String> sessionAccounts : splitAccounts(venue, accounts)) {
                     int sessionId = sessions.size() + 1;
-                    sessions.add(new SessionConfiguration(sessionId, venue, groupId, sessionAccounts)
-                            .withFix(new FixSessionSettings("FIRM" + sessionId)));
-                    if (hasFixSpares) {
+                    SessionConfiguration session = new SessionConfiguration(sessionId, venue, groupId, sessionAccounts);
+                    boolean isFix = isFixVenue.test(venue);
+                    sessions.add(isFix ? session.withFix(new FixSessionSettings("FIRM" + sessionId)) : session);
+                    if (isFix && hasFixSpares) {
                         sessions.add(new SessionConfiguration(sessionId + 1, venue, groupId, List.of())
                                 .withFix(new FixSessionSettings(
                                         "FIRM" + (sessionId + 1), Optional.empty(), Optional.of(sessionId))));
@@ -215,14 +214,14 @@ public final class ClusterBuilder {
         return sessions;
     }
 
-    /** Returns the accounts of each FIX session. If {@code accounts} is empty, the first one takes every unlisted account. */
+    /** Returns the accounts of each session. If {@code accounts} is empty, the first one takes every unlisted account. */
     private List<List<String>> splitAccounts(String venue, List<String> accounts) {
         if (!accounts.isEmpty()) {
-            return fixAccountSplitter.apply(venue, accounts);
+            return accountSplitter.apply(venue, accounts);
         }
         return Stream.concat(
                         Stream.of(accounts),
-                        fixAccountSplitter.apply(venue, listAccounts()).stream().skip(1))
+                        accountSplitter.apply(venue, listAccounts()).stream().skip(1))
                 .toList();
     }
 

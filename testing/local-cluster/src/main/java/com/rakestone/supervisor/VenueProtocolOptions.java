@@ -4,6 +4,7 @@ import com.rakestone.config.ClusterBuilder;
 import com.rakestone.config.InvalidInputException;
 import com.rakestone.config.VenueProtocolName;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The protocol of every venue of a new local cluster.
@@ -27,6 +28,13 @@ public record VenueProtocolOptions(
 
     public boolean isFix() {
         return protocol == VenueProtocolName.FIX;
+    }
+
+    /** Returns a copy with each of {@code assignments} in a FIX venue's table, unless an override sets the same key. */
+    public VenueProtocolOptions withFixDefaults(List<String> assignments) {
+        List<String> combined =
+                Stream.concat(assignments.stream(), fixOverrides.stream()).toList();
+        return isFix() ? new VenueProtocolOptions(protocol, combined, fixSessionCount, hasFixSpares) : this;
     }
 
     public int resolveFixSessionCount(long defaultCount) {

@@ -9,6 +9,7 @@ import com.rakestone.admin.status.ReplicaStatus;
 import com.rakestone.bench.spool.TraceSummary;
 import com.rakestone.bench.support.Io;
 import com.rakestone.bench.support.Waits;
+import com.rakestone.bench.workload.Workload;
 import com.rakestone.config.AdminRole;
 import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.config.GroupConfiguration;
@@ -40,13 +41,11 @@ public final class BenchCluster implements AutoCloseable {
 
     /** Creates the cluster's files in the empty {@code directory}, without starting it. */
     public BenchCluster(
-            Path directory,
-            ClusterOptions options,
-            TraceSummary trace,
-            ReferenceData referenceData,
-            Path ledgerDirectory) {
+            Path directory, ClusterOptions options, TraceSummary trace, Workload workload, Path ledgerDirectory) {
         cluster = LocalCluster.create(
-                directory, options.createBuilder(trace).venueParentDirectory(ledgerDirectory), referenceData);
+                directory,
+                options.createBuilder(workload, trace).venueParentDirectory(ledgerDirectory),
+                new ReferenceData(workload.symbols(), workload.limits()));
         cluster.getGateways().forEach(node -> node.addJvmOptions(options.gatewayJvmOptions()));
         cluster.getVenues().forEach(node -> node.addJvmOptions(options.venueJvmOptions()));
         for (GroupConfiguration group : cluster.getConfiguration().groups()) {

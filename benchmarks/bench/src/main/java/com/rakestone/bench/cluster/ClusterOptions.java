@@ -1,8 +1,8 @@
 package com.rakestone.bench.cluster;
 
 import com.rakestone.bench.spool.TraceSummary;
-import com.rakestone.bench.support.Partitions;
 import com.rakestone.bench.support.Ranges;
+import com.rakestone.bench.workload.Workload;
 import com.rakestone.config.ClusterBuilder;
 import com.rakestone.config.Durability;
 import com.rakestone.config.FixAcceptorName;
@@ -12,6 +12,7 @@ import com.rakestone.config.StrategyConfiguration;
 import com.rakestone.config.VenueSwitches;
 import com.rakestone.supervisor.VenueProtocolOptions;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /**
@@ -28,22 +29,23 @@ public record ClusterOptions(
         List<String> overrides,
         List<String> venueOverrides,
         VenueProtocolOptions venueProtocol,
+        SessionOptions sessions,
         List<String> gatewayJvmOptions,
         List<String> venueJvmOptions) {
     private static final int DEFAULT_ACCOUNT_GROUP_COUNT = 2;
     private static final int MAX_GROUP_COUNT = 64;
 
-    /** A session has one QuickFIX/J thread. This rate leaves it room for bursts, resends and uneven venues. */
-    private static final long RATE_PER_FIX_SESSION = 12_500;
-
     public ClusterOptions {
         Ranges.requireInRange("--groups", groupCount, 0, MAX_GROUP_COUNT);
+        if (sessions.totalCount() != 0 && venueProtocol.fixSessionCount() != 0) {
+            throw new InvalidInputException("--sessions and --fix-sessions cannot be combined");
+        }
     }
 
-    /** Returns a copy with {@code assignment}, unless an existing override sets the same key. */
-    public ClusterOptions withDefault(String assignment) {
+    /** Returns a copy with each of {@code defaults}, unless an existing override sets the same key. */
+    public ClusterOptions withDefaults(List<String> defaults) {
         List<String> assignments =
-                Stream.concat(Stream.of(assignment), overrides.stream()).toList();
+                Stream.concat(defaults.stream(), overrides.stream()).toList();
         return new ClusterOptions(
                 layout,
                 groupCount,
@@ -51,6 +53,7 @@ public record ClusterOptions(
                 assignments,
                 venueOverrides,
                 venueProtocol,
+                sessions,
                 gatewayJvmOptions,
                 venueJvmOptions);
     }
@@ -63,12 +66,13 @@ public record ClusterOptions(
     private VenueSwitches createVenueSwitches() {
         return VenueSwitches.DEFAULTS
                 .withOverrides(List.of("idle_spin=true", "fix_memory_store=" + venueProtocol.isFix()))
+                .withOverrides(sessions.listThrottleOverrides())
                 .withOverrides(venueOverrides);
     }
 
     /** Returns a cluster that permits each strategy the accounts that it uses in {@code trace}. */
-    ClusterBuilder createBuilder(TraceSummary trace) {
-        List<String> venues = selectVenues(trace);
+    ClusterBuilder createBuilder(Workload workload, TraceSummary trace) {
+        List<String> venues = selectVenues(workload, trace);
         ClusterBuilder builder = new ClusterBuilder()
                 .layout(layout)
                 .durability(durability)
@@ -78,31 +82,31 @@ public record ClusterOptions(
                         .map(strategy -> new StrategyConfiguration(strategy.id(), strategy.accounts()))
                         .toList())
                 .addOverrides(overrides);
-        venueProtocol.configureBuilder(builder);
-        builder.fixAccountSplitter((venue, accounts) -> splitAccounts(trace, trace.getVenue(venue), accounts));
+        venueProtocol.withFixDefaults(sessions.listThrottleOverrides()).configureBuilder(builder);
+        Map<String, Integer> groupIdsByAccount = Map.of();
         if (layout == Layout.PER_ACCOUNT) {
             int count = groupCount == 0 ? DEFAULT_ACCOUNT_GROUP_COUNT : groupCount;
-            return builder.groupCount(count).groupIdsByAccount(AccountGrouping.assignGroups(trace.strategies(), count));
+            groupIdsByAccount = AccountGrouping.assignGroups(trace.strategies(), count);
+            builder.groupCount(count).groupIdsByAccount(groupIdsByAccount);
+        } else {
+            requireGroupCount(layout == Layout.SHARED ? 1 : venues.size());
         }
-        int impliedCount = layout == Layout.SHARED ? 1 : venues.size();
+        return builder.accountSplitter(
+                new SessionPlan(sessions, venueProtocol, trace, venues, groupIdsByAccount)::splitAccounts);
+    }
+
+    private void requireGroupCount(int impliedCount) {
         if (groupCount != 0 && groupCount != impliedCount) {
             throw new InvalidInputException(
                     "--groups " + groupCount + " contradicts --layout " + layout + ", which has " + impliedCount);
         }
-        return builder;
     }
 
-    /** Balances the orders of one group's {@code accounts} over its FIX sessions at {@code venue}. */
-    private List<List<String>> splitAccounts(TraceSummary trace, TraceSummary.Venue venue, List<String> accounts) {
-        long venueRate = venue.requestCount() / trace.countSeconds();
-        return Partitions.balanceItems(
-                accounts,
-                account -> venue.orderCountsByAccount().getOrDefault(account, 1L),
-                venueProtocol.resolveFixSessionCount(1 + venueRate / RATE_PER_FIX_SESSION));
-    }
-
-    /** Returns the default venues, unless {@code trace} names others. */
-    public static List<String> selectVenues(TraceSummary trace) {
+    /** Returns the generated venues. A replayed trace gets the default venues, unless it names others. */
+    public static List<String> selectVenues(Workload workload, TraceSummary trace) {
+        if (workload.isGenerated()) {
+            return workload.generatedVenues();
+        }
         return ClusterBuilder.DEFAULT_VENUES.containsAll(trace.getVenueNames())
                 ? ClusterBuilder.DEFAULT_VENUES
                 : trace.getVenueNames();

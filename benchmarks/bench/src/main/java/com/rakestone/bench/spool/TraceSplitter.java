@@ -22,6 +22,7 @@ public final class TraceSplitter implements AutoCloseable {
     private final Int2ObjectHashMap<StrategyOutput> outputs = new Int2ObjectHashMap<>();
     private final Map<String, Integer> nameIndexes = new LinkedHashMap<>();
     private final Map<String, VenueCounts> venues = new HashMap<>();
+    private final TracePeaks peaks = new TracePeaks();
     private long lastTimeUs;
 
     private TraceSplitter(IntFunction<OutputStream> fileCreator) {
@@ -50,6 +51,7 @@ public final class TraceSplitter implements AutoCloseable {
             output.accounts().add(row.account);
             venue.orderCounts().put(row.account, venue.orderCounts().getValue(row.account) + 1);
         }
+        peaks.addRow(row);
         lastTimeUs = Math.max(lastTimeUs, row.timeUs);
     }
 
@@ -66,7 +68,7 @@ public final class TraceSplitter implements AutoCloseable {
                         venue.name(), venue.requestCount().get(), new HashMap<>(venue.orderCounts())))
                 .sorted(Comparator.comparing(TraceSummary.Venue::name))
                 .toList();
-        return new TraceSummary(strategies, venueSummaries, List.copyOf(nameIndexes.keySet()), lastTimeUs);
+        return new TraceSummary(strategies, venueSummaries, List.copyOf(nameIndexes.keySet()), lastTimeUs, peaks);
     }
 
     @Override

@@ -10,7 +10,8 @@ import java.util.concurrent.TimeUnit;
  * @param names the dictionary of the request files
  * @param durationUs the time of the last request
  */
-public record TraceSummary(List<Strategy> strategies, List<Venue> venues, List<String> names, long durationUs) {
+public record TraceSummary(
+        List<Strategy> strategies, List<Venue> venues, List<String> names, long durationUs, TracePeaks peaks) {
     /** A strategy that sends at least one request. */
     public record Strategy(int id, long requestCount, List<String> accounts) {}
 

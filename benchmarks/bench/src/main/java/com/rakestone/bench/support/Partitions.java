@@ -2,10 +2,12 @@ package com.rakestone.bench.support;
 
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Balances weighted items over partitions. */
@@ -17,11 +19,18 @@ public final class Partitions {
         List<List<T>> partitions = Stream.<List<T>>generate(ArrayList::new)
                 .limit(Math.min(maxCount, items.size()))
                 .toList();
-        Comparator<List<T>> byWeight = Comparator.comparingLong(
-                partition -> partition.stream().mapToLong(weigher).sum());
-        items.stream()
+        long[] weights = new long[partitions.size()];
+        Queue<Integer> lightestFirst = new PriorityQueue<>(
+                Comparator.<Integer>comparingLong(index -> weights[index]).thenComparing(index -> index));
+        IntStream.range(0, weights.length).forEach(lightestFirst::add);
+        for (T item : items.stream()
                 .sorted(Comparator.comparingLong(weigher).reversed())
-                .forEachOrdered(item -> Collections.min(partitions, byWeight).add(item));
+                .toList()) {
+            int index = lightestFirst.remove();
+            partitions.get(index).add(item);
+            weights[index] += weigher.applyAsLong(item);
+            lightestFirst.add(index);
+        }
         return partitions;
     }
 }

@@ -1,8 +1,5 @@
 package com.rakestone.bench.workload;
 
-import com.rakestone.bench.support.Ranges;
-import com.rakestone.config.ClusterBuilder;
-import com.rakestone.engine.api.Capacities;
 import com.rakestone.protocol.Prices;
 import com.rakestone.protocol.reference.AccountLimits;
 import com.rakestone.protocol.reference.LimitTable;
@@ -18,12 +15,14 @@ import java.util.stream.IntStream;
 
 /**
  * Generates symbols, accounts and limits. Strategies form desks of about three. A desk's strategies share its accounts,
- * so they compete for limits, and no account spans desks, so the workload is also valid in the per-account layout.
+ * so they compete for limits, and only the optional hot account spans desks. Without it, the workload is also valid in the
+ * per-account layout.
  *
  * <p>Four accounts each have one limit that is sized to bind. They get a fixed small share of the orders, and no other
  * limit is ever reached, so over 90 percent of requests reach a venue at any rate and duration.
  */
 final class GeneratedMarket {
+    private static final String HOT_ACCOUNT = "HOT";
     private static final int STRATEGIES_PER_DESK = 3;
     private static final int ACCOUNTS_PER_DESK = 5;
     private static final double LIMITED_ACCOUNT_SHARE = 0.004;
@@ -51,17 +50,20 @@ final class GeneratedMarket {
     }
 
     private final TrafficOptions traffic;
+    private final List<String> venues;
+    private final double hotShare;
     private final List<SymbolDefinition> symbols;
     private final List<Market.Strategy> strategies = new ArrayList<>();
     private final Map<String, Double> requestSharesByAccount = new LinkedHashMap<>();
     private final Map<String, BindingLimit> bindingLimits = new HashMap<>();
 
-    GeneratedMarket(TrafficOptions traffic, int strategyCount, int symbolCount) {
-        Ranges.requireInRange("--strategies", strategyCount, 1, Capacities.DEFAULTS.maxStrategies());
-        Ranges.requireInRange("--symbols", symbolCount, 1, Capacities.DEFAULTS.maxSymbols());
+    GeneratedMarket(TrafficOptions traffic, MarketOptions options) {
+        int strategyCount = options.strategyCount();
+        venues = options.listVenueNames();
+        hotShare = options.hotAccountPercent() / 100;
         this.traffic = traffic;
         RandomGenerator random = new SplittableRandom(traffic.seed()).split();
-        symbols = IntStream.rangeClosed(1, symbolCount)
+        symbols = IntStream.rangeClosed(1, options.symbolCount())
                 .mapToObj(number -> createSymbol(number, random))
                 .toList();
 
@@ -79,7 +81,7 @@ final class GeneratedMarket {
     }
 
     Market getMarket() {
-        return new Market(ClusterBuilder.DEFAULT_VENUES, symbols, strategies);
+        return new Market(venues, symbols, strategies);
     }
 
     LimitTable createLimits() {
@@ -115,7 +117,12 @@ final class GeneratedMarket {
             accountShares.put(prefix + limit, limitedShare);
             bindingLimits.put(prefix + limit, limit);
         }
-        accountShares.forEach((account, share) -> requestSharesByAccount.put(account, share * deskShares[deskIndex]));
+        if (hotShare > 0) {
+            accountShares.replaceAll((account, share) -> share * (1 - hotShare));
+            accountShares.put(HOT_ACCOUNT, hotShare);
+        }
+        accountShares.forEach(
+                (account, share) -> requestSharesByAccount.merge(account, share * deskShares[deskIndex], Double::sum));
         return accountShares;
     }
 

@@ -5,6 +5,7 @@ import com.rakestone.checker.csv.TraceCsv;
 import com.rakestone.checker.history.RowReader;
 import com.rakestone.checker.history.RowSource;
 import com.rakestone.checker.history.TraceRow;
+import com.rakestone.config.ClusterBuilder;
 import com.rakestone.config.LimitsFile;
 import com.rakestone.config.SymbolsFile;
 import com.rakestone.protocol.reference.LimitTable;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * The requests of a run and the reference data that they need.
  *
  * @param trace sorted by time, and streamed: it may be larger than memory
+ * @param generatedVenues the venues of a generated workload; empty if it is read from files
  * @param estimatedRequestCount used only to size temporary storage
  * @param hasFlood whether the strategy with the highest ID floods
  * @param closingTimeUs from when the trace has only closing cancels, or {@code Long.MAX_VALUE}
@@ -27,6 +29,7 @@ public record Workload(
         RowSource<TraceRow> trace,
         List<SymbolDefinition> symbols,
         LimitTable limits,
+        List<String> generatedVenues,
         long estimatedRequestCount,
         boolean hasFlood,
         long closingTimeUs) {
@@ -40,14 +43,21 @@ public record Workload(
                 new TraceCsv().getSource(traceFile),
                 SymbolsFile.read(directory.resolve(HistoryDirectory.SYMBOLS_FILE_NAME)),
                 LimitsFile.read(directory.resolve(HistoryDirectory.LIMITS_FILE_NAME)),
+                List.of(),
                 traceFile.toFile().length() / TYPICAL_TRACE_ROW_LENGTH,
                 false,
                 Long.MAX_VALUE);
     }
 
-    /** Generates symbols, accounts, limits and requests for a new cluster. */
+    /** As {@link #generate(TrafficOptions, MarketOptions)}, with the default venues and no hot account. */
     public static Workload generate(TrafficOptions traffic, int strategyCount, int symbolCount) {
-        GeneratedMarket generated = new GeneratedMarket(traffic, strategyCount, symbolCount);
+        return generate(
+                traffic, new MarketOptions(strategyCount, symbolCount, ClusterBuilder.DEFAULT_VENUES.size(), 0));
+    }
+
+    /** Generates symbols, accounts, limits and requests for a new cluster. */
+    public static Workload generate(TrafficOptions traffic, MarketOptions market) {
+        GeneratedMarket generated = new GeneratedMarket(traffic, market);
         return generate(traffic, generated.getMarket(), generated.createLimits());
     }
 
@@ -58,9 +68,14 @@ public record Workload(
                 () -> new TraceGenerator(traffic, market),
                 market.symbols(),
                 limits,
+                market.venues(),
                 requestCount,
                 traffic.floodRate() > 0,
                 traffic.cancelsAtEnd() ? Math.round(traffic.durationSeconds() * 1e6) : Long.MAX_VALUE);
+    }
+
+    public boolean isGenerated() {
+        return !generatedVenues.isEmpty();
     }
 
     /** Returns the requests of the selected strategies only. */
@@ -103,6 +118,6 @@ public record Workload(
                 source.close();
             }
         };
-        return new Workload(mapped, symbols, limits, estimatedRequestCount, hasFlood, closingTimeUs);
+        return new Workload(mapped, symbols, limits, generatedVenues, estimatedRequestCount, hasFlood, closingTimeUs);
     }
 }

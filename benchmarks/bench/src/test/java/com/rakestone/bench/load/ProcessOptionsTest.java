@@ -2,6 +2,7 @@ package com.rakestone.bench.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.rakestone.bench.spool.TracePeaks;
 import com.rakestone.bench.spool.TraceSummary;
 import com.rakestone.config.GatewaySettings;
 import java.nio.file.Path;
@@ -16,7 +17,8 @@ class ProcessOptionsTest {
                     .toList(),
             List.of(),
             List.of(),
-            1);
+            1,
+            new TracePeaks());
 
     @Test
     void twoCoresGetOneThreadThatDoesNotSpin() {

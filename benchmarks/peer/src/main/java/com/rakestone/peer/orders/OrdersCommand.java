@@ -1,5 +1,6 @@
 package com.rakestone.peer.orders;
 
+import com.rakestone.bench.spool.TracePeaks;
 import com.rakestone.bench.load.ProcessOptions;
 import com.rakestone.bench.load.StrategyAffinity;
 import com.rakestone.bench.load.StrategyPlacement;
@@ -179,7 +180,7 @@ public final class OrdersCommand extends AeronCommand {
                 .mapToObj(index ->
                         new TraceSummary.Strategy(index, job.requestCounts().get(index), List.of()))
                 .toList();
-        TraceSummary trace = new TraceSummary(strategies, List.of(), List.of(), 0);
+        TraceSummary trace = new TraceSummary(strategies, List.of(), List.of(), 0, new TracePeaks());
         List<ChildProcess> processes = new ArrayList<>();
         for (StrategyPlacement placement : StrategyPlacement.planProcesses(options, trace, coreCount)) {
             processes.add(workspace.startProcess(

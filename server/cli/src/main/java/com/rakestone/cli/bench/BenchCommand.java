@@ -7,6 +7,7 @@ import com.rakestone.bench.fault.FaultAction;
 import com.rakestone.bench.fault.FaultSchedule;
 import com.rakestone.bench.fault.FixedSchedule;
 import com.rakestone.bench.report.RunReport;
+import com.rakestone.bench.workload.MarketOptions;
 import com.rakestone.bench.workload.Workload;
 import com.rakestone.config.ClusterBuilder;
 import com.rakestone.config.ClusterConfiguration;
@@ -44,6 +45,15 @@ public final class BenchCommand extends RunCommand {
     @Option(names = "--symbols", paramLabel = "N", description = "The generated symbols (default: 3000).")
     int symbolCount = DEFAULT_SYMBOL_COUNT;
 
+    @Option(names = "--venues", paramLabel = "N", description = "The generated venues (default: 4).")
+    int venueCount = ClusterBuilder.DEFAULT_VENUES.size();
+
+    @Option(
+            names = "--hot-account-percent",
+            paramLabel = "N",
+            description = "One account, which every strategy trades, has this share of the generated requests.")
+    double hotAccountPercent;
+
     @Option(
             names = "--faults",
             paramLabel = "FILE",
@@ -79,7 +89,9 @@ public final class BenchCommand extends RunCommand {
             throw new InvalidInputException("--chaos and --faults cannot be combined");
         }
         Workload workload = load.readWorkload()
-                .orElseGet(() -> Workload.generate(load.createTraffic(false), strategyCount, symbolCount));
+                .orElseGet(() -> Workload.generate(
+                        load.createTraffic(false),
+                        new MarketOptions(strategyCount, symbolCount, venueCount, hotAccountPercent)));
         return load.createRunOptions(workload, Optional.of(outputDirectory));
     }
 

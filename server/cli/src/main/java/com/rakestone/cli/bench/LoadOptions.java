@@ -25,6 +25,8 @@ final class LoadOptions {
             "--duration",
             "--strategies",
             "--symbols",
+            "--venues",
+            "--hot-account-percent",
             "--microbursts",
             "--random-ids",
             "--working-orders",

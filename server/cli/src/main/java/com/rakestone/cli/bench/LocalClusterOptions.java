@@ -3,10 +3,12 @@ package com.rakestone.cli.bench;
 import com.rakestone.bench.BenchOptions;
 import com.rakestone.bench.RunOptions;
 import com.rakestone.bench.cluster.ClusterOptions;
+import com.rakestone.bench.cluster.SessionOptions;
 import com.rakestone.bench.fault.FaultSchedule;
 import com.rakestone.cli.CommonClusterOptions;
 import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.config.GatewaySettings;
+import com.rakestone.gateway.state.HeapBudget;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -18,6 +20,18 @@ import picocli.CommandLine.Option;
 
 /** The options that describe the cluster of {@code bench} and {@code demo}. */
 final class LocalClusterOptions extends CommonClusterOptions {
+    @Option(
+            names = "--sessions",
+            paramLabel = "N",
+            description = "The sessions of all venues, which are divided by the venues' rates.")
+    int sessionCount;
+
+    @Option(
+            names = "--session-throttle",
+            paramLabel = "N",
+            description = "Each session's requests per second. The venues reject the excess (default: no limit).")
+    int sessionThrottle;
+
     @Option(names = "--gateway-jvm-option", paramLabel = "OPTION", description = "A JVM option of the gateways.")
     List<String> gatewayJvmOptions = new ArrayList<>();
 
@@ -57,12 +71,14 @@ final class LocalClusterOptions extends CommonClusterOptions {
                         listOverrides(),
                         listVenueOverrides(),
                         createVenueProtocolOptions(),
+                        new SessionOptions(sessionCount, sessionThrottle),
                         gatewayJvmOptions,
                         venueJvmOptions),
                 strategyAffinity,
                 nodeAffinity,
                 Objects.requireNonNullElseGet(dataDirectory, run::getWorkDirectory),
                 scheduleFactory,
-                replayTimes);
+                replayTimes,
+                HeapBudget::computeRequiredBytes);
     }
 }

@@ -1,9 +1,14 @@
 package com.rakestone.gateway.state;
 
+import com.rakestone.admin.GroupCommands;
+import com.rakestone.config.ClusterConfiguration;
+import com.rakestone.config.GroupConfiguration;
+import com.rakestone.config.SessionConfiguration;
 import com.rakestone.engine.Engine;
 import com.rakestone.engine.api.Capacities;
 import com.rakestone.engine.api.Topology;
 import com.rakestone.eventstore.EventStoreOptions;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -67,17 +72,39 @@ public record HeapBudget(Capacities preallocation, long maxHeapBytes) {
     /** As above, beside {@code extraBytes} for detached orders, shed ranges and permissions, which no capacity bounds. */
     public Optional<String> findShortage(
             Capacities capacities, int sessionCount, int fixSessionCount, int sharingGroupCount, long extraBytes) {
-        long stateBytes = RESERVED_BYTES
-                + extraBytes
-                + Engine.estimatePeakHeapBytes(
-                        preallocation, capacities, sessionCount, fixSessionCount, sharingGroupCount);
         long requiredBytes =
-                stateBytes + Math.min(EventStoreOptions.DEFAULT_CACHE_BYTES, stateBytes / (CACHE_DIVISOR - 1));
+                computeRequiredBytes(capacities, sessionCount, fixSessionCount, sharingGroupCount, extraBytes);
         if (requiredBytes <= maxHeapBytes) {
             return Optional.empty();
         }
         return Optional.of("the capacities need " + (requiredBytes / MIB + 1) + " MiB of heap, but this gateway has "
                 + maxHeapBytes / MIB + " MiB; lower [capacities], or restart each gateway with them and with larger"
                 + " -Xms and -Xmx in conf/gateway.jvm.options");
+    }
+
+    /** Returns the heap that the largest group of {@code configuration} needs, without its permissions and shed ranges. */
+    public static long computeRequiredBytes(ClusterConfiguration configuration) {
+        long maxBytes = 0;
+        for (GroupConfiguration group : configuration.groups()) {
+            Topology topology = new GroupCommands(configuration, group.id()).buildTopology();
+            List<SessionConfiguration> sessions = configuration.getSessionsOfGroup(group.id());
+            int fixSessionCount = (int) sessions.stream()
+                    .filter(session -> session.fix().isPresent())
+                    .count();
+            long groupBytes = new HeapBudget(topology.capacities(), Long.MAX_VALUE)
+                    .computeRequiredBytes(
+                            topology.capacities(), sessions.size(), fixSessionCount, countSharingGroups(topology), 0);
+            maxBytes = Math.max(maxBytes, groupBytes);
+        }
+        return maxBytes;
+    }
+
+    private long computeRequiredBytes(
+            Capacities capacities, int sessionCount, int fixSessionCount, int sharingGroupCount, long extraBytes) {
+        long stateBytes = RESERVED_BYTES
+                + extraBytes
+                + Engine.estimatePeakHeapBytes(
+                        preallocation, capacities, sessionCount, fixSessionCount, sharingGroupCount);
+        return stateBytes + Math.min(EventStoreOptions.DEFAULT_CACHE_BYTES, stateBytes / (CACHE_DIVISOR - 1));
     }
 }
