@@ -9,6 +9,7 @@ import com.rakestone.protocol.Prices;
 import java.util.stream.IntStream;
 import org.agrona.concurrent.UnsafeBuffer;
 import quickfix.FieldMap;
+import quickfix.field.CheckSum;
 
 /** Writes {@code tag=value} fields to a byte array, without allocating. A tag has at most three digits. */
 final class FieldWriter {
@@ -94,6 +95,15 @@ final class FieldWriter {
 
     FieldWriter putTimestamp(int tag, long unixTimeMs) {
         return putBytes(tag, timestamps.formatTime(unixTimeMs));
+    }
+
+    /** Ends the message that starts at {@code startOffset}. */
+    FieldWriter putChecksum(int startOffset) {
+        int checksum = Checksums.computeChecksum(bytes, startOffset, length);
+        beginField(CheckSum.FIELD);
+        Timestamps.putDigits(bytes, length, Checksums.DIGIT_COUNT, checksum);
+        length += Checksums.DIGIT_COUNT;
+        return endField();
     }
 
     FieldWriter beginField(int tag) {

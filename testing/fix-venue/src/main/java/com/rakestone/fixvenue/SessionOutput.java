@@ -11,7 +11,6 @@ import org.agrona.concurrent.EpochClock;
 import org.jspecify.annotations.Nullable;
 import quickfix.SessionID;
 import quickfix.field.BodyLength;
-import quickfix.field.CheckSum;
 import quickfix.field.GapFillFlag;
 import quickfix.field.MsgSeqNum;
 import quickfix.field.MsgType;
@@ -189,11 +188,7 @@ final class SessionOutput {
         frame.length = startOffset;
         frame.appendBytes(beginStringField, 0, beginStringField.length).putLong(BodyLength.FIELD, bodyLength);
 
-        int checksum = Checksums.computeChecksum(frame.bytes, startOffset, checksumOffset);
         frame.length = checksumOffset;
-        frame.beginField(CheckSum.FIELD);
-        Timestamps.putDigits(frame.bytes, frame.length, Checksums.DIGIT_COUNT, checksum);
-        frame.length += Checksums.DIGIT_COUNT;
-        connection.appendOutput(frame.bytes, startOffset, frame.endField().length - startOffset);
+        connection.appendOutput(frame.bytes, startOffset, frame.putChecksum(startOffset).length - startOffset);
     }
 }
