@@ -35,7 +35,6 @@ import com.rakestone.protocol.EventHistory;
 import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.LittleEndian;
 import com.rakestone.protocol.ReportRunWriter;
-import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.VenueReport;
 import com.rakestone.protocol.Versions;
 import java.io.IOException;
@@ -105,10 +104,8 @@ public final class Engine {
         context.epoch = epoch;
         context.journalTimeNs = journalTimeNs;
         context.wallClockNs = wallClockNs;
-        if (state.group.isActive(Rule.DEADLINE_END_AT_CLOCK_SETBACK)) {
-            context.previousWallClockNs = state.group.get(GroupTable.LAST_WALL_CLOCK_NS);
-            state.group.set(GroupTable.LAST_WALL_CLOCK_NS, wallClockNs);
-        }
+        context.previousWallClockNs = state.group.get(GroupTable.LAST_WALL_CLOCK_NS);
+        state.group.set(GroupTable.LAST_WALL_CLOCK_NS, wallClockNs);
         if (state.needsPreallocatedHeap()) {
             // The prefetcher's pending hashes are of the larger indexes.
             prefetcher.loadRows();
@@ -135,6 +132,10 @@ public final class Engine {
         dispatcher.setReportObserver(observer);
     }
 
+    State getState() {
+        return state;
+    }
+
     public EntryPrefetcher getPrefetcher() {
         return prefetcher;
     }
@@ -148,7 +149,7 @@ public final class Engine {
         return state.group.get(GroupTable.APPLIED_INDEX);
     }
 
-    /** Returns a hash of the whole state and of the events of version 1. Its cost does not depend on the orders. */
+    /** Returns a hash of the whole state. Its cost does not depend on the orders. */
     public long getDigest() {
         return state.tables.getDigest();
     }

@@ -22,9 +22,7 @@ import com.rakestone.engine.venue.SequencedSessions;
 import com.rakestone.engine.venue.SessionHandler;
 import com.rakestone.engine.venue.SessionResets;
 import com.rakestone.protocol.Frame;
-import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.VenueReport;
-import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.AllocationConfirmationEntryDecoder;
 import com.rakestone.protocol.sbe.AllocationEntryDecoder;
 import com.rakestone.protocol.sbe.AuthenticatedCommandEntryDecoder;
@@ -159,7 +157,7 @@ final class EntryDispatcher implements RequestProcessor {
 
     private void dispatchEntry(DirectBuffer buffer, int frameOffset) {
         if (!decoders.wrapFrame(buffer, frameOffset)) {
-            handleUnknownEntry(EntryDecoders.describeHeader(buffer, frameOffset));
+            refuseEntry(EntryDecoders.describeHeader(buffer, frameOffset));
         } else if (!isRequest(Frame.getType(buffer, frameOffset))
                 || !heldRequests.tryHoldRequest(buffer, frameOffset)) {
             dispatchValidEntry(buffer, frameOffset);
@@ -200,15 +198,12 @@ final class EntryDispatcher implements RequestProcessor {
 
     private void applyReportRun(byte[] bytes, int bodyOffset, int bodyLength) {
         if (!reports.tryApplyRun(bytes, bodyOffset, bodyLength)) {
-            handleUnknownEntry("invalid record in a ReportRunEntry with body length " + bodyLength);
+            refuseEntry("invalid record in a ReportRunEntry with body length " + bodyLength);
         }
     }
 
-    private void handleUnknownEntry(String problem) {
-        if (group.isActive(Rule.UNKNOWN_ENTRY_STOP)) {
-            throw new UnsupportedJournalException(group.get(GroupTable.APPLIED_INDEX), problem);
-        }
-        alarms.raiseMalformedEntry(problem);
+    private void refuseEntry(String problem) {
+        throw new UnsupportedJournalException(group.get(GroupTable.APPLIED_INDEX), problem);
     }
 
     private void dispatchWithAllocations(DirectBuffer buffer, int frameOffset) {
@@ -301,14 +296,12 @@ final class EntryDispatcher implements RequestProcessor {
                 sessions.applyReconciled(decoders.reconciled);
             }
             case ColdStartEntryDecoder.TEMPLATE_ID -> restore.applyColdStart();
-            case RestoreEntryDecoder.TEMPLATE_ID -> {
-                versions.activateVersion(Versions.V3);
-                restore.applyRestore();
-            }
-            case ExecutionLookupEntryDecoder.TEMPLATE_ID -> applyExecutionLookup(buffer, frameOffset);
+            case RestoreEntryDecoder.TEMPLATE_ID -> restore.applyRestore();
+            case ExecutionLookupEntryDecoder.TEMPLATE_ID ->
+                sequencedSessions.applyExecutionLookup(decoders.executionLookup);
             case UsedIdEntryDecoder.TEMPLATE_ID -> restore.applyUsedId(decoders.usedId);
             case PeerGenerationEntryDecoder.TEMPLATE_ID -> allocations.applyPeerGeneration(decoders.peerGeneration);
-            case MovedExecutionEntryDecoder.TEMPLATE_ID -> applyMovedExecution(buffer, frameOffset);
+            case MovedExecutionEntryDecoder.TEMPLATE_ID -> commands.applyMovedExecution(decoders.movedExecution);
             case SessionDownEntryDecoder.TEMPLATE_ID -> sessions.applyDown(decoders.sessionDown.sessionId());
             case SessionBreakEntryDecoder.TEMPLATE_ID -> sessions.applyBreak(decoders.sessionBreak);
             case VenueRequestNumberEntryDecoder.TEMPLATE_ID ->
@@ -358,28 +351,9 @@ final class EntryDispatcher implements RequestProcessor {
         }
     }
 
-    private void applyExecutionLookup(DirectBuffer buffer, int frameOffset) {
-        if (group.isActive(Rule.EXECUTIONS_BY_ORDER)) {
-            sequencedSessions.applyExecutionLookup(decoders.executionLookup);
-        } else {
-            handleUnknownEntry(EntryDecoders.describeHeader(buffer, frameOffset));
-        }
-    }
-
-    private void applyMovedExecution(DirectBuffer buffer, int frameOffset) {
-        if (group.isActive(Rule.MOVED_EXECUTION_TRANSFER)) {
-            commands.applyMovedExecution(decoders.movedExecution);
-        } else {
-            handleUnknownEntry(EntryDecoders.describeHeader(buffer, frameOffset));
-        }
-    }
-
     private void applySequencedEntry(DirectBuffer buffer, int frameOffset) {
         int type = Frame.getType(buffer, frameOffset);
-        if (!group.isActive(
-                type == InboundReportEntryDecoder.TEMPLATE_ID ? Rule.ORDER_STATE_ENTRIES : Rule.SEQUENCED_SESSIONS)) {
-            handleUnknownEntry(EntryDecoders.describeHeader(buffer, frameOffset));
-        } else if (type == SessionControlEntryDecoder.TEMPLATE_ID) {
+        if (type == SessionControlEntryDecoder.TEMPLATE_ID) {
             sequencedSessions.applyControl(decoders.sessionControl);
         } else {
             sequencedSessions.applyMessage(type, buffer, frameOffset + Frame.HEADER_LENGTH);

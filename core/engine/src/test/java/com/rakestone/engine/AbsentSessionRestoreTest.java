@@ -7,7 +7,6 @@ import com.rakestone.engine.api.Capacities;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.KeyIdentity;
 import com.rakestone.engine.api.Topology;
-import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.RestoreEntryEncoder;
 import com.rakestone.protocol.sbe.Role;
@@ -22,26 +21,23 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class AbsentSessionRestoreTest {
     private static final int NEXT_DAY = EngineFixture.FIRST_DAY + 1;
 
-    @ParameterizedTest
-    @CsvSource({"3, 0", "4, 1"})
-    void orderOfTheBackupIsReservedAndCanceledAfterAnotherSessionShowsTheNextDay(int version, int expectedCount) {
-        ReportingVenue venue = restoreOrderIntoNextDay(version);
-        assertThat(venue.getWorkingNotional()).isEqualTo(200L * expectedCount);
+    @Test
+    void orderOfTheBackupIsReservedAndCanceledAfterAnotherSessionShowsTheNextDay() {
+        ReportingVenue venue = restoreOrderIntoNextDay();
+        assertThat(venue.getWorkingNotional()).isEqualTo(200L * 1);
 
         logOn(venue.link);
         finishReplay(venue.link);
 
-        assertThat(venue.takeRequests()).hasSize(expectedCount).allMatch("CANCEL 0 of 1"::equals);
-        if (expectedCount > 0) {
-            venue.confirmCancel();
-            assertResetEnds(venue);
-        }
+        assertThat(venue.takeRequests()).hasSize(1).allMatch("CANCEL 0 of 1"::equals);
+        venue.confirmCancel();
+        assertResetEnds(venue);
     }
 
     @ParameterizedTest
     @CsvSource({"false", "true"})
     void orderWhoseEndTheReplayShowsIsNotCanceled(boolean isFilled) {
-        ReportingVenue venue = restoreOrderIntoNextDay(Versions.V4);
+        ReportingVenue venue = restoreOrderIntoNextDay();
         logOn(venue.link);
 
         if (isFilled) {
@@ -55,23 +51,22 @@ class AbsentSessionRestoreTest {
         assertResetEnds(venue);
     }
 
-    @ParameterizedTest
-    @CsvSource({"3, false", "4, true"})
-    void excusedSessionRequestsEveryReportAtItsFirstLogon(int version, boolean expectsReplay) {
-        ReportingVenue venue = confirmRestoreWithoutVenue(version);
+    @Test
+    void excusedSessionRequestsEveryReportAtItsFirstLogon() {
+        ReportingVenue venue = confirmRestoreWithoutVenue();
 
         venue.link.connect();
         venue.link.nextInboundNumber = 100;
         venue.link.receive(InboundType.LOGON, 0);
 
         assertThat(venue.link.takeMessages().stream().anyMatch(message -> message.endsWith("RESEND_REQUEST 1")))
-                .isEqualTo(expectsReplay);
+                .isTrue();
     }
 
     /** The fill has no execution ID, so only its number shows that the backup has it. */
     @Test
     void excusedVenueThatRefusesALowNumberRepeatsNoFillOfTheBackup() {
-        ReportingVenue venue = confirmRestoreWithoutVenue(Versions.V4);
+        ReportingVenue venue = confirmRestoreWithoutVenue();
         venue.link.connect();
         venue.link.receive(InboundType.LOGOUT, 50);
 
@@ -87,7 +82,7 @@ class AbsentSessionRestoreTest {
 
     @Test
     void removalOfAnExcusedSessionReleasesTheOrderOfTheBackup() {
-        ReportingVenue venue = restoreOrderIntoNextDay(Versions.V4);
+        ReportingVenue venue = restoreOrderIntoNextDay();
 
         removeExcusedSession(venue);
 
@@ -99,7 +94,7 @@ class AbsentSessionRestoreTest {
             value = "a removal releases only the orders that the opening of a lost day has deleted",
             withExceptions = AssertionError.class)
     void removalOfAnExcusedSessionReleasesAnOrderOfTheCurrentDay() {
-        ReportingVenue venue = new ReportingVenue(Versions.V4);
+        ReportingVenue venue = new ReportingVenue();
         venue.openOrder(1, 10);
         restoreJournal(venue.fixture);
 
@@ -111,7 +106,7 @@ class AbsentSessionRestoreTest {
     @Test
     @ExpectedToFail(value = "the removal deletes the row for the order's cancel", withExceptions = AssertionError.class)
     void orderOfARemovedExcusedSessionIsCanceledWhenItsVenueReturns() {
-        ReportingVenue venue = restoreOrderIntoNextDay(Versions.V4);
+        ReportingVenue venue = restoreOrderIntoNextDay();
         removeExcusedSession(venue);
         venue.fixture.applyCommand(new Command.ApplyTopology(EngineFixture.createTopology(Capacities.DEFAULTS)));
 
@@ -139,8 +134,8 @@ class AbsentSessionRestoreTest {
                 base.sharing())));
     }
 
-    private static ReportingVenue restoreOrderIntoNextDay(int version) {
-        ReportingVenue venue = new ReportingVenue(version);
+    private static ReportingVenue restoreOrderIntoNextDay() {
+        ReportingVenue venue = new ReportingVenue();
         SequencedLink otherLink = new SequencedLink(venue.fixture, 2);
         otherLink.logOn();
         venue.openOrder(1, 10);
@@ -151,8 +146,8 @@ class AbsentSessionRestoreTest {
         return venue;
     }
 
-    private static ReportingVenue confirmRestoreWithoutVenue(int version) {
-        ReportingVenue venue = new ReportingVenue(version);
+    private static ReportingVenue confirmRestoreWithoutVenue() {
+        ReportingVenue venue = new ReportingVenue();
         venue.link.resetPolicy = SequenceResetPolicy.VENUE_SCHEDULE;
         venue.openOrder(1, 10);
         venue.link.receiveExecution(InboundType.FILLED, 1, 0, 0, 10);

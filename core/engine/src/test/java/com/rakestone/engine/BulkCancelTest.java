@@ -9,20 +9,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.rakestone.engine.api.Capacities;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.HaltTarget;
-import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.sbe.LogonEntryEncoder;
 import com.rakestone.protocol.sbe.Reason;
-import com.rakestone.protocol.sbe.VersionEntryEncoder;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class BulkCancelTest {
     private static final int ORDER_COUNT = 10_000;
@@ -48,17 +43,16 @@ class BulkCancelTest {
         assertThat(finishCancels(Reason.CANCEL_ALL)).hasSize(ORDER_COUNT).doesNotContain(20_001L);
     }
 
-    @ParameterizedTest
-    @CsvSource({"3, 4096", "4, 10000"})
-    void orderOnTheOtherSideFollowsEveryCancelFromVersion4(int version, int expectedIndex) {
-        restartWithVersion(version);
+    @Test
+    void orderOnTheOtherSideFollowsEveryCancel() {
+        restartWithVersion();
         venue.confirmRequests();
         fixture.cancelAll(1, 20_000);
 
         fixture.applyEntry(fixture.prepareOrder(sell(20_001, 1, 20)));
         fixture.finishPendingWork();
 
-        assertThat(venue.listRequests().get(expectedIndex).orderId()).isEqualTo(20_001);
+        assertThat(venue.listRequests().get(10000).orderId()).isEqualTo(20_001);
         assertThat(finishCancels(Reason.CANCEL_ALL)).hasSize(ORDER_COUNT).doesNotContain(20_001L);
     }
 
@@ -110,49 +104,15 @@ class BulkCancelTest {
         assertThat(countCancelsOfNextStep()).isEqualTo(CANCELS_PER_STEP);
     }
 
-    @ParameterizedTest
-    @CsvSource({"2, 1808", "3, 512"})
-    void killIsPacedFromVersion3(int version, int expectedCancelCount) {
-        restartWithVersion(version);
+    @Test
+    void killIsPaced() {
+        restartWithVersion();
         venue.confirmRequests();
 
         fixture.applyCommand(new Command.Kill(HaltTarget.FIRM));
 
-        assertThat(countCancelsOfNextStep()).isEqualTo(expectedCancelCount);
+        assertThat(countCancelsOfNextStep()).isEqualTo(512);
         assertThat(finishCancels(Reason.KILL_SWITCH)).hasSize(ORDER_COUNT);
-    }
-
-    @Test
-    void activationOfVersion3ReleasesHeldRequestsInOrder() {
-        restartWithVersion(Versions.V2);
-        venue.confirmRequests();
-        fixture.cancelAll(1, 20_000);
-        fixture.applyEntry(fixture.prepareOrder(sell(20_001, 1, 20)));
-        fixture.applyEntry(new VersionEntryEncoder().wrap(fixture.body, 0).version(Versions.V3));
-
-        assertEvents(fixture.applyEntry(fixture.prepareOrder(sell(20_002, 1, 20))), "ACKED 20001", "ACKED 20002");
-
-        assertThat(finishCancels(Reason.CANCEL_ALL)).hasSize(ORDER_COUNT).doesNotContain(20_001L, 20_002L);
-    }
-
-    @Test
-    void laterRequestsOfOnlyThatStrategyWaitForTheLastCancelInVersion2() {
-        restartWithVersion(Versions.V2);
-        venue.confirmRequests();
-        assertAcked(fixture.cancelAll(1, 20_000));
-        assertThat(venue.queue.getUnansweredCount()).isEqualTo(CANCELS_PER_STEP);
-        assertAcked(fixture.submitOrder(buy(1, 1, 20).withStrategy(2)));
-
-        fixture.output.events.clear();
-        fixture.applyEntry(fixture.prepareOrder(sell(20_001, 1, 20)));
-        fixture.applyEntry(fixture.prepareReplace(buy(20_002, 2, 20), ORDER_COUNT));
-        assertThat(fixture.output.events).isEmpty();
-        fixture.finishPendingWork();
-
-        assertEvents(fixture.output.events, "ACKED 20001", "DENIED 20002 CANCEL_PENDING");
-        assertThat(venue.listRequests()).map(FakeVenue.Request::orderId).endsWith(20_001L);
-        venue.confirmRequests();
-        assertThat(fixture.engine.getSummary().openOrderCount()).isEqualTo(2);
     }
 
     @Test
@@ -173,10 +133,9 @@ class BulkCancelTest {
         assertThat(fixture.engine.getSummary().openOrderCount()).isEqualTo(1);
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {Versions.V2, Versions.V3})
-    void requestBehindCancelAllThatWaitedForAllocationIsNotCanceled(int version) {
-        GroupsFixture groups = new GroupsFixture(version);
+    @Test
+    void requestBehindCancelAllThatWaitedForAllocationIsNotCanceled() {
+        GroupsFixture groups = new GroupsFixture();
         EngineFixture member = groups.getGroup(2);
         groups.setLimit(LimitType.MAX_LONG_POSITION, 40_000);
         LongStream.rangeClosed(1, 5000).forEach(id -> groups.sendOrder(2, sell(id, 1, 20)));
@@ -199,7 +158,6 @@ class BulkCancelTest {
 
     @Test
     void heldRequestIsAppliedOnceAfterSnapshotAndFailover() throws IOException {
-        restartWithVersion(Versions.V2);
         fixture.cancelAll(1, 20_000);
         fixture.applyEntry(fixture.prepareOrder(sell(20_001, 1, 20)));
         Engine restored = restoreSnapshot();
@@ -213,8 +171,8 @@ class BulkCancelTest {
         assertSameDigestAfterReplay(restored);
     }
 
-    private void restartWithVersion(int version) {
-        fixture = new EngineFixture(EngineFixture.createTopology(Capacities.DEFAULTS), version);
+    private void restartWithVersion() {
+        fixture = new EngineFixture(EngineFixture.createTopology(Capacities.DEFAULTS));
         venue = fixture.getVenue(1);
         submitOrders();
     }

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.protocol.OutboundMessage;
 import com.rakestone.protocol.RequestRecord;
-import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.Reason;
@@ -42,7 +41,7 @@ class BustOrderingTest {
     /** Bit n of {@code omissionMask} says whether the n-th bust lacks CumQty and LeavesQty. */
     private record Scenario(List<Report> reports, List<Report> delivery, int omissionMask, StatusPolicy policy) {}
 
-    private ReportingVenue venue = new ReportingVenue(Versions.V4);
+    private ReportingVenue venue = new ReportingVenue();
     private long orderId;
 
     /** {@code F30} fills 30, and {@code B0} busts the fill at index 0. */
@@ -113,7 +112,7 @@ class BustOrderingTest {
 
     private void checkScenario(Scenario scenario) {
         if (!venue.fixture.getActiveAlarms().isEmpty() || orderId > 100) {
-            venue = new ReportingVenue(Versions.V4);
+            venue = new ReportingVenue();
             orderId = 0;
         }
         orderId += 10;

@@ -3,7 +3,6 @@ package com.rakestone.engine;
 import static com.rakestone.protocol.InboundMessage.ABSENT;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.Reason;
@@ -15,7 +14,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** Order 1, its replace 2 and its cancel 3 are sent before the FIX venue has reported the order. */
 class CancelBehindReplaceTest {
-    private final ReportingVenue venue = new ReportingVenue(Versions.V4);
+    private final ReportingVenue venue = new ReportingVenue();
 
     @BeforeEach
     void sendRequests() {

@@ -10,7 +10,6 @@ import com.rakestone.engine.api.Command;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.FixOrderId;
 import com.rakestone.protocol.OutboundMessage;
-import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.protocol.sbe.VenueOrderStatus;
@@ -26,7 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * gateway's cancel of the disputed order is pending.
  */
 class CancelConfirmationTest {
-    private final ReportingVenue venue = new ReportingVenue(Versions.V4);
+    private final ReportingVenue venue = new ReportingVenue();
 
     @BeforeEach
     void disputeOrder() {

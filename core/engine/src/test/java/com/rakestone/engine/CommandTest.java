@@ -31,7 +31,6 @@ import java.util.stream.Stream;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class CommandTest {
@@ -168,9 +167,8 @@ class CommandTest {
                 .isEqualTo(new ResultData.CurrentTopology(current));
     }
 
-    @ParameterizedTest
-    @CsvSource({"2, REFUSED", "3, APPLIED"})
-    void venueAddressChangesWhileDayIsOpenFromVersion3(int version, CommandResult.Status expected) {
+    @Test
+    void venueAddressChangesWhileDayIsOpen() {
         Topology current = EngineFixture.createTopology(Capacities.DEFAULTS);
         List<Topology.Session> sessions = current.sessions().stream()
                 .map(old -> new Topology.Session(old.sessionId(), old.venueId(), old.venue(), "backup:7000", 2))
@@ -178,10 +176,10 @@ class CommandTest {
         Topology planned = new Topology(
                 1, current.capacities(), sessions, current.routes(), current.strategies(), current.sharing());
 
-        assertThat(new EngineFixture(current, version)
+        assertThat(new EngineFixture(current)
                         .sendCommand(new Command.ApplyTopology(planned))
                         .status())
-                .isEqualTo(expected);
+                .isEqualTo(CommandResult.Status.APPLIED);
     }
 
     @Test

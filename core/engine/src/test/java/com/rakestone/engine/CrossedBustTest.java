@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.protocol.OutboundMessage;
 import com.rakestone.protocol.RequestRecord;
-import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.VenueOrderStatus;
 import java.util.List;
@@ -17,7 +16,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Order 1 for 100 has a fill of 30, whose bust crosses another fill or a replace. */
 class CrossedBustTest {
-    private final ReportingVenue venue = new ReportingVenue(Versions.V4);
+    private final ReportingVenue venue = new ReportingVenue();
 
     @BeforeEach
     void fillOrder() {

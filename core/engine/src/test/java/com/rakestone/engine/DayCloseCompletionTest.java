@@ -9,15 +9,13 @@ import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.CommandResult;
 import com.rakestone.protocol.sbe.EventType;
 import java.util.stream.IntStream;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.api.Test;
 
 /** The end of a day whose first venue answers late. */
 class DayCloseCompletionTest {
-    @ParameterizedTest
-    @CsvSource({"3, false", "4, true"})
-    void detachEndsTheCancelsBehindAConfirmedClose(int version, boolean opensNextDay) {
-        EngineFixture fixture = closeDay(version);
+    @Test
+    void detachEndsTheCancelsBehindAConfirmedClose() {
+        EngineFixture fixture = closeDay();
         fixture.cancelAll(1, 2);
         fixture.getVenue(1).answerRequest(true);
 
@@ -25,22 +23,21 @@ class DayCloseCompletionTest {
 
         assertThat(countDayClosedEvents(fixture)).isEqualTo(2);
         assertThat(fixture.sendCommand(new Command.OpenDay(FIRST_DAY + 1)).status() == CommandResult.Status.APPLIED)
-                .isEqualTo(opensNextDay);
+                .isTrue();
     }
 
-    @ParameterizedTest
-    @CsvSource({"3, 2", "4, 0"})
-    void lateConfirmationSendsNoDayClosedInAReopenedDay(int version, int eventCount) {
-        EngineFixture fixture = closeDay(version);
+    @Test
+    void lateConfirmationSendsNoDayClosedInAReopenedDay() {
+        EngineFixture fixture = closeDay();
         fixture.applyCommand(new Command.ReopenDay(FIRST_DAY));
 
         fixture.getVenue(1).confirmRequests();
 
-        assertThat(countDayClosedEvents(fixture)).isEqualTo(eventCount);
+        assertThat(countDayClosedEvents(fixture)).isEqualTo(0);
     }
 
-    private static EngineFixture closeDay(int version) {
-        EngineFixture fixture = new EngineFixture(EngineFixture.createTopology(Capacities.DEFAULTS), version);
+    private static EngineFixture closeDay() {
+        EngineFixture fixture = new EngineFixture(EngineFixture.createTopology(Capacities.DEFAULTS));
         fixture.openOrder(buy(1, 10, 20));
         fixture.applyCommand(new Command.CloseDay());
         IntStream.rangeClosed(2, 4).forEach(venueId -> fixture.getVenue(venueId).confirmRequests());

@@ -22,7 +22,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reverting a close, and correcting a date. */
@@ -99,10 +98,9 @@ class DayCorrectionTest {
         assertThat(fixture.output.logons).last().isEqualTo(new AcceptedLogon(1, 1, 0, 0, 4, 1, FIRST_DAY));
     }
 
-    @ParameterizedTest
-    @CsvSource({"2, false", "3, true"})
-    void executionHistoryOfADayWithoutTradingIsEmptyFromVersion3(int version, boolean expectsAcceptance) {
-        EngineFixture group = new EngineFixture(EngineFixture.createTopology(Capacities.DEFAULTS), version);
+    @Test
+    void executionHistoryOfADayWithoutTradingIsEmpty() {
+        EngineFixture group = new EngineFixture(EngineFixture.createTopology(Capacities.DEFAULTS));
         IntStream.of(NEXT_DAY + 1, NEXT_DAY).forEach(day -> rollDay(group, day));
         LogonEntryEncoder logon = group.prepareLogon(1).tradingDay(NEXT_DAY + 1).lastSequence(2);
         logon.flags().observer(true).executionHistory(true);
@@ -110,17 +108,16 @@ class DayCorrectionTest {
         group.applyEntry(logon);
 
         assertThat(group.output.logons.contains(new AcceptedLogon(1, 1, 0, 0, 2, 0, NEXT_DAY + 1)))
-                .isEqualTo(expectsAcceptance);
+                .isTrue();
     }
 
-    @ParameterizedTest
-    @CsvSource({"2, REFUSED", "3, APPLIED"})
-    void dateWithoutRequestStaysAvailableFromVersion3(int version, CommandResult.Status expected) {
-        EngineFixture group = new EngineFixture(EngineFixture.createTopology(Capacities.DEFAULTS), version);
+    @Test
+    void dateWithoutRequestStaysAvailable() {
+        EngineFixture group = new EngineFixture(EngineFixture.createTopology(Capacities.DEFAULTS));
         IntStream.of(NEXT_DAY, NEXT_DAY + 1).forEach(day -> rollDay(group, day));
         closeDay(group);
 
-        assertThat(group.sendCommand(new Command.OpenDay(NEXT_DAY)).status()).isEqualTo(expected);
+        assertThat(group.sendCommand(new Command.OpenDay(NEXT_DAY)).status()).isEqualTo(CommandResult.Status.APPLIED);
     }
 
     @Test

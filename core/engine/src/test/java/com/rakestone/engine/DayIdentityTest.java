@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.engine.api.Alarm;
 import com.rakestone.engine.api.Command;
-import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.reference.OpeningPosition;
 import com.rakestone.protocol.sbe.ColdStartEntryEncoder;
 import com.rakestone.protocol.sbe.EventType;
@@ -16,25 +15,22 @@ import com.rakestone.protocol.sbe.LogonEntryEncoder;
 import com.rakestone.protocol.sbe.Reason;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 /** Dates that repeat or decrease, in a group that has lost no history. */
 class DayIdentityTest {
-    @ParameterizedTest
-    @CsvSource({"3, true", "4, false"})
-    void reopenedDateRefusesResumePointOfItsEarlierOpeningFromVersion4(int version, boolean expectsAcceptance) {
-        EngineFixture fixture = reopenDateAfterOneEvent(version);
+    @Test
+    void reopenedDateRefusesResumePointOfItsEarlierOpening() {
+        EngineFixture fixture = reopenDateAfterOneEvent();
 
-        assertThat(isAccepted(fixture, prepareObserver(fixture, 1))).isEqualTo(expectsAcceptance);
+        assertThat(isAccepted(fixture, prepareObserver(fixture, 1))).isFalse();
         LogonEntryEncoder cache = prepareObserver(fixture, 1);
         cache.flags().stateImage(true).executionHistory(true);
-        assertThat(isAccepted(fixture, cache)).isEqualTo(expectsAcceptance);
+        assertThat(isAccepted(fixture, cache)).isFalse();
     }
 
     @Test
     void reopenedDateAcceptsEveryPointThatIsNotOfItsEarlierOpening() {
-        EngineFixture fixture = reopenDateAfterOneEvent(Versions.V4);
+        EngineFixture fixture = reopenDateAfterOneEvent();
 
         assertThat(isAccepted(fixture, prepareObserver(fixture, 0))).isTrue();
         assertThat(isAccepted(fixture, prepareObserver(fixture, 2))).isTrue();
@@ -44,7 +40,7 @@ class DayIdentityTest {
 
     @Test
     void observerResumesOnlyInTheOpeningInWhichItLoggedOn() {
-        DayScenario scenario = new DayScenario(Versions.V4);
+        DayScenario scenario = new DayScenario();
         EngineFixture fixture = scenario.fixture;
         List.of(CORRECT_DAY, MISTYPED_DAY, CORRECT_DAY).forEach(scenario::rollDay);
         fixture.getVenue(1).markDown();
@@ -65,7 +61,7 @@ class DayIdentityTest {
 
     @Test
     void instanceOfEarlierOpeningCannotResume() {
-        DayScenario scenario = new DayScenario(Versions.V4);
+        DayScenario scenario = new DayScenario();
         EngineFixture fixture = scenario.fixture;
         List.of(CORRECT_DAY, MISTYPED_DAY).forEach(scenario::rollDay);
         scenario.closeDay();
@@ -81,34 +77,31 @@ class DayIdentityTest {
                 .isFalse();
     }
 
-    @ParameterizedTest
-    @CsvSource({"3, 0", "4, 200"})
-    void lateFillOfMistypedDateCountsInCorrectedDayFromVersion4(int version, long expectedNotional) {
-        DayScenario scenario = correctDateAfterOneOrder(version);
+    @Test
+    void lateFillOfMistypedDateCountsInCorrectedDay() {
+        DayScenario scenario = correctDateAfterOneOrder();
 
         scenario.reportExecution(buy(1, 10, 20), MISTYPED_DAY, EventType.FILLED);
 
-        assertThat(scenario.getFilledNotional()).isEqualTo(expectedNotional);
+        assertThat(scenario.getFilledNotional()).isEqualTo(200);
     }
 
-    @ParameterizedTest
-    @CsvSource({"3, 20", "4, 10"})
-    void loadedPositionReplacesLateFillOfMistypedDateFromVersion4(int version, long expectedPosition) {
-        DayScenario scenario = correctDateAfterOneOrder(version);
+    @Test
+    void loadedPositionReplacesLateFillOfMistypedDate() {
+        DayScenario scenario = correctDateAfterOneOrder();
         scenario.rollDay(CORRECT_DAY + 1);
         scenario.reportExecution(buy(1, 10, 20), MISTYPED_DAY, EventType.FILLED);
 
         scenario.fixture.applyCommand(
                 new Command.LoadPositions(List.of(new OpeningPosition("MAIN", "XYZ", 10)), CORRECT_DAY + 1));
 
-        assertThat(scenario.fixture.getExposure().positions().get(0).position()).isEqualTo(expectedPosition);
+        assertThat(scenario.fixture.getExposure().positions().get(0).position()).isEqualTo(10);
         assertThat(scenario.getFilledNotional()).isZero();
     }
 
-    @ParameterizedTest
-    @CsvSource({"3, true", "4, false"})
-    void lateFixReportOfMistypedDateIsNoBreakFromVersion4(int version, boolean expectsBreak) {
-        DayScenario scenario = new DayScenario(version);
+    @Test
+    void lateFixReportOfMistypedDateIsNoBreak() {
+        DayScenario scenario = new DayScenario();
         scenario.rollDay(MISTYPED_DAY);
         scenario.fixture.openOrder(buy(1, 10, 20).withVenue(2));
         scenario.fixture.getVenue(2).fillOrder(buy(1, 10, 20), 10, 20);
@@ -120,13 +113,12 @@ class DayIdentityTest {
         link.receive(InboundType.CANCELED, 1);
 
         assertThat(scenario.fixture.getActiveAlarms().contains(Alarm.Kind.VENUE_BREAK))
-                .isEqualTo(expectsBreak);
+                .isFalse();
     }
 
-    @ParameterizedTest
-    @CsvSource({"3, 20270125", "4, 20270115"})
-    void lateCloseOfMistypedDateProvesNoLossAfterColdStartFromVersion4(int version, int expectedDay) {
-        DayScenario scenario = new DayScenario(version);
+    @Test
+    void lateCloseOfMistypedDateProvesNoLossAfterColdStart() {
+        DayScenario scenario = new DayScenario();
         EngineFixture fixture = scenario.fixture;
         scenario.rollDay(MISTYPED_DAY);
         fixture.applyCommand(new Command.CloseDay());
@@ -138,13 +130,13 @@ class DayIdentityTest {
 
         scenario.reportClose(1, MISTYPED_DAY, 2);
 
-        assertThat(fixture.engine.getTradingDay()).isEqualTo(expectedDay);
-        assertThat(fixture.engine.getJournalGeneration() == 0).isEqualTo(expectedDay == CORRECT_DAY);
+        assertThat(fixture.engine.getTradingDay()).isEqualTo(20270115);
+        assertThat(fixture.engine.getJournalGeneration() == 0).isEqualTo(20270115 == CORRECT_DAY);
     }
 
     @Test
     void correctionToLaterDateContinuesFilledNotional() {
-        DayScenario scenario = new DayScenario(Versions.V4);
+        DayScenario scenario = new DayScenario();
         EngineFixture fixture = scenario.fixture;
         fixture.getVenue(1).fillOrder(fixture.openOrder(buy(1, 10, 20)), 10, 20);
         scenario.closeDay();
@@ -158,15 +150,15 @@ class DayIdentityTest {
     }
 
     /** The first opening has one event, DAY_CLOSED. The second has three. */
-    private static EngineFixture reopenDateAfterOneEvent(int version) {
-        DayScenario scenario = new DayScenario(version);
+    private static EngineFixture reopenDateAfterOneEvent() {
+        DayScenario scenario = new DayScenario();
         List.of(CORRECT_DAY, MISTYPED_DAY, CORRECT_DAY).forEach(scenario::rollDay);
         scenario.fixture.getVenue(1).fillOrder(scenario.fixture.openOrder(buy(1, 10, 20)), 10, 20);
         return scenario.fixture;
     }
 
-    private static DayScenario correctDateAfterOneOrder(int version) {
-        DayScenario scenario = new DayScenario(version);
+    private static DayScenario correctDateAfterOneOrder() {
+        DayScenario scenario = new DayScenario();
         scenario.rollDay(MISTYPED_DAY);
         scenario.fixture.getVenue(1).cancelUnsolicited(scenario.fixture.openOrder(buy(1, 10, 20)), Reason.DAY_EXPIRED);
         scenario.rollDay(CORRECT_DAY);

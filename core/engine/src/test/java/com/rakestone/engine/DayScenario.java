@@ -19,8 +19,8 @@ final class DayScenario {
 
     final EngineFixture fixture;
 
-    DayScenario(int version) {
-        fixture = new EngineFixture(EngineFixture.createTopology(Capacities.DEFAULTS), version);
+    DayScenario() {
+        fixture = new EngineFixture(EngineFixture.createTopology(Capacities.DEFAULTS));
     }
 
     void closeDay() {

@@ -5,37 +5,33 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.rakestone.engine.api.Alarm;
 import com.rakestone.engine.api.Capacities;
 import com.rakestone.engine.api.Command;
-import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.SequenceResetPolicy;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** A Logon with ResetSeqNumFlag is unanswered at a takeover. The venue reads it after the successor's first order. */
 class DelayedResetTest {
     private EngineFixture fixture;
     private SequencedLink link;
 
-    @ParameterizedTest
-    @ValueSource(ints = {Versions.V3, Versions.V4})
-    void sessionLogsOnAgainWithoutAnOperator(int version) {
-        rewindVenue(version, 0);
+    @Test
+    void sessionLogsOnAgainWithoutAnOperator() {
+        rewindVenue(0);
 
-        assertThat(link.queue.mayConnect()).isEqualTo(version == Versions.V4);
+        assertThat(link.queue.mayConnect()).isTrue();
     }
 
     @Test
     void rewindAfterTheLogonHasExpiredAwaitsTheOperator() {
-        rewindVenue(Versions.V4, TimeUnit.MINUTES.toNanos(3));
+        rewindVenue(TimeUnit.MINUTES.toNanos(3));
 
         assertThat(link.queue.mayConnect()).isFalse();
     }
 
     @Test
     void fillIsRecoveredAndOnlyTheOperatorEndsTheBreak() {
-        rewindVenue(Versions.V4, 0);
+        rewindVenue(0);
         link.nextInboundNumber = 1;
         link.logOn();
         link.fireTimer(200);
@@ -53,8 +49,8 @@ class DelayedResetTest {
         assertThat(fixture.getActiveAlarms()).containsExactly(Alarm.Kind.RECONCILIATION_NEEDED);
     }
 
-    private void rewindVenue(int version, long delayNs) {
-        fixture = new EngineFixture(EngineFixture.createTopology(Capacities.DEFAULTS), version);
+    private void rewindVenue(long delayNs) {
+        fixture = new EngineFixture(EngineFixture.createTopology(Capacities.DEFAULTS));
         link = new SequencedLink(fixture);
         link.resetPolicy = SequenceResetPolicy.LOGON_FLAG;
         link.connect();

@@ -4,13 +4,12 @@ import static com.rakestone.engine.TestOrder.buy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.engine.api.Command;
-import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.EventType;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class DetachKnownIssueTest {
-    private final ReportingVenue venue = new ReportingVenue(Versions.SUPPORTED.max());
+    private final ReportingVenue venue = new ReportingVenue();
     private final EngineFixture fixture = venue.fixture;
 
     @Test

@@ -10,7 +10,6 @@ import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.engine.api.ResultData;
 import com.rakestone.protocol.FixOrderId;
 import com.rakestone.protocol.Prices;
-import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.reference.SymbolDefinition;
 import com.rakestone.protocol.reference.Valuation;
 import com.rakestone.protocol.sbe.InboundType;
@@ -28,8 +27,8 @@ class DetachedOrderTrackingTest {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void killCountsTheDetachedOrdersInItsScope(boolean isSequenced) {
-        EngineFixture fixture = detachOrder(
-                Versions.V4, isSequenced, buy(1, 10, 20).withStrategy(2).withNames("OTHER", "XYZ"));
+        EngineFixture fixture =
+                detachOrder(isSequenced, buy(1, 10, 20).withStrategy(2).withNames("OTHER", "XYZ"));
 
         assertThat(Stream.of(
                         HaltTarget.FIRM,
@@ -50,15 +49,8 @@ class DetachedOrderTrackingTest {
     }
 
     @Test
-    void version3CountsNoDetachedOrder() {
-        assertThat(findOpenOrders(detachOrder(Versions.V3, false, buy(1, 10, 20)), HaltTarget.FIRM)
-                        .orderCount())
-                .isZero();
-    }
-
-    @Test
     void detachedBuyFollowsTheHighestRate() {
-        EngineFixture fixture = detachOrder(Versions.V4, false, buy(1, 10, 20));
+        EngineFixture fixture = detachOrder(false, buy(1, 10, 20));
         for (int rate : List.of(3, 1, 3, 2)) {
             fixture.applyCommand(new Command.SetExchangeRate("EUR", rate * Valuation.UNIT));
             assertThat(fixture.getExposure().workingNotional()).isEqualTo(600);
@@ -67,14 +59,14 @@ class DetachedOrderTrackingTest {
 
     @Test
     void detachedSellFollowsTheBand() {
-        EngineFixture fixture = detachOrder(Versions.V4, false, sell(1, 10, 20));
+        EngineFixture fixture = detachOrder(false, sell(1, 10, 20));
         fixture.applyCommand(new Command.SetReferencePrices(Map.of("XYZ", 40L)));
         assertThat(fixture.getExposure().workingNotional()).isEqualTo(600);
     }
 
     @Test
     void lateFillOfAFinishedOrderReleasesNoDetachedOrder() {
-        ReportingVenue venue = new ReportingVenue(Versions.V4);
+        ReportingVenue venue = new ReportingVenue();
         venue.openOrder(1, 10);
         venue.openOrder(2, 10);
         venue.link.receive(InboundType.CANCELED, 1, Reason.VENUE_UNSOLICITED);
@@ -89,7 +81,7 @@ class DetachedOrderTrackingTest {
 
     @Test
     void fillOfACheapDetachedOrderReleasesNoMoreThanItsValue() {
-        ReportingVenue venue = new ReportingVenue(Versions.V4);
+        ReportingVenue venue = new ReportingVenue();
         venue.openOrder(1, 10);
         venue.fixture.submitOrder(buy(2, 10, 30));
         venue.fixture.applyCommand(new Command.CloseDay());
@@ -101,7 +93,7 @@ class DetachedOrderTrackingTest {
 
     @Test
     void rejectWithOnlyTheCancelsIdReleasesADetachedOrder() {
-        ReportingVenue venue = new ReportingVenue(Versions.V4);
+        ReportingVenue venue = new ReportingVenue();
         venue.openOrder(1, 10);
         venue.fixture.applyCommand(new Command.CloseDay());
         venue.fixture.applyCommand(new Command.DetachSessions(1));
@@ -121,7 +113,7 @@ class DetachedOrderTrackingTest {
 
     @Test
     void detachedOrderThatHasFilledNeedsNoCancel() {
-        ReportingVenue venue = new ReportingVenue(Versions.V4);
+        ReportingVenue venue = new ReportingVenue();
         venue.openOrder(1, 10);
         venue.fixture.applyCommand(new Command.CloseDay());
         venue.fixture.applyCommand(new Command.DetachSessions(1));
@@ -133,7 +125,7 @@ class DetachedOrderTrackingTest {
 
     @Test
     void fillUnderTheIdOfADetachedOrdersCancelIsBookedToThatOrder() {
-        ReportingVenue venue = new ReportingVenue(Versions.V4);
+        ReportingVenue venue = new ReportingVenue();
         venue.openOrder(1, 10);
         venue.fixture.applyCommand(new Command.CloseDay());
         venue.fixture.applyCommand(new Command.DetachSessions(1));
@@ -155,8 +147,8 @@ class DetachedOrderTrackingTest {
         assertThat(venue.getWorkingNotional()).isEqualTo(120);
     }
 
-    private static EngineFixture detachOrder(int version, boolean isSequenced, TestOrder order) {
-        EngineFixture fixture = new EngineFixture(EngineFixture.createTopology(Capacities.DEFAULTS), version);
+    private static EngineFixture detachOrder(boolean isSequenced, TestOrder order) {
+        EngineFixture fixture = new EngineFixture(EngineFixture.createTopology(Capacities.DEFAULTS));
         fixture.applyCommand(new Command.ApplySymbols(List.of(
                 new SymbolDefinition("XYZ", 20, 1, 1, 5000)
                         .withValuation(new Valuation(Prices.SCALE, "EUR", Valuation.UNIT)),

@@ -8,7 +8,6 @@ import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.Topology;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.OutboundMessage;
-import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.Reason;
@@ -21,7 +20,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -35,7 +33,7 @@ class DetachedOutcomeTest {
 
     @BeforeEach
     void openOrderInLatestVersion() {
-        openOrder(Versions.V4);
+        openOrder();
     }
 
     @Test
@@ -72,14 +70,11 @@ class DetachedOutcomeTest {
         assertThat(venue.getWorkingNotional()).isEqualTo(20);
     }
 
-    /** A replica of release 0.3.0 does not record the reset, so no replica may. */
-    @ParameterizedTest
-    @CsvSource({"3, 0", "4, 200"})
-    void onlyAResetUnderVersion4KeepsTheExposureOfARejectedCancel(int resetVersion, long expectedWorkingNotional) {
-        openOrder(resetVersion);
+    @Test
+    void resetKeepsTheExposureOfARejectedCancel() {
+        openOrder();
         logOnWithNumberOne();
         fixture.applyCommand(new Command.ResyncSessions(1));
-        fixture.sendCommand(new Command.ActivateVersion(Versions.V4));
         logOnWithNumberOne();
         link.confirmSlots();
         link.fireTimer(200);
@@ -88,7 +83,7 @@ class DetachedOutcomeTest {
         link.confirmSlots();
         venue.passTimeouts(3);
 
-        assertThat(venue.getWorkingNotional()).isEqualTo(expectedWorkingNotional);
+        assertThat(venue.getWorkingNotional()).isEqualTo(200);
     }
 
     @Test
@@ -102,10 +97,9 @@ class DetachedOutcomeTest {
         assertThat(venue.getWorkingNotional()).isEqualTo(200);
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {Versions.V3, Versions.V4})
-    void simulatedVenuesOrderGetsItsFinalEventAtTheReset(int version) {
-        openOrder(version);
+    @Test
+    void simulatedVenuesOrderGetsItsFinalEventAtTheReset() {
+        openOrder();
         fixture.submitOrder(TestOrder.buy(2, 7, 20).withVenue(2));
         fixture.applyCommand(new Command.CloseDay());
         IntStream.rangeClosed(1, 4).forEach(venueId -> fixture.applyCommand(new Command.DetachSessions(venueId)));
@@ -116,8 +110,7 @@ class DetachedOutcomeTest {
                 .sessionId(2)
                 .lastRequestNumber(0));
 
-        assertThat(describeEvents(events))
-                .isEqualTo(version == Versions.V3 ? List.of() : List.of("CANCELED -2 7 PREVIOUS_DAY"));
+        assertThat(describeEvents(events)).isEqualTo(List.of("CANCELED -2 7 PREVIOUS_DAY"));
     }
 
     @Test
@@ -213,10 +206,9 @@ class DetachedOutcomeTest {
                 .contains("reserved for unknown fills");
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {Versions.V3, Versions.V4})
-    void dayOpensOnlyAfterTheLastStepOfADetach(int version) {
-        openOrder(version);
+    @Test
+    void dayOpensOnlyAfterTheLastStepOfADetach() {
+        openOrder();
         LongStream.rangeClosed(2, 10_000)
                 .forEach(id -> fixture.applyEntry(fixture.prepareOrder(TestOrder.buy(id, 10, 20))));
         fixture.applyCommand(new Command.CloseDay());
@@ -224,7 +216,7 @@ class DetachedOutcomeTest {
         fixture.applyCommand(new Command.DetachSessions(1));
         link.fireTimer(200);
         assertThat(fixture.sendCommand(new Command.OpenDay(NEXT_DAY)).detail().contains("still being detached"))
-                .isEqualTo(version == Versions.V4);
+                .isTrue();
         fixture.finishPendingWork();
 
         assertThat(fixture.engine.getSummary().openOrderCount()).isZero();
@@ -292,8 +284,8 @@ class DetachedOutcomeTest {
                 .toList();
     }
 
-    private void openOrder(int version) {
-        venue = new ReportingVenue(version);
+    private void openOrder() {
+        venue = new ReportingVenue();
         fixture = venue.fixture;
         link = venue.link;
         venue.openOrder(1, 10);

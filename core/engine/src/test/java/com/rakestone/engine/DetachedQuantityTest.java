@@ -3,7 +3,6 @@ package com.rakestone.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.engine.api.Command;
-import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.Reason;
@@ -23,7 +22,7 @@ class DetachedQuantityTest {
     private static final Set<EventType> ORDER_CHANGE_TYPES =
             Set.of(EventType.FILLED, EventType.REPLACED, EventType.CANCELED);
 
-    private final ReportingVenue venue = new ReportingVenue(Versions.V4);
+    private final ReportingVenue venue = new ReportingVenue();
     private final EngineFixture fixture = venue.fixture;
     private final SequencedLink link = venue.link;
 

@@ -2,7 +2,6 @@ package com.rakestone.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.protocol.sbe.VenueOrderStatus;
@@ -11,7 +10,7 @@ import org.junit.jupiter.api.Test;
 class DisputedCancelAnswerTest {
     @Test
     void cancelThatWasPendingIsRepeatedAtTheTimeoutAfterADisputedAnswer() {
-        ReportingVenue venue = new ReportingVenue(Versions.V4);
+        ReportingVenue venue = new ReportingVenue();
         venue.openOrder(1, 10);
         venue.fixture.cancelOrder(2, 1);
         venue.takeRequests();

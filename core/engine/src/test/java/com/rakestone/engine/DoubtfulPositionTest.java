@@ -9,7 +9,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.state.DoubtfulPositionTable;
-import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.reference.OpeningPosition;
 import com.rakestone.protocol.reference.SymbolDefinition;
 import com.rakestone.protocol.sbe.EventType;
@@ -28,7 +27,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class DoubtfulPositionTest {
     private static final long LIMIT = 200;
 
-    private final DayScenario scenario = new DayScenario(Versions.V4);
+    private final DayScenario scenario = new DayScenario();
     private final EngineFixture fixture = scenario.fixture;
 
     @BeforeEach
@@ -148,7 +147,7 @@ class DoubtfulPositionTest {
     @ParameterizedTest
     @CsvSource({"10, 0, 0", "7, 3, 0", "12, 0, 2"})
     void correctionPutsOnlyItsDifferenceInDoubt(long quantity, long expectedBuys, long expectedSells) {
-        ReportingVenue venue = new ReportingVenue(Versions.V4);
+        ReportingVenue venue = new ReportingVenue();
         venue.openOrder(1, 10);
         venue.sendFill(1, 71, 10, 10, 0);
         venue.fixture.applyCommand(new Command.CloseDay());
@@ -178,26 +177,6 @@ class DoubtfulPositionTest {
         fixture.applyCommand(new Command.ClearBreaks());
 
         assertPositionRange(0, 0);
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void loadOfVersion3PutsABustAfterTheActivationInDoubt(boolean isRolledFirst) {
-        DayScenario upgraded = new DayScenario(Versions.V3);
-        upgraded.fixture.getVenue(1).fillOrder(upgraded.fixture.openOrder(buy(1, 10, 20)), 10, 20);
-        upgraded.closeDay();
-        upgraded.fixture.applyCommand(
-                new Command.LoadClosingPositions(List.of(new OpeningPosition("MAIN", "XYZ", 6)), FIRST_DAY));
-        if (isRolledFirst) {
-            upgraded.fixture.applyCommand(new Command.OpenDay(FIRST_DAY + 1));
-        }
-        upgraded.fixture.applyCommand(new Command.ActivateVersion(Versions.V4));
-
-        upgraded.reportExecution(buy(1, 4, 20), FIRST_DAY, EventType.BUSTED);
-
-        assertThat(upgraded.fixture.getExposure().positions())
-                .extracting(row -> row.position() + row.workingBuyQuantity())
-                .containsExactly(6L);
     }
 
     @Test

@@ -8,22 +8,19 @@ import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.Topology;
 import com.rakestone.protocol.EventRecord;
 import com.rakestone.protocol.InboundMessage;
-import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.ExecutionLookupEntryEncoder;
 import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.VenueOrderStatus;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Reports of orders whose trading day has closed. */
 class EarlierOrderReportTest {
     private static final int NEXT_DAY = 20270111;
 
-    private ReportingVenue venue = new ReportingVenue(Versions.V4);
+    private ReportingVenue venue = new ReportingVenue();
 
     @Test
     void fillWithoutAccountOfAnOrderThatTheHistoryLacksIsBooked() {
@@ -88,10 +85,9 @@ class EarlierOrderReportTest {
         assertReservedAndCanceled(1);
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {Versions.V3, Versions.V4})
-    void repeatedCancelOfARemovedStrategyIsNoBreak(int version) {
-        venue = new ReportingVenue(version);
+    @Test
+    void repeatedCancelOfARemovedStrategyIsNoBreak() {
+        venue = new ReportingVenue();
         venue.openOrder(1, 10);
         venue.link.receive(InboundType.CANCELED, 1);
         closeDay();
@@ -107,7 +103,7 @@ class EarlierOrderReportTest {
         venue.link.receive(InboundType.CANCELED, 1);
 
         assertThat(venue.fixture.getActiveAlarms().contains(Alarm.Kind.VENUE_BREAK))
-                .isEqualTo(version == Versions.V3);
+                .isFalse();
     }
 
     /** Strategy 2 has order 2 for MAIN, and order 3. No table has its ID 1, as if later orders had evicted it. */

@@ -12,6 +12,7 @@ import com.rakestone.protocol.sbe.LogonEntryEncoder;
 import com.rakestone.protocol.sbe.LogoutReason;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -22,10 +23,9 @@ class EndedDayLogonTest {
     private static final long TOKEN = 77;
 
     @ParameterizedTest
-    @CsvSource({"3, true, true", "4, true, false", "4, false, true"})
-    void supersededInstanceGetsNoEventOfItsDayFromVersion4(
-            int version, boolean hasSuccessor, boolean expectsAcceptance) {
-        EngineFixture group = new EngineFixture(TOPOLOGY, version);
+    @CsvSource({"true, false", "false, true"})
+    void supersededInstanceGetsNoEventOfItsDay(boolean hasSuccessor, boolean expectsAcceptance) {
+        EngineFixture group = new EngineFixture(TOPOLOGY);
         if (hasSuccessor) {
             group.applyEntry(group.prepareLogon(1).instanceId(9));
         }
@@ -42,9 +42,9 @@ class EndedDayLogonTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"3, false, false", "4, false, true", "4, true, false"})
-    void newGroupHasNoExecutionOfAnEarlierDayFromVersion4(int version, boolean hasEndedDay, boolean expectsAcceptance) {
-        EngineFixture group = new EngineFixture(TOPOLOGY, version);
+    @CsvSource({"false, true", "true, false"})
+    void newGroupHasNoExecutionOfAnEarlierDay(boolean hasEndedDay, boolean expectsAcceptance) {
+        EngineFixture group = new EngineFixture(TOPOLOGY);
         group.openOrder(buy(1, 10, 20));
         if (hasEndedDay) {
             closeDay(group);
@@ -59,10 +59,9 @@ class EndedDayLogonTest {
         assertThat(isAccepted(group)).isEqualTo(expectsAcceptance);
     }
 
-    @ParameterizedTest
-    @CsvSource({"3, true", "4, false"})
-    void strategyThatLostAnAccountIsListedUntilTheNextDay(int version, boolean listsEveryStrategy) {
-        EngineFixture group = new EngineFixture(TOPOLOGY, version);
+    @Test
+    void strategyThatLostAnAccountIsListedUntilTheNextDay() {
+        EngineFixture group = new EngineFixture(TOPOLOGY);
         List<Topology.Strategy> strategies = List.of(
                 new Topology.Strategy(1, List.of("OTHER")),
                 TOPOLOGY.strategies().get(1));
@@ -77,20 +76,19 @@ class EndedDayLogonTest {
                 TOPOLOGY.sharing())));
 
         assertThat(mayHaveLostAccount(group, 1)).isTrue();
-        assertThat(mayHaveLostAccount(group, 2)).isEqualTo(listsEveryStrategy);
+        assertThat(mayHaveLostAccount(group, 2)).isFalse();
         group.applyCommand(new Command.OpenDay(NEXT_DAY));
-        assertThat(mayHaveLostAccount(group, 1)).isEqualTo(listsEveryStrategy);
+        assertThat(mayHaveLostAccount(group, 1)).isFalse();
     }
 
-    @ParameterizedTest
-    @CsvSource({"3, true", "4, false"})
-    void addedStrategyHasLostNoAccountFromVersion4(int version, boolean isListed) {
-        EngineFixture group = new EngineFixture(TOPOLOGY, version);
+    @Test
+    void addedStrategyHasLostNoAccount() {
+        EngineFixture group = new EngineFixture(TOPOLOGY);
 
         group.applyCommand(new Command.ApplyTopology(
                 EngineFixture.extendTopology(TOPOLOGY, List.of(), List.of(new Topology.Strategy(3, List.of("MAIN"))))));
 
-        assertThat(mayHaveLostAccount(group, 3)).isEqualTo(isListed);
+        assertThat(mayHaveLostAccount(group, 3)).isFalse();
     }
 
     private static boolean mayHaveLostAccount(EngineFixture group, int strategyId) {

@@ -10,6 +10,7 @@ import com.rakestone.engine.api.CommandResult;
 import com.rakestone.engine.api.LimitValues;
 import com.rakestone.engine.api.ResultData;
 import com.rakestone.engine.api.Topology;
+import com.rakestone.engine.state.State;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.Versions;
@@ -82,13 +83,7 @@ final class EngineFixture {
     }
 
     EngineFixture(Topology topology) {
-        this(topology, Versions.SUPPORTED.max());
-    }
-
-    EngineFixture(Topology topology, int version) {
-        if (version > Versions.V1) {
-            applyEntry(new VersionEntryEncoder().wrap(body, 0).version(version));
-        }
+        applyEntry(new VersionEntryEncoder().wrap(body, 0).version(Versions.SUPPORTED.max()));
         applyCommand(new Command.ApplyTopology(topology));
         applyCommand(new Command.ApplySymbols(
                 List.of(new SymbolDefinition("XYZ", 20, 1, 1, 5000), new SymbolDefinition("ABC", 20, 1, 1, 5000))));
@@ -97,6 +92,16 @@ final class EngineFixture {
                 false));
         applyCommand(new Command.OpenDay(FIRST_DAY));
         logOnStrategies();
+    }
+
+    /** Gives the state of an order that has ended before the latest 131,072 IDs, without that many requests. */
+    void forgetOrderIdentities() {
+        getState().orderIdentities.deleteAllRows();
+    }
+
+    /** For states that only the conversion from an earlier release produces. */
+    State getState() {
+        return engine.getState();
     }
 
     static Topology createTopology(Capacities capacities) {

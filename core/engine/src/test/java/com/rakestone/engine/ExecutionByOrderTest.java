@@ -10,7 +10,6 @@ import com.rakestone.protocol.Event;
 import com.rakestone.protocol.FixOrderId;
 import com.rakestone.protocol.InboundMessage;
 import com.rakestone.protocol.OrderKeys;
-import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.ExecutionLookupEntryEncoder;
 import com.rakestone.protocol.sbe.InboundType;
@@ -35,20 +34,19 @@ class ExecutionByOrderTest {
 
     @BeforeEach
     void openOrderInLatestVersion() {
-        openOrder(Versions.SUPPORTED.max());
+        openOrder();
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {Versions.V3, Versions.V4})
-    void fillAfterCancelIsBookedToTheOrdersAccount(int version) {
-        openOrder(version);
+    @Test
+    void fillAfterCancelIsBookedToTheOrdersAccount() {
+        openOrder();
         fixture.cancelOrder(2, 1);
         link.receive(InboundType.CANCELED, 1);
 
         receiveFill(1, FILL_ID, 40, message -> {});
 
-        assertThat(getPosition()).isEqualTo(version == Versions.V4 ? 40 : 0);
-        assertThat(hasBreak()).isEqualTo(version == Versions.V3);
+        assertThat(getPosition()).isEqualTo(40);
+        assertThat(hasBreak()).isFalse();
     }
 
     @Test
@@ -174,7 +172,7 @@ class ExecutionByOrderTest {
 
     @Test
     void orderThatFinishedBeforeTheActivationIsFoundBySearch() {
-        finishOrderInVersion3();
+        finishAndForgetOrder();
 
         assertThat(receiveFill(1, FILL_ID, 40, message -> {})).isEmpty();
         assertThat(fixture.applyEntry(prepareResult())).hasSize(1);
@@ -185,9 +183,9 @@ class ExecutionByOrderTest {
     @ParameterizedTest
     @ValueSource(longs = {FILL_ID, 77})
     void heldBustThatReopensItsOrderIsBreakAndReservesTheOrder(long referencedId) {
-        openOrder(Versions.V3);
+        openOrder();
         receiveFill(1, FILL_ID, 100, message -> {});
-        fixture.applyCommand(new Command.ActivateVersion(Versions.V4));
+        fixture.forgetOrderIdentities();
         receiveBust(1, referencedId, message -> {
             setState(message, 0);
             message.orderStatus = VenueOrderStatus.WORKING;
@@ -266,7 +264,7 @@ class ExecutionByOrderTest {
             value = "nothing but the event history records an order from before version 4",
             withExceptions = AssertionError.class)
     void fillWithoutAccountOfAnOrderThatTheHistoryLacksIsBooked() {
-        finishOrderInVersion3();
+        finishAndForgetOrder();
         receiveFill(1, FILL_ID, 40, message -> {});
 
         fixture.applyEntry(prepareResult().orderId(0));
@@ -274,18 +272,18 @@ class ExecutionByOrderTest {
         assertThat(getPosition()).isEqualTo(40);
     }
 
-    private void openOrder(int version) {
-        fixture = new EngineFixture(EngineFixture.createTopology(Capacities.DEFAULTS), version);
+    private void openOrder() {
+        fixture = new EngineFixture(EngineFixture.createTopology(Capacities.DEFAULTS));
         link = new SequencedLink(fixture);
         link.logOn();
         fixture.submitOrder(buy(1, 100, 20));
         link.receive(InboundType.ACCEPTED, 1);
     }
 
-    private void finishOrderInVersion3() {
-        openOrder(Versions.V3);
+    private void finishAndForgetOrder() {
+        openOrder();
         link.receive(InboundType.CANCELED, 1);
-        fixture.applyCommand(new Command.ActivateVersion(Versions.V4));
+        fixture.forgetOrderIdentities();
     }
 
     private void evictExecutions() {

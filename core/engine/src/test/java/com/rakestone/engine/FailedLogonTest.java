@@ -6,7 +6,6 @@ import com.rakestone.engine.api.Alarm;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.OutboundQueue;
 import com.rakestone.protocol.OutboundMessage;
-import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.protocol.sbe.SessionControlType;
@@ -21,10 +20,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Logons and recoveries that do not open the session. */
 class FailedLogonTest {
-    @ParameterizedTest
-    @ValueSource(ints = {Versions.V3, Versions.V4})
-    void reportWithTheNumberOfARefusalIsRequested(int version) {
-        SequencedLink link = loseConnection(version);
+    @Test
+    void reportWithTheNumberOfARefusalIsRequested() {
+        SequencedLink link = loseConnection();
         long refusalNumber = link.nextInboundNumber;
         link.connect();
         link.receive(InboundType.LOGOUT, 0);
@@ -33,12 +31,12 @@ class FailedLogonTest {
         link.receive(InboundType.LOGON, 0);
 
         assertThat(link.takeMessages().contains("6 RESEND_REQUEST " + refusalNumber))
-                .isEqualTo(version == Versions.V4);
+                .isTrue();
     }
 
     @Test
     void logonReplyWithTheNumberOfARefusalOpensTheSession() {
-        SequencedLink link = loseConnection(Versions.V4);
+        SequencedLink link = loseConnection();
         for (int count = 0; count < 2; count++) {
             link.connect();
             link.receive(InboundType.LOGOUT, 0);
@@ -52,9 +50,9 @@ class FailedLogonTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"3, false", "4, false", "4, true"})
-    void recoveryThatDoesNotEndIsAnOutage(int version, boolean reconnects) {
-        SequencedLink link = loseConnection(version);
+    @CsvSource({"false", "true"})
+    void recoveryThatDoesNotEndIsAnOutage(boolean reconnects) {
+        SequencedLink link = loseConnection();
         link.nextInboundNumber++;
         for (int count = 0; count < 5; count++) {
             if (count == 0 || reconnects) {
@@ -66,17 +64,16 @@ class FailedLogonTest {
             link.fireTimer(1000);
         }
         assertThat(link.fixture.getActiveAlarms().contains(Alarm.Kind.SESSION_DOWN))
-                .isEqualTo(version == Versions.V4);
+                .isTrue();
 
         link.receiveResent(link.queue.getNextInboundNumber(), InboundType.GAP_FILL, link.nextInboundNumber);
         link.confirmSlots();
         assertThat(link.fixture.getActiveAlarms()).isEmpty();
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {Versions.V3, Versions.V4})
-    void waitingOrdersReturnFromAFailedSpare(int version) {
-        EngineFixture fixture = new EngineFixture(SpareSessionTest.createTopology(), version);
+    @Test
+    void waitingOrdersReturnFromAFailedSpare() {
+        EngineFixture fixture = new EngineFixture(SpareSessionTest.createTopology());
         SequencedLink main = new SequencedLink(fixture);
         SequencedLink spare = new SequencedLink(fixture, SpareSessionTest.SPARE_ID);
         spare.mainSessionId = main.sessionId;
@@ -98,14 +95,14 @@ class FailedLogonTest {
         spare.logOn();
         spare.fireTimer(0);
         assertThat(messages.containsAll(List.of("3 NEW_ORDER 1", "4 REPLACE 2 of 1")))
-                .isEqualTo(version == Versions.V4);
-        assertThat(spare.queue.isStandingBy()).isEqualTo(version == Versions.V4);
+                .isTrue();
+        assertThat(spare.queue.isStandingBy()).isTrue();
     }
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void venueThatLogsOutAtAStatusRequestStopsGettingIt(boolean consumesNumber) {
-        ReportingVenue venue = new ReportingVenue(Versions.V4);
+        ReportingVenue venue = new ReportingVenue();
         SequencedLink link = venue.link;
         EngineFixture fixture = venue.fixture;
         venue.openOrder(1, 10);
@@ -141,7 +138,7 @@ class FailedLogonTest {
 
     @Test
     void venueThatIgnoresAResendAndSendsOnlyFillsGetsANewConnection() {
-        ReportingVenue venue = new ReportingVenue(Versions.V4);
+        ReportingVenue venue = new ReportingVenue();
         venue.openOrder(1, 100);
         venue.fixture.cancelOrder(2, 1);
         venue.link.receive(InboundType.RESEND_REQUEST, 4);
@@ -160,8 +157,8 @@ class FailedLogonTest {
                 .findFirst();
     }
 
-    private static SequencedLink loseConnection(int version) {
-        ReportingVenue venue = new ReportingVenue(version);
+    private static SequencedLink loseConnection() {
+        ReportingVenue venue = new ReportingVenue();
         venue.openOrder(1, 10);
         venue.link.applyControl(SessionControlType.DISCONNECT);
         return venue.link;

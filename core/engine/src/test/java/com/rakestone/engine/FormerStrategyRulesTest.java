@@ -12,6 +12,7 @@ import com.rakestone.protocol.Event;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.LogonEntryEncoder;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -24,9 +25,9 @@ class FormerStrategyRulesTest {
     private static final long CONNECTION_TOKEN = 77;
 
     @ParameterizedTest
-    @CsvSource({"3, true, false", "4, true, true", "4, false, false"})
-    void observerLogsOnAsARemovedStrategyFromVersion4(int version, boolean isObserver, boolean expectsAcceptance) {
-        EngineFixture fixture = fillOrderAndApplyStrategies(version, REMAINING_STRATEGY).fixture;
+    @CsvSource({"true, true", "false, false"})
+    void observerLogsOnAsARemovedStrategy(boolean isObserver, boolean expectsAcceptance) {
+        EngineFixture fixture = fillOrderAndApplyStrategies(REMAINING_STRATEGY).fixture;
         LogonEntryEncoder logon = fixture.prepareLogon(1).connectionToken(CONNECTION_TOKEN);
         logon.flags().observer(isObserver);
 
@@ -36,22 +37,20 @@ class FormerStrategyRulesTest {
                 .isEqualTo(expectsAcceptance);
     }
 
-    @ParameterizedTest
-    @CsvSource({"3, 0", "4, 1"})
-    void previousDayBustOfARemovedStrategyHasAnEventFromVersion4(int version, int expectedEventCount) {
-        DayScenario scenario = fillOrderAndApplyStrategies(version, REMAINING_STRATEGY);
+    @Test
+    void previousDayBustOfARemovedStrategyHasAnEvent() {
+        DayScenario scenario = fillOrderAndApplyStrategies(REMAINING_STRATEGY);
         scenario.fixture.applyCommand(new Command.OpenDay(FIRST_DAY + 1));
 
         List<Event> events = scenario.reportExecution(ORDER, FIRST_DAY, EventType.BUSTED);
 
-        assertThat(events).filteredOn(event -> event.type == EventType.BUSTED).hasSize(expectedEventCount);
+        assertThat(events).filteredOn(event -> event.type == EventType.BUSTED).hasSize(1);
     }
 
-    @ParameterizedTest
-    @CsvSource({"3, false", "4, true"})
-    void previousDayBustListsTheFormerPermissionFromVersion4(int version, boolean expectsPermission) {
+    @Test
+    void previousDayBustListsTheFormerPermission() {
         DayScenario scenario =
-                fillOrderAndApplyStrategies(version, new Topology.Strategy(1, List.of("OTHER")), REMAINING_STRATEGY);
+                fillOrderAndApplyStrategies(new Topology.Strategy(1, List.of("OTHER")), REMAINING_STRATEGY);
         scenario.fixture.applyCommand(new Command.OpenDay(FIRST_DAY + 1));
         Permission formerPermission = new Permission(1, "MAIN");
         assertThat(scenario.fixture.output.referenceData.permissions()).doesNotContain(formerPermission);
@@ -59,11 +58,11 @@ class FormerStrategyRulesTest {
         scenario.reportExecution(ORDER, FIRST_DAY, EventType.BUSTED);
 
         assertThat(scenario.fixture.output.referenceData.permissions().contains(formerPermission))
-                .isEqualTo(expectsPermission);
+                .isTrue();
     }
 
-    private static DayScenario fillOrderAndApplyStrategies(int version, Topology.Strategy... strategies) {
-        DayScenario scenario = new DayScenario(version);
+    private static DayScenario fillOrderAndApplyStrategies(Topology.Strategy... strategies) {
+        DayScenario scenario = new DayScenario();
         scenario.fixture.getVenue(1).fillOrder(scenario.fixture.openOrder(ORDER), 10, 20);
         scenario.closeDay();
         scenario.fixture.applyCommand(new Command.ApplyTopology(new Topology(

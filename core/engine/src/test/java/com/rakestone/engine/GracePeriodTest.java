@@ -5,22 +5,18 @@ import static com.rakestone.engine.TestOrder.buy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.engine.api.Capacities;
-import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.ColdStartEntryEncoder;
 import com.rakestone.protocol.sbe.LogonEntryEncoder;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 /** A strategy with an open order and a grace period of 1 s is logged on at a takeover. */
 class GracePeriodTest {
-    @ParameterizedTest
-    @CsvSource({"3, 1", "4, 0"})
-    void periodExcludesTheNewPrimarysReplayFromVersion4(int version, int expectedCancelCount) {
-        EngineFixture fixture = startTakeover(version);
+    @Test
+    void periodExcludesTheNewPrimarysReplay() {
+        EngineFixture fixture = startTakeover();
 
         fixture.advanceTime(5 * SECOND_NS);
-        assertThat(countUnansweredRequests(fixture)).isEqualTo(expectedCancelCount);
+        assertThat(countUnansweredRequests(fixture)).isEqualTo(0);
 
         fixture.advanceTime(SECOND_NS);
         assertThat(countUnansweredRequests(fixture)).isOne();
@@ -28,7 +24,7 @@ class GracePeriodTest {
 
     @Test
     void periodExcludesTheWaitForTheVenuesAfterAColdStart() {
-        EngineFixture fixture = startTakeover(Versions.V4);
+        EngineFixture fixture = startTakeover();
         fixture.applyEntry(new ColdStartEntryEncoder().wrap(fixture.body, 0));
 
         fixture.advanceTime(5 * SECOND_NS);
@@ -38,8 +34,8 @@ class GracePeriodTest {
         assertThat(countUnansweredRequests(fixture)).isZero();
     }
 
-    private static EngineFixture startTakeover(int version) {
-        EngineFixture fixture = new EngineFixture(EngineFixture.createTopology(Capacities.DEFAULTS), version);
+    private static EngineFixture startTakeover() {
+        EngineFixture fixture = new EngineFixture(EngineFixture.createTopology(Capacities.DEFAULTS));
         LogonEntryEncoder logon = fixture.prepareLogon(1).gracePeriodMs(1000);
         logon.flags().cancelOnDisconnect(true);
         fixture.applyEntry(logon);

@@ -9,7 +9,6 @@ import com.rakestone.engine.api.LimitValues;
 import com.rakestone.engine.api.ResultData;
 import com.rakestone.engine.api.Topology;
 import com.rakestone.protocol.Event;
-import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.reference.SymbolDefinition;
 import com.rakestone.protocol.sbe.AllocationConfirmationEntryEncoder;
@@ -38,16 +37,12 @@ final class GroupsFixture {
     private final List<EngineFixture> groups;
 
     GroupsFixture() {
-        this(Versions.SUPPORTED.max());
+        this(List.of("MAIN"));
     }
 
-    GroupsFixture(int version) {
-        this(version, List.of("MAIN"));
-    }
-
-    GroupsFixture(int version, List<String> sharedAccounts) {
+    GroupsFixture(List<String> sharedAccounts) {
         groups = GROUP_IDS.stream()
-                .map(groupId -> new EngineFixture(createTopology(groupId, GROUP_IDS, sharedAccounts), version))
+                .map(groupId -> new EngineFixture(createTopology(groupId, GROUP_IDS, sharedAccounts)))
                 .toList();
         exchangeMessages();
     }

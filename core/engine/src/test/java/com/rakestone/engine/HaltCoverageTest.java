@@ -18,17 +18,15 @@ class HaltCoverageTest {
     @ParameterizedTest
     @MethodSource("streamCoveringTargets")
     void everyOrderIsHaltedOnlyAfterTheLastHalt(List<HaltTarget> targets) {
-        EngineFixture fixture = new EngineFixture(
-                new Topology(
-                        BASE.rulesVersion(),
-                        BASE.capacities(),
-                        BASE.sessions(),
-                        BASE.routes().stream()
-                                .filter(route -> !route.account().equals("MAIN") || route.sessionId() == 1)
-                                .toList(),
-                        BASE.strategies(),
-                        BASE.sharing()),
-                3);
+        EngineFixture fixture = new EngineFixture(new Topology(
+                BASE.rulesVersion(),
+                BASE.capacities(),
+                BASE.sessions(),
+                BASE.routes().stream()
+                        .filter(route -> !route.account().equals("MAIN") || route.sessionId() == 1)
+                        .toList(),
+                BASE.strategies(),
+                BASE.sharing()));
 
         for (HaltTarget target : targets) {
             assertThat(fixture.engine.getSummary().isEveryOrderHalted()).isFalse();

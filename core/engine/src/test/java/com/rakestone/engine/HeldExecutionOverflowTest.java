@@ -3,11 +3,9 @@ package com.rakestone.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.engine.api.Alarm;
-import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.OutboundQueue;
 import com.rakestone.engine.state.HeldExecutionTable;
 import com.rakestone.protocol.OrderKeys;
-import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.ExecutionLookupEntryEncoder;
 import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.SessionControlType;
@@ -21,16 +19,16 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class HeldExecutionOverflowTest {
     private static final int FILL_COUNT = HeldExecutionTable.MAX_ROW_COUNT + 1;
 
-    private final EngineFixture fixture = new EngineFixture(SpareSessionTest.createTopology(), Versions.V3);
+    private final EngineFixture fixture = new EngineFixture(SpareSessionTest.createTopology());
 
     private final SequencedLink link = new SequencedLink(fixture);
 
     @BeforeEach
-    void finishOrderInVersion3() {
+    void finishAndForgetOrder() {
         link.logOn();
         fixture.submitOrder(TestOrder.buy(1, FILL_COUNT, 20));
         link.receive(InboundType.CANCELED, 1);
-        fixture.applyCommand(new Command.ActivateVersion(Versions.V4));
+        fixture.forgetOrderIdentities();
     }
 
     @Test

@@ -3,7 +3,6 @@ package com.rakestone.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.engine.api.Capacities;
-import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.SessionControlType;
 import java.util.ArrayList;
@@ -17,24 +16,21 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class HiddenVenueCrashTest {
     private SequencedLink link;
 
-    @ParameterizedTest
-    @ValueSource(ints = {Versions.V3, Versions.V4})
-    void orderIsNotResentIfAnUnreadReportAnswersIt(int version) {
-        requestResendAboveGap(version);
+    @Test
+    void orderIsNotResentIfAnUnreadReportAnswersIt() {
+        requestResendAboveGap();
         List<String> messages = new ArrayList<>(link.takeMessages());
 
         link.receiveResent(3, InboundType.ACCEPTED, 1);
         link.receiveResent(4, InboundType.GAP_FILL, 6);
         messages.addAll(link.takeMessages());
 
-        assertThat(messages)
-                .containsSubsequence(
-                        version == Versions.V3 ? "3 NEW_ORDER 1 resent" : "3 GAP_FILL", "4 NEW_ORDER 2 resent");
+        assertThat(messages).containsSubsequence("3 GAP_FILL", "4 NEW_ORDER 2 resent");
     }
 
     @Test
     void orderIsResentIfNoUnreadReportAnswersIt() {
-        requestResendAboveGap(Versions.V4);
+        requestResendAboveGap();
 
         link.receiveResent(3, InboundType.GAP_FILL, 6);
 
@@ -43,7 +39,7 @@ class HiddenVenueCrashTest {
 
     @Test
     void venueThatAwaitsTheResendGetsItWithoutTheFirstOrder() {
-        requestResendAboveGap(Versions.V4);
+        requestResendAboveGap();
 
         link.fireTimer(1000);
 
@@ -53,7 +49,7 @@ class HiddenVenueCrashTest {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void firstOrderIsNotResentAfterAnUnansweredOrLateLogon(boolean isLate) {
-        loseConnection(Versions.V4);
+        loseConnection();
         link.connect();
         if (isLate) {
             link.fireTimer(1000);
@@ -67,7 +63,7 @@ class HiddenVenueCrashTest {
 
     @Test
     void connectionResetCostsNoOrder() {
-        loseConnection(Versions.V4);
+        loseConnection();
         link.connect();
 
         assertThat(requestResend()).contains("3 NEW_ORDER 1 resent");
@@ -79,7 +75,7 @@ class HiddenVenueCrashTest {
             value = "a crash that loses the order's report too and delays no logon is invisible",
             withExceptions = AssertionError.class)
     void orderIsNotResentAfterACrashThatLeavesNoEvidence() {
-        loseConnection(Versions.V4);
+        loseConnection();
         link.connect();
 
         assertThat(requestResend()).doesNotContain("3 NEW_ORDER 1 resent");
@@ -88,15 +84,15 @@ class HiddenVenueCrashTest {
     @Test
     @ExpectedToFail(value = "a late logon counts as evidence of a crash", withExceptions = AssertionError.class)
     void orderThatTheVenueNeverReceivedIsResentAfterALateLogon() {
-        loseConnection(Versions.V4);
+        loseConnection();
         link.connect();
         link.fireTimer(1000);
 
         assertThat(requestResend()).contains("3 NEW_ORDER 1 resent");
     }
 
-    private void loseConnection(int version) {
-        EngineFixture fixture = new EngineFixture(EngineFixture.createTopology(Capacities.DEFAULTS), version);
+    private void loseConnection() {
+        EngineFixture fixture = new EngineFixture(EngineFixture.createTopology(Capacities.DEFAULTS));
         link = new SequencedLink(fixture);
         link.logOn();
         fixture.submitOrder(TestOrder.buy(1, 10, 20));
@@ -104,8 +100,8 @@ class HiddenVenueCrashTest {
         link.applyControl(SessionControlType.DISCONNECT);
     }
 
-    private void requestResendAboveGap(int version) {
-        loseConnection(version);
+    private void requestResendAboveGap() {
+        loseConnection();
         link.connect();
         link.nextInboundNumber = 4;
         link.receive(InboundType.LOGON, 0);

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 class InvalidOrderCauseTest {
     @Test
     void amountsIdentifyTheCause() {
-        assertThat(submitInvalidOrders(3))
+        assertThat(submitInvalidOrders())
                 .map(Event::describeCause)
                 .containsExactly(
                         "the account is unknown",
@@ -26,16 +26,8 @@ class InvalidOrderCauseTest {
                         "price 0 is below the band's bottom 0.09");
     }
 
-    @Test
-    void version2StatesNoCause() {
-        assertThat(submitInvalidOrders(2))
-                .allMatch(event -> event.usedAmount == 0)
-                .map(Event::describeCause)
-                .containsOnly("", "the quantity or price is not positive");
-    }
-
-    private static List<Event> submitInvalidOrders(int version) {
-        EngineFixture fixture = new EngineFixture(EngineFixture.createTopology(Capacities.DEFAULTS), version);
+    private static List<Event> submitInvalidOrders() {
+        EngineFixture fixture = new EngineFixture(EngineFixture.createTopology(Capacities.DEFAULTS));
         fixture.applyCommand(new Command.ApplySymbols(List.of(new SymbolDefinition("XYZ", 1000, 5, 10, 1000))));
         return Stream.of(
                         buy(1, 10, 1000).withNames("NONE", "XYZ"),

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.ResultData;
-import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.reference.OpeningPosition;
 import com.rakestone.protocol.sbe.EventType;
 import java.util.List;
@@ -19,17 +18,16 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A buy of 10 fills, the day closes, and a position load precedes the buy's busts. */
 class LateExecutionTest {
-    private DayScenario scenario = new DayScenario(Versions.V4);
+    private DayScenario scenario = new DayScenario();
 
-    @ParameterizedTest
-    @CsvSource({"3, 2", "4, 6"})
-    void bustThatALoadedPositionIncludesIsCountedOnce(int version, long expectedPosition) {
-        scenario = new DayScenario(version);
+    @Test
+    void bustThatALoadedPositionIncludesIsCountedOnce() {
+        scenario = new DayScenario();
         loadOpeningPosition(6);
 
         bustFill(4);
 
-        assertThat(getPosition()).isEqualTo(expectedPosition);
+        assertThat(getPosition()).isEqualTo(6);
     }
 
     @ParameterizedTest

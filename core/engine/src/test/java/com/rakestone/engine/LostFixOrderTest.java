@@ -9,7 +9,6 @@ import com.rakestone.protocol.InboundMessage;
 import com.rakestone.protocol.OrderInstructions;
 import com.rakestone.protocol.OutboundMessage;
 import com.rakestone.protocol.RequestRecord;
-import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.RestoreEntryEncoder;
 import com.rakestone.protocol.sbe.VenueOrderStatus;
@@ -24,7 +23,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class LostFixOrderTest {
     @Test
     void workingOrderIsCanceled() {
-        ReportingVenue venue = startReplay(Versions.V4);
+        ReportingVenue venue = startReplay();
         acceptOrder(venue, 1);
 
         assertThat(finishReplay(venue)).containsExactly("CANCEL 0 of 1");
@@ -32,7 +31,7 @@ class LostFixOrderTest {
 
     @Test
     void restoreWaitsForTheCancelOfEachWorkingOrdersLatestVersion() {
-        ReportingVenue venue = startReplay(Versions.V4);
+        ReportingVenue venue = startReplay();
         acceptOrder(venue, 1);
         venue.sendFill(1, 71, 10, 10, 0);
         acceptOrder(venue, 2);
@@ -59,7 +58,7 @@ class LostFixOrderTest {
 
     @Test
     void orderWithoutAcceptanceIsCanceledAfterItsFirstFill() {
-        ReportingVenue venue = startReplay(Versions.V4);
+        ReportingVenue venue = startReplay();
         venue.sendFill(1, 71, 4, 4, 6);
 
         assertThat(finishReplay(venue)).containsExactly("CANCEL 0 of 1");
@@ -68,7 +67,7 @@ class LostFixOrderTest {
     @ParameterizedTest
     @CsvSource({"10", "0"})
     void pendingNewOrderIsCanceledBeforeTheRestoreEnds(long leavesQuantity) {
-        ReportingVenue venue = startReplay(Versions.V4);
+        ReportingVenue venue = startReplay();
         sendPendingNew(venue, 1, leavesQuantity);
         sendPendingNew(venue, 2, leavesQuantity);
         venue.sendReport(InboundType.REJECTED, 2, VenueOrderStatus.REJECTED, 0, 0);
@@ -83,7 +82,7 @@ class LostFixOrderTest {
     @ParameterizedTest
     @CsvSource({"BUSTED, 10, 0", "CORRECTED, 4, 4"})
     void orderThatABustOrCorrectionReopensIsCanceled(InboundType type, long quantity, long cumulativeQuantity) {
-        ReportingVenue venue = startReplay(Versions.V4);
+        ReportingVenue venue = startReplay();
         acceptOrder(venue, 1);
         venue.sendFill(1, 71, 10, 10, 0);
         venue.sendReport(
@@ -98,7 +97,7 @@ class LostFixOrderTest {
             value = "a restore forgets a lost order's IDs at its last fill",
             withExceptions = AssertionError.class)
     void replacedOrderThatABustReopensUnderItsFirstIdIsCanceled() {
-        ReportingVenue venue = startReplay(Versions.V4);
+        ReportingVenue venue = startReplay();
         acceptOrder(venue, 1);
         venue.sendReport(
                 InboundType.REPLACED,
@@ -115,7 +114,7 @@ class LostFixOrderTest {
 
     @Test
     void reopenedOrderThatHasFilledAgainIsNotCanceled() {
-        ReportingVenue venue = startReplay(Versions.V4);
+        ReportingVenue venue = startReplay();
         venue.sendFill(1, 71, 10, 10, 0);
         venue.sendReport(InboundType.BUSTED, 1, WORKING, 0, 10, venue.setTerms(72, 71, 10));
         venue.sendFill(1, 73, 10, 10, 0);
@@ -127,7 +126,7 @@ class LostFixOrderTest {
 
     @Test
     void orderThatABustReopensBetweenTheReplayAndTheConfirmationIsCanceled() {
-        ReportingVenue venue = startReplay(Versions.V4);
+        ReportingVenue venue = startReplay();
         venue.sendFill(1, 71, 10, 10, 0);
         finishReplay(venue);
 
@@ -137,23 +136,22 @@ class LostFixOrderTest {
         assertThat(venue.takeRequests()).containsExactly("CANCEL 0 of 1");
     }
 
-    @ParameterizedTest
-    @CsvSource({"3, 0", "4, 200"})
-    void fillWithoutAccountIsBookedToItsStrategysOnlyAccountFromVersion4(int version, long expectedNotional) {
-        ReportingVenue venue = startReplay(version);
+    @Test
+    void fillWithoutAccountIsBookedToItsStrategysOnlyAccount() {
+        ReportingVenue venue = startReplay();
 
         sendFill(venue, 1, "");
 
-        assertThat(venue.fixture.getExposure().filledNotional()).isEqualTo(expectedNotional);
+        assertThat(venue.fixture.getExposure().filledNotional()).isEqualTo(200);
         assertThat(venue.fixture.getExposure().positions().stream()
                         .mapToLong(row -> row.position())
                         .sum())
-                .isEqualTo(expectedNotional / 20);
+                .isEqualTo(200 / 20);
     }
 
     @Test
     void flaggedRepetitionUnderALostCancelsIdIsBookedOnce() {
-        ReportingVenue venue = startReplay(Versions.V4);
+        ReportingVenue venue = startReplay();
         venue.sendFill(1, 71, 4, 4, 6);
 
         venue.sendReport(
@@ -167,7 +165,7 @@ class LostFixOrderTest {
 
     @Test
     void fillWithoutAccountRaisesAlarmIfItsStrategyHasSeveral() {
-        ReportingVenue venue = startReplay(Versions.V4);
+        ReportingVenue venue = startReplay();
 
         sendFill(venue, 2, "");
 
@@ -179,7 +177,7 @@ class LostFixOrderTest {
     @Test
     @ExpectedToFail(value = "nothing names the account of the order", withExceptions = AssertionError.class)
     void fillWithoutAccountIsBookedIfItsStrategyHasSeveral() {
-        ReportingVenue venue = startReplay(Versions.V4);
+        ReportingVenue venue = startReplay();
 
         sendFill(venue, 2, "");
 
@@ -189,7 +187,7 @@ class LostFixOrderTest {
     @Test
     @ExpectedToFail(value = "the venue's sequence reset has discarded the fill", withExceptions = AssertionError.class)
     void fillBeforeTheVenuesLastResetIsRecovered() {
-        ReportingVenue venue = startReplay(Versions.V4);
+        ReportingVenue venue = startReplay();
 
         // Only the order's second fill is in the new numbering.
         venue.sendFill(1, 72, 6, 10, 0);
@@ -200,7 +198,7 @@ class LostFixOrderTest {
 
     @Test
     void cancelOfALostOrderHasTheTagsThatItsAcceptanceEchoes() {
-        ReportingVenue venue = startReplay(Versions.V4);
+        ReportingVenue venue = startReplay();
         OrderInstructions expected = OrderInstructions.NONE.withText(OrderInstructions.Field.TRADER_TAG, "ANA");
         venue.sendReport(
                 InboundType.ACCEPTED, 1, WORKING, 0, 10, venue.setTerms(0, 0, 0).andThen(message -> {
@@ -223,7 +221,7 @@ class LostFixOrderTest {
             value = "a replayed report does not restore its order's tags",
             withExceptions = AssertionError.class)
     void cancelOfALostOrderHasItsHeaderTags() {
-        ReportingVenue venue = startReplay(Versions.V4);
+        ReportingVenue venue = startReplay();
         acceptOrder(venue, 1);
         finishReplay(venue);
 
@@ -235,8 +233,8 @@ class LostFixOrderTest {
                 .isPositive();
     }
 
-    private static ReportingVenue startReplay(int version) {
-        ReportingVenue venue = new ReportingVenue(version);
+    private static ReportingVenue startReplay() {
+        ReportingVenue venue = new ReportingVenue();
         venue.fixture.startEpoch();
         venue.fixture.applyEntry(new RestoreEntryEncoder().wrap(venue.fixture.body, 0));
         venue.link.connect();

@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.rakestone.engine.api.Capacities;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.HaltTarget;
-import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.SessionControlType;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -16,21 +16,20 @@ class LostGapFillTest {
     private EngineFixture fixture;
     private SequencedLink link;
 
-    @ParameterizedTest
-    @ValueSource(ints = {Versions.V3, Versions.V4})
-    void orderIsCanceledAtTheRecoveryAfterItsHaltHasEnded(int version) {
-        sendOrder(version);
+    @Test
+    void orderIsCanceledAtTheRecoveryAfterItsHaltHasEnded() {
+        sendOrder();
         fixture.applyCommand(new Command.Halt(HaltTarget.FIRM));
         fixture.failOver();
         fixture.applyCommand(new Command.Resume(HaltTarget.FIRM));
 
-        assertThat(recoverAndCheckForCancel()).isEqualTo(version == Versions.V4);
+        assertThat(recoverAndCheckForCancel()).isTrue();
     }
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void orderOfAResendIsCanceledAtTheRecoveryOnlyInGapFillMode(boolean isGapFillMode) {
-        sendOrder(Versions.V4);
+        sendOrder();
         link.connect();
         if (isGapFillMode) {
             link.applyControl(SessionControlType.NO_RESENDS);
@@ -42,8 +41,8 @@ class LostGapFillTest {
         assertThat(recoverAndCheckForCancel()).isEqualTo(isGapFillMode);
     }
 
-    private void sendOrder(int version) {
-        fixture = new EngineFixture(EngineFixture.createTopology(Capacities.DEFAULTS), version);
+    private void sendOrder() {
+        fixture = new EngineFixture(EngineFixture.createTopology(Capacities.DEFAULTS));
         link = new SequencedLink(fixture);
         link.logOn();
         fixture.submitOrder(TestOrder.buy(1, 10, 20));

@@ -13,7 +13,6 @@ import com.rakestone.engine.api.CommandResult;
 import com.rakestone.engine.api.Topology;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.Prices;
-import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.reference.SymbolDefinition;
 import com.rakestone.protocol.reference.Valuation;
@@ -28,7 +27,6 @@ import com.rakestone.protocol.sbe.VenueOrderStatus;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -36,24 +34,21 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class LostHistoryTest {
     private static final TestOrder ORDER = buy(5, 10, 20);
 
-    @ParameterizedTest
-    @CsvSource({"3, 20270125", "4, 20270115"})
-    void closeOfMistypedDateOpensNoDayFromVersion4(int version, int expectedDay) {
-        DayScenario scenario = restoreClosedDay(version);
+    @Test
+    void closeOfMistypedDateOpensNoDay() {
+        DayScenario scenario = restoreClosedDay();
 
         scenario.reportClose(1, MISTYPED_DAY, 2);
         scenario.reportTrade(ORDER, CORRECT_DAY);
         scenario.reportClose(2, MISTYPED_DAY, 2);
 
-        assertThat(scenario.fixture.engine.getTradingDay()).isEqualTo(expectedDay);
-        if (version >= Versions.V4) {
-            assertCorrectDay(scenario, 200);
-        }
+        assertThat(scenario.fixture.engine.getTradingDay()).isEqualTo(20270115);
+        assertCorrectDay(scenario, 200);
     }
 
     @Test
     void orderOfEarlierDateCorrectsMistypedDateWithOrders() {
-        DayScenario scenario = restoreClosedDay(Versions.V4);
+        DayScenario scenario = restoreClosedDay();
 
         scenario.reportTrade(buy(1, 1, 20), MISTYPED_DAY);
         scenario.reportTrade(ORDER, CORRECT_DAY);
@@ -69,7 +64,7 @@ class LostHistoryTest {
 
     @Test
     void mistypedDateOfBackupIsCorrected() {
-        DayScenario scenario = new DayScenario(Versions.V4);
+        DayScenario scenario = new DayScenario();
         scenario.rollDay(MISTYPED_DAY);
         scenario.startRestore();
 
@@ -80,7 +75,7 @@ class LostHistoryTest {
 
     @Test
     void correctDayReturnsAfterSlowerSessionHasReportedMistypedDate() {
-        DayScenario scenario = restoreClosedDay(Versions.V4);
+        DayScenario scenario = restoreClosedDay();
 
         scenario.reportTrade(ORDER, CORRECT_DAY);
         scenario.reportTrade(buy(1, 1, 20).withVenue(2), MISTYPED_DAY);
@@ -91,7 +86,7 @@ class LostHistoryTest {
 
     @Test
     void operatorCorrectsDateIfNoSessionHasOrdersOfBothDates() {
-        DayScenario scenario = restoreClosedDay(Versions.V4);
+        DayScenario scenario = restoreClosedDay();
         scenario.reportTrade(buy(1, 1, 20).withVenue(2), MISTYPED_DAY);
         scenario.reportTrade(ORDER, CORRECT_DAY);
         scenario.finishReplay();
@@ -104,17 +99,16 @@ class LostHistoryTest {
         assertRetryIsFenced(scenario, 220);
     }
 
-    @ParameterizedTest
-    @CsvSource({"3, APPLIED", "4, REFUSED"})
-    void datesThatNoSessionOrdersNeedTheOperatorFromVersion4(int version, CommandResult.Status expected) {
-        DayScenario scenario = restoreClosedDay(version);
+    @Test
+    void datesThatNoSessionOrdersNeedTheOperator() {
+        DayScenario scenario = restoreClosedDay();
         scenario.reportTrade(buy(1, 1, 20).withVenue(2), MISTYPED_DAY);
         scenario.reportTrade(ORDER, CORRECT_DAY);
         scenario.finishReplay();
         scenario.fixture.applyCommand(new Command.OpenDay(MISTYPED_DAY));
 
         assertThat(scenario.fixture.sendCommand(new Command.ConfirmRestore()).status())
-                .isEqualTo(expected);
+                .isEqualTo(CommandResult.Status.REFUSED);
 
         scenario.fixture.applyCommand(new Command.OpenConfirmedDay(MISTYPED_DAY));
         scenario.fixture.applyCommand(new Command.ConfirmRestore());
@@ -122,7 +116,7 @@ class LostHistoryTest {
 
     @Test
     void fillOfALostDayIsNotTransferredForAnAccountThatHadLeft() {
-        DayScenario scenario = new DayScenario(Versions.V4);
+        DayScenario scenario = new DayScenario();
         scenario.closeDay();
         Topology base = EngineFixture.createTopology(Capacities.DEFAULTS);
         scenario.fixture.applyCommand(new Command.ApplyTopology(new Topology(
@@ -136,7 +130,7 @@ class LostHistoryTest {
 
     @Test
     void fillOfAnUndefinedSymbolBlocksTheConfirmation() {
-        DayScenario scenario = restoreClosedDay(Versions.V4);
+        DayScenario scenario = restoreClosedDay();
         scenario.reportTrade(ORDER.withNames("MAIN", "FUTURE"), CORRECT_DAY);
         scenario.finishReplay();
 
@@ -149,7 +143,7 @@ class LostHistoryTest {
 
     @Test
     void confirmationBeforeTheKeysAreJournaledIsRepeated() {
-        DayScenario scenario = new DayScenario(Versions.V4);
+        DayScenario scenario = new DayScenario();
         scenario.fixture.startEpoch();
         scenario.fixture.applyEntry(new RestoreEntryEncoder().wrap(scenario.fixture.body, 0));
         scenario.finishReplay();
@@ -158,10 +152,9 @@ class LostHistoryTest {
                 .isEqualTo(CommandResult.Status.INCOMPLETE);
     }
 
-    @ParameterizedTest
-    @CsvSource({"3, 200", "4, 260"})
-    void repeatedCorrectionContinuesTheFilledNotionalOnceFromVersion4(int version, long expectedNotional) {
-        DayScenario scenario = new DayScenario(version);
+    @Test
+    void repeatedCorrectionContinuesTheFilledNotionalOnce() {
+        DayScenario scenario = new DayScenario();
         scenario.rollDay(CORRECT_DAY - 1);
         scenario.fixture.getVenue(1).fillOrder(scenario.fixture.openOrder(buy(1, 1, 20)), 1, 20);
         scenario.startRestore();
@@ -172,12 +165,12 @@ class LostHistoryTest {
         scenario.fixture.sendCommand(new Command.CorrectDay(CORRECT_DAY, true));
         scenario.fixture.sendCommand(new Command.CorrectDay(CORRECT_DAY, true));
 
-        assertThat(scenario.getFilledNotional()).isEqualTo(expectedNotional);
+        assertThat(scenario.getFilledNotional()).isEqualTo(260);
     }
 
     @Test
     void slowerSessionAndLateBustDoNotReopenAnEarlierDay() {
-        DayScenario scenario = restoreClosedDay(Versions.V4);
+        DayScenario scenario = restoreClosedDay();
         TestOrder earlierOrder = buy(9, 1, 20);
 
         scenario.reportTrade(earlierOrder, CORRECT_DAY - 1);
@@ -192,7 +185,7 @@ class LostHistoryTest {
     @ParameterizedTest
     @ValueSource(ints = {CORRECT_DAY, CORRECT_DAY + 1})
     void resumePointsOfDaysAroundLostCloseAreRefused(int tradingDay) {
-        DayScenario scenario = restoreClosedDay(Versions.V4);
+        DayScenario scenario = restoreClosedDay();
         scenario.reportClose(1, CORRECT_DAY, 2);
         scenario.confirmRestore();
         List.of(CORRECT_DAY, tradingDay).stream().distinct().forEach(scenario::rollDay);
@@ -209,10 +202,9 @@ class LostHistoryTest {
         assertThat(scenario.fixture.output.logons).last().matches(accepted -> accepted.logonNumber() != 0);
     }
 
-    @ParameterizedTest
-    @CsvSource({"3, 200", "4, 10000"})
-    void recoveredFillFollowsRepeatedMultiplierFromVersion4(int version, long expectedNotional) {
-        DayScenario scenario = restoreClosedDay(version);
+    @Test
+    void recoveredFillFollowsRepeatedMultiplier() {
+        DayScenario scenario = restoreClosedDay();
         scenario.reportTrade(buy(1, 7, 20).withNames("MAIN", "FUTURE"), CORRECT_DAY - 1);
         scenario.reportTrade(ORDER.withNames("MAIN", "FUTURE"), CORRECT_DAY);
 
@@ -220,21 +212,19 @@ class LostHistoryTest {
         scenario.confirmRestore();
         applyMultiplier(scenario, 60);
 
-        assertThat(scenario.getFilledNotional()).isEqualTo(expectedNotional);
+        assertThat(scenario.getFilledNotional()).isEqualTo(10000);
     }
 
-    @ParameterizedTest
-    @CsvSource({"3, 0", "4, 1"})
-    void fillOfStrategyThatBackupLacksIsPublishedFromVersion4(int version, int expectedEventCount) {
-        List<Event> events = restoreClosedDay(version).reportTrade(ORDER.withStrategy(9), CORRECT_DAY);
+    @Test
+    void fillOfStrategyThatBackupLacksIsPublished() {
+        List<Event> events = restoreClosedDay().reportTrade(ORDER.withStrategy(9), CORRECT_DAY);
 
-        assertThat(events).hasSize(expectedEventCount).allMatch(event -> event.type == EventType.FILLED);
+        assertThat(events).hasSize(1).allMatch(event -> event.type == EventType.FILLED);
     }
 
-    @ParameterizedTest
-    @CsvSource({"3, REFUSED", "4, APPLIED"})
-    void excusedSessionCanBeRemovedFromVersion4(int version, CommandResult.Status expected) {
-        DayScenario scenario = restoreClosedDay(version);
+    @Test
+    void excusedSessionCanBeRemoved() {
+        DayScenario scenario = restoreClosedDay();
         Topology base = EngineFixture.createTopology(Capacities.DEFAULTS);
         Command removal = new Command.ApplyTopology(new Topology(
                 base.rulesVersion(),
@@ -247,20 +237,19 @@ class LostHistoryTest {
 
         scenario.fixture.applyCommand(new Command.AcceptJournal());
 
-        assertThat(scenario.fixture.sendCommand(removal).status()).isEqualTo(expected);
+        assertThat(scenario.fixture.sendCommand(removal).status()).isEqualTo(CommandResult.Status.APPLIED);
     }
 
-    @ParameterizedTest
-    @CsvSource({"3, 1", "4, 2"})
-    void idOfLostFixCancelIsFencedFromVersion4(int version, long expectedHighestId) {
-        DayScenario scenario = new DayScenario(version);
+    @Test
+    void idOfLostFixCancelIsFenced() {
+        DayScenario scenario = new DayScenario();
         SequencedLink link = new SequencedLink(scenario.fixture);
         link.logOn();
         scenario.startRestore();
         link.logOn();
 
         link.receive(InboundType.CANCELED, 1, message -> {
-            message.hasOrderState = version >= Versions.V4;
+            message.hasOrderState = true;
             message.requestId.setId(link.tradingDay, 1, 2);
             message.originalId.setId(link.tradingDay, 1, 1);
             message.orderStatus = VenueOrderStatus.CANCELED;
@@ -270,13 +259,12 @@ class LostHistoryTest {
         assertThat(scenario.fixture.output.logons)
                 .last()
                 .extracting(AcceptedLogon::highestClientOrderId)
-                .isEqualTo(expectedHighestId);
+                .isEqualTo(2L);
     }
 
-    @ParameterizedTest
-    @CsvSource({"3, 1", "4, 0"})
-    void fixReplaySkipsFillOfMistypedDateInBackupFromVersion4(int version, int expectedEventCount) {
-        DayScenario scenario = new DayScenario(version);
+    @Test
+    void fixReplaySkipsFillOfMistypedDateInBackup() {
+        DayScenario scenario = new DayScenario();
         scenario.rollDay(MISTYPED_DAY);
         scenario.fixture.getVenue(2).fillOrder(scenario.fixture.openOrder(ORDER.withVenue(2)), 10, 20);
         scenario.rollDay(CORRECT_DAY);
@@ -298,7 +286,7 @@ class LostHistoryTest {
         link.tradingDay = MISTYPED_DAY;
 
         // Another execution ID stands for a fill that is too old to be recognized by its ID.
-        assertThat(link.receiveExecution(InboundType.FILLED, 1, 99, 0, 10)).hasSize(expectedEventCount);
+        assertThat(link.receiveExecution(InboundType.FILLED, 1, 99, 0, 10)).hasSize(0);
     }
 
     @Test
@@ -306,10 +294,10 @@ class LostHistoryTest {
             value = "a denial that only the lost history had is not repeated",
             withExceptions = AssertionError.class)
     void retryOfLostDenialIsNotAcked() {
-        DayScenario lost = new DayScenario(Versions.V4);
+        DayScenario lost = new DayScenario();
         lost.fixture.setLimit(LimitType.MAX_GROSS_NOTIONAL, 100);
         EventAssertions.assertDenied(lost.fixture.submitOrder(ORDER), Reason.NOTIONAL_LIMIT);
-        DayScenario restored = new DayScenario(Versions.V4);
+        DayScenario restored = new DayScenario();
         restored.startRestore();
         restored.confirmRestore();
 
@@ -319,7 +307,7 @@ class LostHistoryTest {
     @Test
     @ExpectedToFail(value = "no report shows which date was opened last", withExceptions = AssertionError.class)
     void correctDayOpensIfNoSessionHasOrdersOfBothDates() {
-        DayScenario scenario = restoreClosedDay(Versions.V4);
+        DayScenario scenario = restoreClosedDay();
 
         scenario.reportTrade(buy(1, 1, 20).withVenue(2), MISTYPED_DAY);
         scenario.reportTrade(ORDER, CORRECT_DAY);
@@ -327,8 +315,8 @@ class LostHistoryTest {
         assertThat(scenario.fixture.engine.getTradingDay()).isEqualTo(CORRECT_DAY);
     }
 
-    private static DayScenario restoreClosedDay(int version) {
-        DayScenario scenario = new DayScenario(version);
+    private static DayScenario restoreClosedDay() {
+        DayScenario scenario = new DayScenario();
         scenario.closeDay();
         scenario.startRestore();
         return scenario;

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.protocol.Event;
-import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.InboundType;
 import java.util.ArrayList;
@@ -46,7 +45,7 @@ class LostReplaceTest {
     }
 
     private static ReportingVenue requestReplaceAgain(boolean isHalted) {
-        ReportingVenue venue = new ReportingVenue(Versions.V4);
+        ReportingVenue venue = new ReportingVenue();
         venue.openOrder(1, 10);
         venue.fixture.replaceOrder(buy(2, 30, 20), 1);
         venue.takeRequests();

@@ -10,7 +10,6 @@ import com.rakestone.engine.api.CommandResult;
 import com.rakestone.engine.api.ResultData;
 import com.rakestone.engine.api.Topology;
 import com.rakestone.protocol.EventRecord;
-import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Reason;
 import java.util.List;
@@ -20,7 +19,7 @@ import org.junit.jupiter.api.Test;
 class MovedEventTest {
     @Test
     void strategyGetsItsBustOnceInTheNewGroup() {
-        DayScenario former = new DayScenario(Versions.V4);
+        DayScenario former = new DayScenario();
         TestOrder order = former.fixture.openOrder(sell(7, 10, 20));
         former.fixture.getVenue(1).fillOrder(order, 10, 20);
         former.closeDay();

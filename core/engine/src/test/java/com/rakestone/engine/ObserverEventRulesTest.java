@@ -9,28 +9,25 @@ import com.rakestone.engine.api.Topology;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.sbe.EventType;
 import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.api.Test;
 
 class ObserverEventRulesTest {
     private final Topology topology = EngineFixture.createTopology(Capacities.DEFAULTS);
 
-    @ParameterizedTest
-    @CsvSource({"3, 0", "4, 15"})
-    void ackOfAReplaceHasItsQuantity(int version, long expectedQuantity) {
-        EngineFixture fixture = new EngineFixture(topology, version);
+    @Test
+    void ackOfAReplaceHasItsQuantity() {
+        EngineFixture fixture = new EngineFixture(topology);
         fixture.openOrder(buy(1, 10, 20));
 
         Event ack = fixture.replaceOrder(buy(2, 15, 20), 1);
 
         assertThat(List.of(ack.replaceQuantity, ack.orderId, ack.quantity, ack.price))
-                .containsExactly(expectedQuantity, 1L, 0L, 0L);
+                .containsExactly(15L, 1L, 0L, 0L);
     }
 
-    @ParameterizedTest
-    @CsvSource({"3, 0", "4, 1"})
-    void lateBustOfARemovedStrategyHasAnEvent(int version, int expectedEventCount) {
-        DayScenario scenario = new DayScenario(version);
+    @Test
+    void lateBustOfARemovedStrategyHasAnEvent() {
+        DayScenario scenario = new DayScenario();
         EngineFixture fixture = scenario.fixture;
         TestOrder order = fixture.openOrder(buy(1, 10, 20));
         fixture.getVenue(1).fillOrder(order, 10, 20);
@@ -49,6 +46,6 @@ class ObserverEventRulesTest {
                 .type(EventType.BUSTED)
                 .tradingDay(EngineFixture.FIRST_DAY));
 
-        assertThat(events).filteredOn(event -> event.type == EventType.BUSTED).hasSize(expectedEventCount);
+        assertThat(events).filteredOn(event -> event.type == EventType.BUSTED).hasSize(1);
     }
 }

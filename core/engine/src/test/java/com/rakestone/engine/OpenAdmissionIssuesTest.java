@@ -7,7 +7,6 @@ import static com.rakestone.protocol.reference.LimitType.MAX_GROSS_NOTIONAL;
 import static com.rakestone.protocol.reference.LimitType.MAX_LONG_POSITION;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Reason;
 import org.junit.jupiter.api.Test;
@@ -17,7 +16,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class OpenAdmissionIssuesTest {
     private static final long GROSS_LIMIT = 1000;
 
-    private final DayScenario scenario = new DayScenario(Versions.SUPPORTED.max());
+    private final DayScenario scenario = new DayScenario();
     private final EngineFixture fixture = scenario.fixture;
 
     @Test

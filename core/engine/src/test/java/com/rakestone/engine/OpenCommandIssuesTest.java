@@ -7,11 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.rakestone.engine.api.Capacities;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.HaltTarget;
-import com.rakestone.protocol.Event;
-import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.reference.ScopeLimitType;
 import com.rakestone.protocol.sbe.Reason;
-import com.rakestone.protocol.sbe.Side;
 import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -67,22 +64,5 @@ class OpenCommandIssuesTest {
         assertThat(groups.submitOrder(1, buy(3, 1, 20)).reason)
                 .as("the order's reason")
                 .isEqualTo(Reason.NONE);
-    }
-
-    /** A primary of release 0.2.0 hashes a retry's decoded side, which is SBE_UNKNOWN for a short sale. */
-    @Test
-    @ExpectedToFail(
-            value = "release 0.2.0 takes the retry of a denied short sale for an ID conflict",
-            withExceptions = AssertionError.class)
-    void deniedShortSaleHasTheFingerprintThatRelease2Expects() {
-        assertThat(getVersion2Fingerprint(Side.SELL_SHORT))
-                .as("the fingerprint")
-                .isEqualTo(getVersion2Fingerprint(Side.SBE_UNKNOWN));
-    }
-
-    private static long getVersion2Fingerprint(Side side) {
-        EngineFixture version2 = new EngineFixture(EngineFixture.createTopology(Capacities.DEFAULTS), Versions.V2);
-        version2.applyEntry(version2.prepareOrder(sell(1, 1, 20)).side(side));
-        return version2.history.findOutcome(1, 1, new Event());
     }
 }

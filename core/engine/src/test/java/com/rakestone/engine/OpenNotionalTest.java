@@ -7,13 +7,10 @@ import static com.rakestone.engine.TestOrder.sell;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.engine.api.Alarm;
-import com.rakestone.engine.api.Capacities;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.CommandResult;
 import com.rakestone.engine.api.LimitValues;
 import com.rakestone.engine.api.ResultData;
-import com.rakestone.protocol.Versions;
-import com.rakestone.protocol.reference.AccountLimits;
 import com.rakestone.protocol.reference.LimitTable;
 import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.reference.OpeningPosition;
@@ -24,7 +21,6 @@ import java.util.Map;
 import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -147,18 +143,6 @@ class OpenNotionalTest {
 
     private long getOpenNotional() {
         return fixture.engine.getExposure("MAIN").openNotional().orElseThrow().amount();
-    }
-
-    @Test
-    void limitNeedsVersion3() {
-        AccountLimits limits = EngineFixture.createUnboundedLimits("MAIN");
-        assertThat(Stream.of(limits, limits.withLimit(LimitType.MAX_OPEN_NOTIONAL, 1)))
-                .map(row -> CommandEncoder.needsVersion3(CommandEncoder.packFile(
-                        new Command.ApplyLimits(new LimitTable(List.of(row), List.of()), false))))
-                .containsExactly(false, true);
-        assertThat(CommandEncoder.needsVersion3(SET_LIMIT)).isTrue();
-        EngineFixture version2 = new EngineFixture(EngineFixture.createTopology(Capacities.DEFAULTS), Versions.V2);
-        assertThat(version2.sendCommand(SET_LIMIT).detail()).contains("max_open_notional needs version 3");
     }
 
     private void loadPositions(long xyzQuantity, long abcQuantity) {

@@ -14,7 +14,6 @@ import com.rakestone.protocol.OrderKeys;
 import com.rakestone.protocol.OrderTerms;
 import com.rakestone.protocol.OutboundMessage;
 import com.rakestone.protocol.RequestRecord;
-import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.ExecutionLookupEntryEncoder;
@@ -91,9 +90,9 @@ class OrderInstructionsTest {
     @ParameterizedTest
     @ValueSource(longs = {0, 1})
     void cancelOfASearchedOrderHasTheTagsThatItsBustEchoes(long orderId) {
-        fixture = new EngineFixture(EngineFixture.createTopology(Capacities.DEFAULTS), Versions.V3);
+        fixture = new EngineFixture(EngineFixture.createTopology(Capacities.DEFAULTS));
         SequencedLink link = fillOrder();
-        fixture.applyCommand(new Command.ActivateVersion(Versions.V4));
+        fixture.forgetOrderIdentities();
         OrderInstructions echoedTags = OrderInstructions.NONE.withText(Field.TRADER_TAG, "ana");
 
         reopenOrder(link, echoedTags);
@@ -179,17 +178,10 @@ class OrderInstructionsTest {
         assertThat(decodeVenueInstructions(fixture.engine, 3)).isEqualTo(OrderInstructions.NONE);
     }
 
-    @Test
-    void version2DeniesInstructions() {
-        fixture = new EngineFixture(EngineFixture.createTopology(Capacities.DEFAULTS), Versions.V2);
-        assertThat(applyOrder(encodeOrder(1)).reason).isEqualTo(Reason.INVALID_ORDER);
-    }
-
     @ParameterizedTest
-    @CsvSource({"2, SELL, FOK, DENIED", "3, SELL, FOK, ACKED", "2, SELL_SHORT, DAY, DENIED", "3, SELL_SHORT, DAY, ACKED"
-    })
-    void newCodesNeedVersion3(int version, Side side, TimeInForce timeInForce, EventType expected) {
-        fixture = new EngineFixture(EngineFixture.createTopology(Capacities.DEFAULTS), version);
+    @CsvSource({"SELL, FOK, ACKED", "SELL_SHORT, DAY, ACKED"})
+    void newCodesNeedVersion3(Side side, TimeInForce timeInForce, EventType expected) {
+        fixture = new EngineFixture(EngineFixture.createTopology(Capacities.DEFAULTS));
         Event outcome = fixture.applyRequest(
                 fixture.prepareOrder(buy(1, 10, 20)).side(side).timeInForce(timeInForce));
         assertThat(outcome.type).isEqualTo(expected);

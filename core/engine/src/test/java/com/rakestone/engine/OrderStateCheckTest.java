@@ -12,15 +12,12 @@ import static com.rakestone.protocol.sbe.InboundType.REPLACED;
 import static com.rakestone.protocol.sbe.InboundType.RESTATED;
 import static com.rakestone.protocol.sbe.VenueOrderStatus.WORKING;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.rakestone.engine.api.Alarm;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.engine.api.ResultData;
-import com.rakestone.engine.api.UnsupportedJournalException;
 import com.rakestone.protocol.InboundMessage;
-import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.protocol.sbe.TimeInForce;
@@ -30,7 +27,7 @@ import org.junit.jupiter.api.Test;
 
 /** The order's state in a FIX venue's reports. Each test starts with the accepted order 1, for 100 at 20. */
 class OrderStateCheckTest {
-    private final ReportingVenue venue = new ReportingVenue(Versions.V4);
+    private final ReportingVenue venue = new ReportingVenue();
     private final EngineFixture fixture = venue.fixture;
 
     @BeforeEach
@@ -115,14 +112,6 @@ class OrderStateCheckTest {
     void upwardRestatementIsReserved() {
         venue.sendReport(RESTATED, 1, WORKING, 0, 150, message -> message.price = 21);
         assertDisputed(150 * 21, "CANCEL 0 of 1");
-    }
-
-    @Test
-    void version3DoesNotReserveAnUpwardRestatement() {
-        ReportingVenue oldVenue = new ReportingVenue(Versions.V3);
-        oldVenue.openOrder(1, 100);
-        oldVenue.link.receive(RESTATED, 1, message -> message.quantity = 150);
-        assertThat(oldVenue.getWorkingNotional()).isEqualTo(2000);
     }
 
     @Test
@@ -261,11 +250,11 @@ class OrderStateCheckTest {
 
     @Test
     void correctionBeforeTheActivationIsNoContradiction() {
-        ReportingVenue oldVenue = new ReportingVenue(Versions.V3);
+        ReportingVenue oldVenue = new ReportingVenue();
         oldVenue.openOrder(1, 100);
         oldVenue.link.receiveExecution(FILLED, 1, 71, 0, 30);
         oldVenue.link.receiveExecution(CORRECTED, 1, 72, 71, 40);
-        oldVenue.fixture.applyCommand(new Command.ActivateVersion(Versions.V4));
+        oldVenue.markFillsUntracked();
 
         assertEvents(
                 oldVenue.sendReport(CANCELED, 1, VenueOrderStatus.CANCELED, 40, 0), "CANCELED 1 VENUE_UNSOLICITED");
@@ -319,12 +308,6 @@ class OrderStateCheckTest {
         venue.sendFill(1, 1, 60, 60, 40);
         venue.sendReport(BUSTED, 1, WORKING, 0, 100, venue.setTerms(2, 1, 60));
         assertDisputed(2000, "CANCEL 0 of 1");
-    }
-
-    @Test
-    void version3LacksTheEntry() {
-        assertThatThrownBy(() -> new ReportingVenue(Versions.V3).sendReport(ACCEPTED, 1, WORKING, 0, 1))
-                .isInstanceOf(UnsupportedJournalException.class);
     }
 
     @Test

@@ -9,19 +9,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.engine.api.Alarm;
 import com.rakestone.engine.api.Command;
-import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.protocol.sbe.RestoreEntryEncoder;
 import com.rakestone.protocol.sbe.VenueOrderStatus;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 /** Which ID a request names while the order's version is uncertain. Each test starts with the accepted order 1. */
 class OrderVersionTest {
-    private final ReportingVenue venue = new ReportingVenue(Versions.V4);
+    private final ReportingVenue venue = new ReportingVenue();
     private final EngineFixture fixture = venue.fixture;
 
     @BeforeEach
@@ -89,17 +86,16 @@ class OrderVersionTest {
         assertThat(venue.getWorkingNotional()).isZero();
     }
 
-    @ParameterizedTest
-    @CsvSource({"3, REPLACE 4 of 1", "4, REPLACE 4 of 2"})
-    void replaceNamesTheEarlierPendingOneAfterTheLaterIsRejected(int version, String expectedRequest) {
-        ReportingVenue other = new ReportingVenue(version);
+    @Test
+    void replaceNamesTheEarlierPendingOneAfterTheLaterIsRejected() {
+        ReportingVenue other = new ReportingVenue();
         other.openOrder(1, 10);
         other.fixture.replaceOrder(buy(2, 20, 20), 1);
         other.fixture.replaceOrder(buy(3, 30, 20), 1);
         other.takeRequests();
         other.link.receive(InboundType.REPLACE_REJECTED, 3);
         other.fixture.replaceOrder(buy(4, 40, 20), 1);
-        assertThat(other.takeRequests()).containsExactly(expectedRequest);
+        assertThat(other.takeRequests()).containsExactly("REPLACE 4 of 2");
     }
 
     @Test

@@ -9,7 +9,6 @@ import static com.rakestone.protocol.reference.LimitType.MAX_OPEN_NOTIONAL;
 
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.HaltTarget;
-import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.reference.OpeningPosition;
 import com.rakestone.protocol.reference.ScopeLimitType;
@@ -27,7 +26,7 @@ class OverdraftTest {
     private static final TestOrder PURCHASE = buy(1, 60, 20);
     private static final TestOrder SALE = sell(2, 60, 20);
 
-    private final GroupsFixture groups = new GroupsFixture(Versions.SUPPORTED.max(), List.of("MAIN", "OTHER"));
+    private final GroupsFixture groups = new GroupsFixture(List.of("MAIN", "OTHER"));
     private final EngineFixture member = groups.getGroup(MEMBER);
     private final FakeVenue venue = member.getVenue(1);
 

@@ -14,21 +14,18 @@ import com.rakestone.protocol.sbe.OvertakenShedRunEntryEncoder;
 import com.rakestone.protocol.sbe.Reason;
 import org.agrona.ExpandableArrayBuffer;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 class OvertakenRequestTest {
     private EngineFixture fixture = new EngineFixture();
 
-    @ParameterizedTest
-    @CsvSource({"3, NONE", "4, ORDER_TOO_OLD"})
-    void orderThatACancelAllHasOvertakenIsDeniedUnderTheNextLogon(int version, Reason expectedReason) {
-        fixture = new EngineFixture(EngineFixture.createTopology(Capacities.DEFAULTS), version);
+    @Test
+    void orderThatACancelAllHasOvertakenIsDeniedUnderTheNextLogon() {
+        fixture = new EngineFixture(EngineFixture.createTopology(Capacities.DEFAULTS));
         recordOvertaking(5, 0);
         fixture.cancelAll(1, 11);
         fixture.applyEntry(fixture.prepareLogon(1).instanceId(9));
 
-        assertThat(fixture.submitOrder(buy(5, 10, 20)).reason).isEqualTo(expectedReason);
+        assertThat(fixture.submitOrder(buy(5, 10, 20)).reason).isEqualTo(Reason.ORDER_TOO_OLD);
     }
 
     @Test
@@ -161,13 +158,12 @@ class OvertakenRequestTest {
         assertThat(fixture.cancelOrder(11, 5).type).isEqualTo(EventType.ACKED);
     }
 
-    @ParameterizedTest
-    @CsvSource({"3, NONE", "4, ORDER_TOO_OLD"})
-    void overtakenShedRunDeniesItsIdsBeforeItsOwnEntry(int version, Reason expectedReason) {
-        fixture = new EngineFixture(EngineFixture.createTopology(Capacities.DEFAULTS), version);
+    @Test
+    void overtakenShedRunDeniesItsIdsBeforeItsOwnEntry() {
+        fixture = new EngineFixture(EngineFixture.createTopology(Capacities.DEFAULTS));
         recordOvertakenShedRun(5, 8);
 
-        assertThat(fixture.submitOrder(buy(6, 10, 20)).reason).isEqualTo(expectedReason);
+        assertThat(fixture.submitOrder(buy(6, 10, 20)).reason).isEqualTo(Reason.ORDER_TOO_OLD);
     }
 
     @Test

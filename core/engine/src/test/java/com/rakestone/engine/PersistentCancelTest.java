@@ -14,7 +14,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.rakestone.engine.api.Alarm;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.HaltTarget;
-import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.DisconnectEntryEncoder;
 import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.LogonEntryEncoder;
@@ -29,7 +28,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 class PersistentCancelTest {
     private static final String GATEWAY_CANCEL = "CANCEL 0 of 1";
 
-    private final ReportingVenue venue = new ReportingVenue(Versions.V4);
+    private final ReportingVenue venue = new ReportingVenue();
     private final EngineFixture fixture = venue.fixture;
 
     @BeforeEach
@@ -42,17 +41,6 @@ class PersistentCancelTest {
         fixture.cancelOrder(2, 1);
         fixture.cancelAll(1, 3);
         assertRefusalIsFollowedByCancel("CANCEL_ALL");
-    }
-
-    @Test
-    void version3LosesThatCancelAll() {
-        ReportingVenue oldVenue = new ReportingVenue(Versions.V3);
-        oldVenue.openOrder(1, 10);
-        oldVenue.fixture.cancelOrder(2, 1);
-        oldVenue.fixture.cancelAll(1, 3);
-        oldVenue.takeRequests();
-        oldVenue.link.receive(InboundType.CANCEL_REJECTED, 1, Reason.VENUE_REJECTED);
-        assertThat(oldVenue.passTimeouts(3)).isEmpty();
     }
 
     @Test

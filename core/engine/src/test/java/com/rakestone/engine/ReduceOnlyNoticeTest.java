@@ -8,28 +8,22 @@ import static com.rakestone.engine.TestOrder.sell;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.engine.api.Command;
-import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.reference.OpeningPosition;
 import com.rakestone.protocol.sbe.Reason;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 /** Only the home group has journaled a change of the limits. */
 class ReduceOnlyNoticeTest {
     private static final int MEMBER = 2;
 
-    @ParameterizedTest
-    @CsvSource({"3, 3, POSITION_LIMIT", "4, 3, POSITION_LIMIT", "3, 4, POSITION_LIMIT", "4, 4, REDUCE_ONLY"})
-    void memberNamesTheModeFromVersion4(int homeVersion, int memberVersion, Reason expectedReason) {
-        GroupsFixture groups = new GroupsFixture(Versions.V3);
-        groups.getGroup(HOME).applyCommand(new Command.ActivateVersion(homeVersion));
-        groups.getGroup(MEMBER).applyCommand(new Command.ActivateVersion(memberVersion));
+    @Test
+    void memberNamesTheMode() {
+        GroupsFixture groups = new GroupsFixture();
         setHomeLimit(groups, LimitType.REDUCE_ONLY, 1);
 
-        assertDenied(groups.submitOrder(MEMBER, buy(1, 10, 20)), expectedReason, 0, 0, 10);
+        assertDenied(groups.submitOrder(MEMBER, buy(1, 10, 20)), Reason.REDUCE_ONLY, 0, 0, 10);
         assertThat(groups.getGroup(MEMBER).getActiveAlarms()).isEmpty();
     }
 

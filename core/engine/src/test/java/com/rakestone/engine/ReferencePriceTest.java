@@ -3,7 +3,6 @@ package com.rakestone.engine;
 import static com.rakestone.engine.TestOrder.sell;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.rakestone.engine.api.Capacities;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.CommandResult;
 import com.rakestone.engine.api.ResultData;
@@ -39,15 +38,5 @@ class ReferencePriceTest {
                     .isEqualTo(CommandResult.Status.REFUSED);
         }
         assertThat(fixture.applyCommand(new Command.QuerySymbols("")).data()).isEqualTo(expected);
-    }
-
-    @Test
-    void symbolOfVersion2MustBeAppliedAgain() {
-        EngineFixture fixture = new EngineFixture(EngineFixture.createTopology(Capacities.DEFAULTS), 2);
-        fixture.applyCommand(new Command.ActivateVersion(3));
-
-        assertThat(fixture.sendCommand(new Command.SetReferencePrices(Map.of("XYZ", 40L)))
-                        .detail())
-                .contains("'symbols apply'");
     }
 }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.rakestone.engine.api.Alarm;
 import com.rakestone.engine.api.Capacities;
 import com.rakestone.engine.api.Command;
-import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.SequenceResetPolicy;
 import org.junit.jupiter.api.Test;
@@ -18,7 +17,7 @@ class RefusalsAroundResetTest {
     @ParameterizedTest
     @CsvSource({"2, 2 LOGON", "3, 4 LOGON"})
     void expectedNumberIdentifiesTheNumbering(long expectedNumber, String expectedLogon) {
-        EngineFixture fixture = new EngineFixture(EngineFixture.createTopology(Capacities.DEFAULTS), Versions.V4);
+        EngineFixture fixture = new EngineFixture(EngineFixture.createTopology(Capacities.DEFAULTS));
         SequencedLink link = new SequencedLink(fixture);
         link.resetPolicy = SequenceResetPolicy.VENUE_SCHEDULE;
         link.logOn();
@@ -39,7 +38,7 @@ class RefusalsAroundResetTest {
     /** Each refusal has consumed one number in both directions, so the new numbering has passed the previous one. */
     @Test
     void resetBehindRefusalsThatConsumeEveryLogonRaisesAnAlarm() {
-        ReportingVenue venue = new ReportingVenue(Versions.V4);
+        ReportingVenue venue = new ReportingVenue();
         SequencedLink link = venue.link;
         link.resetPolicy = SequenceResetPolicy.VENUE_SCHEDULE;
         venue.openOrder(1, 10);
@@ -65,7 +64,7 @@ class RefusalsAroundResetTest {
     @ParameterizedTest
     @EnumSource(names = {"NEVER", "VENUE_SCHEDULE", "LOGON_FLAG"})
     void resetBehindRefusalsRaisesOneAlarmWhileAnOrderIsOpen(SequenceResetPolicy policy) {
-        ReportingVenue venue = new ReportingVenue(Versions.V4);
+        ReportingVenue venue = new ReportingVenue();
         SequencedLink link = venue.link;
         venue.openOrder(1, 10);
         link.resetPolicy = policy;

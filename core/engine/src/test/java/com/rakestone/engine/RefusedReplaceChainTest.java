@@ -3,7 +3,6 @@ package com.rakestone.engine;
 import static com.rakestone.protocol.InboundMessage.ABSENT;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.protocol.sbe.VenueOrderStatus;
@@ -15,7 +14,7 @@ class RefusedReplaceChainTest {
     @ParameterizedTest
     @CsvSource({"3, 4, 5", "3, 5, 4", "4, 3, 5", "4, 5, 3", "5, 3, 4", "5, 4, 3"})
     void pendingReplaceKeepsItsReservationAfterALateCancel(long firstId, long secondId, long thirdId) {
-        ReportingVenue venue = new ReportingVenue(Versions.V4);
+        ReportingVenue venue = new ReportingVenue();
         venue.openOrder(1, 10);
         for (long id = 2; id <= 5; id++) {
             venue.fixture.replaceOrder(TestOrder.buy(id, 100, 20), id - 1);

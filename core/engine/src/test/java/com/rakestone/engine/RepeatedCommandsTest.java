@@ -4,7 +4,6 @@ import static com.rakestone.engine.TestOrder.buy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.engine.api.Command;
-import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.reference.OpeningPosition;
 import com.rakestone.protocol.sbe.EventType;
 import java.util.List;
@@ -74,7 +73,7 @@ class RepeatedCommandsTest {
     }
 
     private static DayScenario startRestore() {
-        DayScenario scenario = new DayScenario(Versions.V4);
+        DayScenario scenario = new DayScenario();
         scenario.closeDay();
         scenario.startRestore();
         return scenario;

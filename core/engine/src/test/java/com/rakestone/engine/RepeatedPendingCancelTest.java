@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.protocol.FixOrderId;
 import com.rakestone.protocol.OutboundMessage;
-import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.protocol.sbe.VenueOrderStatus;
@@ -16,7 +15,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The venue reports the gateway's cancel of order 1 as pending, and then refuses it. */
 class RepeatedPendingCancelTest {
-    private final ReportingVenue venue = new ReportingVenue(Versions.V4);
+    private final ReportingVenue venue = new ReportingVenue();
 
     @BeforeEach
     void refuseCancel() {

@@ -2,11 +2,9 @@ package com.rakestone.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.rakestone.engine.api.Command;
 import com.rakestone.protocol.InboundMessage;
 import com.rakestone.protocol.OutboundMessage;
 import com.rakestone.protocol.RequestRecord;
-import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.VenueOrderStatus;
 import java.util.List;
@@ -21,7 +19,7 @@ class ReplaceAfterBustTest {
     @ParameterizedTest
     @ValueSource(longs = {0, 60})
     void venueWorksTheReservedQuantity(long cumulativeQuantity) {
-        ReportingVenue venue = new ReportingVenue(Versions.V4);
+        ReportingVenue venue = new ReportingVenue();
         venue.openOrder(1, 100);
         venue.sendFill(1, 71, 60, 60, 40);
         venue.sendReport(
@@ -84,7 +82,7 @@ class ReplaceAfterBustTest {
 
     @Test
     void correctionOfAPriceNeedsNoStatus() {
-        ReportingVenue venue = new ReportingVenue(Versions.V4);
+        ReportingVenue venue = new ReportingVenue();
         venue.openOrder(1, 100);
         venue.sendFill(1, 71, 30, 30, 70);
         venue.sendReport(
@@ -101,7 +99,7 @@ class ReplaceAfterBustTest {
     /** The replace's confirmation restates the order to 90, of which 60 are open. */
     @Test
     void replaceKeepsTheOpenQuantityAfterAnUpwardCorrectionThatCrossesAReplace() {
-        ReportingVenue venue = new ReportingVenue(Versions.V4);
+        ReportingVenue venue = new ReportingVenue();
         venue.openOrder(1, 100);
         venue.sendFill(1, 71, 30, 30, 70);
         assertThat(replaceOrder(venue, 100)).isEqualTo(100);
@@ -117,7 +115,7 @@ class ReplaceAfterBustTest {
     /** The correction restates the order to 90, of which 60 are open. */
     @Test
     void replaceKeepsTheOpenQuantityAfterAnUpwardCorrection() {
-        ReportingVenue venue = new ReportingVenue(Versions.V4);
+        ReportingVenue venue = new ReportingVenue();
         venue.openOrder(1, 100);
         venue.sendFill(1, 71, 30, 30, 70);
         venue.sendReport(InboundType.CORRECTED, 1, VenueOrderStatus.WORKING, 40, 60, venue.setTerms(72, 71, 40));
@@ -129,7 +127,7 @@ class ReplaceAfterBustTest {
     @ParameterizedTest
     @CsvSource({"EXPIRED, 80", "CANCELED, 80", "FILLED, 72"})
     void orderQuantityOmitsTheBustOnlyIfTheReplaceCanTakeEffect(VenueOrderStatus status, long expectedQuantity) {
-        ReportingVenue venue = new ReportingVenue(Versions.V4);
+        ReportingVenue venue = new ReportingVenue();
         venue.openOrder(1, 8);
         venue.fixture.replaceOrder(TestOrder.buy(2, 80, 20), 1);
         venue.sendFill(1, 71, 8, 8, 0);
@@ -167,7 +165,7 @@ class ReplaceAfterBustTest {
 
     @Test
     void cancelHasTheOrderQuantityOfThePrecedingReplace() {
-        ReportingVenue venue = new ReportingVenue(Versions.V4);
+        ReportingVenue venue = new ReportingVenue();
         venue.openOrder(1, 100);
         venue.sendFill(1, 71, 60, 60, 40);
         venue.sendReport(InboundType.BUSTED, 1, VenueOrderStatus.WORKING, 0, 40, venue.setTerms(72, 71, 60));
@@ -181,7 +179,7 @@ class ReplaceAfterBustTest {
 
     @Test
     void cancelKeepsTheOrderQuantityAfterAnUpwardCorrection() {
-        ReportingVenue venue = new ReportingVenue(Versions.V4);
+        ReportingVenue venue = new ReportingVenue();
         venue.openOrder(1, 100);
         venue.sendFill(1, 71, 30, 30, 70);
         venue.sendReport(InboundType.CORRECTED, 1, VenueOrderStatus.WORKING, 40, 60, venue.setTerms(72, 71, 40));
@@ -194,11 +192,11 @@ class ReplaceAfterBustTest {
     @ParameterizedTest
     @CsvSource({"0, 70", "30, 100"})
     void replaceAwaitsTheStatusOfAnOrderWithFillsFromVersion3(long cumulativeQuantity, long expectedQuantity) {
-        ReportingVenue venue = new ReportingVenue(Versions.V3);
+        ReportingVenue venue = new ReportingVenue();
         venue.openOrder(1, 100);
         venue.link.receiveExecution(InboundType.FILLED, 1, 71, 0, 30);
         venue.link.receiveExecution(InboundType.BUSTED, 1, 72, 71, 30);
-        venue.fixture.applyCommand(new Command.ActivateVersion(Versions.V4));
+        venue.markFillsUntracked();
 
         venue.fixture.replaceOrder(TestOrder.buy(2, 100, 19), 1);
         assertThat(venue.link.takeMessages()).containsExactly("4 STATUS_REQUEST 1", "5 TEST_REQUEST");
@@ -208,7 +206,7 @@ class ReplaceAfterBustTest {
     }
 
     private static ReportingVenue createVenueAfterBustWithoutCumQty() {
-        ReportingVenue venue = new ReportingVenue(Versions.V4);
+        ReportingVenue venue = new ReportingVenue();
         venue.openOrder(1, 100);
         venue.sendFill(1, 71, 60, 60, 40);
         venue.sendReport(

@@ -5,14 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.protocol.OutboundMessage;
 import com.rakestone.protocol.RequestRecord;
-import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.InboundType;
 import org.junit.jupiter.api.Test;
 
 class ReplaceAfterTwoBustsTest {
     @Test
     void orderQuantityOmitsOnlyTheBustThatLoweredCumQty() {
-        ReportingVenue venue = new ReportingVenue(Versions.V4);
+        ReportingVenue venue = new ReportingVenue();
         venue.openOrder(1, 100);
         venue.sendFill(1, 71, 30, 30, 70);
         venue.sendFill(1, 72, 20, 50, 50);

@@ -9,11 +9,9 @@ import com.rakestone.engine.api.Capacities;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.protocol.Event;
-import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.HaltScope;
 import com.rakestone.protocol.sbe.Reason;
-import com.rakestone.protocol.sbe.VersionEntryEncoder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -126,28 +124,6 @@ class ReplaceChainTest {
 
         fixture.openOrder(buy(1, 10, 20));
         assertDenied(fixture.cancelOrder(200, 2), Reason.UNKNOWN_ORDER);
-    }
-
-    @Test
-    void chainOfVersion1ContinuesAfterTheActivation() {
-        Capacities capacities = new Capacities(64, 16, 4, 4, 4, 16, 999, 16, 500);
-        EngineFixture upgraded = new EngineFixture(EngineFixture.createTopology(capacities), Versions.V1);
-        upgraded.openOrder(buy(1, 10, 20));
-        LongStream.range(2, 10).forEach(id -> upgraded.replaceOrder(buy(id, 10, 20), id - 1));
-        upgraded.getVenue(1).confirmRequests();
-        LongStream.range(10, 18).forEach(id -> upgraded.replaceOrder(buy(id, 100 - id, 20), id - 1));
-        upgraded.applyEntry(new VersionEntryEncoder().wrap(upgraded.body, 0).version(Versions.V2));
-
-        LongStream.range(18, 23).forEach(id -> assertAcked(upgraded.replaceOrder(buy(id, 10, 20), 2)));
-        assertDenied(upgraded.replaceOrder(buy(23, 10, 20), 2), Reason.REPLACE_CAPACITY, 14, 14, 1);
-        assertThat(upgraded.getExposure().workingNotional()).isEqualTo(90 * 20);
-        assertAcked(upgraded.cancelOrder(24, 23));
-        upgraded.getVenue(1).confirmRequests();
-
-        // Strategy 1 holds nothing now, so it may use the reserved part of the session's queue.
-        LongStream.rangeClosed(1, 14)
-                .forEach(id -> assertAcked(upgraded.submitOrder(buy(id, 1, 20).withStrategy(2))));
-        assertAcked(upgraded.submitOrder(buy(25, 1, 20)));
     }
 
     private void sendRandomReplace(long id) {

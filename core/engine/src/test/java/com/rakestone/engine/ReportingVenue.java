@@ -4,6 +4,8 @@ import static com.rakestone.engine.SequencedLink.REPORT_TIMEOUT_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.engine.api.Capacities;
+import com.rakestone.engine.state.OrderExtensionTable;
+import com.rakestone.engine.state.OrderTable;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.FixOrderId;
 import com.rakestone.protocol.InboundMessage;
@@ -26,8 +28,8 @@ final class ReportingVenue {
     /** Every cancel that {@link #takeRequests} has read. */
     final List<OutboundMessage> cancels = new ArrayList<>();
 
-    ReportingVenue(int version) {
-        fixture = new EngineFixture(EngineFixture.createTopology(Capacities.DEFAULTS), version);
+    ReportingVenue() {
+        fixture = new EngineFixture(EngineFixture.createTopology(Capacities.DEFAULTS));
         link = new SequencedLink(fixture);
         link.logOn();
     }
@@ -128,6 +130,14 @@ final class ReportingVenue {
                                     link.sessionId, cancel.getSequenceNumber(), cancel.getResetCount())
                             : cancelId);
         });
+    }
+
+    /** Gives the open orders the state of those that had fills before version 4, which first recorded busts and corrections. */
+    void markFillsUntracked() {
+        OrderTable orders = fixture.getState().orders;
+        orders.streamRows()
+                .filter(order -> orders.getFilledQuantity(order) > 0)
+                .forEach(order -> orders.extensions.setFlag(order, OrderExtensionTable.HAS_UNTRACKED_FILLS, true));
     }
 
     long getWorkingNotional() {

@@ -8,15 +8,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.engine.api.Alarm;
 import com.rakestone.engine.api.Capacities;
-import com.rakestone.engine.api.EngineSummary;
-import com.rakestone.protocol.Event;
-import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.DiskSpaceEntryEncoder;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Reason;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -47,22 +43,6 @@ class RequestTest {
             assertThat(fixture.replaceOrder(buy(id, 12, 20), 1).type).isEqualTo(EventType.ID_CONFLICT);
         }
         assertThat(venue.listRequests()).isEmpty();
-    }
-
-    @Test
-    void version1AnswersRetriesFromTheHistory() {
-        EngineFixture replay = new EngineFixture(EngineFixture.createTopology(Capacities.DEFAULTS), Versions.V1);
-        TestOrder order = replay.openOrder(buy(1, 10, 20));
-        replay.getVenue(1).fillOrder(order, 10, 20);
-
-        Event answer = replay.submitOrder(order);
-
-        assertAcked(answer);
-        assertThat(answer.sequence).isZero();
-        assertThat(replay.submitOrder(buy(1, 11, 20)).type).isEqualTo(EventType.ID_CONFLICT);
-        assertThat(replay.history.findOutcome(1, 1, new Event())).isEqualTo(0x742EA964A1590107L);
-        assertThat(replay.engine.getSummary().counters())
-                .isEqualTo(new EngineSummary.Counters(1, Map.of(), 1, 1, 1, 0));
     }
 
     @Test

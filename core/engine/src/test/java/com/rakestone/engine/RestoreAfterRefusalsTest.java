@@ -2,7 +2,6 @@ package com.rakestone.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.RestoreEntryEncoder;
 import com.rakestone.protocol.sbe.SequenceResetPolicy;
@@ -14,7 +13,7 @@ class RestoreAfterRefusalsTest {
     @ParameterizedTest
     @CsvSource({"true, 17", "false, 10"})
     void firstReportOfTheReplayIdentifiesTheNumbering(boolean hasVenueReset, long expectedPosition) {
-        ReportingVenue venue = new ReportingVenue(Versions.V4);
+        ReportingVenue venue = new ReportingVenue();
         SequencedLink link = venue.link;
         link.resetPolicy = SequenceResetPolicy.VENUE_SCHEDULE;
         venue.openOrder(1, 10);

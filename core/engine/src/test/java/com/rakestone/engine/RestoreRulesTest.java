@@ -9,10 +9,10 @@ import com.rakestone.engine.api.CommandResult;
 import com.rakestone.engine.api.ResultData;
 import com.rakestone.engine.api.Topology;
 import com.rakestone.protocol.Event;
-import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.reference.OpeningPosition;
 import com.rakestone.protocol.sbe.EventType;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -29,10 +29,9 @@ class RestoreRulesTest {
             TOPOLOGY.sharing()));
 
     @ParameterizedTest
-    @CsvSource({"3, false, REFUSED", "4, false, APPLIED", "4, true, REFUSED"})
-    void unconfirmedRestoreAcceptsRemovalsOnAnOpenDayFromVersion4(
-            int version, boolean isConfirmed, CommandResult.Status expectedStatus) {
-        DayScenario scenario = new DayScenario(version);
+    @CsvSource({"false, APPLIED", "true, REFUSED"})
+    void unconfirmedRestoreAcceptsRemovalsOnAnOpenDay(boolean isConfirmed, CommandResult.Status expectedStatus) {
+        DayScenario scenario = new DayScenario();
         scenario.startRestore();
         if (isConfirmed) {
             scenario.confirmRestore();
@@ -43,23 +42,21 @@ class RestoreRulesTest {
         assertThat(scenario.fixture.sendCommand(REMOVE_ROUTES).status()).isEqualTo(expectedStatus);
     }
 
-    @ParameterizedTest
-    @CsvSource({"3, 0", "4, 1"})
-    void fillIsPublishedFromVersion4IfTheBackupLacksItsStrategyAndAccount(int version, int expectedEventCount) {
-        DayScenario scenario = new DayScenario(version);
+    @Test
+    void fillIsPublishedIfTheBackupLacksItsStrategyAndAccount() {
+        DayScenario scenario = new DayScenario();
         scenario.closeDay();
         scenario.startRestore();
 
         List<Event> events =
                 scenario.reportTrade(buy(5, 10, 20).withStrategy(9).withNames("ADDED", "XYZ"), DayScenario.CORRECT_DAY);
 
-        assertThat(events).hasSize(expectedEventCount).allMatch(event -> event.type == EventType.FILLED);
+        assertThat(events).hasSize(1).allMatch(event -> event.type == EventType.FILLED);
     }
 
-    @ParameterizedTest
-    @CsvSource({"3, REFUSED", "4, APPLIED"})
-    void releasedAccountHasACopyFromVersion4(int version, CommandResult.Status expectedStatus) {
-        DayScenario scenario = new DayScenario(version);
+    @Test
+    void releasedAccountHasACopy() {
+        DayScenario scenario = new DayScenario();
         EngineFixture fixture = scenario.fixture;
         fixture.getVenue(1).fillOrder(fixture.openOrder(buy(1, 10, 20)), 10, 20);
         scenario.closeDay();
@@ -68,23 +65,20 @@ class RestoreRulesTest {
 
         CommandResult result = fixture.sendCommand(new Command.QueryAccountCopy("MAIN"));
 
-        assertThat(result.status()).isEqualTo(expectedStatus);
-        if (version >= Versions.V4) {
-            assertThat(((ResultData.AccountCopy) result.data()).positions())
-                    .containsExactly(new OpeningPosition("MAIN", "XYZ", 10));
-        }
+        assertThat(result.status()).isEqualTo(CommandResult.Status.APPLIED);
+        assertThat(((ResultData.AccountCopy) result.data()).positions())
+                .containsExactly(new OpeningPosition("MAIN", "XYZ", 10));
     }
 
-    @ParameterizedTest
-    @CsvSource({"3, 0", "4, 1"})
-    void moveCountIsRecordedFromVersion4(int version, int expectedRowCount) {
-        EngineFixture fixture = new EngineFixture(TOPOLOGY, version);
+    @Test
+    void moveCountIsRecorded() {
+        EngineFixture fixture = new EngineFixture(TOPOLOGY);
         Command.RecordMoveCount command = new Command.RecordMoveCount("MAIN", 2);
 
         fixture.sendCommand(command);
 
         ResultData.GroupState state = (ResultData.GroupState)
                 fixture.applyCommand(new Command.QueryGroupState()).data();
-        assertThat(state.moveCounts()).hasSize(expectedRowCount).allMatch(command::equals);
+        assertThat(state.moveCounts()).hasSize(1).allMatch(command::equals);
     }
 }

@@ -4,7 +4,6 @@ import static com.rakestone.engine.DayScenario.CORRECT_DAY;
 import static com.rakestone.engine.DayScenario.MISTYPED_DAY;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.RestoreEntryEncoder;
 import org.junit.jupiter.api.Test;
@@ -32,7 +31,7 @@ class RestoredFixDateTest {
     }
 
     private static void assertEventsContinue(long mistypedDayTimeNs) {
-        ReportingVenue venue = new ReportingVenue(Versions.V4);
+        ReportingVenue venue = new ReportingVenue();
         SequencedLink slowLink = new SequencedLink(venue.fixture, 2);
         slowLink.logOn();
         venue.fixture.startEpoch();

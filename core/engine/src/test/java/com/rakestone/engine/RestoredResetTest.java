@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.rakestone.engine.api.Alarm;
 import com.rakestone.engine.api.Capacities;
 import com.rakestone.engine.api.Command;
-import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.RestoreEntryEncoder;
 import com.rakestone.protocol.sbe.SequenceResetPolicy;
@@ -18,18 +17,16 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restore from a backup in which a Logon with ResetSeqNumFlag is unanswered. */
 class RestoredResetTest {
-    @ParameterizedTest
-    @CsvSource({"3, 1 LOGON 1", "4, 2 LOGON"})
-    void firstLogonAfterTheRestoreHasNoResetFlag(int version, String expectedLogon) {
-        SequencedLink link =
-                new SequencedLink(new EngineFixture(EngineFixture.createTopology(Capacities.DEFAULTS), version));
+    @Test
+    void firstLogonAfterTheRestoreHasNoResetFlag() {
+        SequencedLink link = new SequencedLink(new EngineFixture(EngineFixture.createTopology(Capacities.DEFAULTS)));
         link.resetPolicy = SequenceResetPolicy.LOGON_FLAG;
         link.connect();
         assertThat(link.takeMessages()).containsExactly("1 LOGON 1");
 
         restoreJournal(link);
 
-        assertThat(link.takeMessages()).containsExactly(expectedLogon);
+        assertThat(link.takeMessages()).containsExactly("2 LOGON");
     }
 
     @Test
@@ -55,8 +52,7 @@ class RestoredResetTest {
 
     @Test
     void resyncRepeatsTheResetAtAVenueThatRefusesEveryOtherLogon() {
-        SequencedLink link =
-                new SequencedLink(new EngineFixture(EngineFixture.createTopology(Capacities.DEFAULTS), Versions.V4));
+        SequencedLink link = new SequencedLink(new EngineFixture(EngineFixture.createTopology(Capacities.DEFAULTS)));
         link.resetPolicy = SequenceResetPolicy.LOGON_FLAG;
         link.connect();
         restoreJournal(link);
@@ -66,8 +62,7 @@ class RestoredResetTest {
 
     @Test
     void resyncResetsTheNumbersIfTheBackupHadNoPendingReset() {
-        SequencedLink link =
-                new SequencedLink(new EngineFixture(EngineFixture.createTopology(Capacities.DEFAULTS), Versions.V4));
+        SequencedLink link = new SequencedLink(new EngineFixture(EngineFixture.createTopology(Capacities.DEFAULTS)));
         link.resetPolicy = SequenceResetPolicy.LOGON_FLAG;
         link.logOn();
         restoreJournal(link);
@@ -78,8 +73,7 @@ class RestoredResetTest {
     @ParameterizedTest
     @CsvSource({"LOGON_FLAG, 3, true", "VENUE_SCHEDULE, 1, true", "VENUE_SCHEDULE, 3, false", "NEVER, 3, false"})
     void onlyAResyncResetsTheNumbersAfterARefusal(SequenceResetPolicy policy, long refusalNumber, boolean isReset) {
-        SequencedLink link =
-                new SequencedLink(new EngineFixture(EngineFixture.createTopology(Capacities.DEFAULTS), Versions.V4));
+        SequencedLink link = new SequencedLink(new EngineFixture(EngineFixture.createTopology(Capacities.DEFAULTS)));
         link.resetPolicy = policy;
         link.logOn();
         restoreJournal(link);
@@ -97,8 +91,7 @@ class RestoredResetTest {
 
     @Test
     void resetRaisesAnAlarmIfTheBackupHadNoRequest() {
-        SequencedLink link =
-                new SequencedLink(new EngineFixture(EngineFixture.createTopology(Capacities.DEFAULTS), Versions.V4));
+        SequencedLink link = new SequencedLink(new EngineFixture(EngineFixture.createTopology(Capacities.DEFAULTS)));
         link.resetPolicy = SequenceResetPolicy.LOGON_FLAG;
         link.logOn();
         restoreJournal(link);
@@ -112,8 +105,7 @@ class RestoredResetTest {
 
     @Test
     void resyncKeepsTheNumbersOnceTheVenueHasAcceptedALogon() {
-        SequencedLink link =
-                new SequencedLink(new EngineFixture(EngineFixture.createTopology(Capacities.DEFAULTS), Versions.V4));
+        SequencedLink link = new SequencedLink(new EngineFixture(EngineFixture.createTopology(Capacities.DEFAULTS)));
         link.resetPolicy = SequenceResetPolicy.LOGON_FLAG;
         link.logOn();
         restoreJournal(link);
@@ -133,8 +125,7 @@ class RestoredResetTest {
             value = "a resync cannot tell a temporary refusal from a required reset",
             withExceptions = AssertionError.class)
     void resyncAfterATemporaryRefusalKeepsTheLostReports() {
-        SequencedLink link =
-                new SequencedLink(new EngineFixture(EngineFixture.createTopology(Capacities.DEFAULTS), Versions.V4));
+        SequencedLink link = new SequencedLink(new EngineFixture(EngineFixture.createTopology(Capacities.DEFAULTS)));
         link.resetPolicy = SequenceResetPolicy.LOGON_FLAG;
         link.connect();
         restoreJournal(link);
@@ -159,7 +150,7 @@ class RestoredResetTest {
 
     /** Books a fill of 10, starts two connections with a resync's reset, and restores the journal before any reply. */
     private static ReportingVenue restoreDuringReset() {
-        ReportingVenue venue = new ReportingVenue(Versions.V4);
+        ReportingVenue venue = new ReportingVenue();
         venue.openOrder(1, 10);
         venue.sendFill(1, 71, 10, 10, 0);
         venue.link.nextInboundNumber = 2;

@@ -8,12 +8,10 @@ import static com.rakestone.engine.TestOrder.sell;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.engine.api.Alarm;
-import com.rakestone.engine.api.Capacities;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.CommandResult;
 import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.engine.api.ResultData;
-import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.reference.OpeningPosition;
 import com.rakestone.protocol.reference.ScopeLimitType;
@@ -153,10 +151,6 @@ class ScopeLimitTest {
                         createCommand(HaltTarget.ofAccount("MAIN"), ScopeLimitType.MAX_ORDERS_PER_SECOND, 1)))
                 .allMatch(command -> fixture.sendCommand(command).status() == CommandResult.Status.REFUSED);
         assertThat(getGroupState().scopeLimits()).isEmpty();
-        EngineFixture version2 = new EngineFixture(EngineFixture.createTopology(Capacities.DEFAULTS), Versions.V2);
-        assertThat(version2.sendCommand(createCommand(STRATEGY, ScopeLimitType.MAX_ORDERS_PER_SECOND, 1))
-                        .detail())
-                .contains("version 3");
     }
 
     private static Command createRateCommand(Map<Integer, Long> shares) {

@@ -4,7 +4,6 @@ import static com.rakestone.engine.TestOrder.sell;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.engine.api.Command;
-import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.reference.SymbolDefinition;
 import com.rakestone.protocol.reference.Valuation;
 import java.util.List;
@@ -15,7 +14,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The band's top is 30 at first, and one and a half times the reference price. */
 class SellBandTopTest {
-    private EngineFixture fixture = new DayScenario(Versions.V4).fixture;
+    private EngineFixture fixture = new DayScenario().fixture;
 
     @Test
     void sellCountsAtItsOwnHighestBandTop() {
@@ -74,32 +73,6 @@ class SellBandTopTest {
         setRates(3);
 
         assertThat(fixture.getExposure().workingNotional()).isEqualTo(3 * (price + price / 2));
-    }
-
-    @Test
-    void sellOfVersion3FollowsARiseFromAtLeastItsOwnPrice() {
-        fixture = new DayScenario(Versions.V3).fixture;
-        applySymbol(20, 2);
-        fixture.openOrder(sell(1, 1, 20));
-        applySymbol(12, 2);
-        fixture.applyCommand(new Command.ActivateVersion(Versions.V4));
-
-        setRates(4);
-
-        assertThat(fixture.getExposure().workingNotional()).isEqualTo(4 * 20);
-    }
-
-    @Test
-    void sellOfVersion3KeepsItsValueIfAFallenRateReturns() {
-        fixture = new DayScenario(Versions.V3).fixture;
-        applySymbol(20, 2);
-        fixture.openOrder(sell(1, 1, 20));
-        setRates(1);
-        fixture.applyCommand(new Command.ActivateVersion(Versions.V4));
-
-        setRates(2);
-
-        assertThat(fixture.getExposure().workingNotional()).isEqualTo(2 * 30);
     }
 
     private void applySymbol(long referencePrice, long rate) {

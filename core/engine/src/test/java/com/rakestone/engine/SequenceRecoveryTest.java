@@ -15,7 +15,6 @@ import com.rakestone.protocol.Event;
 import com.rakestone.protocol.FixOrderId;
 import com.rakestone.protocol.InboundMessage;
 import com.rakestone.protocol.OutboundMessage;
-import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.ColdStartEntryEncoder;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.InboundType;
@@ -38,21 +37,15 @@ class SequenceRecoveryTest {
     private EngineFixture fixture;
     private SequencedLink link;
 
-    @ParameterizedTest
-    @ValueSource(ints = {Versions.V3, Versions.V4})
-    void requestForTheLastConfirmedSlotGetsGapFillsAndNoOrder(int version) {
-        startWithOrder(version, ACCEPTED);
+    @Test
+    void requestForTheLastConfirmedSlotGetsGapFillsAndNoOrder() {
+        startWithOrder(ACCEPTED);
         fixture.submitOrder(buy(2, 10, 20));
         link.connect();
         link.receive(LOGON, 0);
         link.takeMessages();
 
         link.receive(RESEND_REQUEST, 3);
-
-        if (version == Versions.V3) {
-            assertThat(link.queue.mayConnect()).isFalse();
-            return;
-        }
         assertThat(link.takeMessages())
                 .containsExactly("3 GAP_FILL", "4 GAP_FILL", "5 GAP_FILL", "6 GAP_FILL", "7 TEST_REQUEST");
         link.confirmSlots();
@@ -60,10 +53,9 @@ class SequenceRecoveryTest {
         assertThat(fixture.getActiveAlarms()).isEmpty();
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {Versions.V3, Versions.V4})
-    void orderThatACrashedVenueMayHaveExecutedIsNotResent(int version) {
-        startWithOrder(version, ACCEPTED);
+    @Test
+    void orderThatACrashedVenueMayHaveExecutedIsNotResent() {
+        startWithOrder(ACCEPTED);
         fixture.submitOrder(buy(2, 10, 20));
         fixture.submitOrder(buy(3, 10, 20));
         link.applyControl(SessionControlType.REFUSED);
@@ -72,8 +64,7 @@ class SequenceRecoveryTest {
 
         link.receive(RESEND_REQUEST, 4);
 
-        assertThat(link.takeMessages())
-                .startsWith(version == Versions.V3 ? "4 NEW_ORDER 2 resent" : "4 GAP_FILL", "5 NEW_ORDER 3 resent");
+        assertThat(link.takeMessages()).startsWith("4 GAP_FILL", "5 NEW_ORDER 3 resent");
     }
 
     @Test
@@ -81,7 +72,7 @@ class SequenceRecoveryTest {
             value = "a venue's reset discards a bust that it made while disconnected",
             withExceptions = AssertionError.class)
     void bustBetweenTheLogoutAndAScheduledResetIsBooked() {
-        startWithOrder(Versions.V4, ACCEPTED);
+        startWithOrder(ACCEPTED);
         link.receiveExecution(InboundType.FILLED, 1, 71, 0, 10);
         link.receive(LOGOUT, 0);
 
@@ -95,7 +86,7 @@ class SequenceRecoveryTest {
 
     @Test
     void venueThatIsFurtherBehindHasABreakButKeepsItsNumbers() {
-        startWithOrder(Versions.V4, ACCEPTED);
+        startWithOrder(ACCEPTED);
         link.logOn();
 
         link.receive(RESEND_REQUEST, 3);
@@ -107,7 +98,7 @@ class SequenceRecoveryTest {
 
     @Test
     void requestedSlotThatAReportConfirmsMeanwhileIsStillFilled() {
-        startWithOrder(Versions.V4, ACCEPTED);
+        startWithOrder(ACCEPTED);
         fixture.submitOrder(buy(2, 10, 20));
         link.takeMessages();
 
@@ -117,21 +108,20 @@ class SequenceRecoveryTest {
         assertThat(link.takeMessages()).containsExactly("4 GAP_FILL", "5 TEST_REQUEST");
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {Versions.V3, Versions.V4})
-    void messageThatIsGarbledOnThreeConnectionsIsSkipped(int version) {
-        startWithOrder(version, ACCEPTED);
+    @Test
+    void messageThatIsGarbledOnThreeConnectionsIsSkipped() {
+        startWithOrder(ACCEPTED);
 
         assertThat(receiveGarbledMessage(20, 1)).endsWith("RESEND_REQUEST 20");
         assertThat(receiveGarbledMessage(20, 1)).endsWith("RESEND_REQUEST 20");
         assertThat(receiveGarbledMessage(21, 1)).endsWith("RESEND_REQUEST 20");
-        assertThat(receiveGarbledMessage(20, 1)).endsWith("RESEND_REQUEST " + (version == Versions.V3 ? 20 : 21));
+        assertThat(receiveGarbledMessage(20, 1)).endsWith("RESEND_REQUEST 21");
         assertThat(fixture.getActiveAlarms()).containsExactly(Alarm.Kind.MALFORMED_ENTRY);
     }
 
     @Test
     void skippedMessageThatMayAffectAnOrderIsABreak() {
-        startWithOrder(Versions.V4, ACCEPTED);
+        startWithOrder(ACCEPTED);
 
         IntStream.range(0, 3).forEach(count -> receiveGarbledMessage(20, 0));
 
@@ -139,34 +129,32 @@ class SequenceRecoveryTest {
         assertThat(link.queue.getNextInboundNumber()).isEqualTo(21);
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {Versions.V3, Versions.V4})
-    void scheduledResetBetweenConnectionsNamesTheFirstUnreadNumber(int version) {
-        startWithOrder(version, InboundType.REJECTED);
+    @Test
+    void scheduledResetBetweenConnectionsNamesTheFirstUnreadNumber() {
+        startWithOrder(InboundType.REJECTED);
         openNextDay();
 
         answerLogon(LOGON, 1, 0);
 
         assertThat(fixture.output.alarms)
                 .filteredOn(alarm -> alarm.detail().endsWith("discarded any report from MsgSeqNum 20 on"))
-                .hasSize(version == Versions.V3 ? 0 : 1);
+                .hasSize(1);
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {Versions.V3, Versions.V4})
-    void scheduledResetOfAnIdleSessionIsAcceptedDuringTheDay(int version) {
-        startWithOrder(version, InboundType.REJECTED);
+    @Test
+    void scheduledResetOfAnIdleSessionIsAcceptedDuringTheDay() {
+        startWithOrder(InboundType.REJECTED);
         link.applyControl(SessionControlType.DISCONNECT);
         fixture.submitOrder(buy(2, 10, 20));
 
         answerLogon(LOGON, 1, 0);
 
-        assertThat(link.queue.mayConnect()).isEqualTo(version == Versions.V4);
+        assertThat(link.queue.mayConnect()).isTrue();
     }
 
     @Test
     void replyToADelayedResetBeforeTheFirstOrderRepeatsTheReset() {
-        startWithOrder(Versions.V4, InboundType.REJECTED);
+        startWithOrder(InboundType.REJECTED);
         link.resetPolicy = SequenceResetPolicy.LOGON_FLAG;
         openNextDay();
 
@@ -178,7 +166,7 @@ class SequenceRecoveryTest {
 
     @Test
     void lowNumberThatStartsNoNumberingIsABreakOfAnIdleSession() {
-        startWithOrder(Versions.V4, InboundType.REJECTED);
+        startWithOrder(InboundType.REJECTED);
 
         answerLogon(LOGON, 15, 0);
 
@@ -187,7 +175,7 @@ class SequenceRecoveryTest {
 
     @Test
     void scheduledResetIsRecognizedFromTheNumberOfALogout() {
-        startWithOrder(Versions.V4, InboundType.REJECTED);
+        startWithOrder(InboundType.REJECTED);
 
         answerLogon(LOGOUT, 1, 0);
 
@@ -200,7 +188,7 @@ class SequenceRecoveryTest {
     @ParameterizedTest
     @ValueSource(longs = {0, 13})
     void oldNumbersReturnIfEveryRefusalHasNumberOne(long expectedNumber) {
-        startWithOrder(Versions.V4, InboundType.REJECTED);
+        startWithOrder(InboundType.REJECTED);
         IntStream.range(0, 9).forEach(count -> link.receive(InboundType.TEST_REQUEST, 0));
         answerLogon(LOGOUT, 1, 0);
         assertThat(answerLogon(LOGOUT, 1, expectedNumber)).isEqualTo("1 LOGON");
@@ -211,7 +199,7 @@ class SequenceRecoveryTest {
 
     @Test
     void oldNumbersReturnIfALowLogoutWasNoReset() {
-        startWithOrder(Versions.V4, InboundType.REJECTED);
+        startWithOrder(InboundType.REJECTED);
         answerLogon(LOGOUT, 1, 0);
 
         answerLogon(LOGOUT, 20, 4);
@@ -222,21 +210,20 @@ class SequenceRecoveryTest {
         assertThat(fixture.getActiveAlarms()).isEmpty();
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {Versions.V3, Versions.V4})
-    void lowLogoutWithAnOpenOrderResetsTheNumbersOnlyAtAResync(int version) {
-        startWithOrder(version, ACCEPTED);
+    @Test
+    void lowLogoutWithAnOpenOrderResetsTheNumbersOnlyAtAResync() {
+        startWithOrder(ACCEPTED);
         answerLogon(LOGOUT, 1, 0);
         assertThat(answerLogon(LOGOUT, 2, 0)).isEqualTo("5 LOGON");
 
         fixture.applyCommand(new Command.ResyncSessions(1));
 
-        assertThat(connect()).isEqualTo(version == Versions.V3 ? "6 LOGON" : "1 LOGON 1");
+        assertThat(connect()).isEqualTo("1 LOGON 1");
     }
 
     @Test
     void venuesResetOnTheOpenConnectionIsAnsweredWithoutAnAlarm() {
-        startWithOrder(Versions.V4, InboundType.REJECTED);
+        startWithOrder(InboundType.REJECTED);
 
         for (int count = 0; count < 2; count++) {
             link.nextInboundNumber = 1;
@@ -249,19 +236,18 @@ class SequenceRecoveryTest {
         assertThat(fixture.getActiveAlarms()).isEmpty();
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {Versions.V3, Versions.V4})
-    void venueThatInsistsOnTheFlagGetsItAfterAColdStart(int version) {
-        startSecondDayAfterColdStart(version);
+    @Test
+    void venueThatInsistsOnTheFlagGetsItAfterAColdStart() {
+        startSecondDayAfterColdStart();
 
         answerLogon(LOGOUT, 22, 0);
 
-        assertThat(connect()).isEqualTo(version == Versions.V3 ? "5 LOGON" : "1 LOGON 1");
+        assertThat(connect()).isEqualTo("1 LOGON 1");
     }
 
     @Test
     void venueWithManyUnreadMessagesIsResetOnlyAfterTheJournalIsAccepted() {
-        startSecondDayAfterColdStart(Versions.V4);
+        startSecondDayAfterColdStart();
         answerLogon(LOGOUT, 500, 0);
         fixture.applyCommand(new Command.AcceptJournal());
 
@@ -269,28 +255,27 @@ class SequenceRecoveryTest {
         assertThat(connect()).isEqualTo("1 LOGON 1");
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {Versions.V3, Versions.V4})
-    void resyncBooksTheFillsThatItsResetHasDiscarded(int version) {
-        startResyncWithReset(version);
+    @Test
+    void resyncBooksTheFillsThatItsResetHasDiscarded() {
+        startResyncWithReset();
 
         List<Event> events = link.receive(InboundType.CANCELED, 1, message -> {
-            addOrderState(message, VenueOrderStatus.CANCELED, version);
-            message.cumulativeQuantity = version == Versions.V4 ? 4 : InboundMessage.ABSENT;
+            addOrderState(message, VenueOrderStatus.CANCELED);
+            message.cumulativeQuantity = 4;
             message.averagePrice = 19;
         });
 
         assertThat(events.get(events.size() - 1).type).isEqualTo(EventType.CANCELED);
-        assertThat(fixture.getExposure().filledNotional()).isEqualTo(version == Versions.V4 ? 4 * 19 : 0);
+        assertThat(fixture.getExposure().filledNotional()).isEqualTo(4 * 19);
         assertThat(fixture.getExposure().workingNotional()).isZero();
     }
 
     @Test
     void resyncReportsAFilledOrderAsFilled() {
-        startResyncWithReset(Versions.V4);
+        startResyncWithReset();
 
         List<Event> events = link.receive(InboundType.CANCEL_REJECTED, 1, message -> {
-            addOrderState(message, VenueOrderStatus.FILLED, Versions.V4);
+            addOrderState(message, VenueOrderStatus.FILLED);
             message.reason = Reason.TOO_LATE;
         });
         link.fireTimer(200);
@@ -302,7 +287,7 @@ class SequenceRecoveryTest {
 
     @Test
     void detachedOrdersFillThatAResetHasDiscardedIsBooked() {
-        startWithOrder(Versions.V4, ACCEPTED);
+        startWithOrder(ACCEPTED);
         link.applyControl(SessionControlType.DISCONNECT);
         closeDay();
         fixture.applyCommand(new Command.DetachSessions(1));
@@ -312,7 +297,7 @@ class SequenceRecoveryTest {
         link.fireTimer(200);
 
         List<Event> events = link.receive(InboundType.CANCELED, 1, message -> {
-            addOrderState(message, VenueOrderStatus.CANCELED, Versions.V4);
+            addOrderState(message, VenueOrderStatus.CANCELED);
             message.cumulativeQuantity = 4;
             message.averagePrice = 19;
         });
@@ -324,7 +309,7 @@ class SequenceRecoveryTest {
 
     @Test
     void detachedSessionWhoseVenueInsistsOnTheFlagGetsItAtAResync() {
-        startWithOrder(Versions.V4, ACCEPTED);
+        startWithOrder(ACCEPTED);
         link.resetPolicy = SequenceResetPolicy.LOGON_FLAG;
         link.applyControl(SessionControlType.DISCONNECT);
         closeDay();
@@ -337,17 +322,16 @@ class SequenceRecoveryTest {
         assertThat(connect()).isEqualTo("1 LOGON 1");
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {Versions.V3, Versions.V4})
-    void restoreBooksABustThatFollowedTheVenuesReset(int version) {
-        startWithOrder(version, ACCEPTED);
+    @Test
+    void restoreBooksABustThatFollowedTheVenuesReset() {
+        startWithOrder(ACCEPTED);
         link.receiveExecution(InboundType.FILLED, 1, 71, 0, 10);
         closeDay();
         fixture.startEpoch();
         fixture.applyEntry(new RestoreEntryEncoder().wrap(fixture.body, 0));
         answerLogon(LOGON, 1, 0);
 
-        assertThat(link.receiveExecution(InboundType.BUSTED, 1, 72, 71, 10)).hasSize(version == Versions.V3 ? 0 : 1);
+        assertThat(link.receiveExecution(InboundType.BUSTED, 1, 72, 71, 10)).hasSize(1);
     }
 
     @Test
@@ -362,24 +346,23 @@ class SequenceRecoveryTest {
         assertThat(connect()).isEqualTo("1 LOGON");
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {Versions.V3, Versions.V4})
-    void cancelAfterAResetWithinADayHasAnotherId(int version) {
-        startResyncWithReset(version);
+    @Test
+    void cancelAfterAResetWithinADayHasAnotherId() {
+        startResyncWithReset();
 
         assertThat(link.takeOutput())
                 .filteredOn(message -> message.getType() == OutboundMessage.Type.CANCEL)
                 .extracting(message -> FixOrderId.computeGatewayCancelId(1, 3, message.getResetCount())
                         == FixOrderId.computeGatewayCancelId(1, 3))
-                .containsExactly(version == Versions.V3);
+                .containsExactly(false);
     }
 
     @Test
     void orderThatEndedBeforeAResetStaysReservedUntilItsFillsAreKnown() {
-        startResyncWithReset(Versions.V4);
+        startResyncWithReset();
 
         link.receive(InboundType.CANCEL_REJECTED, 1, message -> {
-            addOrderState(message, VenueOrderStatus.CANCELED, Versions.V4);
+            addOrderState(message, VenueOrderStatus.CANCELED);
             message.reason = Reason.TOO_LATE;
         });
 
@@ -388,7 +371,7 @@ class SequenceRecoveryTest {
 
     @Test
     void orderThatAVenueBehindAProxyMayHaveExecutedIsNotResent() {
-        startWithOrder(Versions.V4, ACCEPTED);
+        startWithOrder(ACCEPTED);
         fixture.submitOrder(buy(2, 10, 20));
         link.applyControl(SessionControlType.DISCONNECT);
         answerLogon(LOGON, 21, 0);
@@ -400,7 +383,7 @@ class SequenceRecoveryTest {
 
     @Test
     void messageWithoutAReadableNumberIsPassedAtAResync() {
-        startWithOrder(Versions.V4, ACCEPTED);
+        startWithOrder(ACCEPTED);
         IntStream.range(0, 5).forEach(count -> receiveGarbledMessage(0, 0));
 
         fixture.applyCommand(new Command.ResyncSessions(1));
@@ -410,7 +393,7 @@ class SequenceRecoveryTest {
 
     @Test
     void messageWithoutAReadableNumberIsABreakAndAwaitsTheResync() {
-        startWithOrder(Versions.V4, ACCEPTED);
+        startWithOrder(ACCEPTED);
 
         IntStream.range(0, 5).forEach(count -> receiveGarbledMessage(0, 0));
 
@@ -420,7 +403,7 @@ class SequenceRecoveryTest {
 
     @Test
     void scheduledResetDoesNotOpenTheNumberOfAnOrderThatEndedUnsent() {
-        startWithOrder(Versions.V4, InboundType.REJECTED);
+        startWithOrder(InboundType.REJECTED);
         fixture.submitOrder(buy(2, 10, 20));
         fixture.failOver();
         fixture.cancelOrder(3, 2);
@@ -441,9 +424,9 @@ class SequenceRecoveryTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"3, 0, 4", "4, 0, 6", "4, 181, 4"})
-    void newNumberingSkipsTheOrdersOfAnEarlierConnection(int version, long elapsedSeconds, long expectedNextNumber) {
-        startWithOrder(version, InboundType.REJECTED);
+    @CsvSource({"0, 6", "181, 4"})
+    void newNumberingSkipsTheOrdersOfAnEarlierConnection(long elapsedSeconds, long expectedNextNumber) {
+        startWithOrder(InboundType.REJECTED);
         fixture.submitOrder(buy(2, 10, 20));
         fixture.submitOrder(buy(3, 10, 20));
         fixture.failOver();
@@ -465,10 +448,9 @@ class SequenceRecoveryTest {
         assertThat(output).extracting(OutboundMessage::getSequenceNumber).doesNotContain(4L, 5L);
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {Versions.V3, Versions.V4})
-    void venueThatIgnoresAResentMessageGetsANewConnection(int version) {
-        startWithOrder(version, ACCEPTED);
+    @Test
+    void venueThatIgnoresAResentMessageGetsANewConnection() {
+        startWithOrder(ACCEPTED);
         fixture.cancelOrder(2, 1);
         link.receive(RESEND_REQUEST, 4);
 
@@ -477,18 +459,18 @@ class SequenceRecoveryTest {
             link.receive(InboundType.HEARTBEAT, 0);
         }
 
-        assertThat(link.queue.getPhase()).isEqualTo(version == Versions.V3 ? Phase.OPEN : Phase.DOWN);
+        assertThat(link.queue.getPhase()).isEqualTo(Phase.DOWN);
     }
 
-    private static void addOrderState(InboundMessage message, VenueOrderStatus status, int version) {
-        message.hasOrderState = version == Versions.V4;
+    private static void addOrderState(InboundMessage message, VenueOrderStatus status) {
+        message.hasOrderState = true;
         message.requestId.setId(EngineFixture.FIRST_DAY, 1, 1);
         message.originalId.setId(EngineFixture.FIRST_DAY, 1, 1);
         message.orderStatus = status;
     }
 
-    private void startResyncWithReset(int version) {
-        startWithOrder(version, ACCEPTED);
+    private void startResyncWithReset() {
+        startWithOrder(ACCEPTED);
         answerLogon(LOGON, 1, 0);
         fixture.applyCommand(new Command.ResyncSessions(1));
         answerLogon(LOGON, 1, 0);
@@ -496,8 +478,8 @@ class SequenceRecoveryTest {
         link.fireTimer(200);
     }
 
-    private void startWithOrder(int version, InboundType answer) {
-        fixture = new EngineFixture(EngineFixture.createTopology(Capacities.DEFAULTS), version);
+    private void startWithOrder(InboundType answer) {
+        fixture = new EngineFixture(EngineFixture.createTopology(Capacities.DEFAULTS));
         link = new SequencedLink(fixture);
         link.resetPolicy = SequenceResetPolicy.VENUE_SCHEDULE;
         link.logOn();
@@ -508,8 +490,8 @@ class SequenceRecoveryTest {
         link.takeMessages();
     }
 
-    private void startSecondDayAfterColdStart(int version) {
-        startWithOrder(version, InboundType.REJECTED);
+    private void startSecondDayAfterColdStart() {
+        startWithOrder(InboundType.REJECTED);
         link.resetPolicy = SequenceResetPolicy.LOGON_FLAG;
         openNextDay();
         fixture.startEpoch();

@@ -12,7 +12,6 @@ import static com.rakestone.protocol.sbe.InboundType.LOGON;
 import static com.rakestone.protocol.sbe.InboundType.LOGOUT;
 import static com.rakestone.protocol.sbe.InboundType.RESEND_REQUEST;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.rakestone.engine.api.Alarm;
 import com.rakestone.engine.api.Capacities;
@@ -22,12 +21,10 @@ import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.engine.api.OutboundQueue.Phase;
 import com.rakestone.engine.api.ResultData;
 import com.rakestone.engine.api.Topology;
-import com.rakestone.engine.api.UnsupportedJournalException;
 import com.rakestone.engine.state.RecentExecutionTable;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.OutboundMessage;
 import com.rakestone.protocol.RequestRecord;
-import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.ColdStartEntryEncoder;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.ExecutionLookupEntryEncoder;
@@ -791,12 +788,6 @@ class SequencedSessionTest {
         link.logOn();
         reconcileSession();
         assertThat(fixture.output.reconciledLogonNumbers).isEmpty();
-    }
-
-    @Test
-    void version2LacksTheEntries() {
-        EngineFixture oldGroup = new EngineFixture(EngineFixture.createTopology(Capacities.DEFAULTS), Versions.V2);
-        assertThatThrownBy(new SequencedLink(oldGroup)::connect).isInstanceOf(UnsupportedJournalException.class);
     }
 
     private void reconcileSession() {

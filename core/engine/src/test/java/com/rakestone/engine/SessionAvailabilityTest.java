@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.HaltTarget;
-import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.ColdStartEntryEncoder;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.InboundType;
@@ -16,21 +15,15 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedClass;
-import org.junit.jupiter.params.provider.ValueSource;
 
-/** A throttled session with a spare, under the rules of each version. Each test starts with order 1 working. */
-@ParameterizedClass
-@ValueSource(ints = {Versions.V3, Versions.V4})
+/** A throttled session with a spare. Each test starts with order 1 working. */
 class SessionAvailabilityTest {
-    private final boolean isVersion4;
     private final EngineFixture fixture;
     private final SequencedLink main;
     private final SequencedLink spare;
 
-    SessionAvailabilityTest(int version) {
-        isVersion4 = version == Versions.V4;
-        fixture = new EngineFixture(SpareSessionTest.createTopology(), version);
+    SessionAvailabilityTest() {
+        fixture = new EngineFixture(SpareSessionTest.createTopology());
         main = new SequencedLink(fixture);
         spare = new SequencedLink(fixture, SpareSessionTest.SPARE_ID);
     }
@@ -54,7 +47,7 @@ class SessionAvailabilityTest {
         IntStream.rangeClosed(2, 70).forEach(id -> fixture.submitOrder(buy(id, 1, 20)));
 
         assertThat(fixture.output.events.stream().anyMatch(event -> event.reason == Reason.VENUE_THROTTLE))
-                .isEqualTo(isVersion4);
+                .isEqualTo(true);
     }
 
     @Test
@@ -67,7 +60,7 @@ class SessionAvailabilityTest {
 
         fixture.submitOrder(buy(2, 10, 20));
 
-        assertThat(spare.takeMessages()).hasSize(isVersion4 ? 1 : 0);
+        assertThat(spare.takeMessages()).hasSize(1);
     }
 
     @Test
@@ -77,7 +70,7 @@ class SessionAvailabilityTest {
         spare.logOn();
         main.logOn();
 
-        assertThat(listSessionEvents()).isEqualTo(isVersion4 ? "DOWN UP DOWN UP" : "DOWN UP UP UP");
+        assertThat(listSessionEvents()).isEqualTo("DOWN UP DOWN UP");
     }
 
     @Test
@@ -88,7 +81,7 @@ class SessionAvailabilityTest {
 
         main.receive(InboundType.UNEXPECTED, 0);
 
-        assertThat(listSessionEvents()).isEqualTo(isVersion4 ? "DOWN UP DOWN" : "DOWN UP");
+        assertThat(listSessionEvents()).isEqualTo("DOWN UP DOWN");
     }
 
     @Test
@@ -100,7 +93,7 @@ class SessionAvailabilityTest {
 
         fixture.applyCommand(new Command.OpenDay(EngineFixture.FIRST_DAY + 1));
 
-        assertThat(listSessionEvents()).isEqualTo(isVersion4 ? "DOWN DOWN" : "DOWN");
+        assertThat(listSessionEvents()).isEqualTo("DOWN DOWN");
     }
 
     @Test
@@ -110,11 +103,11 @@ class SessionAvailabilityTest {
 
         List<String> messages = main.takeMessages();
 
-        assertThat(messages).isEqualTo(isVersion4 ? List.of("4 GAP_FILL") : List.of("4 GAP_FILL", "5 CANCEL 0 of 1"));
-        assertThat(fixture.getExposure().workingNotional()).isEqualTo(isVersion4 ? 200 : 400);
+        assertThat(messages).isEqualTo(List.of("4 GAP_FILL"));
+        assertThat(fixture.getExposure().workingNotional()).isEqualTo(200);
         assertThat(fixture.output.events)
                 .filteredOn(event -> event.type == EventType.REPLACE_REJECTED && event.reason == Reason.HALTED)
-                .hasSize(isVersion4 ? 1 : 0);
+                .hasSize(1);
     }
 
     @Test
@@ -138,7 +131,7 @@ class SessionAvailabilityTest {
 
         assertThat(main.takeMessages())
                 .filteredOn(message -> message.endsWith("TEST_REQUEST"))
-                .hasSize(isVersion4 ? 1 : 0);
+                .hasSize(1);
     }
 
     private void divertToSpare() {

@@ -10,40 +10,29 @@ import com.rakestone.engine.api.Command;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Reason;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 class SessionEventTest {
     private final EngineFixture fixture = new EngineFixture();
     private final FakeVenue venue = fixture.getVenue(1);
 
-    @ParameterizedTest
-    @CsvSource({"2,2,0", "3,0,2"})
-    void sessionUpWaitsForTheEndOfABreakFromVersion3(int version, int reconnectionEventCount, int resetEventCount) {
-        EngineFixture group = new EngineFixture(EngineFixture.createTopology(Capacities.DEFAULTS), version);
+    @Test
+    void sessionUpWaitsForTheEndOfABreak() {
+        EngineFixture group = new EngineFixture(EngineFixture.createTopology(Capacities.DEFAULTS));
         FakeVenue brokenVenue = group.getVenue(1);
         brokenVenue.markDown();
 
-        assertThat(brokenVenue.reconcileSession(7))
-                .hasSize(reconnectionEventCount)
-                .allMatch(event -> event.type == EventType.SESSION_UP);
+        assertThat(brokenVenue.reconcileSession(7)).hasSize(0).allMatch(event -> event.type == EventType.SESSION_UP);
         assertDenied(group.submitOrder(buy(1, 10, 20)), Reason.VENUE_BREAK);
         group.applyCommand(new Command.ResyncSessions(1));
-        assertThat(brokenVenue.resetSession(7))
-                .hasSize(resetEventCount)
-                .allMatch(event -> event.type == EventType.SESSION_UP);
+        assertThat(brokenVenue.resetSession(7)).hasSize(2).allMatch(event -> event.type == EventType.SESSION_UP);
         group.openOrder(buy(2, 10, 20));
     }
 
-    @ParameterizedTest
-    @CsvSource({"2,0", "3,2"})
-    void breakOfAConnectedSessionSendsSessionDownOnceFromVersion3(int version, int expectedEventCount) {
-        FakeVenue brokenVenue =
-                new EngineFixture(EngineFixture.createTopology(Capacities.DEFAULTS), version).getVenue(1);
+    @Test
+    void breakOfAConnectedSessionSendsSessionDownOnce() {
+        FakeVenue brokenVenue = new EngineFixture(EngineFixture.createTopology(Capacities.DEFAULTS)).getVenue(1);
 
-        assertThat(brokenVenue.reconcileSession(7))
-                .hasSize(expectedEventCount)
-                .allMatch(event -> event.type == EventType.SESSION_DOWN);
+        assertThat(brokenVenue.reconcileSession(7)).hasSize(2).allMatch(event -> event.type == EventType.SESSION_DOWN);
         assertThat(brokenVenue.reconcileSession(8)).isEmpty();
     }
 

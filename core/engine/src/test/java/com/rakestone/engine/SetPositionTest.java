@@ -6,9 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.engine.api.Alarm;
 import com.rakestone.engine.api.Command;
-import com.rakestone.engine.api.CommandResult;
 import com.rakestone.engine.state.DoubtfulPositionTable;
-import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.reference.OpeningPosition;
 import com.rakestone.protocol.reference.SymbolDefinition;
 import com.rakestone.protocol.sbe.EventType;
@@ -23,7 +21,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class SetPositionTest {
     private static final TestOrder FILLED_BUY = buy(1, 10, 20);
 
-    private final DayScenario scenario = new DayScenario(Versions.V4);
+    private final DayScenario scenario = new DayScenario();
     private final EngineFixture fixture = scenario.fixture;
 
     @BeforeEach
@@ -197,15 +195,6 @@ class SetPositionTest {
                         .sum())
                 .as("the reserved quantity")
                 .isEqualTo(positionCount);
-    }
-
-    @Test
-    void version3RefusesTheRows() {
-        Command load = createLoad(0, 0, false);
-
-        assertThat(new DayScenario(Versions.V3).fixture.sendCommand(load).status())
-                .isEqualTo(CommandResult.Status.REFUSED);
-        assertThat(List.of(load, CommandEncoder.packFile(load))).allMatch(CommandEncoder::needsVersion4);
     }
 
     /** Each position has a working buy of 1 at the command, which then fills. */

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.CommandResult;
 import com.rakestone.protocol.Event;
-import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.reference.OpeningPosition;
 import com.rakestone.protocol.reference.SymbolDefinition;
@@ -14,34 +13,28 @@ import com.rakestone.protocol.sbe.Reason;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SharedMemoryBoundsTest {
     private static final int GROUP_COUNT = 250;
     private static final int SHARED_CAPACITY = 1_000_000 / GROUP_COUNT;
     private static final int DEFICIT_COUNT = 2000;
 
-    @ParameterizedTest
-    @ValueSource(ints = {Versions.V3, Versions.V4})
-    void positionsOfSharedAccountsHaveALowerCapacity(int version) {
-        EngineFixture home = createHomeGroup(version);
+    @Test
+    void positionsOfSharedAccountsHaveALowerCapacity() {
+        EngineFixture home = createHomeGroup();
         home.applyCommand(createPositions(SHARED_CAPACITY));
 
         Event outcome = home.submitOrder(buy(1, 1, 20));
         CommandResult load = home.sendCommand(createPositions(SHARED_CAPACITY + 1));
 
-        assertThat(outcome.reason).isEqualTo(version == Versions.V3 ? Reason.NONE : Reason.CAPACITY);
+        assertThat(outcome.reason).isEqualTo(Reason.CAPACITY);
         assertThat(load.detail().contains("maxPositions, divided by the groups"))
-                .isEqualTo(version != Versions.V3);
+                .isTrue();
     }
 
-    @ParameterizedTest
-    @CsvSource({"3, 10000, 16000", "4, 1500, 2100"})
-    void lastingDeficitsArePolledAtABoundedRate(int version, long minPollCount, long maxPollCount) {
-        GroupsFixture groups = new GroupsFixture(version);
+    @Test
+    void lastingDeficitsArePolledAtABoundedRate() {
+        GroupsFixture groups = new GroupsFixture();
         groups.applyCommand(createSymbols(DEFICIT_COUNT));
         EngineFixture home = groups.getGroup(GroupsFixture.HOME);
         home.applyCommand(createPositions(DEFICIT_COUNT));
@@ -52,23 +45,12 @@ class SharedMemoryBoundsTest {
         advanceSeconds(groups, 8);
 
         assertThat(home.engine.getAllocationOutbox().getLastNumber(2) - messageCount)
-                .isBetween(minPollCount, maxPollCount);
+                .isBetween(1500L, 2100L);
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "Before version 4, shared positions can exceed what the heap estimate covers",
-            withExceptions = AssertionError.class)
-    void version3RefusesSharedPositionsBeyondTheHeapEstimate() {
-        EngineFixture home = createHomeGroup(Versions.V3);
-
-        assertThat(home.sendCommand(createPositions(SHARED_CAPACITY + 1)).detail())
-                .contains("maxPositions");
-    }
-
-    private static EngineFixture createHomeGroup(int version) {
+    private static EngineFixture createHomeGroup() {
         List<Integer> groupIds = IntStream.rangeClosed(1, GROUP_COUNT).boxed().toList();
-        EngineFixture home = new EngineFixture(GroupsFixture.createTopology(GroupsFixture.HOME, groupIds), version);
+        EngineFixture home = new EngineFixture(GroupsFixture.createTopology(GroupsFixture.HOME, groupIds));
         home.applyCommand(createSymbols(SHARED_CAPACITY + 1));
         return home;
     }

@@ -9,7 +9,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.engine.api.Capacities;
 import com.rakestone.engine.api.Topology;
-import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.protocol.sbe.SendWindowDecoder;
 import com.rakestone.protocol.sbe.ShedRunEntryEncoder;
@@ -21,7 +20,7 @@ import org.junit.jupiter.api.Test;
 class SharedShedRangeBoundTest {
     @Test
     void laterLogonMayNotShed() {
-        EngineFixture fixture = exhaustRanges(Versions.V3);
+        EngineFixture fixture = exhaustRanges();
         assertThat(fixture.output.noticeTypes).doesNotContain(SendWindowDecoder.TEMPLATE_ID);
 
         fixture.applyEntry(fixture.prepareLogon(1));
@@ -31,7 +30,7 @@ class SharedShedRangeBoundTest {
 
     @Test
     void earlierLogonGetsOneRangeAndFurtherOnesAreMerged() {
-        EngineFixture fixture = exhaustRanges(Versions.V4);
+        EngineFixture fixture = exhaustRanges();
 
         shedRun(fixture, 1, 10);
         assertAcked(fixture.submitOrder(buy(5, 10, 20)));
@@ -40,23 +39,12 @@ class SharedShedRangeBoundTest {
         assertDenied(fixture.submitOrder(buy(15, 10, 20)), Reason.ORDER_TOO_OLD);
     }
 
-    @Test
-    void version3MergesNoRange() {
-        EngineFixture fixture = exhaustRanges(Versions.V3);
-
-        shedRun(fixture, 1, 10);
-        shedRun(fixture, 1, 20);
-
-        assertAcked(fixture.submitOrder(buy(15, 10, 20)));
-    }
-
-    private static EngineFixture exhaustRanges(int version) {
+    private static EngineFixture exhaustRanges() {
         List<Topology.Strategy> strategies = IntStream.range(0, MAX_SHARED_RANGE_COUNT / MAX_RANGES_PER_STRATEGY)
                 .mapToObj(index -> new Topology.Strategy(3 + index, List.of("MAIN")))
                 .toList();
         EngineFixture fixture = new EngineFixture(
-                EngineFixture.extendTopology(EngineFixture.createTopology(Capacities.DEFAULTS), List.of(), strategies),
-                version);
+                EngineFixture.extendTopology(EngineFixture.createTopology(Capacities.DEFAULTS), List.of(), strategies));
         for (Topology.Strategy strategy : strategies) {
             fixture.applyEntry(fixture.prepareLogon(strategy.strategyId()));
             for (long rangeNumber = 1; rangeNumber <= MAX_RANGES_PER_STRATEGY; rangeNumber++) {

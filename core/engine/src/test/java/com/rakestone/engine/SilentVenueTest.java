@@ -3,25 +3,21 @@ package com.rakestone.engine;
 import static com.rakestone.engine.TestOrder.buy;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.protocol.sbe.SessionControlType;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 class SilentVenueTest {
-    @ParameterizedTest
-    @CsvSource({"3, 0, NONE", "4, 1, SESSION_DOWN"})
-    void silentSessionDeniesOrdersUntilTheNextOrdinaryTimer(int version, int probeCount, Reason reason) {
-        ReportingVenue venue = new ReportingVenue(version);
+    @Test
+    void silentSessionDeniesOrdersUntilTheNextOrdinaryTimer() {
+        ReportingVenue venue = new ReportingVenue();
         venue.link.applyControl(SessionControlType.PROBE);
-        assertThat(venue.link.takeMessages()).hasSize(probeCount);
+        assertThat(venue.link.takeMessages()).hasSize(1);
 
         venue.link.applyControl(SessionControlType.SILENT_TIMER);
         assertThat(venue.link.applyControl(SessionControlType.SILENT_TIMER)).isEmpty();
-        assertThat(venue.fixture.submitOrder(buy(1, 10, 20)).reason).isEqualTo(reason);
+        assertThat(venue.fixture.submitOrder(buy(1, 10, 20)).reason).isEqualTo(Reason.SESSION_DOWN);
 
         venue.link.fireTimer(200);
         assertThat(venue.fixture.submitOrder(buy(2, 10, 20)).type).isEqualTo(EventType.ACKED);
@@ -29,7 +25,7 @@ class SilentVenueTest {
 
     @Test
     void silentSessionStillSendsCancels() {
-        ReportingVenue venue = new ReportingVenue(Versions.V4);
+        ReportingVenue venue = new ReportingVenue();
         venue.openOrder(1, 10);
         venue.link.applyControl(SessionControlType.SILENT_TIMER);
 

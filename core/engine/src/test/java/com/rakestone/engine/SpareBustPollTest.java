@@ -2,17 +2,14 @@ package com.rakestone.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.SessionControlType;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.api.Test;
 
 class SpareBustPollTest {
-    @ParameterizedTest
-    @ValueSource(ints = {Versions.V3, Versions.V4})
-    void pollFollowsAFillAndLogsOutAtOnce(int version) {
-        EngineFixture fixture = new EngineFixture(SpareSessionTest.createTopology(), version);
+    @Test
+    void pollFollowsAFillAndLogsOutAtOnce() {
+        EngineFixture fixture = new EngineFixture(SpareSessionTest.createTopology());
         SequencedLink main = new SequencedLink(fixture);
         SequencedLink spare = new SequencedLink(fixture, SpareSessionTest.SPARE_ID);
         spare.mainSessionId = main.sessionId;
@@ -26,9 +23,9 @@ class SpareBustPollTest {
         spare.applyControl(SessionControlType.DISCONNECT);
 
         spare.fireTimer(800);
-        assertThat(spare.queue.mayConnect()).isEqualTo(version == Versions.V4);
+        assertThat(spare.queue.mayConnect()).isTrue();
         spare.logOn();
 
-        assertThat(spare.queue.isStandingBy()).isEqualTo(version == Versions.V4);
+        assertThat(spare.queue.isStandingBy()).isTrue();
     }
 }

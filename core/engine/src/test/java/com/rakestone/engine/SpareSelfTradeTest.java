@@ -12,15 +12,12 @@ import com.rakestone.protocol.sbe.SessionControlType;
 import com.rakestone.protocol.sbe.TimeInForce;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 class SpareSelfTradeTest {
     /** The sell could rest through the spare before the blocked main session delivers the buy. */
-    @ParameterizedTest
-    @CsvSource({"3, NONE", "4, SELF_TRADE"})
-    void orderMayNotCrossAnUnfinishedImmediateOrder(int version, Reason reason) {
-        EngineFixture fixture = new EngineFixture(SpareSessionTest.createTopology(), version);
+    @Test
+    void orderMayNotCrossAnUnfinishedImmediateOrder() {
+        EngineFixture fixture = new EngineFixture(SpareSessionTest.createTopology());
         SequencedLink main = new SequencedLink(fixture);
         SequencedLink spare = new SequencedLink(fixture, SpareSessionTest.SPARE_ID);
         spare.mainSessionId = main.sessionId;
@@ -29,7 +26,7 @@ class SpareSelfTradeTest {
         fixture.setLimit(LimitType.PREVENT_SELF_TRADES, 1);
         fixture.applyRequest(fixture.prepareOrder(buy(1, 10, 20)).timeInForce(TimeInForce.IOC));
 
-        assertThat(fixture.submitOrder(sell(2, 10, 20)).reason).isEqualTo(reason);
+        assertThat(fixture.submitOrder(sell(2, 10, 20)).reason).isEqualTo(Reason.SELF_TRADE);
 
         main.receive(InboundType.CANCELED, 1, Reason.IOC_EXPIRED);
         assertThat(fixture.submitOrder(sell(3, 10, 20)).reason).isEqualTo(Reason.NONE);

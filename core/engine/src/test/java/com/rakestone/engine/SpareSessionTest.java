@@ -12,7 +12,6 @@ import com.rakestone.engine.api.Capacities;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.Topology;
 import com.rakestone.protocol.Event;
-import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.Reason;
@@ -74,7 +73,7 @@ class SpareSessionTest {
 
     @Test
     void openSpareTakesTheNewOrdersWhileItsMainSessionIsSilent() {
-        EngineFixture current = new EngineFixture(createTopology(), Versions.V4);
+        EngineFixture current = new EngineFixture(createTopology());
         SequencedLink silentMain = new SequencedLink(current);
         SequencedLink openSpare = new SequencedLink(current, SPARE_ID);
         openSpare.mainSessionId = silentMain.sessionId;

@@ -10,21 +10,17 @@ import com.rakestone.engine.api.Capacities;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.protocol.Event;
-import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.sbe.ClockOffsetEntryEncoder;
 import com.rakestone.protocol.sbe.ExpiredReplaceEntryEncoder;
-import com.rakestone.protocol.sbe.OrderWithheldEntryEncoder;
 import com.rakestone.protocol.sbe.Reason;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 /** Order 1 rests at the venue with 100 at 11, as request 1. */
 class StaleRequestTest {
-    private EngineFixture fixture = createFixture(Versions.V3);
+    private EngineFixture fixture = createFixture();
 
     @Test
     void unsentRequestsEndAfterThreeSeconds() {
@@ -71,18 +67,6 @@ class StaleRequestTest {
     }
 
     @Test
-    void version2IgnoresAClockOffset() {
-        assertThat(LongStream.of(0, SECOND_NS)
-                        .map(offsetNs -> {
-                            fixture = createFixture(Versions.V2);
-                            applyClockOffset(offsetNs);
-                            return fixture.engine.getDigest();
-                        })
-                        .distinct())
-                .hasSize(1);
-    }
-
-    @Test
     void haltEndsUnsentRequests() {
         queueOrderAndReplace();
         fixture.applyCommand(new Command.Halt(HaltTarget.ofSymbol("ABC")));
@@ -102,18 +86,17 @@ class StaleRequestTest {
         assertThat(reconcileSession(1)).isEmpty();
     }
 
-    @ParameterizedTest
-    @CsvSource({"2, HALTED, SESSION_DOWN", "3, NONE, NONE"})
-    void reducingReplaceIsAdmittedLikeACancel(int version, Reason expectedHaltReason, Reason expectedOutageReason) {
-        fixture = createFixture(version);
+    @Test
+    void reducingReplaceIsAdmittedLikeACancel() {
+        fixture = createFixture();
         fixture.applyCommand(new Command.Halt(HaltTarget.FIRM));
-        assertThat(fixture.replaceOrder(buy(2, 90, 11), 1).reason).isEqualTo(expectedHaltReason);
+        assertThat(fixture.replaceOrder(buy(2, 90, 11), 1).reason).isEqualTo(Reason.NONE);
         assertDenied(fixture.replaceOrder(buy(3, 80, 12), 1), Reason.HALTED);
         assertThat(reconcileSession(1)).isEmpty();
 
         fixture.applyCommand(new Command.Resume(HaltTarget.FIRM));
         fixture.getVenue(1).markDown();
-        assertThat(fixture.replaceOrder(buy(4, 70, 11), 1).reason).isEqualTo(expectedOutageReason);
+        assertThat(fixture.replaceOrder(buy(4, 70, 11), 1).reason).isEqualTo(Reason.NONE);
     }
 
     @Test
@@ -160,24 +143,8 @@ class StaleRequestTest {
         assertThat(reconcileSession(0)).containsExactly("CANCELED 1 SEND_DEADLINE");
     }
 
-    @Test
-    void version2SendsLateAndHaltedRequests() {
-        fixture = createFixture(Versions.V2);
-        queueOrderAndReplace();
-        assertDenied(replaceTooLate(buy(4, 400, 12)), Reason.ORDER_TOO_OLD);
-        fixture.advanceTime(60 * SECOND_NS);
-        fixture.applyCommand(new Command.Halt(HaltTarget.FIRM));
-
-        assertThat(reconcileSession(1)).isEmpty();
-        assertThat(fixture.applyEntry(new OrderWithheldEntryEncoder()
-                        .wrap(fixture.body, 0)
-                        .sessionId(1)
-                        .requestNumber(3)))
-                .isEmpty();
-    }
-
-    private static EngineFixture createFixture(int version) {
-        EngineFixture created = new EngineFixture(EngineFixture.createTopology(Capacities.DEFAULTS), version);
+    private static EngineFixture createFixture() {
+        EngineFixture created = new EngineFixture(EngineFixture.createTopology(Capacities.DEFAULTS));
         created.openOrder(buy(1, 100, 11));
         return created;
     }

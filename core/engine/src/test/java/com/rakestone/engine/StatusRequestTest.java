@@ -4,9 +4,7 @@ import static com.rakestone.protocol.InboundMessage.ABSENT;
 import static com.rakestone.protocol.sbe.VenueOrderStatus.WORKING;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.rakestone.engine.api.Command;
 import com.rakestone.protocol.OutboundMessage;
-import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.SessionControlType;
 import com.rakestone.protocol.sbe.VenueOrderStatus;
@@ -19,7 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Orders 1 to 5 have fills from version 3, so each one's first replace needs its status. */
 class StatusRequestTest {
-    private final ReportingVenue venue = new ReportingVenue(Versions.V3);
+    private final ReportingVenue venue = new ReportingVenue();
 
     @BeforeEach
     void fillOrders() {
@@ -27,7 +25,7 @@ class StatusRequestTest {
             venue.openOrder(id, 100);
             venue.link.receiveExecution(InboundType.FILLED, id, 70 + id, 0, 30);
         }
-        venue.fixture.applyCommand(new Command.ActivateVersion(Versions.V4));
+        venue.markFillsUntracked();
     }
 
     @Test

@@ -5,19 +5,16 @@ import static com.rakestone.engine.EventAssertions.assertDenied;
 import static com.rakestone.engine.TestOrder.buy;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.Reason;
 import java.util.stream.LongStream;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.api.Test;
 
 /** At 20 requests/s, the throttle's queue holds 11. */
 class ThrottleQueueTest {
-    @ParameterizedTest
-    @ValueSource(ints = {Versions.V3, Versions.V4})
-    void pendingOrdersLeaveTheQueueWhenTheVenueHasReadThem(int version) {
-        ReportingVenue venue = new ReportingVenue(version);
+    @Test
+    void pendingOrdersLeaveTheQueueWhenTheVenueHasReadThem() {
+        ReportingVenue venue = new ReportingVenue();
         venue.link.maxRequestsPerSecond = 20;
         venue.link.fireTimer(0);
         LongStream.rangeClosed(1, 10).forEach(id -> assertAcked(venue.fixture.submitOrder(buy(id, 1, 20))));
@@ -25,7 +22,6 @@ class ThrottleQueueTest {
 
         LongStream.rangeClosed(1, 10).forEach(id -> venue.link.receive(InboundType.PENDING, id));
 
-        assertThat(venue.fixture.submitOrder(buy(12, 1, 20)).reason)
-                .isEqualTo(version == Versions.V3 ? Reason.VENUE_THROTTLE : Reason.NONE);
+        assertThat(venue.fixture.submitOrder(buy(12, 1, 20)).reason).isEqualTo(Reason.NONE);
     }
 }

@@ -11,7 +11,6 @@ import com.rakestone.engine.api.CommandResult;
 import com.rakestone.engine.api.LimitValues;
 import com.rakestone.engine.api.Topology;
 import com.rakestone.protocol.Event;
-import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.reference.LimitTable;
 import com.rakestone.protocol.reference.OpeningPosition;
 import com.rakestone.protocol.sbe.EventType;
@@ -19,8 +18,6 @@ import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 /** What a group does with an account or a session that has left it. MAIN has bought 10 XYZ in session 1. */
 class TopologyRemovalTest {
@@ -30,35 +27,32 @@ class TopologyRemovalTest {
     private final TestOrder order = buy(1, 10, 20);
     private EngineFixture fixture;
 
-    @ParameterizedTest
-    @CsvSource({"2, APPLIED", "3, REFUSED"})
-    void limitChangeNeedsARoute(int version, CommandResult.Status expectedStatus) {
-        fillAndCloseDay(version);
+    @Test
+    void limitChangeNeedsARoute() {
+        fillAndCloseDay();
         fixture.applyCommand(new Command.BeginAccountImport("NEW"));
 
         CommandResult result = fixture.sendCommand(
                 new Command.SetLimits(LimitValues.ofAccount(EngineFixture.createUnboundedLimits("NEW"))));
 
-        assertThat(result.status()).isEqualTo(expectedStatus);
+        assertThat(result.status()).isEqualTo(CommandResult.Status.REFUSED);
     }
 
-    @ParameterizedTest
-    @CsvSource({"2, true", "3, false"})
-    void filledNotionalOfFormerAccountExceedsNoLimit(int version, boolean isAlarmExpected) {
-        fillAndCloseDay(version);
+    @Test
+    void filledNotionalOfFormerAccountExceedsNoLimit() {
+        fillAndCloseDay();
         removeRoutes(route -> route.account().equals("MAIN"), 0);
 
         fixture.applyCommand(
                 new Command.LoadClosingPositions(List.of(new OpeningPosition("MAIN", "XYZ", 0)), FIRST_DAY));
         fixture.applyCommand(new Command.ApplyLimits(new LimitTable(List.of(), List.of()), false));
 
-        assertThat(fixture.getActiveAlarms().contains(Alarm.Kind.OVER_LIMIT)).isEqualTo(isAlarmExpected);
+        assertThat(fixture.getActiveAlarms().contains(Alarm.Kind.OVER_LIMIT)).isFalse();
     }
 
-    @ParameterizedTest
-    @CsvSource({"2, positions load --partial", "3, positions set"})
-    void bustOfFormerAccountNamesTheCorrectingCommand(int version, String expectedCommand) {
-        fillAndCloseDay(version);
+    @Test
+    void bustOfFormerAccountNamesTheCorrectingCommand() {
+        fillAndCloseDay();
         removeRoutes(route -> route.account().equals("MAIN"), 0);
 
         fixture.getVenue(1).bustFill(order, 10, 20);
@@ -67,31 +61,29 @@ class TopologyRemovalTest {
                 .singleElement()
                 .extracting(Alarm::detail)
                 .asString()
-                .endsWith("by -10 with '" + expectedCommand + "'");
+                .endsWith("a change of -10; 'config apply' books it");
     }
 
-    @ParameterizedTest
-    @CsvSource({"2, 1", "3, -1"})
-    void executionOfPreviousDayHasTheNegatedId(int version, long expectedId) {
-        fillAndCloseDay(version);
+    @Test
+    void executionOfPreviousDayHasTheNegatedId() {
+        fillAndCloseDay();
         fixture.applyCommand(new Command.OpenDay(SECOND_DAY));
 
-        assertThat(bustFill()).extracting(event -> event.clientOrderId).containsExactly(expectedId);
+        assertThat(bustFill()).extracting(event -> event.clientOrderId).containsExactly(-1L);
     }
 
-    @ParameterizedTest
-    @CsvSource({"2, 0", "3, 1"})
-    void removedSessionBooksBustOnTheNextDay(int version, long expectedBustCount) {
-        removeSessionAndOpenDay(version);
+    @Test
+    void removedSessionBooksBustOnTheNextDay() {
+        removeSessionAndOpenDay();
 
         bustFill();
 
-        assertThat(fixture.engine.getSummary().counters().bustCount()).isEqualTo(expectedBustCount);
+        assertThat(fixture.engine.getSummary().counters().bustCount()).isEqualTo(1);
     }
 
     @Test
     void retiredSessionGetsNoRequestAndBooksABustOnALaterDay() {
-        removeSessionAndOpenDay(Versions.V3);
+        removeSessionAndOpenDay();
 
         fixture.applyCommand(new Command.CloseDay());
         assertThat(fixture.getVenue(1).listRequests()).isEmpty();
@@ -106,23 +98,8 @@ class TopologyRemovalTest {
     }
 
     @Test
-    void retiredSessionThatIsDownStaysUntilItsAlarmIsCleared() {
-        removeSessionAndOpenDay(Versions.V3);
-        fixture.getVenue(1).markDown();
-        fixture.applyCommand(new Command.CloseDay());
-        confirmRequests();
-        fixture.applyCommand(new Command.OpenDay(SECOND_DAY + 1));
-        assertThat(fixture.getActiveAlarms()).containsExactly(Alarm.Kind.SESSION_DOWN);
-
-        fixture.applyCommand(new Command.ClearBreaks());
-
-        assertThat(fixture.getActiveAlarms()).isEmpty();
-        assertThat(listConnectedSessionIds()).containsExactly(2, 3, 4);
-    }
-
-    @Test
     void retiredSessionThatIsDownOutlastsClearedAlarmsAndEndsWithADetach() {
-        removeSessionAndOpenDay(Versions.V4);
+        removeSessionAndOpenDay();
         fixture.getVenue(1).markDown();
 
         fixture.applyCommand(new Command.ClearBreaks());
@@ -134,15 +111,15 @@ class TopologyRemovalTest {
         assertThat(listConnectedSessionIds()).containsExactly(2, 3, 4);
     }
 
-    private void fillAndCloseDay(int version) {
-        fixture = new EngineFixture(BASE, version);
+    private void fillAndCloseDay() {
+        fixture = new EngineFixture(BASE);
         fixture.getVenue(1).fillOrder(fixture.openOrder(order), 10, 20);
         fixture.applyCommand(new Command.CloseDay());
         confirmRequests();
     }
 
-    private void removeSessionAndOpenDay(int version) {
-        fillAndCloseDay(version);
+    private void removeSessionAndOpenDay() {
+        fillAndCloseDay();
         removeRoutes(route -> route.sessionId() == 1, 1);
         fixture.applyCommand(new Command.OpenDay(SECOND_DAY));
     }

@@ -98,10 +98,9 @@ class TradingDayTest {
                 .isEqualTo(CommandResult.Status.REFUSED);
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {2, 3})
-    void openingOnTheDaysOwnDateIsRecordedFromVersion3(int version) {
-        EngineFixture group = new EngineFixture(EngineFixture.createTopology(Capacities.DEFAULTS), version);
+    @Test
+    void openingOnTheDaysOwnDateIsRecorded() {
+        EngineFixture group = new EngineFixture(EngineFixture.createTopology(Capacities.DEFAULTS));
         group.applyCommand(new Command.CloseDay());
         IntStream.rangeClosed(1, 4).forEach(venueId -> group.getVenue(venueId).confirmRequests());
         group.advanceTime(TimeUnit.DAYS.toNanos(TradingDays.toDate(NEXT_DAY).toEpochDay()) - group.wallClockNs);
@@ -110,7 +109,7 @@ class TradingDayTest {
         ResultData.GroupState state = (ResultData.GroupState)
                 group.sendCommand(new Command.QueryGroupState()).data();
 
-        assertThat(state.isDayOpenedOnItsDate()).isEqualTo(version == 3);
+        assertThat(state.isDayOpenedOnItsDate()).isTrue();
     }
 
     private void fillAndOpenNextDay() {

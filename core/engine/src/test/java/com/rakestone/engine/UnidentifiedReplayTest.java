@@ -3,18 +3,17 @@ package com.rakestone.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.engine.api.Alarm;
-import com.rakestone.protocol.Versions;
+import com.rakestone.engine.state.SequencedSessionTable;
 import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.RestoreEntryEncoder;
 import com.rakestone.protocol.sbe.SequenceResetPolicy;
-import com.rakestone.protocol.sbe.VersionEntryEncoder;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restore from a backup whose inbound numbering began under version 3, with the fills 71 of 4 and 72 of 6. */
 class UnidentifiedReplayTest {
-    private final ReportingVenue venue = new ReportingVenue(Versions.V3);
+    private final ReportingVenue venue = new ReportingVenue();
     private final SequencedLink link = venue.link;
 
     @BeforeEach
@@ -25,7 +24,7 @@ class UnidentifiedReplayTest {
 
     @Test
     void bustThatFollowedTheVenuesResetIsBookedOnce() {
-        activateVersionAndRestore();
+        restoreUnidentifiedNumbering();
 
         link.receiveExecution(InboundType.BUSTED, 1, 73, 71, 4);
         link.receiveExecution(InboundType.BUSTED, 1, 73, 71, 4);
@@ -35,7 +34,7 @@ class UnidentifiedReplayTest {
 
     @Test
     void correctionThatFollowedTheVenuesResetIsBooked() {
-        activateVersionAndRestore();
+        restoreUnidentifiedNumbering();
 
         link.receiveExecution(InboundType.CORRECTED, 1, 73, 71, 1);
 
@@ -45,7 +44,7 @@ class UnidentifiedReplayTest {
     @Test
     void executionsOfTheBackupAreSkippedWithoutAnAlarm() {
         sendBustAndCorrection();
-        activateVersionAndRestore();
+        restoreUnidentifiedNumbering();
 
         link.receive(InboundType.HEARTBEAT, 0);
         link.receive(InboundType.ACCEPTED, 1);
@@ -59,7 +58,7 @@ class UnidentifiedReplayTest {
 
     @Test
     void skippedFillThatTheBackupMayLackRaisesAnAlarm() {
-        activateVersionAndRestore();
+        restoreUnidentifiedNumbering();
 
         link.receiveExecution(InboundType.FILLED, 2, 73, 0, 3);
 
@@ -69,21 +68,11 @@ class UnidentifiedReplayTest {
     @Test
     @ExpectedToFail(value = "a fill's absence from the table proves no reset", withExceptions = AssertionError.class)
     void fillOfTheBackupsDayThatFollowedTheVenuesResetIsBooked() {
-        activateVersionAndRestore();
+        restoreUnidentifiedNumbering();
 
         link.receiveExecution(InboundType.FILLED, 2, 73, 0, 3);
 
         assertThat(getPosition()).isEqualTo(13);
-    }
-
-    @Test
-    @ExpectedToFail(value = "version 3 skips every report by its number", withExceptions = AssertionError.class)
-    void bustThatFollowedTheVenuesResetIsBookedUnderVersion3() {
-        restoreJournal();
-
-        link.receiveExecution(InboundType.BUSTED, 1, 73, 71, 4);
-
-        assertThat(getPosition()).isEqualTo(6);
     }
 
     private void sendFills() {
@@ -96,9 +85,8 @@ class UnidentifiedReplayTest {
         link.receiveExecution(InboundType.CORRECTED, 1, 74, 72, 5);
     }
 
-    private void activateVersionAndRestore() {
-        venue.fixture.applyEntry(
-                new VersionEntryEncoder().wrap(venue.fixture.body, 0).version(Versions.V4));
+    private void restoreUnidentifiedNumbering() {
+        venue.fixture.getState().sequencedSessions.set(1, SequencedSessionTable.FIRST_REPORT_HASH, 0);
         restoreJournal();
     }
 

@@ -10,22 +10,21 @@ import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.engine.api.LimitValues;
 import com.rakestone.engine.api.Topology;
 import com.rakestone.protocol.Event;
-import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.reference.ScopeLimitType;
 import com.rakestone.protocol.reference.SymbolDefinition;
 import com.rakestone.protocol.sbe.Reason;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A member holds unused allocations of two accounts, which count as the firm's open notional until they are recalled. */
 class UnusedAllocationTest {
     private static final long BAND_TOP = 30;
 
-    private GroupsFixture groups = new GroupsFixture(Versions.V4, List.of("MAIN", "OTHER"));
+    private GroupsFixture groups = new GroupsFixture(List.of("MAIN", "OTHER"));
 
     @ParameterizedTest
     @ValueSource(ints = {HOME, 3})
@@ -33,14 +32,13 @@ class UnusedAllocationTest {
         assertThat(submitOrderForWholeLimit(10, groupId).reason).isEqualTo(Reason.NONE);
     }
 
-    @ParameterizedTest
-    @CsvSource({"3, FIRM_LIMIT", "4, NONE"})
-    void orderThatFitsRecallsEveryUnusedAllocation(int version, Reason expectedReason) {
-        groups = new GroupsFixture(version, List.of("MAIN", "OTHER"));
+    @Test
+    void orderThatFitsRecallsEveryUnusedAllocation() {
+        groups = new GroupsFixture(List.of("MAIN", "OTHER"));
 
         assertThat(submitOrderForWholeLimit(8200, HOME).reason)
                 .as("the order's reason")
-                .isEqualTo(expectedReason);
+                .isEqualTo(Reason.NONE);
     }
 
     private Event submitOrderForWholeLimit(int symbolCount, int groupId) {

@@ -6,13 +6,11 @@ import static com.rakestone.engine.TestOrder.sell;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.engine.api.Alarm;
-import com.rakestone.engine.api.Capacities;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.CommandResult;
 import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.engine.api.ResultData;
 import com.rakestone.protocol.Prices;
-import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.reference.SymbolDefinition;
 import com.rakestone.protocol.reference.Valuation;
@@ -118,15 +116,6 @@ class ValuationTest {
                                 new Command.ApplySymbols(List.of(createSymbol("XYZ", 1, 1), createSymbol("ABC", 1, 2))))
                         .detail())
                 .contains("another exchange_rate");
-    }
-
-    @Test
-    void valuationNeedsVersion3() {
-        Command command = createCommand("XYZ", 50, 2);
-        assertThat(CommandEncoder.needsVersion3(CommandEncoder.packFile(command)))
-                .isTrue();
-        EngineFixture version2 = new EngineFixture(EngineFixture.createTopology(Capacities.DEFAULTS), Versions.V2);
-        assertThat(version2.sendCommand(command).detail()).contains("needs version 3");
     }
 
     @Test

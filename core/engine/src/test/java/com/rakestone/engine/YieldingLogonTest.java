@@ -5,17 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.rakestone.engine.api.Capacities;
 import com.rakestone.protocol.sbe.LogonEntryEncoder;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 /** Strategy 1 is logged on. */
 class YieldingLogonTest {
-    @ParameterizedTest
-    @CsvSource({"3, true", "4, false"})
-    void runningInstanceIsKeptFromVersion4(int version, boolean expectsAcceptance) {
-        EngineFixture group = new EngineFixture(EngineFixture.createTopology(Capacities.DEFAULTS), version);
+    @Test
+    void runningInstanceIsKept() {
+        EngineFixture group = new EngineFixture(EngineFixture.createTopology(Capacities.DEFAULTS));
 
-        assertThat(tryLogOn(group, 70)).isEqualTo(expectsAcceptance);
+        assertThat(tryLogOn(group, 70)).isFalse();
     }
 
     @Test

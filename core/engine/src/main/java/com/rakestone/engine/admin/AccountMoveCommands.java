@@ -6,12 +6,10 @@ import com.rakestone.engine.state.AccountTable;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.venue.RecoveredFills;
-import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.sbe.CommandEntryDecoder;
 import java.util.BitSet;
 import java.util.HexFormat;
 import java.util.function.LongSupplier;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** One group's record of which accounts it holds, so that an interrupted move between groups can be continued. */
@@ -24,15 +22,6 @@ final class AccountMoveCommands {
         state = services.state();
         accounts = state.accounts;
         output = services.output();
-    }
-
-    /** Version 1 did not record that an account had lost its routes. Its positions show that it had some. */
-    static void releaseUnroutedAccounts(State state) {
-        BitSet accountIds = new BitSet();
-        IntStream.range(0, state.accounts.size())
-                .filter(accountId -> state.accounts.isSet(accountId, AccountTable.FIRST_POSITION))
-                .forEach(accountIds::set);
-        updateAccountFlags(state, accountIds);
     }
 
     /** Follows a change of the routes. */
@@ -56,8 +45,7 @@ final class AccountMoveCommands {
     /** The account's limits are copied from its former group until its first route, which would undo a change. */
     static int requireRoutedAccount(State state, String account) {
         int accountId = requireServedAccount(state.accounts, account);
-        if (state.group.isActive(Rule.LIMIT_CHANGE_NEEDS_ROUTE)
-                && !state.routes.findRoutedAccountIds().get(accountId)) {
+        if (!state.routes.findRoutedAccountIds().get(accountId)) {
             throw new CommandRefusal(
                     "account '" + account + "' has no route in this group yet; run 'config apply' first");
         }
@@ -69,13 +57,12 @@ final class AccountMoveCommands {
         Validation.requireCapacity(
                 "maxAccounts", accounts.getSizeWith(Stream.of(account)), state.group.get(GroupTable.MAX_ACCOUNTS));
         setExported(accounts, accounts.internName(account), false);
-        state.group.setFlag(GroupTable.HAS_IMPORTED_ACCOUNT, state.group.isActive(Rule.MOVED_EXECUTION_TRANSFER));
+        state.group.setFlag(GroupTable.HAS_IMPORTED_ACCOUNT, true);
         output.onReferenceDataChanged(state.copyReferenceData());
         return 1;
     }
 
     long importFilledNotional(CommandEntryDecoder entry) {
-        Validation.requireActive(state.group, Rule.MOVED_FILLED_NOTIONAL);
         int accountId = Validation.requireKnownName("account", accounts, entry.targetName());
         long notional = (long) entry.targetId() << Integer.SIZE | Integer.toUnsignedLong(entry.minKeyGeneration());
         Validation.requireRange("filledNotional", notional, 0, Long.MAX_VALUE);
@@ -88,7 +75,6 @@ final class AccountMoveCommands {
     }
 
     long recordMoveCount(String account, int moveCount) {
-        Validation.requireActive(state.group, Rule.ACCOUNT_MOVE_COUNTS);
         int accountId = Validation.requireKnownName("account", accounts, account);
         Validation.requireRange("moveCount", moveCount, 0, AccountTable.MOVE_COUNT.mask());
         accounts.set(accountId, AccountTable.MOVE_COUNT, moveCount);
@@ -100,7 +86,6 @@ final class AccountMoveCommands {
     }
 
     long copyAccount(String account) {
-        Validation.requireActive(state.group, Rule.RELEASED_ACCOUNT_COPIES);
         int accountId = Validation.requireKnownName("account", accounts, account);
         if (!accounts.isSet(accountId, AccountTable.IS_RELEASED)) {
             throw new CommandRefusal("account '" + account + "' is not released by this group");
@@ -127,7 +112,6 @@ final class AccountMoveCommands {
 
     /** Makes a restored group the account's holder, in the step in which {@code positionImport} adds its positions. */
     long regainAccount(String account, LongSupplier positionImport) {
-        Validation.requireActive(state.group, Rule.RELEASED_ACCOUNT_COPIES);
         int accountId = Validation.requireKnownName("account", accounts, account);
         if (!state.group.isSet(GroupTable.IS_RESTORE_UNCONFIRMED)
                 || state.hasRoute(accountId)
@@ -162,7 +146,6 @@ final class AccountMoveCommands {
     }
 
     long reserveSession(int sessionId, int groupId) {
-        Validation.requireActive(state.group, Rule.SESSION_RESERVATIONS);
         Validation.requireRange("groupId", groupId, 0, Validation.MAX_ID);
         state.reservedSessions.putReservation(Validation.requireId("sessionId", sessionId), groupId);
         return 1;

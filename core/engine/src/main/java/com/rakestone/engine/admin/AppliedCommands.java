@@ -5,22 +5,16 @@ import com.rakestone.engine.api.CommandResult.Status;
 import com.rakestone.engine.api.ResultData;
 import com.rakestone.engine.state.CommandTable;
 import com.rakestone.engine.state.FormerCommandTable;
-import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.StagingStatusTable;
 import com.rakestone.engine.state.StagingTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.table.Hashes;
-import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.sbe.CommandEntryDecoder;
-import com.rakestone.protocol.sbe.CommandEntryEncoder;
 import com.rakestone.protocol.sbe.CommandType;
-import com.rakestone.protocol.sbe.HaltScope;
-import com.rakestone.protocol.sbe.Role;
 import com.rakestone.protocol.sbe.StagedSessionAddressDecoder;
 import com.rakestone.protocol.sbe.StagedSessionDecoder;
 import java.util.OptionalInt;
 import java.util.Set;
-import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the results of the latest changes, so that a retry gets its original result and changes nothing. */
@@ -30,11 +24,9 @@ final class AppliedCommands {
 
     private final CommandTable commands;
     private final FormerCommandTable formerCommands;
-    private final GroupTable group;
     private final StagingTable staging;
 
     AppliedCommands(State state) {
-        group = state.group;
         commands = state.commands;
         formerCommands = state.formerCommands;
         staging = state.staging;
@@ -45,9 +37,6 @@ final class AppliedCommands {
         if (entry.type() == CommandType.REPLACE_KEY) {
             // The first attempt may have raised the generation in the client's file.
             return Hashes.combineHash(Hashes.combineHash(entry.typeRaw(), entry.roleRaw()), entry.targetId());
-        }
-        if (!group.isActive(Rule.INPUT_FINGERPRINTS)) {
-            return hashEntry(entry);
         }
         return switch (entry.type()) {
             // The client selects REOPEN_DAY if the group has closed that day.
@@ -87,23 +76,6 @@ final class AppliedCommands {
         return hash;
     }
 
-    /** Returns whether a stored command from before {@link Rule#INPUT_FINGERPRINTS} has reopened {@code tradingDay}. */
-    boolean hasLegacyReopen(int tradingDay) {
-        UnsafeBuffer body = new UnsafeBuffer(new byte[CommandEntryEncoder.BLOCK_LENGTH]);
-        CommandEntryEncoder reopen = new CommandEntryEncoder()
-                .wrap(body, 0)
-                .type(CommandType.REOPEN_DAY)
-                .scope(HaltScope.NULL_VAL)
-                .role(Role.NULL_VAL)
-                .targetId(tradingDay);
-        CommandEntryDecoder entry = new CommandEntryDecoder().wrap(body, 0, CommandEntryDecoder.BLOCK_LENGTH, 0);
-        return commands.streamRows().anyMatch(row -> {
-            reopen.commandId(commands.get(row, CommandTable.COMMAND_ID));
-            return commands.isSet(row, CommandTable.AFFECTED_COUNT)
-                    && commands.get(row, CommandTable.FINGERPRINT) == hashEntry(entry);
-        });
-    }
-
     /** Returns null for a new {@code commandId}. Refuses one that was used with another {@code fingerprint}. */
     @Nullable
     CommandResult findResult(long commandId, long fingerprint) {
@@ -136,10 +108,7 @@ final class AppliedCommands {
     }
 
     void storeResult(CommandResult result, long fingerprint) {
-        if (group.isActive(Rule.FORMER_COMMAND_IDS)) {
-            commands.findReplacedRow()
-                    .ifPresent(row -> formerCommands.addId(commands.get(row, CommandTable.COMMAND_ID)));
-        }
+        commands.findReplacedRow().ifPresent(row -> formerCommands.addId(commands.get(row, CommandTable.COMMAND_ID)));
         int row = commands.appendRow();
         commands.set(row, CommandTable.COMMAND_ID, result.commandId());
         commands.set(row, CommandTable.FINGERPRINT, fingerprint);

@@ -266,8 +266,7 @@ public final class CommandHandler {
             case CLEAR_BREAKS -> {
                 sessions.releaseUnreconciledExposure();
                 new DoubtfulPositions(services).releaseAllPositions();
-                yield CommandEffect.ofCount(services.alarms().clearAlarms()
-                        + (long) new SessionRetirement(services).removeFailedSessions());
+                yield CommandEffect.ofCount(services.alarms().clearAlarms());
             }
             case ACTIVATE_VERSION -> CommandEffect.ofCount(versions.applyCommand(entry.targetId()));
             case ACCEPT_JOURNAL -> CommandEffect.ofCount(sessions.acceptJournal());

@@ -3,7 +3,6 @@ package com.rakestone.engine.admin;
 import com.rakestone.engine.state.EntryContext;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.State;
-import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.TradingDays;
 import java.time.DateTimeException;
 import java.time.Instant;
@@ -30,10 +29,6 @@ final class DateValidator {
     void validateDate(int tradingDay, boolean isConfirmed) {
         LocalDate date = parseDate(tradingDay);
         int currentDay = group.getTradingDay();
-        if (!group.isActive(Rule.CORRECTABLE_TRADING_DAY)) {
-            require(tradingDay > currentDay, tradingDay, "must be after " + currentDay);
-            return;
-        }
         require(tradingDay != currentDay, tradingDay, "is the closed day; 'day reopen' continues it");
         require(!state.isUnavailableDay(tradingDay), tradingDay, "has ended, and its client order IDs would be reused");
         if (!isConfirmed && currentDay != 0) {
@@ -43,9 +38,7 @@ final class DateValidator {
 
     /** Returns whether {@code endedDay}, which had no request or execution in this journal, may be opened again. */
     boolean canStayAvailable(int endedDay) {
-        return group.isActive(Rule.UNUSED_DATE_STAYS_AVAILABLE)
-                && !group.mayLackRequestsOfDay()
-                && endedDay >= TradingDays.fromDate(getToday());
+        return !group.mayLackRequestsOfDay() && endedDay >= TradingDays.fromDate(getToday());
     }
 
     boolean isToday(int tradingDay) {

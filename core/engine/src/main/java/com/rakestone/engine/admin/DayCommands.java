@@ -15,13 +15,11 @@ import com.rakestone.engine.strategy.LogonHandler;
 import com.rakestone.engine.table.SlotTable;
 import com.rakestone.engine.venue.ColdStartCheck;
 import com.rakestone.engine.venue.LostDays;
-import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.sbe.LogoutReason;
 import java.util.stream.IntStream;
 
 /** Closes, opens and reopens trading days. */
 final class DayCommands {
-
     private final EngineServices services;
     private final State state;
     private final LogonHandler logons;
@@ -90,18 +88,14 @@ final class DayCommands {
             throw CommandRefusal.ofTemporary("the latest limits or opening positions are still being reviewed");
         }
         new ColdStartCheck(
-                        services.state().group,
-                        services.state().sessions,
-                        services.state().shared,
-                        services.context(),
-                        services.alarms())
+                        services.state().group, services.state().sessions, services.state().shared, services.context())
                 .findOpeningProblem(tradingDay)
                 .ifPresent(problem -> {
                     throw new CommandRefusal(problem);
                 });
         boolean isFirstDay = state.group.getTradingDay() == 0;
         startDay(tradingDay, isCorrection);
-        if (!isFirstDay && state.group.isActive(Rule.CORRECTION_OF_PAST_DATE)) {
+        if (!isFirstDay) {
             state.group.set(GroupTable.LATE_OPENING_DATE, dates.findTodayIfAfter(tradingDay));
         }
         state.replayedDays.endEveryDay();
@@ -123,18 +117,15 @@ final class DayCommands {
             state.group.setFlag(GroupTable.IS_NEXT_DAY_RESTORED, true);
             state.group.raiseLastRestoredDay(tradingDay);
         }
-        if (isCorrection && state.group.isActive(Rule.CORRECTED_DATE_RECORD)) {
+        if (isCorrection) {
             state.dates.recordCorrection(tradingDay);
         }
-        if (state.group.isActive(Rule.END_OF_DAY_RECORD)) {
-            recordEndOfDay(isCorrection);
-        }
+        recordEndOfDay(isCorrection);
         for (int strategyId = 1; strategyId < state.strategies.getRowLimit(); strategyId++) {
             logons.logOutStrategy(
                     strategyId, LogoutReason.WRONG_TRADING_DAY, "trading day " + tradingDay + " has opened");
             state.strategies.resetDailyState(strategyId);
-            state.strategies.setFlag(
-                    strategyId, StrategyTable.HAS_KEPT_ACCOUNTS, state.group.isActive(Rule.KEPT_ACCOUNTS_RECORD));
+            state.strategies.setFlag(strategyId, StrategyTable.HAS_KEPT_ACCOUNTS, true);
         }
         continueDate(tradingDay);
         state.shedRanges.deleteAllRows();
@@ -155,9 +146,7 @@ final class DayCommands {
         state.group.set(GroupTable.LAST_LOADED_DAY, continuesLoad ? tradingDay : Math.min(loadedDay, tradingDay - 1));
         state.group.set(GroupTable.TRADING_DAY, tradingDay);
         state.group.set(GroupTable.LATE_OPENING_DATE, 0);
-        state.group.setFlag(
-                GroupTable.IS_DAY_OPENED_ON_ITS_DATE,
-                state.group.isActive(Rule.OPENING_DATE_RECORD) && dates.isToday(tradingDay));
+        state.group.setFlag(GroupTable.IS_DAY_OPENED_ON_ITS_DATE, dates.isToday(tradingDay));
         state.group.setFlag(GroupTable.IS_DAY_OPEN, true);
         services.exposure().reviewAllAccounts();
         services.events().getHistory().startDay(tradingDay);
@@ -203,7 +192,7 @@ final class DayCommands {
         boolean hasUsedIds = hasTraded || state.lostIds.hasIds(endedDay);
         if (endedDay != 0 && (hasUsedIds || !(isCorrection || dates.canStayAvailable(endedDay)))) {
             state.usedDays.addId(endedDay);
-        } else if (state.group.isActive(Rule.REOPENED_DATE_SEQUENCES) && endedDay != 0) {
+        } else if (endedDay != 0) {
             long openingCount = state.dates.getValue(endedDay, DateTable.FORMER_OPENING_COUNT) + 1;
             state.dates.raiseValue(endedDay, DateTable.FORMER_OPENING_COUNT, openingCount);
             for (int strategyId = 1; strategyId < state.strategies.getRowLimit(); strategyId++) {
@@ -213,7 +202,7 @@ final class DayCommands {
         }
         if (hasTraded || state.group.mayLackRequestsOfDay()) {
             state.nonTradingDays.listIds().forEach(state.nonTradingDays::removeId);
-        } else if (state.group.isActive(Rule.NON_TRADING_DAY_RECORD)) {
+        } else {
             state.nonTradingDays.addId(endedDay);
         }
 

@@ -11,7 +11,6 @@ import com.rakestone.engine.state.OrderTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.table.SlotTable;
 import com.rakestone.engine.venue.SequencedSessions;
-import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.sbe.CommandEntryDecoder;
 import com.rakestone.protocol.sbe.HaltScope;
 import java.util.stream.IntStream;
@@ -68,9 +67,6 @@ final class HaltCommands {
         int[] sample = new int[Math.min(orderCount, OpenOrders.MAX_SAMPLE_SIZE)];
         state.orderScopes.findOpenOrders(entry.scope(), targetId, SlotTable.NO_ROW, sample);
         Stream<ResultData.OpenOrder> openOrders = IntStream.of(sample).mapToObj(this::describeOrder);
-        if (!state.group.isActive(Rule.DETACHED_ORDER_TRACKING)) {
-            return new OpenOrders(orderCount, openOrders.toList());
-        }
         DetachedOrderQuery detached = new DetachedOrderQuery(state, entry.scope(), targetId);
         return new OpenOrders(
                 orderCount + detached.countOrders(),

@@ -8,7 +8,6 @@ import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.state.StrategyTable;
 import com.rakestone.engine.strategy.LogonHandler;
-import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.sbe.CommandEntryDecoder;
 import com.rakestone.protocol.sbe.LogoutReason;
 import com.rakestone.protocol.sbe.Role;
@@ -107,8 +106,7 @@ final class KeyCommands {
         change.findMissingOperateKey()
                 .filter(problem -> state.group.getTradingDay() != 0)
                 .or(change::findRevokedKey)
-                .or(() -> change.findReassignedKey()
-                        .filter(problem -> state.group.isActive(Rule.KEY_OWNER_CHANGE_NEEDS_GENERATION)))
+                .or(change::findReassignedKey)
                 .ifPresent(problem -> {
                     throw new CommandRefusal(problem);
                 });

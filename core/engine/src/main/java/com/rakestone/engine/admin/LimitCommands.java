@@ -13,7 +13,6 @@ import com.rakestone.engine.state.Limits;
 import com.rakestone.engine.state.StagingStatusTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.table.SlotTable;
-import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.reference.LimitType;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,20 +35,14 @@ final class LimitCommands implements RowHandler {
         limits = state.limits;
         staged = new StagedLimitRow(state.staging, state.accounts, state.symbols, state.positions, state.limits);
         diff = new LimitDiff(
-                state.group,
-                state.staging,
-                state.accounts,
-                state.symbols,
-                state.positions,
-                state.limits,
-                state.changedRows);
+                state.staging, state.accounts, state.symbols, state.positions, state.limits, state.changedRows);
     }
 
     @Override
     public void validateRow(int row) {
         staged.loadRow(row);
         staged.validateFields();
-        validateOptionalLimits();
+
         if (staged.isEmptyOverride()) {
             return;
         }
@@ -134,9 +127,6 @@ final class LimitCommands implements RowHandler {
     }
 
     private void requireModeValues() {
-        if (!state.group.isActive(Rule.EXPLICIT_MODE_END)) {
-            return;
-        }
         for (int accountId = 0; accountId < accounts.size(); accountId++) {
             if (accounts.isSet(accountId, AccountTable.STAGED_LIMITS_ROW)
                     && accounts.isSet(accountId, AccountTable.HAS_OPTIONAL_LIMIT)) {
@@ -146,17 +136,6 @@ final class LimitCommands implements RowHandler {
                         .ifPresent(problem -> {
                             throw new CommandRefusal(problem);
                         });
-            }
-        }
-    }
-
-    private void validateOptionalLimits() {
-        for (int index = 0; index < LimitType.ALL.size(); index++) {
-            LimitType type = LimitType.ALL.get(index);
-            if (!type.isRequired()
-                    && staged.getNewValue(type) != UNSET
-                    && !state.group.isActive(Rule.OPTIONAL_LIMITS)) {
-                throw staged.getKey().createRefusal(type.getColumnName() + " needs version 3");
             }
         }
     }

@@ -7,11 +7,9 @@ import static com.rakestone.engine.state.StagingStatusTable.RETAINED_OVERRIDE_CO
 
 import com.rakestone.engine.api.Attribution;
 import com.rakestone.engine.api.LimitValues;
-import com.rakestone.engine.api.ResultData;
 import com.rakestone.engine.api.ResultData.LimitChange;
 import com.rakestone.engine.state.AccountTable;
 import com.rakestone.engine.state.ChangedRowTable;
-import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.LimitHistoryTable;
 import com.rakestone.engine.state.Limits;
 import com.rakestone.engine.state.OverrideTable;
@@ -20,14 +18,12 @@ import com.rakestone.engine.state.StagingStatusTable;
 import com.rakestone.engine.state.StagingTable;
 import com.rakestone.engine.state.SymbolTable;
 import com.rakestone.engine.table.SlotTable;
-import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.reference.LimitType;
 import java.util.ArrayList;
 import java.util.List;
 
 /** Compares a staged limits file with the limits in force. */
 final class LimitDiff {
-    private final GroupTable group;
     private final AccountTable accounts;
     private final Limits limits;
     private final ChangedRowTable changedRows;
@@ -35,14 +31,12 @@ final class LimitDiff {
     private final StagedLimitRow changedRow;
 
     LimitDiff(
-            GroupTable group,
             StagingTable staging,
             AccountTable accounts,
             SymbolTable symbols,
             PositionTable positions,
             Limits limits,
             ChangedRowTable changedRows) {
-        this.group = group;
         this.accounts = accounts;
         this.limits = limits;
         this.changedRows = changedRows;
@@ -52,7 +46,7 @@ final class LimitDiff {
 
     void compareRow(int row, StagedLimitRow staged) {
         int changeCount = staged.countChanges();
-        if (changeCount > 0 && status.get(CHANGED_LIMIT_COUNT) < getMaxChangeCount()) {
+        if (changeCount > 0 && status.get(CHANGED_LIMIT_COUNT) < LimitHistoryTable.CAPACITY) {
             changedRows.set(changedRows.appendRow(), ChangedRowTable.STAGED_ROW, row);
         }
         status.add(CHANGED_LIMIT_COUNT, changeCount);
@@ -107,7 +101,7 @@ final class LimitDiff {
     private void compareOverrides(Attribution attribution, List<LimitChange> changes) {
         long remainingCount = limits.getActiveOverrides().getLimitCount() - status.get(RETAINED_OVERRIDE_COUNT);
         status.add(CHANGED_LIMIT_COUNT, remainingCount);
-        for (int row = 1; remainingCount > 0 && changes.size() < getMaxChangeCount(); row++) {
+        for (int row = 1; remainingCount > 0 && changes.size() < LimitHistoryTable.CAPACITY; row++) {
             remainingCount -= checkOverride(row, attribution, changes);
         }
         for (int accountId = 0; remainingCount > 0 && accountId < accounts.size(); accountId++) {
@@ -122,7 +116,7 @@ final class LimitDiff {
             return 0;
         }
         markChanged(overrides.getInt(row, OverrideTable.ACCOUNT_ID));
-        if (changes.size() < getMaxChangeCount()) {
+        if (changes.size() < LimitHistoryTable.CAPACITY) {
             listRemovals(limits.getOverrideRow(overrides.getInt(row, OverrideTable.POSITION)), attribution, changes);
         }
         return overrides.countLimits(row);
@@ -146,14 +140,8 @@ final class LimitDiff {
         return limitCount;
     }
 
-    private int getMaxChangeCount() {
-        return group.isActive(Rule.COMPLETE_LIMIT_HISTORY)
-                ? LimitHistoryTable.CAPACITY
-                : ResultData.LimitChanges.MAX_CHANGES_PER_COMMAND;
-    }
-
     private void addChange(LimitChange change, List<LimitChange> changes) {
-        if (changes.size() < getMaxChangeCount()) {
+        if (changes.size() < LimitHistoryTable.CAPACITY) {
             changes.add(change);
         }
     }

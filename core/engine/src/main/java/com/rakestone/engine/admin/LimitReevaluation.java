@@ -7,13 +7,11 @@ import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.risk.Exposure;
 import com.rakestone.engine.state.AccountTable;
 import com.rakestone.engine.state.AllocationTable;
-import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.Limits;
 import com.rakestone.engine.state.OutboxTable;
 import com.rakestone.engine.state.PositionTable;
 import com.rakestone.engine.state.ReviewTable;
 import com.rakestone.engine.table.Column;
-import com.rakestone.protocol.Rule;
 import org.agrona.BitUtil;
 
 /**
@@ -27,7 +25,6 @@ final class LimitReevaluation {
     private static final int WORK_PER_ACCOUNT = 32;
 
     private final AccountTable accounts;
-    private final GroupTable group;
     private final AllocationTable allocationRows;
     private final PositionTable positions;
     private final ReviewTable cursor;
@@ -38,7 +35,6 @@ final class LimitReevaluation {
 
     LimitReevaluation(EngineServices services) {
         accounts = services.state().accounts;
-        group = services.state().group;
         allocationRows = services.state().shared.allocations;
         positions = services.state().positions;
         cursor = services.state().review;
@@ -81,7 +77,7 @@ final class LimitReevaluation {
         if (cursor.isSet(ReviewTable.HAS_NEW_POSITIONS)
                 || limits.getActiveOverrides().findOverride(position) != NO_ROW) {
             allocations.reviewPosition(position);
-        } else if (reviewsSymbols()) {
+        } else if (cursor.isSet(ReviewTable.HAS_NEW_LIMITS)) {
             allocations.reviewDefaultLimits(position);
         }
         cursor.set(ReviewTable.NEXT_POSITION, positions.get(position, PositionTable.NEXT_POSITION));
@@ -95,16 +91,11 @@ final class LimitReevaluation {
                 allocationRows.findNextSymbolRow(allocationRows.getAccountId(row), row));
     }
 
-    /** Version 1 reviews all symbols of a shared account in the account's last step instead. */
-    private boolean reviewsSymbols() {
-        return cursor.isSet(ReviewTable.HAS_NEW_LIMITS) && group.isActive(Rule.STEPWISE_SYMBOL_REVIEW);
-    }
-
     private void finishAccount() {
         int accountId = cursor.getInt(ReviewTable.ACCOUNT_ID);
         exposure.reviewAccount(accountId);
         if (cursor.isSet(ReviewTable.HAS_NEW_LIMITS)) {
-            allocations.reviewLimits(accountId, reviewsSymbols());
+            allocations.reviewLimits(accountId, cursor.isSet(ReviewTable.HAS_NEW_LIMITS));
         }
     }
 
@@ -122,7 +113,7 @@ final class LimitReevaluation {
         cursor.setFlag(ReviewTable.IS_PENDING, isScheduled(accountId));
         moveFlag(accountId, AccountTable.HAS_NEW_LIMITS, ReviewTable.HAS_NEW_LIMITS);
         moveFlag(accountId, AccountTable.HAS_NEW_POSITIONS, ReviewTable.HAS_NEW_POSITIONS);
-        if (reviewsSymbols() && accounts.isSet(accountId, AccountTable.IS_SHARED)) {
+        if (cursor.isSet(ReviewTable.HAS_NEW_LIMITS) && accounts.isSet(accountId, AccountTable.IS_SHARED)) {
             cursor.set(ReviewTable.NEXT_SYMBOL_ALLOCATION, allocationRows.findNextSymbolRow(accountId, NO_ROW));
         }
     }

@@ -11,7 +11,6 @@ import com.rakestone.engine.state.AccountTable;
 import com.rakestone.engine.state.OrderTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.state.SymbolTable;
-import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.reference.Valuation;
 import com.rakestone.protocol.sbe.HaltScope;
 import java.util.BitSet;
@@ -44,9 +43,7 @@ final class OrderRevaluation {
         if (mayOverflow(sellPrices, buyFactors)) {
             validateNotionals(sellPrices, buyFactors);
         }
-        if (state.group.isActive(Rule.DETACHED_ORDER_TRACKING)) {
-            new CarriedRevaluation(state, sellPrices, buyFactors).revalueRows();
-        }
+        new CarriedRevaluation(state, sellPrices, buyFactors).revalueRows();
         for (int symbolId = 0; symbolId < sellPrices.length; symbolId++) {
             if (sellPrices[symbolId] != 0) {
                 symbols.set(symbolId, SymbolTable.SELL_VALUATION_PRICE, sellPrices[symbolId]);
@@ -106,7 +103,7 @@ final class OrderRevaluation {
             state.accounts.add(accountId, AccountTable.WORKING_NOTIONAL, increase);
             services.lifecycle().revalueOrder(order, price);
         }
-        if (orders.isSell(order) && state.group.isActive(Rule.SELL_VALUATION_FOLLOWS_FACTOR)) {
+        if (orders.isSell(order)) {
             orders.setHighestBandTop(order, bandTop);
         }
         return true;
@@ -115,9 +112,7 @@ final class OrderRevaluation {
     /** Returns the value of a sell's highest band top at {@code newFactor}, or 0 if the factor does not rise. */
     private long scaleSellPrice(int order, long newFactor) {
         boolean isRise = newFactor > symbols.getFactor(state.getSymbolId(order), SymbolTable.FACTOR);
-        return isRise && state.group.isActive(Rule.SELL_VALUATION_FOLLOWS_FACTOR)
-                ? Valuation.convertPrice(orders.getHighestBandTop(order, symbols), newFactor)
-                : 0;
+        return isRise ? Valuation.convertPrice(orders.getHighestBandTop(order, symbols), newFactor) : 0;
     }
 
     /** The command's retry then validates its bands again. */

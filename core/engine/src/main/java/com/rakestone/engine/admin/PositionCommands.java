@@ -17,7 +17,6 @@ import com.rakestone.engine.state.StagingTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.table.Column;
 import com.rakestone.engine.table.SlotTable;
-import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.sbe.CommandEntryDecoder;
 import com.rakestone.protocol.sbe.CommandType;
 import com.rakestone.protocol.sbe.StagedPositionDecoder;
@@ -60,7 +59,6 @@ final class PositionCommands implements RowHandler {
         }
         Validation.requireRange("position", decoder.position(), -MAX_OPENING_QUANTITY, MAX_OPENING_QUANTITY);
         if (setPositions.isCurrentPosition(row)) {
-            Validation.requireActive(state.group, Rule.LOAD_INCLUDES_LATE_EXECUTIONS);
             Validation.requireRange(
                     "filledQuantity", setPositions.getFilledQuantity(row), -Long.MAX_VALUE, Long.MAX_VALUE);
         }
@@ -79,10 +77,7 @@ final class PositionCommands implements RowHandler {
     /** Returns the number of prepared rows. */
     long loadPositions(CommandEntryDecoder entry) {
         boolean isClosingPosition = entry.type() == CommandType.LOAD_CLOSING_POSITIONS;
-        if (state.group.isActive(Rule.POSITION_LOAD_DAY_CHECK)) {
-            requireDay(
-                    entry.targetId(), isClosingPosition ? EngineSummary.DayState.CLOSED : EngineSummary.DayState.OPEN);
-        }
+        requireDay(entry.targetId(), isClosingPosition ? EngineSummary.DayState.CLOSED : EngineSummary.DayState.OPEN);
         Column loadedColumn = isClosingPosition ? PositionTable.NET_QUANTITY : PositionTable.OPENING_QUANTITY;
         int rowCount = staging.size();
         for (int row = 1; row <= rowCount; row++) {
@@ -94,9 +89,7 @@ final class PositionCommands implements RowHandler {
             }
         }
         RepeatedLoads.reportReplacedExecutions(state, alarms, STAGED_QUANTITY, loadedColumn);
-        if (state.group.isActive(Rule.LOAD_INCLUDES_LATE_EXECUTIONS)) {
-            recordLoad(loadedColumn, isClosingPosition, !entry.targetName().isEmpty());
-        }
+        recordLoad(loadedColumn, isClosingPosition, !entry.targetName().isEmpty());
         for (int row = 1; row <= rowCount; row++) {
             loadPosition(row, loadedColumn, 1);
         }
@@ -116,7 +109,6 @@ final class PositionCommands implements RowHandler {
 
     /** Adds the quantity of the one prepared row to its position. */
     long adjustPosition() {
-        Validation.requireActive(state.group, Rule.MOVED_EXECUTION_TRANSFER);
         Validation.requireRange("rowCount", staging.size(), 1, 1);
         int position = staging.getInt(1, StagingTable.TARGET);
         bookMovedExecution(position, staging.get(1, STAGED_QUANTITY));
@@ -192,12 +184,7 @@ final class PositionCommands implements RowHandler {
     private void loadPosition(int row, Column loadedColumn, long factor) {
         PositionTable positions = state.positions;
         int position = staging.getInt(row, StagingTable.TARGET);
-        int accountId = positions.getInt(position, PositionTable.ACCOUNT_ID);
-        // Version 1 sent the firm-wide position to every group of a shared account.
-        boolean isBookedByHomeGroup = !state.group.isActive(Rule.PER_GROUP_POSITION_LOAD)
-                && state.accounts.isSet(accountId, AccountTable.IS_SHARED)
-                && !state.accounts.isSet(accountId, AccountTable.IS_HOME);
-        long quantity = isBookedByHomeGroup ? 0 : staging.get(row, STAGED_QUANTITY);
+        long quantity = staging.get(row, STAGED_QUANTITY);
         changePosition(position, factor * addSaturated(quantity, -positions.get(position, loadedColumn)));
     }
 

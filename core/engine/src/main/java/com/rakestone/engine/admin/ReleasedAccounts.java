@@ -14,7 +14,6 @@ import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.PositionTable;
 import com.rakestone.engine.state.ReleasedAccountTable;
 import com.rakestone.engine.state.State;
-import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.reference.OpeningPosition;
 import com.rakestone.protocol.sbe.HaltScope;
@@ -33,7 +32,7 @@ final class ReleasedAccounts {
 
     /** Earlier copies give way to new ones. A restored group's state is outdated, so it copies nothing. */
     void copyAccounts(BitSet accountIds) {
-        if (accountIds.isEmpty() || !state.group.isActive(Rule.RELEASED_ACCOUNT_COPIES)) {
+        if (accountIds.isEmpty()) {
             return;
         }
         copies.deleteCopies(accountIds);
@@ -48,8 +47,7 @@ final class ReleasedAccounts {
     }
 
     void countExport(int accountId) {
-        if (state.group.isActive(Rule.RELEASED_ACCOUNT_COPIES)
-                && state.accounts.isSet(accountId, AccountTable.IS_RELEASED)) {
+        if (state.accounts.isSet(accountId, AccountTable.IS_RELEASED)) {
             int row = copies.findField(accountId, NO_SYMBOL, EXPORT_COUNT);
             if (row == NO_ROW) {
                 copies.tryPutField(accountId, NO_SYMBOL, EXPORT_COUNT, 1);

@@ -8,7 +8,6 @@ import com.rakestone.engine.state.RecoveredFillTable;
 import com.rakestone.engine.state.StagingTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.table.Column;
-import com.rakestone.protocol.Rule;
 import java.util.BitSet;
 
 /** A repeated position load can erase the recovered executions that followed the lost one, whose time is unknown. */
@@ -17,8 +16,7 @@ final class RepeatedLoads {
 
     /** Precedes the load. It skips the accounts without a route, whose loads are the steps of a move. */
     static void reportReplacedExecutions(State state, Alarms alarms, Column stagedColumn, Column loadedColumn) {
-        if (!state.group.isSet(GroupTable.IS_RESTORE_UNCONFIRMED)
-                || !state.group.isActive(Rule.RESTORE_DOUBTS_BLOCK_CONFIRMATION)) {
+        if (!state.group.isSet(GroupTable.IS_RESTORE_UNCONFIRMED)) {
             return;
         }
         PositionTable positions = state.positions;

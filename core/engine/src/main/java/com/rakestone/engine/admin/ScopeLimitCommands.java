@@ -14,7 +14,6 @@ import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.ScopeLimitTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.state.StrategyTable;
-import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.reference.ScopeLimitType;
 import com.rakestone.protocol.sbe.CommandEntryDecoder;
@@ -172,9 +171,6 @@ final class ScopeLimitCommands {
 
     /** A strategy that has left the group keeps its limits until its move has copied them. */
     private void validateTarget(HaltScope scope, int targetId) {
-        if (!state.group.isActive(Rule.SCOPE_LIMITS)) {
-            throw new CommandRefusal("limits of scope " + scope + " need version 3");
-        }
         if (scope == HaltScope.STRATEGY
                 && !state.strategies.isConfigured(targetId)
                 && table.findStrategyRow(targetId) == NO_ROW) {

@@ -9,7 +9,6 @@ import com.rakestone.engine.state.SessionAddressTable;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.StagingTable;
 import com.rakestone.engine.state.State;
-import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.sbe.StagedSessionAddressDecoder;
 import com.rakestone.protocol.sbe.StagedSessionDecoder;
 import java.util.HashMap;
@@ -48,9 +47,6 @@ final class SessionChanges {
 
     /** Returns the omitted sessions that have a staged address, with that address. */
     static List<Topology.Session> decodeOmittedSessions(State state, List<Topology.Session> plannedSessions) {
-        if (!state.group.isActive(Rule.RETIRED_SESSIONS)) {
-            return List.of();
-        }
         Map<Integer, AddressPart> addresses = new HashMap<>(decodeAddresses(state.staging));
         plannedSessions.forEach(session -> addresses.remove(session.sessionId()));
         return state.sessions.listSessions().stream()
@@ -69,9 +65,6 @@ final class SessionChanges {
     }
 
     static void validateChange(State state, Topology current, Topology planned) {
-        if (!state.group.isActive(Rule.SESSION_CHANGE_VALIDATION)) {
-            return;
-        }
         SessionTable sessions = state.sessions;
         planned.sessions().forEach(session -> requireSameVenue(sessions, session));
         Set<Topology.Route> plannedRoutes = Set.copyOf(planned.routes());
@@ -143,8 +136,7 @@ final class SessionChanges {
 
     /** Only the venue's answer ends the break of a restore, and 'accept-journal' has given up that answer. */
     private static boolean isExcusedFromRestore(State state, int sessionId) {
-        return state.group.isActive(Rule.EXCUSED_SESSION_REMOVAL)
-                && !state.group.isSet(GroupTable.IS_RESTORING)
+        return !state.group.isSet(GroupTable.IS_RESTORING)
                 && state.sessions.isSet(sessionId, SessionTable.JOURNAL_GENERATION)
                 && state.sessions.isSet(sessionId, SessionTable.IS_RESYNC_REQUESTED)
                 && state.sessions.isSet(sessionId, SessionTable.FIRST_UNKNOWN_NUMBER);

@@ -7,7 +7,6 @@ import com.rakestone.engine.state.RestoreStatus;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.venue.ColdStartCheck;
 import com.rakestone.engine.venue.SessionResets;
-import com.rakestone.protocol.Rule;
 
 /** Resynchronizes or detaches the sessions of one venue, and ends the waits after a cold start or a restore. */
 final class SessionCommands {
@@ -19,11 +18,7 @@ final class SessionCommands {
 
     SessionCommands(EngineServices services) {
         coldStartCheck = new ColdStartCheck(
-                services.state().group,
-                services.state().sessions,
-                services.state().shared,
-                services.context(),
-                services.alarms());
+                services.state().group, services.state().sessions, services.state().shared, services.context());
         state = services.state();
         resets = new SessionResets(services);
         retirement = new SessionRetirement(services);
@@ -49,7 +44,6 @@ final class SessionCommands {
         RestoreStatus.findObstacle(state).ifPresent(obstacle -> {
             // The primary journals the keys of its file by itself.
             throw obstacle.equals(RestoreStatus.STALE_KEYS)
-                            && state.group.isActive(Rule.RESTORE_DOUBTS_BLOCK_CONFIRMATION)
                     ? CommandRefusal.ofTemporary("the restore " + obstacle)
                     : new CommandRefusal("the restore " + obstacle);
         });

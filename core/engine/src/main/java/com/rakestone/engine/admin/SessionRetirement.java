@@ -4,7 +4,6 @@ import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.venue.SessionResets;
-import com.rakestone.protocol.Rule;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
@@ -34,20 +33,12 @@ final class SessionRetirement {
         if (SessionChanges.hasExcusedOrders(state, sessionId)) {
             new SessionResets(services).abandonOrders(sessionId);
         }
-        if (state.group.isActive(Rule.RETIRED_SESSIONS)
-                && sessions.isSet(sessionId, SessionTable.LAST_REPORT_SEQUENCE)) {
+        if (sessions.isSet(sessionId, SessionTable.LAST_REPORT_SEQUENCE)) {
             sessions.set(sessionId, SessionTable.RETIREMENT_DAY, state.group.getTradingDay());
             sessions.set(sessionId, SessionTable.FIRST_UNKNOWN_NUMBER, 0);
         } else {
             sessions.removeId(sessionId);
         }
-    }
-
-    /** Follows a clearing of the alarms. Returns the number of removed sessions. */
-    int removeFailedSessions() {
-        return state.group.isActive(Rule.EXPLICIT_END_OF_RETIRED_SESSION)
-                ? 0
-                : removeFailedSessions(sessions.streamRetiredIds());
     }
 
     /**
@@ -60,7 +51,7 @@ final class SessionRetirement {
                 .filter(isOfVenue)
                 .anyMatch(sessionId -> sessions.isSet(sessionId, SessionTable.IS_DOWN)
                         || sessions.isSet(sessionId, SessionTable.IS_CLOSING));
-        return mayHaveOutage || !state.group.isActive(Rule.EXPLICIT_END_OF_RETIRED_SESSION)
+        return mayHaveOutage
                 ? 0
                 : removeFailedSessions(sessions.streamRetiredIds().filter(isOfVenue));
     }

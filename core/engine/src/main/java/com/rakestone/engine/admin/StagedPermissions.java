@@ -5,7 +5,6 @@ import com.rakestone.engine.state.PermissionTable;
 import com.rakestone.engine.state.StagingTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.state.StrategyTable;
-import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.sbe.StagedPermissionDecoder;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
@@ -95,8 +94,7 @@ final class StagedPermissions {
     private void recordLostAccount(int permissionRow) {
         int strategyId = getStrategyId(permissionRow);
         state.strategies.setFlag(strategyId, StrategyTable.HAS_KEPT_ACCOUNTS, false);
-        if (state.group.isActive(Rule.KEPT_ACCOUNTS_RECORD)
-                && state.strategies.isSet(strategyId, StrategyTable.LAST_SEQUENCE)) {
+        if (state.strategies.isSet(strategyId, StrategyTable.LAST_SEQUENCE)) {
             state.formerPermissions.findOrInsertRow(
                     strategyId, permissions.getInt(permissionRow, PermissionTable.ACCOUNT_ID));
         }

@@ -11,7 +11,6 @@ import com.rakestone.engine.state.StagingStatusTable;
 import com.rakestone.engine.state.StagingTable;
 import com.rakestone.engine.state.SymbolTable;
 import com.rakestone.engine.table.Column;
-import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.reference.Valuation;
 import com.rakestone.protocol.sbe.CommandEntryDecoder;
 import com.rakestone.protocol.sbe.StagedExchangeRateDecoder;
@@ -56,7 +55,6 @@ final class SymbolCommands implements RowHandler {
     public void validateRow(int row) {
         int symbolId = findSymbolId(row);
         if (staging.getInt(row, StagingTable.ENTRY_TYPE) == StagedValuedSymbolDecoder.TEMPLATE_ID) {
-            requireVersion();
             validateValuation(
                     decoder.symbol(), new Valuation(decoder.multiplier(), decoder.currency(), decoder.exchangeRate()));
         }
@@ -104,7 +102,6 @@ final class SymbolCommands implements RowHandler {
     }
 
     CommandEffect setExchangeRate(CommandEntryDecoder entry) {
-        requireVersion();
         requireRange("rowCount", entry.rowCount(), 1, 1);
         List<Long> rates = staging.decodeRows(new StagedExchangeRateDecoder(), StagedExchangeRateDecoder::exchangeRate);
         requireRange("exchange rate row count", rates.size(), 1, 1);
@@ -140,7 +137,7 @@ final class SymbolCommands implements RowHandler {
                         + " has another exchange_rate in an earlier row");
             }
             if (!valuation.equals(symbols.getValuation(symbolId))) {
-                if (decoder.multiplier() == 0 && services.state().group.isActive(Rule.EXPLICIT_VALUATION_END)) {
+                if (decoder.multiplier() == 0) {
                     throw new CommandRefusal("symbol '" + decoder.symbol()
                             + "' has a multiplier or a currency, which its row must keep or replace");
                 }
@@ -210,7 +207,6 @@ final class SymbolCommands implements RowHandler {
         long[] raisedPrices = new long[maxPrices.length];
         long[] raisedFactors = new long[maxPrices.length];
         long[] raisedTops = new long[maxPrices.length];
-        boolean tracksTops = services.state().group.isActive(Rule.SELL_VALUATION_FOLLOWS_FACTOR);
         boolean isRaised = false;
         for (int symbolId = 0; symbolId < maxPrices.length; symbolId++) {
             if (maxPrices[symbolId] != 0 && symbols.isSet(symbolId, SymbolTable.MAX_PRICE)) {
@@ -220,9 +216,8 @@ final class SymbolCommands implements RowHandler {
                 long price = Valuation.convertPrice(maxPrices[symbolId], factor);
                 raisedPrices[symbolId] = price > symbols.get(symbolId, SymbolTable.SELL_VALUATION_PRICE) ? price : 0;
                 raisedFactors[symbolId] = factor > symbols.getFactor(symbolId, SymbolTable.BUY_FACTOR) ? factor : 0;
-                raisedTops[symbolId] = tracksTops && maxPrices[symbolId] > symbols.getWorkingBandTop(symbolId)
-                        ? maxPrices[symbolId]
-                        : 0;
+                raisedTops[symbolId] =
+                        maxPrices[symbolId] > symbols.getWorkingBandTop(symbolId) ? maxPrices[symbolId] : 0;
                 isRaised |= (raisedPrices[symbolId] | raisedFactors[symbolId] | raisedTops[symbolId]) != 0;
             }
         }
@@ -253,12 +248,6 @@ final class SymbolCommands implements RowHandler {
                 .anyMatch(accountId -> accounts.isSet(accountId, AccountTable.FILLED_NOTIONAL));
     }
 
-    private void requireVersion() {
-        if (!services.state().group.isActive(Rule.SYMBOL_VALUATIONS)) {
-            throw new CommandRefusal("a multiplier or a currency needs version 3");
-        }
-    }
-
     private static Valuation validateValuation(String symbol, Valuation valuation) {
         valuation.findProblem().ifPresent(problem -> {
             throw new CommandRefusal("symbol '" + symbol + "': " + problem);
@@ -268,9 +257,7 @@ final class SymbolCommands implements RowHandler {
 
     /** Returns whether the row keeps the symbol's tick size, lot size and band width. */
     private boolean isPriceUpdate(int row) {
-        return staging.get(row, TICK_SIZE) == 0
-                && staging.get(row, LOT_SIZE) == 0
-                && services.state().group.isActive(Rule.REFERENCE_PRICE_UPDATES);
+        return staging.get(row, TICK_SIZE) == 0 && staging.get(row, LOT_SIZE) == 0;
     }
 
     private void validatePriceUpdate(int row, int symbolId) {
@@ -299,10 +286,8 @@ final class SymbolCommands implements RowHandler {
             symbols.set(symbolId, SymbolTable.TICK_SIZE, staging.get(row, TICK_SIZE));
             symbols.set(symbolId, SymbolTable.LOT_SIZE, staging.get(row, LOT_SIZE));
         }
-        if (services.state().group.isActive(Rule.REFERENCE_PRICE_UPDATES)) {
-            symbols.set(symbolId, SymbolTable.REFERENCE_PRICE, price);
-            symbols.set(symbolId, SymbolTable.BAND_BASIS_POINTS, getBasisPoints(row, symbolId));
-        }
+        symbols.set(symbolId, SymbolTable.REFERENCE_PRICE, price);
+        symbols.set(symbolId, SymbolTable.BAND_BASIS_POINTS, getBasisPoints(row, symbolId));
         symbols.set(symbolId, SymbolTable.MIN_PRICE, Math.max(1, price - getBandDistance(row, symbolId)));
         symbols.set(symbolId, SymbolTable.MAX_PRICE, getMaxPrice(row, symbolId));
         symbols.resetWorkingValuation(symbolId);

@@ -14,7 +14,6 @@ import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.state.StrategyTable;
 import com.rakestone.engine.strategy.LogonHandler;
-import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.sbe.LogoutReason;
 import com.rakestone.protocol.sbe.StagedAccountGroupDecoder;
 import com.rakestone.protocol.sbe.StagedRouteDecoder;
@@ -33,7 +32,6 @@ import java.util.stream.IntStream;
 
 /** Changes who may trade where: sessions, routes, permissions and capacities. */
 final class TopologyCommands {
-
     private final EngineServices services;
     private final State state;
     private final EngineOutput output;
@@ -80,9 +78,6 @@ final class TopologyCommands {
     }
 
     private void recordMoves(Topology oldTopology, BitSet oldRoutedAccountIds, boolean hasRemovedPermission) {
-        if (!state.group.isActive(Rule.ACCOUNT_MOVE_TRACKING)) {
-            return;
-        }
         AccountMoveCommands.recordReleases(services, oldRoutedAccountIds);
         AccountMoveCommands.updateAccountFlags(state, oldRoutedAccountIds);
         List<Integer> oldStrategyIds = oldTopology.strategies().stream()
@@ -91,7 +86,7 @@ final class TopologyCommands {
         boolean hasMove = !oldRoutedAccountIds.equals(state.routes.findRoutedAccountIds())
                 || !oldStrategyIds.equals(state.strategies.streamIds().boxed().toList())
                 || oldTopology.routes().stream().anyMatch(this::isVenueUnreachable)
-                || (state.group.isActive(Rule.MID_DAY_PERMISSION_RETENTION) && hasRemovedPermission);
+                || hasRemovedPermission;
         if (hasMove && !state.group.isSet(GroupTable.IS_DAY_OPEN)) {
             state.group.setFlag(GroupTable.HAS_MOVE_SINCE_CLOSE, true);
         }
@@ -140,10 +135,7 @@ final class TopologyCommands {
             state.strategies.addId(strategy.strategyId());
             if (!oldIdSet.contains(strategy.strategyId())
                     && !state.strategies.isSet(strategy.strategyId(), StrategyTable.LAST_SEQUENCE)) {
-                state.strategies.setFlag(
-                        strategy.strategyId(),
-                        StrategyTable.HAS_KEPT_ACCOUNTS,
-                        state.group.isActive(Rule.KEPT_ACCOUNTS_RECORD));
+                state.strategies.setFlag(strategy.strategyId(), StrategyTable.HAS_KEPT_ACCOUNTS, true);
             }
             state.strategies.set(strategy.strategyId(), StrategyTable.SEND_DEADLINE_MS, strategy.sendDeadlineMs());
         }

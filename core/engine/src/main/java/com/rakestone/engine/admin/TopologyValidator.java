@@ -5,7 +5,6 @@ import com.rakestone.engine.api.Topology;
 import com.rakestone.engine.state.DoubtfulPositionTable;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.State;
-import com.rakestone.protocol.Rule;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -50,9 +49,7 @@ final class TopologyValidator {
         if (!isDayClosed && !mayRepeatLostChanges()) {
             requireRetained("route", current.routes(), Set.copyOf(topology.routes()));
             requireRetained("strategy", state.strategies.streamIds().boxed().toList(), strategyIds);
-            if (state.group.isActive(Rule.MID_DAY_PERMISSION_RETENTION)) {
-                requireRetained("permission", permissions.findRemoval().stream().toList(), Set.of());
-            }
+            requireRetained("permission", permissions.findRemoval().stream().toList(), Set.of());
         }
     }
 
@@ -60,8 +57,7 @@ final class TopologyValidator {
     private boolean mayRepeatLostChanges() {
         return state.group.isSet(GroupTable.IS_RESTORE_UNCONFIRMED)
                 && !state.group.isSet(GroupTable.IS_RESTORING)
-                && !state.group.isSet(GroupTable.OPEN_ORDER_COUNT)
-                && state.group.isActive(Rule.REMOVALS_AFTER_RESTORE);
+                && !state.group.isSet(GroupTable.OPEN_ORDER_COUNT);
     }
 
     /** A move copies only the net quantities. */
@@ -83,11 +79,7 @@ final class TopologyValidator {
 
     /** A venue confirms its identity at logon, so another address or key leaves the session's history intact. */
     private List<Topology.Session> listFixedFields(Topology source) {
-        return state.group.isActive(Rule.MID_DAY_VENUE_ADDRESS_CHANGE)
-                ? source.sessions().stream()
-                        .map(Topology.Session::withoutAddress)
-                        .toList()
-                : source.sessions();
+        return source.sessions().stream().map(Topology.Session::withoutAddress).toList();
     }
 
     private void validateRoutes() {

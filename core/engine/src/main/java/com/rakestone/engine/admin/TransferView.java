@@ -6,7 +6,6 @@ import com.rakestone.engine.api.ResultData;
 import com.rakestone.engine.state.AccountTable;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.State;
-import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.sbe.MovedExecutionEntryDecoder;
 import com.rakestone.protocol.sbe.MovedExecutionEntryEncoder;
 
@@ -16,11 +15,6 @@ public final class TransferView {
 
     public TransferView(State state) {
         this.state = state;
-    }
-
-    /** Returns false while the group must journal no MovedExecutionEntry. */
-    public boolean isEnabled() {
-        return state.group.isActive(Rule.MOVED_EXECUTION_TRANSFER);
     }
 
     /** Returns whether the group has executions for another one, or another one may have some for it. */

@@ -1,12 +1,10 @@
 package com.rakestone.engine.admin;
 
-import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.NamedTable;
 import com.rakestone.engine.state.PositionCapacity;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.table.SlotTable;
 import com.rakestone.protocol.Names;
-import com.rakestone.protocol.Rule;
 
 /** Checks that throw {@link CommandRefusal}. */
 final class Validation {
@@ -27,12 +25,6 @@ final class Validation {
             throw new CommandRefusal("unknown " + fieldName + " '" + name + "'");
         }
         return id;
-    }
-
-    static void requireActive(GroupTable group, Rule rule) {
-        if (!group.isActive(rule)) {
-            throw new CommandRefusal("the command needs version " + rule.getVersion());
-        }
     }
 
     static int requireId(String fieldName, int id) {

@@ -3,29 +3,19 @@ package com.rakestone.engine.admin;
 import com.rakestone.engine.api.EngineOutput;
 import com.rakestone.engine.api.UnsupportedJournalException;
 import com.rakestone.engine.order.EngineServices;
-import com.rakestone.engine.order.OrderLifecycle;
-import com.rakestone.engine.state.AccountTable;
-import com.rakestone.engine.state.Alarms;
 import com.rakestone.engine.state.EntryContext;
 import com.rakestone.engine.state.GroupTable;
-import com.rakestone.engine.state.PositionTable;
 import com.rakestone.engine.state.State;
-import com.rakestone.protocol.Rule;
-import com.rakestone.protocol.Versions;
 
 /** Switches the state machine to a later version, and gives the existing rows the values that its rules need. */
 public final class VersionActivation {
     private final State state;
-    private final OrderLifecycle lifecycle;
     private final EntryContext context;
-    private final Alarms alarms;
     private final EngineOutput output;
 
     public VersionActivation(EngineServices services) {
         state = services.state();
-        lifecycle = services.lifecycle();
         context = services.context();
-        alarms = services.alarms();
         output = services.output();
     }
 
@@ -54,62 +44,7 @@ public final class VersionActivation {
             return;
         }
         state.group.set(GroupTable.ACTIVE_VERSION, version);
-        if (previousVersion < Versions.V2) {
-            migrateToVersion2();
-        }
-        if (previousVersion < Versions.V4 && state.group.isActive(Rule.ORDER_STATE_CHECKS)) {
-            lifecycle.markUntrackedFills();
-        }
-        if (previousVersion < Versions.V4 && state.group.isActive(Rule.SELL_VALUATION_FOLLOWS_FACTOR)) {
-            lifecycle.deriveBandTops();
-        }
-        if (previousVersion < Versions.V4 && state.group.isActive(Rule.LOAD_INCLUDES_LATE_EXECUTIONS)) {
-            assumePositionLoad();
-        }
-        if (state.group.isActive(Rule.WALL_CLOCK_OFFSETS)) {
-            state.wallClockOffsets.appendOffset(context);
-        }
-        if (previousVersion < Versions.V4 && version >= Versions.V4) {
-            recountExceededLimits();
-        }
-        if (version >= Versions.V3) {
-            output.onReferenceDataChanged(state.copyReferenceData());
-        }
-    }
-
-    /** Before {@link Rule#POSITION_EXCESS_REVIEW}, a position could stay marked, and be deleted while it was counted. */
-    private void recountExceededLimits() {
-        alarms.streamOverLimitAccounts()
-                .filter(accountId -> !state.accounts.isSet(accountId, AccountTable.IS_SHARED))
-                .forEach(accountId -> {
-                    state.accounts.set(
-                            accountId,
-                            AccountTable.EXCEEDED_LIMIT_COUNT,
-                            state.positions
-                                    .streamPositions(accountId)
-                                    .filter(position -> state.positions.isSet(position, PositionTable.IS_OVER_LIMIT))
-                                    .count());
-                    state.scheduleReview(accountId, AccountTable.HAS_NEW_LIMITS);
-                });
-    }
-
-    /** Earlier versions do not record a load, so one may have covered every closed or reopened day with trading. */
-    private void assumePositionLoad() {
-        int currentDay = state.group.getTradingDay();
-        boolean hasClosedTrading = state.counters.hasRequestOrExecution()
-                && (!state.group.isSet(GroupTable.IS_DAY_OPEN)
-                        || new AppliedCommands(state).hasLegacyReopen(currentDay));
-        state.group.set(
-                GroupTable.LAST_LOADED_DAY,
-                hasClosedTrading
-                        ? currentDay
-                        : Math.min(state.group.getInt(GroupTable.PREVIOUS_TRADING_DAY), Math.max(0, currentDay - 1)));
-    }
-
-    private void migrateToVersion2() {
-        lifecycle.migrateOrders();
-        alarms.assignBreakToSessions();
-        state.group.set(GroupTable.LAST_UNRECORDED_DAY, state.group.getTradingDay());
-        AccountMoveCommands.releaseUnroutedAccounts(state);
+        state.wallClockOffsets.appendOffset(context);
+        output.onReferenceDataChanged(state.copyReferenceData());
     }
 }

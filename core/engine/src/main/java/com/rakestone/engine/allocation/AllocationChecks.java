@@ -18,7 +18,6 @@ import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.OpenNotionalAnswerTable;
 import com.rakestone.engine.state.PositionCapacity;
 import com.rakestone.engine.state.State;
-import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.sbe.AllocationKind;
 import com.rakestone.protocol.sbe.Reason;
@@ -186,9 +185,8 @@ final class AllocationChecks implements SharedLimitChecks {
     }
 
     private boolean hasReduceOnlyNotice(int row) {
-        return group.isActive(Rule.REDUCE_ONLY_IN_ANSWERS)
-                && capAnswers.get(capAnswers.findAnswer(row), OpenNotionalAnswerTable.TERM)
-                        == OpenNotionalAnswerTable.REDUCE_ONLY_TERM;
+        return capAnswers.get(capAnswers.findAnswer(row), OpenNotionalAnswerTable.TERM)
+                == OpenNotionalAnswerTable.REDUCE_ONLY_TERM;
     }
 
     /** Denies the order if the open notional has lowered the position limit to {@code cap}, below {@code quantity}. */

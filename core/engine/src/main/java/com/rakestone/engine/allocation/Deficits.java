@@ -8,7 +8,6 @@ import static com.rakestone.engine.table.SlotTable.NO_ROW;
 import com.rakestone.engine.state.AccountTable;
 import com.rakestone.engine.state.AllocationTable;
 import com.rakestone.engine.state.HolderTable;
-import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.sbe.AllocationKind;
 import java.util.concurrent.TimeUnit;
@@ -96,7 +95,7 @@ final class Deficits {
             return false;
         }
         int deficitCount = shared.tables().unsettled.size();
-        if (deficitCount <= MAX_POLLS_PER_INTERVAL || !shared.state().group.isActive(Rule.PACED_DEFICIT_POLLS)) {
+        if (deficitCount <= MAX_POLLS_PER_INTERVAL) {
             return true;
         }
         // Each row has its own phase, so that the deficits of one cut are not polled in a burst.

@@ -5,9 +5,7 @@ import static com.rakestone.engine.table.SlotTable.NO_ROW;
 import com.rakestone.engine.risk.Amounts;
 import com.rakestone.engine.state.AccountGroupTable;
 import com.rakestone.engine.state.AllocationTable;
-import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.HolderTable;
-import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.sbe.AllocationKind;
 import java.util.stream.IntStream;
 
@@ -19,8 +17,6 @@ final class EqualShares {
     /** A base row is not shared if that would exclude more symbols, each of which takes several messages in one entry. */
     private static final int MAX_EXCLUDED_SYMBOLS = 4096;
 
-    private final GroupTable group;
-
     private final AllocationTable allocations;
     private final HolderTable holders;
     private final AccountGroupTable accountGroups;
@@ -30,7 +26,6 @@ final class EqualShares {
 
     EqualShares(AllocationContext shared, Transfers transfers) {
         this.transfers = transfers;
-        group = shared.state().group;
         allocations = shared.tables().allocations;
         holders = shared.tables().holders;
         accountGroups = shared.tables().accountGroups;
@@ -79,7 +74,6 @@ final class EqualShares {
 
     private boolean hasTooManyExclusions(int row, long total) {
         return allocations.isBaseRow(row)
-                && group.isActive(Rule.BOUNDED_SHARE_EXCLUSIONS)
                 && balances.streamSymbolIdsBelow(row, total)
                         .skip(MAX_EXCLUDED_SYMBOLS)
                         .findAny()

@@ -10,7 +10,6 @@ import com.rakestone.engine.state.HolderTable;
 import com.rakestone.engine.state.PeerTable;
 import com.rakestone.engine.state.ReviewTable;
 import com.rakestone.engine.table.KeyedTable;
-import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.sbe.AllocationEntryDecoder;
 import com.rakestone.protocol.sbe.AllocationKind;
 import java.util.concurrent.TimeUnit;
@@ -187,8 +186,7 @@ final class HomeRole implements GroupRole {
 
     /** The review of a row without a deficit or a demand only adds its holders. */
     private boolean needsReview(int symbolRow) {
-        return !group.isActive(Rule.SELECTIVE_SYMBOL_REVIEW)
-                || allocations.isSet(symbolRow, AllocationTable.CUT_ROUND)
+        return allocations.isSet(symbolRow, AllocationTable.CUT_ROUND)
                 || unsettled.findRow(0, symbolRow) != NO_ROW
                 || (group.isSet(GroupTable.JOURNAL_GENERATION) && deficits.hasFrozenMember(symbolRow));
     }
@@ -231,7 +229,7 @@ final class HomeRole implements GroupRole {
     }
 
     private void continueUnsettledReview() {
-        int remainingCount = group.isActive(Rule.BOUNDED_UNSETTLED_REVIEW) ? MAX_REVIEWS_PER_STEP : Integer.MAX_VALUE;
+        int remainingCount = MAX_REVIEWS_PER_STEP;
         int row = cursor.getInt(ReviewTable.NEXT_UNSETTLED_ROW);
         for (; row < unsettled.getRowLimit() && remainingCount > 0; row++) {
             if (unsettled.isAllocated(row)) {
@@ -249,7 +247,7 @@ final class HomeRole implements GroupRole {
 
     private void reviewUnsettled(int unsettledRow) {
         int row = unsettled.getInt(unsettledRow, KeyedTable.KEY);
-        if (!group.isActive(Rule.SETTLED_BASE_ROW_SKIP) || !isSettledBaseRow(row)) {
+        if (!isSettledBaseRow(row)) {
             reviewAllocation(row);
         }
         if (!allocations.isSet(row, AllocationTable.CUT_ROUND) && !demands.hasDemand(row)) {

@@ -15,7 +15,6 @@ import com.rakestone.engine.state.OutboxTable;
 import com.rakestone.engine.state.PeerTable;
 import com.rakestone.engine.state.ReviewTable;
 import com.rakestone.engine.state.SymbolTable;
-import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.sbe.AllocationEntryDecoder;
 import com.rakestone.protocol.sbe.AllocationEntryEncoder;
 import com.rakestone.protocol.sbe.AllocationKind;
@@ -90,11 +89,6 @@ final class Mailbox implements AllocationOutbox {
     @Override
     public long getOwnGeneration() {
         return group.get(GroupTable.JOURNAL_GENERATION);
-    }
-
-    @Override
-    public boolean acceptsPeerGeneration() {
-        return group.isActive(Rule.RESTORE_AFTER_LOST_HISTORY);
     }
 
     @Override

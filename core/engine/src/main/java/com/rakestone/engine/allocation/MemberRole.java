@@ -5,7 +5,6 @@ import static com.rakestone.engine.state.AllocationTable.REQUEST_INDEX;
 import com.rakestone.engine.state.AccountGroupTable;
 import com.rakestone.engine.state.AllocationTable;
 import com.rakestone.engine.table.KeyedTable;
-import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.sbe.AllocationEntryDecoder;
 import com.rakestone.protocol.sbe.AllocationKind;
 import java.util.function.IntConsumer;
@@ -56,9 +55,8 @@ final class MemberRole implements GroupRole {
 
     @Override
     public boolean applyMessage(int row, AllocationEntryDecoder message) {
-        boolean isExplanation =
-                message.kind() == AllocationKind.OPEN_NOTIONAL || message.kind() == AllocationKind.FIRM_OPEN_NOTIONAL;
-        if (message.groupId() != getHomeGroupId(row) || (isExplanation && !supportsCaps())) {
+
+        if (message.groupId() != getHomeGroupId(row)) {
             return false;
         }
         switch (message.kind()) {
@@ -93,12 +91,8 @@ final class MemberRole implements GroupRole {
         postponedRecalls.forEachRow(recallAnswerer);
     }
 
-    private boolean supportsCaps() {
-        return shared.state().group.isActive(Rule.OPTIONAL_LIMITS);
-    }
-
     private void applyFullRecall(int row, long recallScope) {
-        if (supportsCaps() && (recallScope == RecallScope.ACCOUNT || recallScope == RecallScope.FIRM)) {
+        if (recallScope == RecallScope.ACCOUNT || recallScope == RecallScope.FIRM) {
             wideRecalls.addRecall(row, (int) recallScope);
         } else {
             applyRecall(row, 1);

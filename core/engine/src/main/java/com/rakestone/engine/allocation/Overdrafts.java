@@ -6,7 +6,6 @@ import com.rakestone.engine.state.AllocationTable;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.PeerTable;
 import com.rakestone.engine.state.State;
-import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.reference.LimitType;
 
 /**
@@ -26,8 +25,7 @@ final class Overdrafts {
 
     void setOverdrawn(int row, boolean isOverdrawn) {
         if (isOverdrawn != allocations.isSet(row, AllocationTable.IS_OVERDRAWN)
-                && allocations.getType(row).isPerSymbol()
-                && state.group.isActive(Rule.OPTIONAL_LIMITS)) {
+                && allocations.getType(row).isPerSymbol()) {
             int accountId = allocations.getAccountId(row);
             int change = isOverdrawn ? 1 : -1;
             allocations.setFlag(row, AllocationTable.IS_OVERDRAWN, isOverdrawn);
@@ -37,8 +35,7 @@ final class Overdrafts {
     }
 
     void setUnreported(int row, boolean isUnreported) {
-        if (isUnreported != allocations.isSet(row, AllocationTable.HAS_UNREPORTED_OVERDRAFT)
-                && state.group.isActive(Rule.UNREPORTED_OVERDRAFT_IS_PENDING)) {
+        if (isUnreported != allocations.isSet(row, AllocationTable.HAS_UNREPORTED_OVERDRAFT)) {
             allocations.setFlag(row, AllocationTable.HAS_UNREPORTED_OVERDRAFT, isUnreported);
             peers.add(
                     getHomeGroupId(allocations.getAccountId(row)),

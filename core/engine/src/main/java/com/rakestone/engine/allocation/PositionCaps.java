@@ -12,7 +12,6 @@ import com.rakestone.engine.state.PositionTable;
 import com.rakestone.engine.state.ReviewTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.state.SymbolTable;
-import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.sbe.AllocationKind;
 
@@ -123,11 +122,9 @@ final class PositionCaps {
 
     /** Returns whether a member must be told of the mode, which it may not have journaled yet. */
     boolean needsReduceOnlyNotice(int row) {
-        return state.group.isActive(Rule.REDUCE_ONLY_IN_ANSWERS)
-                && state.limits.isZeroedByReduceOnly(allocations.getAccountId(row), allocations.getType(row));
+        return state.limits.isZeroedByReduceOnly(allocations.getAccountId(row), allocations.getType(row));
     }
 
-    /** A member of version 3 takes this for an explanation without a cap. */
     void sendReduceOnlyNotice(int row, int groupId, Mailbox mailbox) {
         mailbox.prepareMessage(row, AllocationKind.OPEN_NOTIONAL, OpenNotionalAnswerTable.REDUCE_ONLY_TERM)
                 .limitAmount(LimitType.NONE);

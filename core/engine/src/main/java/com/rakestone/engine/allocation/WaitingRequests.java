@@ -10,7 +10,6 @@ import com.rakestone.engine.state.StrategyTable;
 import com.rakestone.engine.state.WaitingRequestTable;
 import com.rakestone.engine.table.SlotTable;
 import com.rakestone.protocol.Frame;
-import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.sbe.DisconnectEntryDecoder;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
@@ -114,10 +113,6 @@ public final class WaitingRequests {
 
     /** Expires the older half of the requests of each strategy that has at least half the mean number. */
     private void shrinkQueue() {
-        if (!group.isActive(Rule.FAIR_WAITING_QUEUE)) {
-            retryRequests(MAX_WAITING_COUNT / 2, strategyId -> false);
-            return;
-        }
         Int2IntCounterMap countsByStrategy = new Int2IntCounterMap(0);
         for (int row = queue.getOldest(); row != SlotTable.NO_ROW; row = queue.getNext(row)) {
             queue.getBytes(row, FRAME, frame.byteArray(), 0);
@@ -162,8 +157,7 @@ public final class WaitingRequests {
 
     /** Returns false if the request must wait. */
     private boolean attemptRequest(DirectBuffer buffer, int frameOffset, boolean isDeferred) {
-        if ((strategies.hasBulkCancel(dependencies.getStrategyId()) && !group.isActive(Rule.CONCURRENT_BULK_CANCEL))
-                || (queue.size() > 0 && dependencies.dependsOnWaitingRequest())) {
+        if (queue.size() > 0 && dependencies.dependsOnWaitingRequest()) {
             return false;
         }
         processor.applyValidEntry(buffer, frameOffset, isDeferred);

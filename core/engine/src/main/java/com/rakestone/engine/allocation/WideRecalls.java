@@ -8,7 +8,6 @@ import com.rakestone.engine.state.AllocationTable;
 import com.rakestone.engine.state.ReviewTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.table.KeyedTable;
-import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.sbe.AllocationKind;
 import java.util.BitSet;
@@ -72,7 +71,7 @@ final class WideRecalls {
             }
             accountIds.set(allocations.getAccountId(row));
             includesFirm |= isFirm;
-            if (isFirm && state.group.isActive(Rule.COMPLETE_FIRM_RECALL)) {
+            if (isFirm) {
                 recalls.deleteRow(recall);
                 recalls.findOrInsertRow(AWAITING_CYCLE_END, row);
                 state.review.set(ReviewTable.UNRECALLED_ACCOUNT_COUNT, state.accounts.size());

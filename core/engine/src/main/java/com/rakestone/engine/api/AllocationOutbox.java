@@ -23,9 +23,6 @@ public interface AllocationOutbox {
     /** Returns the journal generation to announce; 0 for none. */
     long getOwnGeneration();
 
-    /** Returns false while the group must journal no PeerGenerationEntry. */
-    boolean acceptsPeerGeneration();
-
     /** Returns whether a restore has not counted the venues' fills yet, so that the peers must hear nothing. */
     boolean isSuspended();
 

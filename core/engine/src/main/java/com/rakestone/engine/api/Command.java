@@ -80,7 +80,7 @@ public sealed interface Command {
     /** As {@link LoadPositions}, for positions that include the day's fills. Refused unless the day is closed. */
     record LoadClosingPositions(List<OpeningPosition> positions, int tradingDay) implements Command {}
 
-    /** As {@link LoadPositions}, for positions that may include unreported executions of the open day. It needs version 4. */
+    /** As {@link LoadPositions}, for positions that may include unreported executions of the open day.  */
     record LoadCurrentPositions(List<CurrentPosition> positions, int tradingDay) implements Command {}
 
     /**
@@ -140,7 +140,7 @@ public sealed interface Command {
     /** Records that this group's state of the account includes its first {@code moveCount} moves between groups. */
     record RecordMoveCount(String account, int moveCount) implements Command {}
 
-    /** Replaces the copy of a released account with its current state, which is about to move. It needs version 4. */
+    /** Replaces the copy of a released account with its current state, which is about to move.  */
     record CopyAccount(String account) implements Command {}
 
     /** Records that another group has the state of an account that this group does not route. */
@@ -165,7 +165,7 @@ public sealed interface Command {
     /** Returns the {@link ResultData.Transfers} that the group {@code holderId} has booked. */
     record QueryTransfers(int holderId) implements Command {}
 
-    /** Asks whether the group has booked a moved execution. It needs version 4. */
+    /** Asks whether the group has booked a moved execution.  */
     record QueryBookedTransfer(long transferId) implements Command {}
 
     /** Records that a session ID belongs to another group. A {@code groupId} of 0 stands for a removed group. */

@@ -79,7 +79,7 @@ public record ReferenceSnapshot(
                 List.of());
     }
 
-    /** From version 4, this includes the accounts that a strategy with events has lost in the trading day. */
+    /** This includes the accounts that a strategy with events has lost in the trading day. */
     public boolean hasAccount(int strategyId) {
         return permissions.stream()
                 .anyMatch(permission -> permission.strategyId() == strategyId

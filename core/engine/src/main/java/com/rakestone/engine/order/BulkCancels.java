@@ -9,7 +9,6 @@ import com.rakestone.engine.state.EntryContext;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.OrderTable;
 import com.rakestone.engine.state.StrategyTable;
-import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.sbe.Reason;
 import java.util.function.IntUnaryOperator;
 
@@ -53,7 +52,7 @@ public final class BulkCancels {
         pacedCancel = order -> cancelOrder(order, pacing.computeCost(order));
     }
 
-    /** Takes the first step. It replaces an unfinished bulk cancel of the strategy, whose reason version 2 keeps. */
+    /** Takes the first step. It replaces an unfinished bulk cancel of the strategy. */
     public void startCancel(int strategyId, Reason reason) {
         startCancel(strategyId, reason, strategies.getNextBulkCancelNumber(strategyId));
     }
@@ -78,16 +77,10 @@ public final class BulkCancels {
             strategies.setFlag(strategyId, StrategyTable.HAS_RESERVED_BULK_CANCEL, false);
         }
         boolean wasPending = isPending(strategyId);
-        if (group.isActive(Rule.PERSISTENT_CANCELS)) {
-            strategies.set(strategyId, StrategyTable.LAST_BULK_CANCEL_REASON, reason.value());
-        }
-        if (group.isActive(Rule.CONCURRENT_BULK_CANCEL)) {
-            strategies.set(strategyId, BULK_CANCEL_REASON, reason.value());
-            strategies.set(strategyId, BULK_CANCEL_NUMBER, number);
-            cancelableOrders.restoreSkippedOrders(strategyId);
-        } else if (!wasPending) {
-            strategies.set(strategyId, BULK_CANCEL_REASON, reason.value());
-        }
+        strategies.set(strategyId, StrategyTable.LAST_BULK_CANCEL_REASON, reason.value());
+        strategies.set(strategyId, BULK_CANCEL_REASON, reason.value());
+        strategies.set(strategyId, BULK_CANCEL_NUMBER, number);
+        cancelableOrders.restoreSkippedOrders(strategyId);
         group.add(BULK_CANCEL_COUNT, wasPending ? 0 : 1);
         takeStep(strategyId, wasPending ? pacedCancel : unpacedCancel);
     }
@@ -122,7 +115,7 @@ public final class BulkCancels {
     private void takeStep(int strategyId, IntUnaryOperator cancelAction) {
         if (budgetIndex != context.index) {
             budgetIndex = context.index;
-            remainingBudget = group.isActive(Rule.BOUNDED_BULK_CANCEL) ? MAX_CANCELS_PER_ENTRY : Integer.MAX_VALUE;
+            remainingBudget = MAX_CANCELS_PER_ENTRY;
         }
         remainingBudget -= cancelableOrders.drainOrders(strategyId, remainingBudget, cancelAction);
         if (remainingBudget > 0) {

@@ -1,9 +1,7 @@
 package com.rakestone.engine.order;
 
-import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.OrderTable;
 import com.rakestone.engine.state.SessionTable;
-import com.rakestone.protocol.Rule;
 
 /**
  * Shortens a step of a kill or bulk cancel while its cancels would only wait in a session's queue, ahead of other
@@ -15,12 +13,10 @@ final class CancelPacing {
     /** With a step every 5 ms, a kill still queues 100,000 cancels a second, and a bulk cancel half as many. */
     private static final int BACKLOG_COST = 16;
 
-    private final GroupTable group;
     private final OrderTable orders;
     private final SessionTable sessions;
 
-    CancelPacing(GroupTable group, OrderTable orders, SessionTable sessions) {
-        this.group = group;
+    CancelPacing(OrderTable orders, SessionTable sessions) {
         this.orders = orders;
         this.sessions = sessions;
     }
@@ -31,8 +27,7 @@ final class CancelPacing {
         // The queue of a throttled or down session outlasts the steps, so pacing would only delay the other sessions.
         boolean isPaced = sessions.get(sessionId, SessionTable.UNANSWERED_COUNT) >= MAX_UNANSWERED_COUNT
                 && !sessions.isSet(sessionId, SessionTable.IS_DOWN)
-                && !sessions.isSet(sessionId, SessionTable.MAX_REQUESTS_PER_SECOND)
-                && group.isActive(Rule.PACED_CANCELS);
+                && !sessions.isSet(sessionId, SessionTable.MAX_REQUESTS_PER_SECOND);
         return isPaced ? BACKLOG_COST : 1;
     }
 }

@@ -26,11 +26,10 @@ public record EngineServices(
     public static EngineServices create(Capacities preallocation, EventHistory history, EngineOutput output) {
         State state = new State(preallocation);
         EntryContext context = new EntryContext();
-        EventPublisher events = new EventPublisher(state.strategies, state.group, context, history, output);
+        EventPublisher events = new EventPublisher(state.strategies, context, history, output);
         Alarms alarms = new Alarms(state, context, output, new SessionNotifier(state, events)::notifyBreak);
         StateImages images = new StateImages(state, output);
         Exposure exposure = new Exposure(
-                state.group,
                 state.accounts,
                 state.positions,
                 new OpenNotionals(state, alarms),
@@ -39,7 +38,7 @@ public record EngineServices(
                 images::preservePosition);
 
         OrderLifecycle lifecycle = new OrderLifecycle(state, exposure, events, images);
-        CancelPacing pacing = new CancelPacing(state.group, state.orders, state.sessions);
+        CancelPacing pacing = new CancelPacing(state.orders, state.sessions);
         return new EngineServices(
                 state,
                 context,

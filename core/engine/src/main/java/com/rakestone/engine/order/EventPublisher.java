@@ -3,15 +3,12 @@ package com.rakestone.engine.order;
 import com.rakestone.engine.api.DecodedOutput;
 import com.rakestone.engine.api.EngineOutput;
 import com.rakestone.engine.state.EntryContext;
-import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.StrategyTable;
-import com.rakestone.engine.table.Hashes;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.EventHistory;
 import com.rakestone.protocol.EventRecord;
 import com.rakestone.protocol.InboundMessage;
 import com.rakestone.protocol.RecordBuffer;
-import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.VenueDetails;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Reason;
@@ -22,7 +19,7 @@ public final class EventPublisher {
     public static final int NO_REASON = Reason.NONE.value();
 
     private final StrategyTable strategies;
-    private final GroupTable group;
+
     private final EntryContext context;
     private final EventHistory history;
     private final EngineOutput output;
@@ -37,16 +34,12 @@ public final class EventPublisher {
     /** The type of the event that gets {@link #venueDetails}; 0 for none. */
     private int reportTypeCode;
 
-    EventPublisher(
-            StrategyTable strategies,
-            GroupTable group,
-            EntryContext context,
-            EventHistory history,
-            EngineOutput output) {
+    EventPublisher(StrategyTable strategies, EntryContext context, EventHistory history, EngineOutput output) {
+
         this.context = context;
         this.history = history;
         this.strategies = strategies;
-        this.group = group;
+
         this.output = output;
         records = output.getEventRecords();
         decodedOutput = output instanceof DecodedOutput decoded ? decoded : null;
@@ -132,19 +125,9 @@ public final class EventPublisher {
     }
 
     private void completeRecord(long[] words, int offset, boolean hasVenueDetails) {
-        if (!group.isActive(Rule.EVENT_STORE_DIGEST)) {
-            addToDigest(words, offset);
-        }
         if (decodedOutput != null) {
             deliverRecord(decodedOutput, words, offset, hasVenueDetails);
         }
-    }
-
-    /** From version 2, the event store hashes the events instead. */
-    private void addToDigest(long[] words, int offset) {
-        long hash = Hashes.combineHash(group.get(GroupTable.EVENT_HASH), EventRecord.computeHash(words, offset));
-        group.set(GroupTable.EVENT_HASH, hash);
-        words[offset + EventRecord.HEADER] |= EventRecord.DIGESTED_FLAG;
     }
 
     private void deliverRecord(DecodedOutput receiver, long[] words, int offset, boolean hasVenueDetails) {

@@ -1,7 +1,6 @@
 package com.rakestone.engine.order;
 
 import com.rakestone.engine.state.State;
-import com.rakestone.protocol.Rule;
 
 /** A drop copy reads only the strategies that have its account, or that have lost it in the trading day. */
 public final class FormerAccounts {
@@ -10,8 +9,7 @@ public final class FormerAccounts {
     /** Must follow the event of an earlier day's execution, whose strategy may have lost the account before today. */
     public static void recordExecution(EngineServices services, int strategyId, int accountId) {
         State state = services.state();
-        if (state.group.isActive(Rule.FORMER_ACCOUNT_EXECUTIONS)
-                && !state.permissions.isPermitted(strategyId, accountId)
+        if (!state.permissions.isPermitted(strategyId, accountId)
                 && accountId >= 0
                 && !state.formerPermissions.isPermitted(strategyId, accountId)) {
             state.formerPermissions.findOrInsertRow(strategyId, accountId);

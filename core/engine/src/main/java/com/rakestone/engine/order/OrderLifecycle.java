@@ -20,9 +20,7 @@ import com.rakestone.engine.state.SymbolTable;
 import com.rakestone.protocol.EventHistory;
 import com.rakestone.protocol.EventRecord;
 import com.rakestone.protocol.OrderTerms;
-import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.sbe.EventType;
-import com.rakestone.protocol.sbe.HaltScope;
 import com.rakestone.protocol.sbe.Reason;
 
 /** The transitions of an order, from its admission to its deletion. It is the only writer of the order table. */
@@ -128,22 +126,8 @@ public final class OrderLifecycle {
         refreshOrder(order);
     }
 
-    /**
-     * Before version 4, a sell has only the value of its highest band top, at an unknown factor. So it starts from the
-     * current top, or from its own price if that is higher.
-     */
-    public void deriveBandTops() {
-        state.orderScopes.findOpenOrders(HaltScope.FIRM, 0).stream()
-                .filter(orders::isSell)
-                .forEach(order -> orders.setHighestBandTop(
-                        order,
-                        Math.max(
-                                state.symbols.getWorkingBandTop(state.getSymbolId(order)),
-                                state.getHighestPrice(order))));
-    }
-
     private void recordBandTop(int order) {
-        if (orders.isSell(order) && group.isActive(Rule.SELL_VALUATION_FOLLOWS_FACTOR)) {
+        if (orders.isSell(order)) {
             orders.setHighestBandTop(order, state.symbols.getWorkingBandTop(state.getSymbolId(order)));
         }
     }
@@ -230,8 +214,7 @@ public final class OrderLifecycle {
 
     /** Only the venue of a sequenced session can refuse the cancel of an open order. */
     private boolean hasPersistentCancels(int order) {
-        return state.sessions.isSequenced(orders.getInt(order, OrderTable.SESSION_ID))
-                && group.isActive(Rule.PERSISTENT_CANCELS);
+        return state.sessions.isSequenced(orders.getInt(order, OrderTable.SESSION_ID));
     }
 
     /** A bulk cancel passes over an order with a pending cancel, so the order records which ones cover it. */
@@ -290,9 +273,7 @@ public final class OrderLifecycle {
 
     /** A bulk cancel covers the orders that were cancelable at its start, however many steps it takes. */
     private boolean hasConcurrentBulkCancel(int strategyId) {
-        return group.isSet(GroupTable.BULK_CANCEL_COUNT)
-                && strategies.hasBulkCancel(strategyId)
-                && group.isActive(Rule.CONCURRENT_BULK_CANCEL);
+        return group.isSet(GroupTable.BULK_CANCEL_COUNT) && strategies.hasBulkCancel(strategyId);
     }
 
     private boolean hasReservedBulkCancel(int strategyId) {
@@ -367,27 +348,6 @@ public final class OrderLifecycle {
         }
     }
 
-    /** Gives the orders and requests of version 1 the counts and links of version 2, which must be active. */
-    public void migrateOrders() {
-        orders.forEachRow(state.replaceChainIndex::migrateChain);
-        for (int request = 0; request < requests.getRowLimit(); request++) {
-            if (requests.isSet(request, RequestTable.ORDER)) {
-                countRequest(
-                        requests.getInt(request, RequestTable.ORDER), requests.getInt(request, RequestTable.KIND), 1);
-            }
-        }
-    }
-
-    /** Follows the activation of {@link Rule#ORDER_STATE_CHECKS}. */
-    public void markUntrackedFills() {
-        orders.forEachRow(order -> {
-            if (orders.getFilledQuantity(order) > 0
-                    && state.sessions.isSequenced(orders.getInt(order, OrderTable.SESSION_ID))) {
-                orders.extensions.setFlag(order, OrderExtensionTable.HAS_UNTRACKED_FILLS, true);
-            }
-        });
-    }
-
     /** Reserves the largest remaining quantity at the highest valuation price among the versions of an open order. */
     private void updateReservation(int order) {
         if (orders.isDisputed(order)) {
@@ -427,9 +387,6 @@ public final class OrderLifecycle {
     }
 
     private void countRequest(int order, int kind, int increment) {
-        if (!group.isActive(Rule.UNANSWERED_REQUEST_COUNTS)) {
-            return;
-        }
         long[] words = orders.getWords();
         long offset = ORDERS.getOffset(order);
         if (kind == RequestTable.CANCEL) {

@@ -5,7 +5,6 @@ import com.rakestone.engine.state.PermissionTable;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.protocol.Event;
-import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Reason;
 
@@ -19,26 +18,13 @@ public final class SessionNotifier {
         this.events = events;
     }
 
-    public void notifyDisconnection(int sessionId) {
-        if (hasPairedEvents()) {
-            announceChange(sessionId, false);
-        } else {
-            publishEvents(sessionId, EventType.SESSION_DOWN);
-        }
-    }
-
     /** Follows each entry that may have opened, closed or detached {@code sessionId}, which may be or have a spare. */
     public void notifyChange(int sessionId) {
-        if (hasPairedEvents()) {
-            announceChange(sessionId, false);
-        }
+        announceChange(sessionId, false);
     }
 
     /** The events of a day start with the outages that continue from the previous one. */
     public void notifyNewDay() {
-        if (!hasPairedEvents()) {
-            return;
-        }
         state.sessions.streamIds().forEach(sessionId -> recordAnnouncement(sessionId, false));
         // A restore resets every session before a strategy can log on.
         if (!state.group.isSet(GroupTable.IS_RESTORING)) {
@@ -46,36 +32,13 @@ public final class SessionNotifier {
         }
     }
 
+    /** Also follows the end of a break. A session that is still down is announced at its reconnection. */
     public void notifyReconnection(int sessionId) {
-        if (hasPairedEvents()) {
-            announceChange(sessionId, !state.sessions.isSet(sessionId, SessionTable.MAIN_SESSION_ID));
-        } else if (!state.sessions.isSet(sessionId, SessionTable.HAS_BREAK)
-                || !state.group.isActive(Rule.SESSION_UP_AFTER_BREAK)) {
-            publishEvents(sessionId, EventType.SESSION_UP);
-        }
-    }
-
-    /** A session that is still down is announced at its reconnection. */
-    public void notifyBreakEnd(int sessionId) {
-        if (hasPairedEvents()) {
-            notifyReconnection(sessionId);
-        } else if (!state.sessions.isSet(sessionId, SessionTable.IS_DOWN)
-                && state.group.isActive(Rule.SESSION_UP_AFTER_BREAK)) {
-            publishEvents(sessionId, EventType.SESSION_UP);
-        }
+        announceChange(sessionId, !state.sessions.isSet(sessionId, SessionTable.MAIN_SESSION_ID));
     }
 
     void notifyBreak(int sessionId) {
-        if (hasPairedEvents()) {
-            announceChange(sessionId, false);
-        } else if (!state.sessions.isSet(sessionId, SessionTable.IS_DOWN)
-                && state.group.isActive(Rule.SESSION_DOWN_AT_BREAK)) {
-            publishEvents(sessionId, EventType.SESSION_DOWN);
-        }
-    }
-
-    private boolean hasPairedEvents() {
-        return state.group.isActive(Rule.PAIRED_SESSION_EVENTS);
+        announceChange(sessionId, false);
     }
 
     /** {@code endsOutage} stands in for the latest event if that was published under an earlier version. */

@@ -16,7 +16,6 @@ import com.rakestone.engine.state.State;
 import com.rakestone.engine.state.StrategyTable;
 import com.rakestone.engine.state.SymbolTable;
 import com.rakestone.protocol.InvalidOrders;
-import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.sbe.Reason;
 
 /**
@@ -64,14 +63,13 @@ public final class AdmissionChecks {
     }
 
     private boolean denyQuantity(long lotSize, long filledQuantity, long quantity) {
-        boolean isOffLot = quantity > filledQuantity && group.isActive(Rule.INVALID_ORDER_CAUSES);
+        boolean isOffLot = quantity > filledQuantity;
         return outcome.deny(Reason.INVALID_ORDER, lotSize, isOffLot ? InvalidOrders.OFF_LOT : filledQuantity, quantity);
     }
 
     private boolean denyPrice(long limit, long tickRemainder, long price) {
-        boolean statesCause = group.isActive(Rule.INVALID_ORDER_CAUSES);
-        outcome.deny(Reason.INVALID_ORDER, limit, statesCause ? tickRemainder : 0, price);
-        return statesCause && outcome.markNotional();
+        outcome.deny(Reason.INVALID_ORDER, limit, tickRemainder, price);
+        return outcome.markNotional();
     }
 
     private boolean checkSession(Candidate candidate) {
@@ -87,8 +85,8 @@ public final class AdmissionChecks {
                         && !isTreatedAsCancel(candidate))) {
             return outcome.deny(Reason.HALTED);
         }
-        // Only version 1 sets the group's flag.
-        if (SessionTable.HAS_BREAK.isSet(words, session) || group.isSet(GroupTable.HAS_BREAK)) {
+
+        if (SessionTable.HAS_BREAK.isSet(words, session)) {
             return outcome.deny(Reason.VENUE_BREAK);
         }
         if (SessionTable.IS_DOWN.isSet(words, session)
@@ -103,9 +101,7 @@ public final class AdmissionChecks {
     }
 
     private boolean isSentBySpare(Candidate candidate) {
-        return candidate.order == NO_ROW
-                && state.isDivertedToSpare(candidate.sessionId)
-                && group.isActive(Rule.SPARE_QUEUE_ADMISSION);
+        return candidate.order == NO_ROW && state.isDivertedToSpare(candidate.sessionId);
     }
 
     /** {@code sessionId} is the session that will send the request. */
@@ -125,7 +121,7 @@ public final class AdmissionChecks {
 
     /** If it is no reduction of the version at the venue, a halt still withholds it at the send. */
     private boolean isTreatedAsCancel(Candidate candidate) {
-        return candidate.isReducing && group.isActive(Rule.REDUCING_REPLACE_DURING_HALT_OR_OUTAGE);
+        return candidate.isReducing;
     }
 
     private boolean checkCapacities(Candidate candidate) {
@@ -159,7 +155,7 @@ public final class AdmissionChecks {
 
     /** A FIX request that the venue has read delays no other, however long it stays unanswered. */
     private long countQueuedRequests(int sessionId, long unansweredCount) {
-        if (!state.sessions.isSequenced(sessionId) || !group.isActive(Rule.THROTTLE_QUEUE_OF_UNREAD_REQUESTS)) {
+        if (!state.sessions.isSequenced(sessionId)) {
             return unansweredCount;
         }
         SequencedSessionTable layers = state.sequencedSessions;

@@ -1,7 +1,6 @@
 package com.rakestone.engine.risk;
 
 import com.rakestone.engine.state.GroupTable;
-import com.rakestone.protocol.Rule;
 
 /**
  * Keeps one strategy from taking all of a capacity. It must leave as much free as it holds, up to an eighth of the
@@ -14,9 +13,7 @@ public final class CapacityShares {
 
     /** Returns the total usage at which a strategy that holds {@code ownUsage} of {@code capacity} is denied. */
     public static long computeLimit(GroupTable group, long capacity, long ownUsage) {
-        return group.isActive(Rule.CAPACITY_RESERVE)
-                ? capacity - Math.min(ownUsage, capacity / RESERVE_DIVISOR)
-                : capacity;
+        return capacity - Math.min(ownUsage, capacity / RESERVE_DIVISOR);
     }
 
     /** Returns false if no strategy can be denied at a total usage of {@code used}. */

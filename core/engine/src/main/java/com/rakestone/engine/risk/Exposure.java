@@ -8,17 +8,14 @@ import static com.rakestone.engine.state.Strides.POSITIONS;
 
 import com.rakestone.engine.state.AccountTable;
 import com.rakestone.engine.state.Alarms;
-import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.Limits;
 import com.rakestone.engine.state.PositionTable;
-import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.reference.LimitType;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 
 /** Keeps the working and filled totals of accounts and positions equal to the sums over orders and executions. */
 public final class Exposure {
-    private final GroupTable group;
     private final AccountTable accounts;
     private final PositionTable positions;
     private final Limits limits;
@@ -28,7 +25,6 @@ public final class Exposure {
 
     /** {@code beforeExecution} gets each position that a fill or bust is about to change. */
     public Exposure(
-            GroupTable group,
             AccountTable accounts,
             PositionTable positions,
             OpenNotionals openNotionals,
@@ -36,7 +32,6 @@ public final class Exposure {
             Alarms alarms,
             IntConsumer beforeExecution) {
         this.beforeExecution = beforeExecution;
-        this.group = group;
         this.accounts = accounts;
         this.positions = positions;
         this.limits = limits;
@@ -84,8 +79,7 @@ public final class Exposure {
         long account = ACCOUNTS.getOffset(accountId);
         // A review in steps marks an account's positions before the account.
         if (AccountTable.IS_OVER_LIMIT.isSet(words, account)
-                || (AccountTable.EXCEEDED_LIMIT_COUNT.isSet(words, account)
-                        && group.isActive(Rule.POSITION_EXCESS_REVIEW))) {
+                || AccountTable.EXCEEDED_LIMIT_COUNT.isSet(words, account)) {
             reviewPosition(position);
             reviewAccount(accountId);
         } else if (AccountTable.HAS_OPEN_NOTIONAL_LIMIT.isSet(words, account)) {
@@ -139,7 +133,7 @@ public final class Exposure {
     /** An account's limits leave the group with it, but the closed day's filled notional stays. */
     private boolean exceedsNotionalLimit(int accountId) {
         return isExcess(getGrossNotional(accountId), limits.getAccountLimit(accountId, LimitType.MAX_GROSS_NOTIONAL))
-                && !(accounts.hasLeftGroup(accountId) && group.isActive(Rule.FORMER_ACCOUNT_NOTIONAL));
+                && !accounts.hasLeftGroup(accountId);
     }
 
     /** That of a shared account includes unused allocations, so only a completed recall shows an excess. */

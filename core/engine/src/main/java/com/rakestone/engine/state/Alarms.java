@@ -2,7 +2,6 @@ package com.rakestone.engine.state;
 
 import com.rakestone.engine.api.Alarm;
 import com.rakestone.engine.api.EngineOutput;
-import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.sbe.BreakCause;
 import java.util.ArrayList;
 import java.util.List;
@@ -56,7 +55,7 @@ public final class Alarms {
         output.onAlarm(alarm);
     }
 
-    /** Denies the session's new orders until {@link #endBreak}; in version 1, the group's until {@link #clearAlarms}. */
+    /** Denies the session's new orders until {@link #endBreak}. */
     public void raiseBreak(int sessionId, BreakCause cause, long number) {
         raiseBreak(sessionId, cause, number, "");
     }
@@ -67,13 +66,11 @@ public final class Alarms {
             return;
         }
         state.sessions.setFlag(sessionId, SessionTable.HAS_BREAK, true);
-        boolean stopsGroup = !state.group.isActive(Rule.SESSION_SCOPED_BREAKS);
-        state.group.setFlag(GroupTable.HAS_BREAK, stopsGroup);
         Alarm alarm = createEntryAlarm(
                 Alarm.Kind.VENUE_BREAK,
                 state.sessions.describeSession(sessionId) + ": " + cause + " at number " + number
                         + (problem.isEmpty() ? "" : ": " + problem));
-        state.alarms.latchAlarm(alarm, stopsGroup ? 0 : sessionId);
+        state.alarms.latchAlarm(alarm, sessionId);
         output.onAlarm(alarm);
         breakListener.accept(sessionId);
     }
@@ -81,17 +78,6 @@ public final class Alarms {
     public void endBreak(int sessionId) {
         state.sessions.setFlag(sessionId, SessionTable.HAS_BREAK, false);
         state.alarms.removeAlarm(Alarm.Kind.VENUE_BREAK, sessionId);
-    }
-
-    /** Replaces the group's break of version 1 with an alarm for each session that has a break. */
-    public void assignBreakToSessions() {
-        state.group.setFlag(GroupTable.HAS_BREAK, false);
-        String firstDetail = state.alarms.removeAlarm(Alarm.Kind.VENUE_BREAK, 0).orElse("");
-        streamBrokenSessions().forEach(sessionId -> {
-            String session = state.sessions.describeSession(sessionId);
-            String detail = firstDetail.contains(session) ? firstDetail : session + ": raised before the upgrade";
-            state.alarms.latchAlarm(new Alarm(Alarm.Kind.VENUE_BREAK, detail), sessionId);
-        });
     }
 
     /** Emits an alarm for each execution, so that the log and {@code reconcile} list them all. */
@@ -126,9 +112,7 @@ public final class Alarms {
                 Alarm.Kind.MOVED_ACCOUNT_EXECUTION,
                 "account " + state.accounts.getName(accountId) + " has left this group; change its position in "
                         + state.symbols.getName(symbolId) + " by " + positionChange
-                        + (state.group.isActive(Rule.POSITIONS_SET_IN_ALARM)
-                                ? " with 'positions set'"
-                                : " with 'positions load --partial'"));
+                        + " with 'positions set'");
     }
 
     /** A load may have made the same change for another reason, so the operator must check the position. */
@@ -163,10 +147,6 @@ public final class Alarms {
     public int clearAlarms() {
         int previousCount = state.alarms.size();
         AlarmTable.KINDS.forEach(kind -> state.alarms.removeAlarm(kind, 0));
-        if (!state.group.isActive(Rule.BREAKS_OUTLAST_CLEAR_ALARMS)) {
-            state.group.setFlag(GroupTable.HAS_BREAK, false);
-            streamBrokenSessions().forEach(this::endBreak);
-        }
         return previousCount - state.alarms.size();
     }
 
@@ -224,11 +204,6 @@ public final class Alarms {
                 .filter(accountId -> state.accounts.isSet(accountId, AccountTable.IS_OVER_LIMIT));
     }
 
-    private IntStream streamBrokenSessions() {
-        return IntStream.range(0, state.sessions.getRowLimit())
-                .filter(sessionId -> state.sessions.isSet(sessionId, SessionTable.HAS_BREAK));
-    }
-
     private Alarm createEntryAlarm(Alarm.Kind kind, String problem) {
         return new Alarm(kind, "journal index " + context.index + ": " + problem);
     }
@@ -260,13 +235,11 @@ public final class Alarms {
 
     private Alarm createSessionDownAlarm(int sessionId) {
         if (state.sessions.isRetired(sessionId)) {
-            String command =
-                    state.group.isActive(Rule.EXPLICIT_END_OF_RETIRED_SESSION) ? "session detach" : "clear-breaks";
+
             return new Alarm(
                     Alarm.Kind.SESSION_DOWN,
                     state.sessions.describeSession(sessionId)
-                            + " was removed and is down, so its busts are not booked; '" + command
-                            + "' stops waiting for them");
+                            + " was removed and is down, so its busts are not booked; 'session detach' stops waiting for them");
         }
         String condition = state.sessions.isSet(sessionId, SessionTable.IS_DETACHED)
                 ? " is detached; its exposure stays reserved until the venue answers"

@@ -22,10 +22,10 @@ public final class CarriedExposureTable extends KeyedTable {
     /** The factor to which a revaluation has raised NOTIONAL; 0 if none has since an order was added. */
     public static final Column FACTOR = LAYOUT.addLong("factor");
 
-    /** From version 4: the highest {@link OwnBooks#computePriority} of the row's orders; 0 if none can rest. */
+    /** The highest {@link OwnBooks#computePriority} of the row's orders; 0 if none can rest. */
     public static final Column PRIORITY = LAYOUT.addLong("priority");
 
-    /** From version 4: one of the row's orders has ended with fills that may be unknown. */
+    /** One of the row's orders has ended with fills that may be unknown. */
     public static final Column HAS_UNKNOWN_FILLS = LAYOUT.addFlag("has_unknown_fills");
 
     CarriedExposureTable() {

@@ -27,19 +27,19 @@ public final class DetachedOrderTable extends KeyedTable {
     /** A venue break has told the operator that the venue refused or ignored this order's cancel. */
     public static final Column IS_REPORTED = LAYOUT.addFlag("is_reported");
 
-    /** From version 4: the order ID, if the order may have several rows; otherwise 0. */
+    /** The order ID, if the order may have several rows; otherwise 0. */
     public static final Column ORDER_ID = LAYOUT.addLong("order_id");
 
     /** The venue has shown that the order of this row is canceled or expired, under all its IDs. A filled one can reopen. */
     public static final Column HAS_ORDER_ENDED = LAYOUT.addFlag("has_order_ended");
 
-    /** From version 4: the unfilled quantity that is carried exposure for this row's order. */
+    /** The unfilled quantity that is carried exposure for this row's order. */
     public static final Column LEAVES_QUANTITY = LAYOUT.addLong("leaves_quantity");
 
-    /** From version 4: the order ID in {@link DetachedOutcomeTable}; 0 if the order has had its final event. */
+    /** The order ID in {@link DetachedOutcomeTable}; 0 if the order has had its final event. */
     public static final Column OUTCOME_ID = LAYOUT.addLong("outcome_id");
 
-    /** From version 4: the quantity of the unanswered replace that has this row's ID; otherwise 0. */
+    /** The quantity of the unanswered replace that has this row's ID; otherwise 0. */
     public static final Column REPLACE_QUANTITY = LAYOUT.addLong("replace_quantity");
 
     /** The price that belongs to {@link #REPLACE_QUANTITY}. */
@@ -57,7 +57,7 @@ public final class DetachedOrderTable extends KeyedTable {
     /** The venue has no open order with this ID, and only its filled quantity is unknown. */
     public static final Column HAS_END_PROOF = LAYOUT.addFlag("has_end_proof");
 
-    /** From version 4: {@link #instructions} has the order's, whose header tags a venue may need to find it. */
+    /** {@link #instructions} has the order's, whose header tags a venue may need to find it. */
     private static final Column HAS_INSTRUCTIONS = LAYOUT.addFlag("has_instructions");
 
     final OrderInstructionTable instructions = new OrderInstructionTable(0);

@@ -7,7 +7,7 @@ import com.rakestone.engine.table.RowLayout;
 import com.rakestone.protocol.OrderKeys;
 import java.util.stream.IntStream;
 
-/** The deleted orders that await their final event, keyed by strategy, day and order ID, from version 4. */
+/** The deleted orders that await their final event, keyed by strategy, day and order ID. */
 public final class DetachedOutcomeTable extends KeyedTable {
     private static final RowLayout LAYOUT = createKeyedLayout();
 

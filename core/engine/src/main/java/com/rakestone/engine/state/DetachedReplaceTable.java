@@ -6,7 +6,7 @@ import com.rakestone.engine.table.RowLayout;
 import java.util.stream.IntStream;
 
 /**
- * The unanswered replaces of a detached session that is not sequenced, from version 4. They are keyed by session and
+ * The unanswered replaces of a detached session that is not sequenced. They are keyed by session and
  * request number, which is all that a confirmation names.
  */
 public final class DetachedReplaceTable extends KeyedTable {

@@ -7,7 +7,7 @@ public final class EntryContext {
     public long journalTimeNs;
     public long wallClockNs;
 
-    /** Of the previous batch; 0 before {@link com.rakestone.protocol.Rule#DEADLINE_END_AT_CLOCK_SETBACK}. */
+    /** Of the previous batch. */
     public long previousWallClockNs;
 
     /** The journal time for which the request being applied has waited in the state machine; otherwise 0. */

@@ -4,7 +4,6 @@ import com.rakestone.engine.api.Capacities;
 import com.rakestone.engine.table.Column;
 import com.rakestone.engine.table.RowLayout;
 import com.rakestone.engine.table.ScalarTable;
-import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.Versions;
 import java.util.concurrent.TimeUnit;
 
@@ -183,10 +182,6 @@ public final class GroupTable extends ScalarTable {
         super(LAYOUT);
     }
 
-    public boolean isActive(Rule rule) {
-        return getActiveVersion() >= rule.getVersion();
-    }
-
     public int getActiveVersion() {
         return Math.max(Versions.V1, getInt(ACTIVE_VERSION));
     }
@@ -251,9 +246,7 @@ public final class GroupTable extends ScalarTable {
     }
 
     public void addClockOffset(long offsetNs) {
-        if (isActive(Rule.CLOCK_OFFSET_CORRECTION)) {
-            set(CLOCK_OFFSET_NS, get(CLOCK_OFFSET_NS) + offsetNs);
-        }
+        set(CLOCK_OFFSET_NS, get(CLOCK_OFFSET_NS) + offsetNs);
     }
 
     /** Converts a send deadline from the current primary's wall clock to a value that a takeover does not affect. */

@@ -57,11 +57,6 @@ public class NamedTable extends RowTable {
         return id;
     }
 
-    /** Returns the name hash for any result of {@link NameTable#findId}: it is equal before and after a name is added. */
-    public final int getNameHash(int findResult) {
-        return findResult < 0 ? ~findResult : getInt(findResult, hashColumn);
-    }
-
     public final long getLongNameHash(int id) {
         return names.getLongHash(id);
     }

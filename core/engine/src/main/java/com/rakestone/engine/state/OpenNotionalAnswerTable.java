@@ -6,7 +6,7 @@ import com.rakestone.engine.table.RowLayout;
 
 /** For a row of the {@link AnswerTable}: the limit on the open notional that has the least headroom, and its usage. */
 public final class OpenNotionalAnswerTable extends KeyedTable {
-    /** From version 4: the {@link #TERM} of an answer without a limit, if reduce-only mode has zeroed the position limit. */
+    /** The {@link #TERM} of an answer without a limit, if reduce-only mode has zeroed the position limit. */
     public static final long REDUCE_ONLY_TERM = -1;
 
     private static final RowLayout LAYOUT = createKeyedLayout();

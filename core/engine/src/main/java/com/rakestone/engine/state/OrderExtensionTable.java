@@ -34,10 +34,10 @@ public final class OrderExtensionTable extends RowTable {
     /** The order had fills before version 4, which first recorded how busts and corrections change their sum. */
     public static final Column HAS_UNTRACKED_FILLS = LAYOUT.addFlag("has_untracked_fills");
 
-    /** From version 4: the {@link SentRequestTable} had no room for a bust or a correction of the order. */
+    /** The {@link SentRequestTable} had no room for a bust or a correction of the order. */
     static final Column LACKS_ADJUSTMENT = LAYOUT.addFlag("lacks_adjustment");
 
-    /** From version 4: the highest band top since a sell's admission; 0 while that equals its valuation price. A larger top saturates. */
+    /** The highest band top since a sell's admission; 0 while that equals its valuation price. A larger top saturates. */
     static final Column HIGHEST_BAND_TOP = LAYOUT.addBits("highest_band_top", 44);
 
     /** Set only between the load of a format 8 snapshot and {@link OrderTable#migrateFormat8Order}. */

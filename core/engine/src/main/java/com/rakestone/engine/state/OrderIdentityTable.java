@@ -8,7 +8,6 @@ import com.rakestone.engine.table.RowLayout;
 import com.rakestone.protocol.FixOrderId;
 import com.rakestone.protocol.OrderKeys;
 import com.rakestone.protocol.OrderTerms;
-import com.rakestone.protocol.Rule;
 
 /**
  * The orders behind the latest ClOrdIDs of sequenced sessions, keyed by strategy, day and client order ID. The ID of a
@@ -67,9 +66,6 @@ public final class OrderIdentityTable extends EvictingTable {
 
     /** Records the ClOrdID in the last slot of a replace or a cancel. A repeated cancel has an ID of the gateway. */
     public void recordRequest(int sentRequest, int sessionId) {
-        if (!state.group.isActive(Rule.EXECUTIONS_BY_ORDER)) {
-            return;
-        }
         SentRequestTable sentRequests = state.sentRequests;
         int order = sentRequests.getOrder(sentRequest);
         long slot = sentRequests.get(sentRequest, SentRequestTable.LAST_SLOT);
@@ -89,24 +85,21 @@ public final class OrderIdentityTable extends EvictingTable {
     /** Records the ClOrdID in the slot of a row of {@link DetachedOrderTable}. It refers to that row's version. */
     public void recordDetachedCancel(int detachedRow) {
         DetachedOrderTable rows = state.detachedOrders;
-        if (state.group.isActive(Rule.EXECUTIONS_BY_ORDER)) {
-            int row = putId(
-                    FixOrderId.GATEWAY_STRATEGY_ID,
-                    rows.getInt(detachedRow, DetachedOrderTable.TRADING_DAY),
-                    state.sequencedSessions.computeCancelId(
-                            rows.getInt(detachedRow, DetachedOrderTable.SESSION_ID),
-                            rows.get(detachedRow, DetachedOrderTable.SLOT)),
-                    rows.getInt(detachedRow, DetachedOrderTable.OWNER),
-                    rows.getClientOrderId(detachedRow));
-            setFlag(row, IS_CANCEL, true);
-        }
+        int row = putId(
+                FixOrderId.GATEWAY_STRATEGY_ID,
+                rows.getInt(detachedRow, DetachedOrderTable.TRADING_DAY),
+                state.sequencedSessions.computeCancelId(
+                        rows.getInt(detachedRow, DetachedOrderTable.SESSION_ID),
+                        rows.get(detachedRow, DetachedOrderTable.SLOT)),
+                rows.getInt(detachedRow, DetachedOrderTable.OWNER),
+                rows.getClientOrderId(detachedRow));
+        setFlag(row, IS_CANCEL, true);
     }
 
     /** Must precede the deletion of {@code order}. */
     public void recordOrder(int order) {
         OrderTable orders = state.orders;
-        if (!state.sessions.isSequenced(orders.getInt(order, OrderTable.SESSION_ID))
-                || !state.group.isActive(Rule.EXECUTIONS_BY_ORDER)) {
+        if (!state.sessions.isSequenced(orders.getInt(order, OrderTable.SESSION_ID))) {
             return;
         }
         int row = putOrder(

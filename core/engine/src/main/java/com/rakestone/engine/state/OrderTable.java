@@ -8,7 +8,6 @@ import com.rakestone.engine.table.RowLayout;
 import com.rakestone.protocol.OrderTerms;
 import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.protocol.sbe.Side;
-import com.rakestone.protocol.sbe.TimeInForce;
 
 /**
  * Orders, one cache line each, keyed by (strategy ID, order ID). A finished order keeps its row until all its requests
@@ -245,20 +244,6 @@ public final class OrderTable extends KeyedTable {
 
     public Reason getCancelReason(int order) {
         return Reason.get((short) get(order, CANCEL_REASON));
-    }
-
-    /** Format 8 has two flags instead of the attributes, and a current ID in every order. */
-    void migrateFormat8Order(int order, int symbolId, int venueId) {
-        Side side = extensions.isSet(order, OrderExtensionTable.IS_SELL) ? Side.SELL : Side.BUY;
-        TimeInForce timeInForce =
-                extensions.isSet(order, OrderExtensionTable.IS_IOC) ? TimeInForce.IOC : TimeInForce.DAY;
-        set(order, ATTRIBUTES, OrderTerms.createAttributes(symbolId, venueId, side, timeInForce));
-        extensions.setFlag(order, OrderExtensionTable.IS_SELL, false);
-        extensions.setFlag(order, OrderExtensionTable.IS_IOC, false);
-        if (extensions.get(order, OrderExtensionTable.CURRENT_ID) == get(order, ORDER_ID)) {
-            extensions.set(order, OrderExtensionTable.CURRENT_ID, 0);
-        }
-        setFlag(order, HAS_EXTENSION, !extensions.isRowZero(order));
     }
 
     /** Must have a term for every column. A loop over the columns would not be compiled to constant offsets. */

@@ -19,7 +19,7 @@ public final class OutboundSlotTable extends KeyedTable {
     /** The row in {@link DetachedOrderTable} that the slot cancels. It is valid while that row names this slot. */
     public static final Column DETACHED_ORDER = LAYOUT.addRowNumber("detached_order");
 
-    /** From version 4: the slot is a status request, and DETACHED_ORDER is a row in {@link OrderTable} instead. */
+    /** The slot is a status request, and DETACHED_ORDER is a row in {@link OrderTable} instead. */
     public static final Column NAMES_OPEN_ORDER = LAYOUT.addFlag("names_open_order");
 
     /** See {@link OutboundMessage.Type}. */

@@ -6,7 +6,6 @@ import com.rakestone.engine.table.Column;
 import com.rakestone.engine.table.KeyedTable;
 import com.rakestone.engine.table.RowLayout;
 import com.rakestone.protocol.OrderTerms;
-import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.sbe.HaltScope;
 import com.rakestone.protocol.sbe.TimeInForce;
@@ -133,9 +132,8 @@ public final class OwnBooks {
 
     private boolean canBeOvertaken(int order) {
         int sessionId = orders.getInt(order, OrderTable.SESSION_ID);
-        return (state.sessions.isSet(sessionId, SessionTable.SPARE_SESSION_ID)
-                        || state.sessions.isSet(sessionId, SessionTable.MAIN_SESSION_ID))
-                && state.group.isActive(Rule.IMMEDIATE_ORDERS_IN_OWN_BOOKS);
+        return state.sessions.isSet(sessionId, SessionTable.SPARE_SESSION_ID)
+                || state.sessions.isSet(sessionId, SessionTable.MAIN_SESSION_ID);
     }
 
     /** A priority of 0 removes the order. */

@@ -1,6 +1,5 @@
 package com.rakestone.engine.state;
 
-import com.rakestone.protocol.Rule;
 import java.util.stream.IntStream;
 
 /**
@@ -35,8 +34,6 @@ public final class PositionCapacity {
 
     private static long divideCapacity(State state, int groupCount) {
         long maxPositions = state.group.get(GroupTable.MAX_POSITIONS);
-        return groupCount > 1 && state.group.isActive(Rule.SHARED_POSITION_CAPACITY)
-                ? countHolders(maxPositions, groupCount) / groupCount
-                : maxPositions;
+        return groupCount > 1 ? countHolders(maxPositions, groupCount) / groupCount : maxPositions;
     }
 }

@@ -8,9 +8,6 @@ import static com.rakestone.engine.state.ReplaceChainTable.ORDER;
 import static com.rakestone.engine.state.ReplaceChainTable.PREVIOUS_ALIAS;
 import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
-import com.rakestone.protocol.Rule;
-import org.agrona.collections.IntArrayList;
-
 /**
  * Adds and deletes the rows of the {@link ReplaceChainTable}. A pending alias and an order's current ID are pinned. Every
  * other settled alias is evictable: when the table is full, the strategy that has the most loses its least recently
@@ -98,7 +95,7 @@ public final class ReplaceChainIndex {
     public void deleteChain(int order) {
         int alias = orders.extensions.getInt(order, SETTLED_ALIASES);
         for (int count = 0; alias != NO_ROW; count++) {
-            if (count == MAX_DELETIONS_PER_ORDER && group.isActive(Rule.BOUNDED_CHAIN_DELETION)) {
+            if (count == MAX_DELETIONS_PER_ORDER) {
                 pushOrphans(alias);
                 return;
             }
@@ -119,21 +116,6 @@ public final class ReplaceChainIndex {
         }
     }
 
-    /** Links and counts the aliases of a version 1 order. */
-    public void migrateChain(int order) {
-        IntArrayList chain = new IntArrayList();
-        for (int alias = orders.extensions.getInt(order, SETTLED_ALIASES);
-                alias != NO_ROW;
-                alias = replaceChains.getInt(alias, NEXT_ALIAS)) {
-            chain.pushInt(alias);
-        }
-        countAliases(orders.getInt(order, OrderTable.STRATEGY_ID), chain.size() + orders.getPendingReplaceCount(order));
-        orders.extensions.set(order, SETTLED_ALIASES, NO_ROW);
-        while (!chain.isEmpty()) {
-            linkSettledAlias(order, chain.popInt());
-        }
-    }
-
     private int insertAlias(int order, long clientOrderId, long quantity, long price) {
         if (hasOrphans()) {
             deleteOrphan();
@@ -150,11 +132,6 @@ public final class ReplaceChainIndex {
     /** The current ID is first in the list, so that it is found when the next replace is confirmed. */
     private void linkSettledAlias(int order, int alias) {
         int first = orders.extensions.getInt(order, SETTLED_ALIASES);
-        if (!group.isActive(Rule.LINKED_REPLACE_CHAINS)) {
-            replaceChains.set(alias, NEXT_ALIAS, first);
-            orders.extensions.set(order, SETTLED_ALIASES, alias);
-            return;
-        }
         boolean isCurrent = replaceChains.get(alias, ReplaceChainTable.CLIENT_ORDER_ID) == orders.getCurrentId(order);
         linkAliases(order, alias, isCurrent ? first : replaceChains.getInt(first, NEXT_ALIAS));
         linkAliases(order, isCurrent ? NO_ROW : first, alias);
@@ -183,9 +160,7 @@ public final class ReplaceChainIndex {
                 MAX_EVICTIONS_PER_SEARCH, (strategies.get(strategyId, StrategyTable.EVICTABLE_ALIAS_COUNT) + 1) / 2);
         for (int count = 0; count < evictionCount; count++) {
             int alias = strategies.getInt(strategyId, StrategyTable.OLDEST_EVICTABLE_ALIAS);
-            if (group.isActive(Rule.EVICTED_ID_DENIAL)) {
-                recordEviction(strategyId, replaceChains.get(alias, ReplaceChainTable.CLIENT_ORDER_ID));
-            }
+            recordEviction(strategyId, replaceChains.get(alias, ReplaceChainTable.CLIENT_ORDER_ID));
             linkAliases(
                     replaceChains.getInt(alias, ORDER),
                     replaceChains.getInt(alias, PREVIOUS_ALIAS),
@@ -228,8 +203,6 @@ public final class ReplaceChainIndex {
     }
 
     private void countAliases(int strategyId, int increment) {
-        if (group.isActive(Rule.STRATEGY_ALIAS_COUNT)) {
-            strategies.add(strategyId, StrategyTable.ALIAS_COUNT, increment);
-        }
+        strategies.add(strategyId, StrategyTable.ALIAS_COUNT, increment);
     }
 }

@@ -1,7 +1,6 @@
 package com.rakestone.engine.state;
 
 import com.rakestone.engine.api.Alarm;
-import com.rakestone.protocol.Rule;
 import java.util.List;
 import java.util.Optional;
 
@@ -32,9 +31,7 @@ public final class RestoreStatus {
         if (state.group.isSet(GroupTable.HAS_STALE_KEYS)) {
             return Optional.of(STALE_KEYS);
         }
-        return state.group.isActive(Rule.RESTORE_DOUBTS_BLOCK_CONFIRMATION)
-                ? findDoubtfulDate(state).or(() -> findUndefinedSymbol(state)).or(() -> findDoubtfulPosition(state))
-                : Optional.empty();
+        return findDoubtfulDate(state).or(() -> findUndefinedSymbol(state)).or(() -> findDoubtfulPosition(state));
     }
 
     private static Optional<String> findDoubtfulDate(State state) {

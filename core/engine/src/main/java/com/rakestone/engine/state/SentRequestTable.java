@@ -4,7 +4,6 @@ import com.rakestone.engine.risk.Amounts;
 import com.rakestone.engine.table.Column;
 import com.rakestone.engine.table.KeyedTable;
 import com.rakestone.engine.table.RowLayout;
-import com.rakestone.protocol.Rule;
 
 /**
  * Finds the unanswered requests that have a slot by what their answers name: a replace by its own ID, and a new order or
@@ -35,7 +34,7 @@ public final class SentRequestTable extends KeyedTable {
     public static final Column HAS_REPORT = LAYOUT.addFlag("has_report");
     /** The request was gap-filled or has timed out, so the venue probably lacks it. */
     public static final Column IS_PRESUMED_LOST = LAYOUT.addFlag("is_presumed_lost");
-    /** From version 4: a primary may have gap-filled the request, and lost that entry. */
+    /** A primary may have gap-filled the request, and lost that entry. */
     public static final Column MAY_BE_GAP_FILLED = LAYOUT.addFlag("may_be_gap_filled");
 
     /** The cancel followed a replace that was unanswered. */
@@ -77,14 +76,12 @@ public final class SentRequestTable extends KeyedTable {
 
     private static final int MAX_PENDING_STATUS_COUNT = 7;
 
-    private final GroupTable group;
     private final OrderTable orders;
     private final RequestTable requests;
     private final ReplaceChainTable aliases;
 
-    SentRequestTable(OrderTable orders, RequestTable requests, ReplaceChainTable aliases, GroupTable group) {
+    SentRequestTable(OrderTable orders, RequestTable requests, ReplaceChainTable aliases) {
         super(LAYOUT, 0);
-        this.group = group;
         this.orders = orders;
         this.requests = requests;
         this.aliases = aliases;
@@ -115,13 +112,12 @@ public final class SentRequestTable extends KeyedTable {
         if (getKind(row) == RequestTable.REPLACE) {
             int latestRow = findRow(getOwner(order, LATEST_REPLACE), getOrderId(order));
             if (latestRow != NO_ROW && get(latestRow, PREVIOUS_ID) == get(row, KEY)) {
-                if (findReplace(order, get(row, PREVIOUS_ID)) != NO_ROW
-                        && group.isActive(Rule.UNCONFIRMED_ORDER_VERSIONS)) {
+                if (findReplace(order, get(row, PREVIOUS_ID)) != NO_ROW) {
                     set(latestRow, PREVIOUS_ID, get(row, PREVIOUS_ID));
                 } else {
                     deleteRow(latestRow);
                 }
-            } else if (latestRow != NO_ROW && group.isActive(Rule.UNCONFIRMED_ORDER_VERSIONS)) {
+            } else if (latestRow != NO_ROW) {
                 unlinkReplace(order, row);
             }
         }

@@ -31,7 +31,7 @@ public final class SequencedSessionTable extends SmallTable {
     /** The two sides' numbers contradict each other, so no Logon is sent until a resync. */
     public static final Column HAS_NUMBERING_BREAK = LAYOUT.addFlag("has_numbering_break");
 
-    /** From version 4: until then, an earlier connection may still deliver a Logon with ResetSeqNumFlag. */
+    /** Until then, an earlier connection may still deliver a Logon with ResetSeqNumFlag. */
     public static final Column DELAYED_RESET_DEADLINE_NS = LAYOUT.addLong("delayed_reset_deadline_ns");
 
     /** No operator has requested the current resync, so it does not end the break. */
@@ -60,7 +60,7 @@ public final class SequencedSessionTable extends SmallTable {
 
     /** The requests above this number have no slot, so no primary has sent them. */
     public static final Column LAST_ASSIGNED_NUMBER = LAYOUT.addLong("last_assigned_number");
-    /** From version 4: the latest slot of a request in the current numbering. */
+    /** The latest slot of a request in the current numbering. */
     public static final Column LAST_REQUEST_SLOT = LAYOUT.addLong("last_request_slot");
 
     /** The latest trading day with a slot for a request, or with a report. */
@@ -71,10 +71,10 @@ public final class SequencedSessionTable extends SmallTable {
 
     /** The waiting requests up to this number have been considered for the other session of a pair. */
     public static final Column LAST_MOVE_CHECK_NUMBER = LAYOUT.addLong("last_move_check_number");
-    /** From version 4, in a spare session: the trading day on which it last got an execution. */
+    /** In a spare session: the trading day on which it last got an execution. */
     public static final Column LAST_EXECUTION_DAY = LAYOUT.addBits("last_execution_day", Integer.SIZE);
 
-    /** From version 4, in a spare session: when its last Logon got its slot, and how long that recovery took. */
+    /** In a spare session: when its last Logon got its slot, and how long that recovery took. */
     public static final Column LOGON_TIME_NS = LAYOUT.addLong("logon_time_ns");
 
     public static final Column RECOVERY_DURATION_NS = LAYOUT.addLong("recovery_duration_ns");
@@ -127,10 +127,10 @@ public final class SequencedSessionTable extends SmallTable {
     public static final Column LOGON_SLOT = LAYOUT.addLong("logon_slot");
     public static final Column RESEND_COUNT = LAYOUT.addLong("resend_count");
     public static final Column RESEND_BEGIN_SLOT = LAYOUT.addLong("resend_begin_slot");
-    /** From version 4: the adapter gap-fills every order and replace of a resend. */
+    /** The adapter gap-fills every order and replace of a resend. */
     public static final Column HAS_NO_RESENDS = LAYOUT.addFlag("has_no_resends");
 
-    /** From version 4: CONFIRMED_SLOT at the latest resend's start or progress, and the time of that. */
+    /** CONFIRMED_SLOT at the latest resend's start or progress, and the time of that. */
     public static final Column RESEND_PROGRESS_SLOT = LAYOUT.addLong("resend_progress_slot");
 
     public static final Column RESEND_PROGRESS_TIME_NS = LAYOUT.addLong("resend_progress_time_ns");
@@ -148,7 +148,7 @@ public final class SequencedSessionTable extends SmallTable {
     /** Until then, an earlier connection may still deliver a message, whose number a reset would make valid again. */
     public static final Column EARLIEST_RESET_TIME_NS = LAYOUT.addLong("earliest_reset_time_ns");
 
-    /** From version 4: until the deadline, an earlier connection may deliver an order in a slot from the first to before the end. */
+    /** Until the deadline, an earlier connection may deliver an order in a slot from the first to before the end. */
     public static final Column STALE_FIRST_SLOT = LAYOUT.addLong("stale_first_slot");
 
     public static final Column STALE_END_SLOT = LAYOUT.addLong("stale_end_slot");
@@ -162,33 +162,33 @@ public final class SequencedSessionTable extends SmallTable {
     public static final Column CHECKPOINT_TIME_NS = LAYOUT.addLong("checkpoint_time_ns");
     /** CONFIRMED_SLOT at CHECKPOINT_TIME_NS. */
     public static final Column CHECKPOINT_SLOT = LAYOUT.addLong("checkpoint_slot");
-    /** From version 4: the slot of the request that the venue has answered last. */
+    /** The slot of the request that the venue has answered last. */
     public static final Column LAST_ANSWERED_SLOT = LAYOUT.addLong("last_answered_slot");
-    /** From version 4: the session has carried exposure without being detached, as for orders that work after their end. */
+    /** The session has carried exposure without being detached, as for orders that work after their end. */
     public static final Column HAS_REOPENED_ORDERS = LAYOUT.addFlag("has_reopened_orders");
 
-    /** From version 4: the session's rows in {@link HeldExecutionTable}. */
+    /** The session's rows in {@link HeldExecutionTable}. */
     public static final Column HELD_EXECUTION_COUNT = LAYOUT.addBits("held_execution_count", Integer.SIZE);
 
-    /** From version 4: those rows pause the input, or have just done so. The session is down meanwhile. */
+    /** Those rows pause the input, or have just done so. The session is down meanwhile. */
     public static final Column HAS_SEARCH_BACKLOG = LAYOUT.addFlag("has_search_backlog");
 
-    /** From version 4: when the session is down unless a recovery has opened it; 0 before this epoch's first Logon reply of an outage. */
+    /** When the session is down unless a recovery has opened it; 0 before this epoch's first Logon reply of an outage. */
     public static final Column RECOVERY_DEADLINE_NS = LAYOUT.addLong("recovery_deadline_ns");
 
-    /** From version 4: the refusals of logons that have continued the numbers from NEXT_INBOUND_NUMBER on. */
+    /** The refusals of logons that have continued the numbers from NEXT_INBOUND_NUMBER on. */
     public static final Column REFUSAL_COUNT = LAYOUT.addLong("refusal_count");
 
-    /** From version 4: the TestRequest after the latest status request of an open order. */
+    /** The TestRequest after the latest status request of an open order. */
     public static final Column STATUS_END_SLOT = LAYOUT.addLong("status_end_slot");
 
-    /** From version 4: this connection has requested the statuses that the replaces up to this request number need. */
+    /** This connection has requested the statuses that the replaces up to this request number need. */
     public static final Column LAST_STATUS_NUMBER = LAYOUT.addLong("last_status_number");
 
-    /** From version 4: the latest trading day on which a connection has ended before that slot's confirmation. */
+    /** The latest trading day on which a connection has ended before that slot's confirmation. */
     public static final Column STATUS_FAILURE_DAY = LAYOUT.addBits("status_failure_day", Integer.SIZE);
 
-    /** From version 4: the connections in a row that have ended with a detached order's status request unanswered. */
+    /** The connections in a row that have ended with a detached order's status request unanswered. */
     public static final Column STATUS_FAILURE_COUNT = LAYOUT.addBits("status_failure_count", Byte.SIZE);
 
     SequencedSessionTable() {

@@ -6,7 +6,7 @@ import com.rakestone.engine.table.RowLayout;
 import com.rakestone.protocol.InboundMessage;
 
 /**
- * The account of each strategy's orders on a sequenced session and trading day, from version 4. It outlasts the event
+ * The account of each strategy's orders on a sequenced session and trading day. It outlasts the event
  * history, for the executions that name no account.
  */
 public final class SessionAccountTable extends EvictingTable {

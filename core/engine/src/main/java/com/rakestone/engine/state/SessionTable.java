@@ -47,7 +47,7 @@ public final class SessionTable extends TopologyTable {
     /** A day closed without the venue. The session has no order, and its exposure is in {@link CarriedExposureTable}. */
     public static final Column IS_DETACHED = LAYOUT.addFlag("is_detached");
 
-    /** From version 4: a detached session still has orders or requests, which later steps delete. */
+    /** A detached session still has orders or requests, which later steps delete. */
     public static final Column IS_DETACHING = LAYOUT.addFlag("is_detaching");
 
     public static final Column DIRECT_CANCEL_COUNT = LAYOUT.addLong("direct_cancel_count");

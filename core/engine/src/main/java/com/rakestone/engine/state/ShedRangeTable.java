@@ -29,13 +29,13 @@ public final class ShedRangeTable extends KeyedTable {
         this.strategies = strategies;
     }
 
-    public void addRange(int strategyId, long firstId, long lastId, boolean hasSharedBound) {
+    public void addRange(int strategyId, long firstId, long lastId) {
         int rangeCount = strategies.getInt(strategyId, StrategyTable.SHED_RANGE_COUNT);
         int row = findRow(strategyId, rangeCount - 1);
         if (row == NO_ROW
                 || (get(row, FIRST_ID) != firstId && rangeCount < MAX_RANGES_PER_STRATEGY && !isSet(row, IS_FINAL))) {
             row = findOrInsertRow(strategyId, rangeCount);
-            setFlag(row, IS_FINAL, hasSharedBound && size() > MAX_SHARED_RANGE_COUNT);
+            setFlag(row, IS_FINAL, size() > MAX_SHARED_RANGE_COUNT);
             strategies.add(strategyId, StrategyTable.SHED_RANGE_COUNT, 1);
             set(row, FIRST_ID, firstId);
             set(row, LAST_ID, lastId);

@@ -9,7 +9,6 @@ import com.rakestone.engine.table.RowTable;
 import com.rakestone.engine.table.TableSet;
 import com.rakestone.protocol.Names;
 import com.rakestone.protocol.OrderTerms;
-import com.rakestone.protocol.Rule;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.stream.Stream;
@@ -35,7 +34,7 @@ public final class State {
     public final RouteTable routes = new RouteTable();
     public final PermissionTable permissions = new PermissionTable();
 
-    /** From version 4: the accounts that a strategy may have events of in the trading day, although it has lost them. */
+    /** The accounts that a strategy may have events of in the trading day, although it has lost them. */
     public final PermissionTable formerPermissions = new PermissionTable();
 
     public final RevocationTable revocations = new RevocationTable();
@@ -105,7 +104,7 @@ public final class State {
         replaceChains = new ReplaceChainTable(HeapEstimate.countAliasRows(preallocation));
         replaceChainIndex = new ReplaceChainIndex(replaceChains, orders, strategies, group);
         requests = new RequestTable(HeapEstimate.countRequestRows(preallocation, PREALLOCATED_SESSION_COUNT), sessions);
-        sentRequests = new SentRequestTable(orders, requests, replaceChains, group);
+        sentRequests = new SentRequestTable(orders, requests, replaceChains);
         heldRequests = new HeldRequestTable(strategies);
         shedRanges = new ShedRangeTable(strategies);
         overtakenRequests = new OvertakenRequestTable(group);
@@ -183,7 +182,7 @@ public final class State {
         shared.addTables(tables);
     }
 
-    /** Positions from before {@link Rule#SHARED_POSITION_CAPACITY} can need more holders than the heap estimate has. */
+    /** Positions from before version 4 can need more holders than the heap estimate has. */
     public boolean needsPreallocatedHeap() {
         return hasPreallocation && shared.holders.size() > PositionCapacity.MIN_HOLDER_COUNT;
     }
@@ -214,9 +213,7 @@ public final class State {
     public void loadSnapshot(InputStream input) throws IOException {
         try {
             tables.loadSnapshot(input, this::prepareTableLoad);
-            orders.streamRows()
-                    .filter(order -> orders.getAttributes(order) == 0)
-                    .forEach(this::migrateFormat8Order);
+
         } finally {
             rebuildDerivedIndexes();
         }
@@ -248,9 +245,7 @@ public final class State {
     /** Returns whether {@code tradingDay} precedes the current day. A mistyped date does, although it is later. */
     public boolean isEndedDay(int tradingDay) {
         return tradingDay < group.getTradingDay()
-                || (tradingDay > group.getTradingDay()
-                        && group.isActive(Rule.CORRECTED_DATE_RECORD)
-                        && usedDays.containsId(tradingDay));
+                || (tradingDay > group.getTradingDay() && usedDays.containsId(tradingDay));
     }
 
     /** Returns whether {@code tradingDay} has ended, and its client order IDs would be reused if it opened again. */
@@ -260,9 +255,7 @@ public final class State {
 
     /** Returns whether {@code tradingDay} ended before the backup of the current restore was taken. */
     public boolean isEndedInBackup(int tradingDay) {
-        return group.isActive(Rule.CORRECTED_DATE_RECORD)
-                && isUnavailableDay(tradingDay)
-                && tradingDay != group.getInt(GroupTable.GENERATION_START_DAY);
+        return isUnavailableDay(tradingDay) && tradingDay != group.getInt(GroupTable.GENERATION_START_DAY);
     }
 
     /** {@code cause} is {@link AccountTable#HAS_NEW_LIMITS} or {@link AccountTable#HAS_NEW_POSITIONS}. */
@@ -296,8 +289,7 @@ public final class State {
         return hasOpenSpare(sessionId)
                 && (sequencedSessions.getPhase(sessionId) != OutboundQueue.Phase.OPEN
                         || sequencedSessions.isSet(sessionId, SequencedSessionTable.HAS_SEARCH_BACKLOG)
-                        || (sessions.isSet(sessionId, SessionTable.IS_DOWN)
-                                && group.isActive(Rule.SILENT_VENUE_TIMEOUT))
+                        || sessions.isSet(sessionId, SessionTable.IS_DOWN)
                         || sessions.isSet(sessionId, SessionTable.IS_DETACHED));
     }
 
@@ -346,12 +338,5 @@ public final class State {
                 group.isSet(GroupTable.HAS_STALE_KEYS),
                 group.getActiveVersion(),
                 permissions.listPermissions(formerPermissions, strategies, accounts));
-    }
-
-    private void migrateFormat8Order(int order) {
-        orders.migrateFormat8Order(
-                order,
-                positions.getInt(orders.getInt(order, OrderTable.POSITION), PositionTable.SYMBOL_ID),
-                sessions.getInt(orders.getInt(order, OrderTable.SESSION_ID), SessionTable.VENUE_ID));
     }
 }

@@ -63,7 +63,7 @@ public final class StrategyTable extends TopologyTable {
     /** The reason code of a cancel-all or cancel-on-disconnect that has not queued all its cancels; otherwise 0. */
     public static final Column BULK_CANCEL_REASON = LAYOUT.addBits("bulk_cancel_reason", Byte.SIZE);
 
-    /** From version 4: the reason code of the latest cancel-all or cancel-on-disconnect. */
+    /** The reason code of the latest cancel-all or cancel-on-disconnect. */
     public static final Column LAST_BULK_CANCEL_REASON = LAYOUT.addBits("last_bulk_cancel_reason", Byte.SIZE);
 
     /** The highest number of a cancel-all or cancel-on-disconnect that has started. */

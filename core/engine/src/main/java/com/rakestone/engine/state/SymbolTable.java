@@ -30,7 +30,7 @@ public final class SymbolTable extends NamedTable {
     /** The value of the top of the band, or the higher one to which a command is about to move it. */
     public static final Column SELL_VALUATION_PRICE = LAYOUT.addLong("sell_valuation_price");
 
-    /** From version 4: the higher top to which a command is about to move the band; otherwise 0. */
+    /** The higher top to which a command is about to move the band; otherwise 0. */
     public static final Column RAISED_MAX_PRICE = LAYOUT.addLong("raised_max_price");
 
     /** 0, like the band's width, if the symbol was last applied before version 3. */

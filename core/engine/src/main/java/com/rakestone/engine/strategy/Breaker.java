@@ -12,7 +12,6 @@ import com.rakestone.engine.state.ScopeLimitTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.state.StrategyTable;
 import com.rakestone.engine.table.Hashes;
-import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.reference.ScopeLimitType;
 import com.rakestone.protocol.sbe.HaltScope;
@@ -70,8 +69,7 @@ final class Breaker {
     }
 
     private boolean isCountedReason(Reason reason) {
-        return COUNTED_REASONS.contains(reason)
-                || (reason == Reason.SELF_TRADE && state.group.isActive(Rule.BREAKER_COUNTS_SELF_TRADES));
+        return COUNTED_REASONS.contains(reason) || reason == Reason.SELF_TRADE;
     }
 
     private static String describeDenials(long share, long limit, Reason lastReason) {

@@ -7,7 +7,6 @@ import com.rakestone.engine.order.BulkCancels;
 import com.rakestone.engine.state.EntryContext;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.StrategyTable;
-import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.sbe.Reason;
 import java.util.concurrent.TimeUnit;
 
@@ -73,8 +72,7 @@ public final class DisconnectTimers {
     /** Follows a takeover. The new primary accepts logons only after its replay, and after the venues confirm a cold start. */
     void restartTimer(int strategyId) {
         // No logon can meet a period of 0.
-        if (group.isActive(Rule.GRACE_PERIOD_AWAITS_SERVICE)
-                && strategies.isSet(strategyId, StrategyTable.GRACE_PERIOD_MS)) {
+        if (strategies.isSet(strategyId, StrategyTable.GRACE_PERIOD_MS)) {
             strategies.set(strategyId, CANCEL_DEADLINE_NS, SUSPENDED);
             group.setFlag(GroupTable.HAS_SUSPENDED_TIMERS, true);
             hasChanged = true;

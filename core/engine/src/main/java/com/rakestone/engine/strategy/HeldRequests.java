@@ -9,7 +9,6 @@ import com.rakestone.engine.state.PositionTable;
 import com.rakestone.engine.state.StrategyTable;
 import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.OrderTerms;
-import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.sbe.CancelAllEntryDecoder;
 import com.rakestone.protocol.sbe.DeadlineOrderEntryDecoder;
 import com.rakestone.protocol.sbe.NewOrderEntryDecoder;
@@ -61,7 +60,7 @@ public final class HeldRequests {
     }
 
     public boolean mayHoldRequests() {
-        return queues.size() > 0 || (group.isSet(GroupTable.BULK_CANCEL_COUNT) && holdsBehindBulkCancels());
+        return queues.size() > 0 || group.isSet(GroupTable.BULK_CANCEL_COUNT);
     }
 
     /** Returns false, with no effect, if the caller must apply the request. */
@@ -76,7 +75,7 @@ public final class HeldRequests {
         }
         frame.setMemory(0, frame.capacity(), (byte) 0);
         frame.putBytes(0, buffer, frameOffset, Frame.getFrameLength(buffer, frameOffset));
-        if (!queues.hasRequests(strategyId) && group.isActive(Rule.CONCURRENT_BULK_CANCEL) && !mayCrossWorkingOrder()) {
+        if (!queues.hasRequests(strategyId) && !mayCrossWorkingOrder()) {
             return false;
         }
         queues.appendRequest(strategyId, frame);
@@ -106,11 +105,7 @@ public final class HeldRequests {
     }
 
     private boolean isBlocked(int strategyId) {
-        return bulkCancels.isPending(strategyId) && holdsBehindBulkCancels();
-    }
-
-    private boolean holdsBehindBulkCancels() {
-        return !group.isActive(Rule.CONCURRENT_BULK_CANCEL) || group.isActive(Rule.CROSSING_ORDER_AWAITS_BULK_CANCEL);
+        return bulkCancels.isPending(strategyId);
     }
 
     /** Returns whether {@link #frame} is a new order whose account has working quantity on the other side of its symbol. */

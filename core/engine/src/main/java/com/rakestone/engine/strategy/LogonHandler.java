@@ -15,7 +15,6 @@ import com.rakestone.engine.state.EntryContext;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.state.StrategyTable;
-import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.TradingDays;
 import com.rakestone.protocol.sbe.DisconnectEntryDecoder;
 import com.rakestone.protocol.sbe.LogonEntryDecoder;
@@ -98,9 +97,7 @@ public final class LogonHandler {
     /** The connections belonged to the previous primary, so there is nobody to send a logout to. */
     public void applyEpochStart() {
         images.discardImages();
-        if (state.group.isActive(Rule.WALL_CLOCK_OFFSETS)) {
-            state.wallClockOffsets.appendOffset(context);
-        }
+        state.wallClockOffsets.appendOffset(context);
         for (int strategyId = 1; strategyId < strategies.getRowLimit(); strategyId++) {
             if (hasRunningInstance(strategyId)) {
                 timers.awaitReconnection(strategyId);
@@ -152,9 +149,7 @@ public final class LogonHandler {
     }
 
     private boolean isObserverOfDayWithEvents(LogonEntryDecoder entry) {
-        return state.group.isActive(Rule.REMOVED_STRATEGY_OBSERVERS)
-                && entry.flags().observer()
-                && strategies.isSet(entry.strategyId(), LAST_SEQUENCE);
+        return entry.flags().observer() && strategies.isSet(entry.strategyId(), LAST_SEQUENCE);
     }
 
     /** Such a logon only receives the rest of that day's events. It supersedes no instance, and sends no request. */
@@ -175,8 +170,7 @@ public final class LogonHandler {
 
     /** A checkpoint can be older than the group. */
     private boolean precedesFirstTradingDay(LogonEntryDecoder entry) {
-        return state.group.isActive(Rule.EMPTY_HISTORY_OF_NEW_GROUP)
-                && entry.tradingDay() > 0
+        return entry.tradingDay() > 0
                 && entry.tradingDay() < state.group.getTradingDay()
                 && entry.lastSequence() == 0
                 && !state.group.isSet(GroupTable.PREVIOUS_TRADING_DAY)
@@ -185,8 +179,7 @@ public final class LogonHandler {
 
     /** The successor may have used the IDs of the instance's pending requests, and WRONG_TRADING_DAY invites a restart. */
     private boolean checkEndedDayInstance(LogonEntryDecoder entry) {
-        return !state.group.isActive(Rule.SUPERSESSION_OUTLASTS_DAY)
-                || entry.flags().observer()
+        return entry.flags().observer()
                 || entry.tradingDay() == 0
                 || entry.tradingDay() == state.group.getTradingDay()
                 || !strategies.isSet(entry.strategyId(), StrategyTable.INSTANCE_ID)
@@ -283,8 +276,7 @@ public final class LogonHandler {
     }
 
     private boolean hasRunningInstance(int strategyId) {
-        return state.group.isActive(Rule.YIELDING_LOGON)
-                && !strategies.isSet(strategyId, StrategyTable.IS_MANUAL_LOGON)
+        return !strategies.isSet(strategyId, StrategyTable.IS_MANUAL_LOGON)
                 && (strategies.isSet(strategyId, IS_LOGGED_ON)
                         || context.journalTimeNs < strategies.get(strategyId, StrategyTable.RECONNECT_DEADLINE_NS));
     }
@@ -316,7 +308,7 @@ public final class LogonHandler {
         strategies.set(strategyId, LOGON_NUMBER, strategies.get(strategyId, LOGON_NUMBER) % MAX_LOGON_NUMBER + 1);
         strategies.set(strategyId, CONNECTION_TOKEN, entry.connectionToken());
         strategies.set(strategyId, StrategyTable.KEY_GENERATION, entry.keyGeneration());
-        boolean isManual = entry.flags().manual() && state.group.isActive(Rule.MANUAL_LOGON);
+        boolean isManual = entry.flags().manual();
         strategies.setFlag(strategyId, StrategyTable.IS_MANUAL_LOGON, isManual);
         if (!isManual) {
             timers.stopTimer(strategyId);

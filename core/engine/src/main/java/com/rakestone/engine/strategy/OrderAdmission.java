@@ -24,7 +24,6 @@ import com.rakestone.protocol.InvalidOrders;
 import com.rakestone.protocol.OrderInstructions;
 import com.rakestone.protocol.OrderTerms;
 import com.rakestone.protocol.RequestRecord;
-import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.sbe.Reason;
 
 /** Checks a new order or replace and, unless the outcome is a denial, reserves its exposure and queues it. */
@@ -88,8 +87,7 @@ final class OrderAdmission {
 
     /** Returns false after a denial. */
     boolean checkReplaceAge(RequestEntry entry, int order) {
-        return (entry.isExpired && state.group.isActive(Rule.REDUCING_REPLACE_AT_ANY_AGE) && isReducing(entry, order))
-                || checkAge(entry);
+        return (entry.isExpired && isReducing(entry, order)) || checkAge(entry);
     }
 
     /**
@@ -106,9 +104,7 @@ final class OrderAdmission {
                 ? aliases.get(previous, ReplaceChainTable.SEND_DEADLINE_NS)
                 : state.group.toStoredDeadline(sendDeadlineNs);
         int alias = lifecycle.queueReplace(order, entry.clientOrderId, entry.quantity, entry.price);
-        if (state.group.isActive(Rule.DEFAULT_SEND_DEADLINE)) {
-            aliases.setSendCondition(alias, aliasDeadlineNs, reducesEveryVersion);
-        }
+        aliases.setSendCondition(alias, aliasDeadlineNs, reducesEveryVersion);
     }
 
     private boolean checkAge(RequestEntry entry) {
@@ -119,9 +115,6 @@ final class OrderAdmission {
     private long computeDeadline(int strategyId) {
         long deadlineMs =
                 StrategyTable.SEND_DEADLINE_MS.get(state.strategies.getWords(), STRATEGIES.getOffset(strategyId));
-        if (!state.group.isActive(Rule.DEFAULT_SEND_DEADLINE)) {
-            return deadlineMs == 0 ? 0 : context.wallClockNs + MILLISECONDS.toNanos(deadlineMs);
-        }
         long timeoutNs = deadlineMs == 0 ? DEFAULT_SEND_TIMEOUT_NS : MILLISECONDS.toNanos(deadlineMs);
         return deadlineMs == Topology.Strategy.NO_SEND_DEADLINE
                 ? 0
@@ -136,9 +129,7 @@ final class OrderAdmission {
         long price = alias == NO_ROW
                 ? orders.get(order, OrderTable.PRICE)
                 : state.replaceChains.get(alias, ReplaceChainTable.PRICE);
-        return replace.price == price
-                && replace.quantity < quantity
-                && state.group.isActive(Rule.REDUCING_REPLACE_EXEMPTION);
+        return replace.price == price && replace.quantity < quantity;
     }
 
     private boolean resolveNewOrder(RequestEntry entry) {
@@ -167,8 +158,7 @@ final class OrderAdmission {
     }
 
     private boolean hasExtendedCodes(RequestEntry entry) {
-        return state.group.isActive(Rule.EXTENDED_ORDER_TERMS)
-                && OrderTerms.hasDefinedCodes(entry.attributes)
+        return OrderTerms.hasDefinedCodes(entry.attributes)
                 && OrderTerms.hasInstructions(entry.attributes) == entry.hasInstructions
                 && (!entry.hasInstructions || OrderInstructions.hasOnlyDefinedBits(entry.instructions));
     }
@@ -182,7 +172,7 @@ final class OrderAdmission {
         } else if (!hasValidCodes(entry)) {
             cause = InvalidOrders.UNDEFINED_CODE;
         }
-        return outcome.deny(Reason.INVALID_ORDER, 0, state.group.isActive(Rule.INVALID_ORDER_CAUSES) ? cause : 0, 0);
+        return outcome.deny(Reason.INVALID_ORDER, 0, cause, 0);
     }
 
     private boolean checkDeadline(long sendDeadlineNs) {
@@ -233,9 +223,7 @@ final class OrderAdmission {
     }
 
     private int addPosition() {
-        if (state.group.isActive(Rule.ADDED_POSITION_COUNT)) {
-            state.strategies.add(candidate.strategyId, StrategyTable.ADDED_POSITION_COUNT, 1);
-        }
+        state.strategies.add(candidate.strategyId, StrategyTable.ADDED_POSITION_COUNT, 1);
         return state.positions.findOrAddPosition(candidate.accountId, candidate.symbolId);
     }
 }

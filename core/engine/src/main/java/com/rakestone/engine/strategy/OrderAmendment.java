@@ -9,15 +9,10 @@ import com.rakestone.engine.risk.Outcome;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.OrderTable;
 import com.rakestone.engine.state.State;
-import com.rakestone.engine.state.StrategyTable;
-import com.rakestone.protocol.Event;
-import com.rakestone.protocol.EventHistory;
-import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.sbe.Reason;
 
 /** Cancels and replaces, which name their order by any ID in its chain. */
 final class OrderAmendment {
-    private static final int VERSION_1_MAX_PENDING_REPLACES = 8;
 
     /** Bounds the one step in which a queue of pending replaces is reversed. */
     private static final int MAX_PENDING_REPLACES = 16_384;
@@ -25,10 +20,9 @@ final class OrderAmendment {
     private final State state;
     private final OrderTable orders;
     private final OrderLifecycle lifecycle;
-    private final EventHistory history;
+
     private final OrderAdmission admission;
     private final Outcome outcome;
-    private final Event targetOutcome = new Event();
 
     OrderAmendment(EngineServices services, OrderAdmission admission, Outcome outcome) {
         this.admission = admission;
@@ -36,7 +30,6 @@ final class OrderAmendment {
         state = services.state();
         orders = state.orders;
         lifecycle = services.lifecycle();
-        history = services.events().getHistory();
     }
 
     void cancelOrder(RequestEntry entry) {
@@ -48,7 +41,7 @@ final class OrderAmendment {
 
     void replaceOrder(RequestEntry entry) {
         int order = findOrder(entry.strategyId, entry.origClientOrderId);
-        if (!checkOpen(entry, order) || (isVersion1() && !checkVersion1AliasCapacity(order))) {
+        if (!checkOpen(entry, order)) {
             return;
         }
         long orderId = orders.get(order, OrderTable.ORDER_ID);
@@ -106,10 +99,7 @@ final class OrderAmendment {
 
     private boolean checkChainLength(int order) {
         return outcome.checkLimit(
-                Reason.TOO_MANY_REPLACES,
-                isVersion1() ? VERSION_1_MAX_PENDING_REPLACES : MAX_PENDING_REPLACES,
-                orders.getPendingReplaceCount(order),
-                1);
+                Reason.TOO_MANY_REPLACES, MAX_PENDING_REPLACES, orders.getPendingReplaceCount(order), 1);
     }
 
     private boolean checkAliasCapacity(int strategyId) {
@@ -120,35 +110,11 @@ final class OrderAmendment {
         return outcome.checkLimit(Reason.REPLACE_CAPACITY, limit, state.replaceChainIndex.getPinnedCount(), 1);
     }
 
-    private boolean isVersion1() {
-        return !state.group.isActive(Rule.LONG_REPLACE_CHAINS);
-    }
-
-    /** A denial records the order ID as its requested amount, so that the denied ID remains a valid target. */
-    private boolean checkVersion1AliasCapacity(int order) {
-        long capacity = state.group.get(GroupTable.MAX_REPLACE_ALIASES);
-        if (state.replaceChains.size() < capacity) {
-            return true;
-        }
-        state.strategies.setFlag(orders.getInt(order, OrderTable.STRATEGY_ID), StrategyTable.HAS_UNINDEXED_ALIAS, true);
-        return outcome.deny(
-                Reason.REPLACE_CAPACITY, capacity, state.replaceChains.size(), orders.get(order, OrderTable.ORDER_ID));
-    }
-
     private int findOrder(int strategyId, long targetId) {
         int order = orders.findRow(strategyId, targetId);
         if (order == NO_ROW) {
             order = state.replaceChainIndex.resolveAlias(strategyId, targetId);
         }
-        return order == NO_ROW && isVersion1() && isUnindexedAlias(strategyId, targetId)
-                ? orders.findRow(strategyId, targetOutcome.requestedAmount)
-                : order;
-    }
-
-    private boolean isUnindexedAlias(int strategyId, long targetId) {
-        return state.strategies.isSet(strategyId, StrategyTable.HAS_UNINDEXED_ALIAS)
-                && targetId > 0
-                && history.findOutcome(strategyId, targetId, targetOutcome) != EventHistory.NOT_FOUND
-                && targetOutcome.reason == Reason.REPLACE_CAPACITY;
+        return order;
     }
 }

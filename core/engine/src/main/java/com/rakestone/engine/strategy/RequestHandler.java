@@ -13,18 +13,15 @@ import com.rakestone.engine.state.CounterTable;
 import com.rakestone.engine.state.OvertakenRequestTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.state.StrategyTable;
-import com.rakestone.protocol.Event;
-import com.rakestone.protocol.EventHistory;
 import com.rakestone.protocol.EventRecord;
 import com.rakestone.protocol.OrderKeys;
 import com.rakestone.protocol.OrderTerms;
-import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.protocol.sbe.RetryCountsEntryDecoder;
 
 /**
- * Gives each request of a current logon exactly one answer. From version 2, the primary journals only requests whose ID
+ * Gives each request of a current logon exactly one answer. The primary journals only requests whose ID
  * is unused, and answers the others itself.
  */
 public final class RequestHandler {
@@ -37,7 +34,6 @@ public final class RequestHandler {
     private final OrderAdmission admission;
     private final Breaker breaker;
     private final OrderAmendment amendment;
-    private final Event originalOutcome = new Event();
 
     /** Of the request between {@link #beginRequest} and {@link #publishOutcome}. */
     private long fingerprint;
@@ -81,7 +77,7 @@ public final class RequestHandler {
         long hash = Fingerprints.hashReplace(entry.origClientOrderId, entry.quantity, entry.price);
         if (beginRequest(entry, hash, isIdKnownUnused) && !answerShedAmendment(entry)) {
             amendment.replaceOrder(entry);
-            publishOutcome(entry, false, state.group.isActive(Rule.REPLACE_QUANTITY_IN_ACKS) ? entry.quantity : 0);
+            publishOutcome(entry, false, entry.quantity);
         }
     }
 
@@ -133,9 +129,7 @@ public final class RequestHandler {
 
     /** Returns false if the record of an overtaken request is ignored. */
     private boolean beginOvertaking(RequestEntry entry) {
-        boolean isValid = state.group.isActive(Rule.OVERTAKEN_REQUEST_DENIAL)
-                && strategies.isCurrentLogon(entry.strategyId, entry.logonNumber)
-                && entry.clientOrderId > 0;
+        boolean isValid = strategies.isCurrentLogon(entry.strategyId, entry.logonNumber) && entry.clientOrderId > 0;
         if (isValid) {
             long highestId = strategies.get(entry.strategyId, HIGHEST_CLIENT_ORDER_ID);
             strategies.set(entry.strategyId, HIGHEST_CLIENT_ORDER_ID, Math.max(highestId, entry.clientOrderId));
@@ -187,9 +181,6 @@ public final class RequestHandler {
                     strategyId, events.prepareEvent(EventType.DENIED, clientOrderId, Reason.INVALID_ORDER));
             return true;
         }
-        if (!state.group.isActive(Rule.PRIMARY_ANSWERS_RETRIES)) {
-            return answerFromHistory(strategyId, clientOrderId);
-        }
         if (clientOrderId <= strategies.get(strategyId, StrategyTable.HIGHEST_LOST_ID)) {
             publishConflict(strategyId, clientOrderId);
             return true;
@@ -231,8 +222,7 @@ public final class RequestHandler {
         state.shedRanges.addRange(
                 entry.strategyId,
                 Math.max(1, Math.min(entry.origClientOrderId, entry.clientOrderId)),
-                entry.clientOrderId,
-                state.group.isActive(Rule.SHARED_SHED_RANGE_BOUND));
+                entry.clientOrderId);
     }
 
     /** A request that the run has overtaken was sent, so it is not shed. */
@@ -246,17 +236,6 @@ public final class RequestHandler {
         state.counters.incrementCounter(CounterTable.RETRIES);
         events.publishUnsequenced(entry.strategyId, events.prepareEvent(EventType.DENIED, entry.clientOrderId, reason));
         return true;
-    }
-
-    private boolean answerFromHistory(int strategyId, long clientOrderId) {
-        long originalFingerprint = events.getHistory().findOutcome(strategyId, clientOrderId, originalOutcome);
-        if (originalFingerprint == fingerprint) {
-            state.counters.incrementCounter(CounterTable.RETRIES);
-            events.repeatOutcome(strategyId, originalOutcome);
-        } else if (originalFingerprint != EventHistory.NOT_FOUND) {
-            publishConflict(strategyId, clientOrderId);
-        }
-        return originalFingerprint != EventHistory.NOT_FOUND;
     }
 
     private void publishConflict(int strategyId, long clientOrderId) {
@@ -279,24 +258,19 @@ public final class RequestHandler {
             return;
         }
         state.counters.incrementCounter(EventPublisher.NO_REASON);
-        boolean storesOrder = state.group.isActive(Rule.ORDER_TERMS_IN_ACKS);
-        boolean hasTerms = storesOrder && isNewOrder;
-        long orderIdDelta = storesOrder ? entry.clientOrderId - outcome.getOrderId() : 0;
+
+        long orderIdDelta = entry.clientOrderId - outcome.getOrderId();
         events.publishRecord(
-                EventRecord.createAckHeader(entry.strategyId, hasTerms ? OrderTerms.getVenueId(entry.attributes) : 0),
+                EventRecord.createAckHeader(entry.strategyId, isNewOrder ? OrderTerms.getVenueId(entry.attributes) : 0),
                 entry.clientOrderId,
-                hasTerms ? entry.quantity : 0,
-                hasTerms ? entry.price : replaceQuantity,
-                hasTerms ? OrderKeys.packAckKey(entry.accountId, entry.attributes) : orderIdDelta,
+                isNewOrder ? entry.quantity : 0,
+                isNewOrder ? entry.price : replaceQuantity,
+                isNewOrder ? OrderKeys.packAckKey(entry.accountId, entry.attributes) : orderIdDelta,
                 fingerprint);
     }
 
     private long hashNewOrder(RequestEntry entry) {
         int symbolId = OrderTerms.getSymbolId(entry.attributes);
-        if (!state.group.isActive(Rule.LONG_NAME_FINGERPRINTS)) {
-            return Fingerprints.hashVersion1Order(
-                    entry, state.accounts.getNameHash(entry.accountId), state.symbols.getNameHash(symbolId));
-        }
         long hash = Fingerprints.hashNewOrder(
                 entry.attributes,
                 entry.quantity,

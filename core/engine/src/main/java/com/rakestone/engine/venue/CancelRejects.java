@@ -15,7 +15,7 @@ import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.protocol.sbe.VenueOrderStatus;
 
 /**
- * Applies a sequenced session's answers to a cancel that has not succeeded, from version 4. The gateway's own cancel
+ * Applies a sequenced session's answers to a cancel that has not succeeded. The gateway's own cancel
  * stays unanswered until its order ends, and {@link CancelRetries} repeats it.
  */
 final class CancelRejects {

@@ -8,7 +8,7 @@ import com.rakestone.engine.state.SentRequestTable;
 import com.rakestone.engine.state.SequencedSessionTable;
 import com.rakestone.engine.state.State;
 
-/** Decides when the refused or unanswered cancel of an open order is repeated, from version 4. */
+/** Decides when the refused or unanswered cancel of an open order is repeated. */
 final class CancelRetries {
     private static final long MAX_INTERVAL_MS = 30_000;
 

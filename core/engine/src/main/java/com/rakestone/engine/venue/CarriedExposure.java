@@ -12,7 +12,6 @@ import com.rakestone.engine.state.State;
 import com.rakestone.engine.state.SymbolTable;
 import com.rakestone.engine.table.SlotTable;
 import com.rakestone.protocol.OrderTerms;
-import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.VenueReport;
 
 /** Keeps the exposure of a detached session reserved after its orders are deleted. */
@@ -35,9 +34,7 @@ final class CarriedExposure {
                 CarriedExposureTable.toKey(orders.getInt(order, OrderTable.POSITION), orders.getSide(order)));
         long quantity = orders.get(order, OrderTable.RESERVED_QUANTITY);
         long notional = quantity * orders.get(order, OrderTable.VALUATION_PRICE);
-        if (state.group.isActive(Rule.DETACHED_ORDER_TRACKING)) {
-            rows.raisePriority(row, state.ownBooks.computePriority(order));
-        }
+        rows.raisePriority(row, state.ownBooks.computePriority(order));
         new DetachedOutcomes(services).recordOrder(order);
         services.lifecycle().finishOrder(order);
         rows.set(row, CarriedExposureTable.FACTOR, 0);
@@ -64,15 +61,13 @@ final class CarriedExposure {
     }
 
     /** Releases the quantity of a fill, which its position is about to count, at the average valuation price.
-     * From version 4, it releases at most the fill's value, because its order may be valued below the average. */
+     * It releases at most the fill's value, because its order may be valued below the average. */
     void releaseFill(VenueReport fill, int position) {
         int row = rows.findRow(fill.sessionId, CarriedExposureTable.toKey(position, fill.getSide()));
         long fillQuantity = fill.quantity;
         long quantity = rows.get(row, QUANTITY);
         if (fillQuantity < quantity) {
-            long maxPrice = state.group.isActive(Rule.DETACHED_ORDER_TRACKING)
-                    ? state.symbols.convertPrice(fill.symbolId, SymbolTable.FACTOR, fill.price)
-                    : Long.MAX_VALUE;
+            long maxPrice = state.symbols.convertPrice(fill.symbolId, SymbolTable.FACTOR, fill.price);
             addAmounts(row, -fillQuantity, -fillQuantity * Math.min(maxPrice, rows.get(row, NOTIONAL) / quantity));
         } else if (row != SlotTable.NO_ROW) {
             releaseRow(row);

@@ -5,33 +5,27 @@ import static com.rakestone.engine.state.GroupTable.IS_HISTORY_LOST;
 import static com.rakestone.engine.state.GroupTable.LAST_DAY_IN_DOUBT;
 import static com.rakestone.engine.state.SessionTable.FIRST_UNKNOWN_NUMBER;
 
-import com.rakestone.engine.state.Alarms;
 import com.rakestone.engine.state.AllocationState;
 import com.rakestone.engine.state.EntryContext;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.PeerTable;
 import com.rakestone.engine.state.SessionTable;
-import com.rakestone.protocol.Rule;
-import com.rakestone.protocol.sbe.BreakCause;
 import java.util.Optional;
 
 /**
  * Compares the journal with the venues after a cold start, when the group's disks may be old copies. A venue that has
- * processed later requests has seen client order IDs that the journal lacks. {@link JournalRestore} then takes over;
- * before version 3, no strategy is served again on that trading day. See journal/backup.md.
+ * processed later requests has seen client order IDs that the journal lacks. {@link JournalRestore} then takes over.
+ * See journal/backup.md.
  */
 public final class ColdStartCheck {
     private final AllocationState shared;
     private final EntryContext context;
-    private final Alarms alarms;
     private final GroupTable group;
     private final SessionTable sessions;
 
-    public ColdStartCheck(
-            GroupTable group, SessionTable sessions, AllocationState shared, EntryContext context, Alarms alarms) {
+    public ColdStartCheck(GroupTable group, SessionTable sessions, AllocationState shared, EntryContext context) {
         this.shared = shared;
         this.context = context;
-        this.alarms = alarms;
         this.group = group;
         this.sessions = sessions;
     }
@@ -52,11 +46,6 @@ public final class ColdStartCheck {
             return false;
         }
         boolean isVenueAhead = venueRequestNumber >= sessions.get(sessionId, FIRST_UNKNOWN_NUMBER);
-        if (isVenueAhead && !group.isActive(Rule.RESTORE_AFTER_LOST_HISTORY)) {
-            alarms.raiseBreak(sessionId, BreakCause.UNKNOWN_REQUEST, venueRequestNumber);
-            group.setFlag(IS_HISTORY_LOST, true);
-            recordReportedDay(group.getTradingDay());
-        }
         sessions.set(sessionId, FIRST_UNKNOWN_NUMBER, 0);
         if (!hasUncheckedSession()) {
             group.setFlag(IS_AWAITING_VENUES, false);
@@ -67,13 +56,9 @@ public final class ColdStartCheck {
     /** A group that confirms an unknown message may have received allocation that this journal still holds. */
     boolean checkConfirmation(int groupId, long messageNumber) {
         PeerTable peers = shared.peers;
-        boolean isPeerAhead = group.isSet(GroupTable.HISTORY_CHECK_EPOCH)
+        return group.isSet(GroupTable.HISTORY_CHECK_EPOCH)
                 && peers.isConfigured(groupId)
                 && messageNumber > peers.get(groupId, PeerTable.LAST_NUMBER);
-        if (isPeerAhead && !group.isActive(Rule.RESTORE_AFTER_LOST_HISTORY)) {
-            group.setFlag(IS_HISTORY_LOST, true);
-        }
-        return isPeerAhead;
     }
 
     /** The lost history may extend over later trading days, which only the venues' reports show. */

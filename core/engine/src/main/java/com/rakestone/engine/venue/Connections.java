@@ -15,7 +15,6 @@ import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.SequencedSessionTable;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.protocol.OutboundMessage;
-import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.sbe.BreakCause;
 import com.rakestone.protocol.sbe.SequenceResetPolicy;
 import java.util.concurrent.TimeUnit;
@@ -59,8 +58,7 @@ final class Connections {
             return;
         }
         boolean isResetPending = layers.isSet(sessionId, IS_RESET_PENDING);
-        boolean keepsLostReports =
-                isFirstLogonOfRestore(sessionId) && group.isActive(Rule.NO_PENDING_RESET_AFTER_RESTORE);
+        boolean keepsLostReports = isFirstLogonOfRestore(sessionId);
         if (isResetPending && keepsLostReports) {
             abandonReset(sessionId);
             startReplay(sessionId);
@@ -76,7 +74,7 @@ final class Connections {
     }
 
     private void saveInboundNumbering(int sessionId) {
-        if (!layers.isSet(sessionId, PRE_RESET_INBOUND_NUMBER) && group.isActive(Rule.NO_PENDING_RESET_AFTER_RESTORE)) {
+        if (!layers.isSet(sessionId, PRE_RESET_INBOUND_NUMBER)) {
             layers.set(sessionId, PRE_RESET_INBOUND_NUMBER, layers.get(sessionId, NEXT_INBOUND_NUMBER));
             layers.set(
                     sessionId, PRE_RESET_REPORT_HASH, layers.get(sessionId, SequencedSessionTable.FIRST_REPORT_HASH));
@@ -134,8 +132,7 @@ final class Connections {
         layers.set(sessionId, SequencedSessionTable.GAP_END_NUMBER, 0);
         layers.set(sessionId, LOGON_SLOT, layers.get(sessionId, SequencedSessionTable.NEXT_SLOT));
         layers.setPhase(sessionId, phase);
-        if (services.state().sessions.isSet(sessionId, SessionTable.MAIN_SESSION_ID)
-                && group.isActive(Rule.SPARE_BUST_POLLS)) {
+        if (services.state().sessions.isSet(sessionId, SessionTable.MAIN_SESSION_ID)) {
             layers.set(sessionId, SequencedSessionTable.LOGON_TIME_NS, context.journalTimeNs);
         }
         slots.assignSlot(sessionId, OutboundMessage.Type.LOGON, layers.get(sessionId, IS_RESET_PENDING));
@@ -146,7 +143,7 @@ final class Connections {
                 >= MIN_RESTART_DURATION_NS) {
             recordUnansweredLogon(sessionId);
         }
-        if (!layers.isSet(sessionId, RECOVERY_DEADLINE_NS) && group.isActive(Rule.STALLED_RECOVERY_TIMEOUT)) {
+        if (!layers.isSet(sessionId, RECOVERY_DEADLINE_NS)) {
             layers.set(sessionId, RECOVERY_DEADLINE_NS, context.journalTimeNs + RECOVERY_TIMEOUT_NS);
         }
         layers.set(sessionId, SequencedSessionTable.REFUSAL_COUNT, 0);
@@ -213,7 +210,7 @@ final class Connections {
     void applyLostConnection(int sessionId) {
         if (layers.getPhase(sessionId) == Phase.LOGON_SENT) {
             recordUnansweredLogon(sessionId);
-        } else if (layers.isLoggedOn(sessionId) && group.isActive(Rule.NO_RESEND_OF_INTERRUPTED_SLOT)) {
+        } else if (layers.isLoggedOn(sessionId)) {
             layers.set(sessionId, SequencedSessionTable.DISCONNECTION_EPOCH, context.epoch);
         }
         abandonConnection(sessionId);
@@ -222,9 +219,7 @@ final class Connections {
     /** Ends a connection whose socket may still deliver what has been written to it. */
     void abandonConnection(int sessionId) {
         Phase phase = layers.getPhase(sessionId);
-        if ((phase == Phase.LOGON_SENT || phase == Phase.RESET_SENT)
-                && layers.isSet(sessionId, IS_RESET_PENDING)
-                && group.isActive(Rule.RESYNC_AFTER_DELAYED_RESET)) {
+        if ((phase == Phase.LOGON_SENT || phase == Phase.RESET_SENT) && layers.isSet(sessionId, IS_RESET_PENDING)) {
             layers.set(
                     sessionId,
                     SequencedSessionTable.DELAYED_RESET_DEADLINE_NS,
@@ -250,8 +245,7 @@ final class Connections {
     }
 
     void applyRefusedConnection(int sessionId) {
-        layers.setFlag(
-                sessionId, SequencedSessionTable.MAY_HAVE_CRASHED, group.isActive(Rule.NO_RESEND_OF_INTERRUPTED_SLOT));
+        layers.setFlag(sessionId, SequencedSessionTable.MAY_HAVE_CRASHED, true);
         endConnection(sessionId);
     }
 
@@ -287,7 +281,7 @@ final class Connections {
     private void startReplay(int sessionId) {
         layers.set(sessionId, SequencedSessionTable.REPLAY_GENERATION, group.get(GroupTable.JOURNAL_GENERATION));
         // An excused venue's refusal starts another generation before the replay has skipped the backup's reports.
-        if (!layers.isReplayingBackup(sessionId) || !group.isActive(Rule.EXCUSED_SESSION_REPLAY)) {
+        if (!layers.isReplayingBackup(sessionId)) {
             layers.set(sessionId, SequencedSessionTable.REPLAY_END_NUMBER, layers.get(sessionId, NEXT_INBOUND_NUMBER));
             layers.set(
                     sessionId,

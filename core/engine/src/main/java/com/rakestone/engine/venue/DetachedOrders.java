@@ -12,14 +12,12 @@ import static com.rakestone.engine.state.DetachedOrderTable.TRADING_DAY;
 import static com.rakestone.engine.state.SequencedSessionTable.STATUS_FAILURE_COUNT;
 import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
-import com.rakestone.engine.api.VenueQueue;
 import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.state.DetachedOrderTable;
 import com.rakestone.engine.state.OrderIdentityTable;
 import com.rakestone.engine.state.OrderTable;
 import com.rakestone.engine.state.OutboundSlotTable;
 import com.rakestone.engine.state.ReplaceChainTable;
-import com.rakestone.engine.state.RequestTable;
 import com.rakestone.engine.state.SentRequestTable;
 import com.rakestone.engine.state.SequencedSessionTable;
 import com.rakestone.engine.state.SessionTable;
@@ -28,7 +26,6 @@ import com.rakestone.engine.table.Column;
 import com.rakestone.protocol.FixOrderId;
 import com.rakestone.protocol.InboundMessage;
 import com.rakestone.protocol.OutboundMessage;
-import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.sbe.BreakCause;
 import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.VenueOrderStatus;
@@ -60,22 +57,6 @@ final class DetachedOrders {
         rows = state.detachedOrders;
         slots = new Slots(services);
         outcomes = new DetachedOutcomes(services);
-    }
-
-    /** Before version 4. Must precede the deletion of the session's orders and requests. */
-    void recordOrders(int sessionId) {
-        OrderTable orders = state.orders;
-        new SessionOrders(services)
-                .finishOrders(sessionId, Integer.MAX_VALUE, order -> recordVersion(order, orders.getCurrentId(order)));
-        for (long number = state.requests.findNextNumber(sessionId, 0);
-                number != VenueQueue.NO_REQUEST;
-                number = state.requests.findNextNumber(sessionId, number)) {
-            int sentRequest = state.sentRequests.findByNumber(sessionId, number);
-            if (state.sentRequests.getKind(sentRequest) == RequestTable.REPLACE) {
-                long replaceId = state.getRequestId(state.sentRequests.getRequest(sentRequest));
-                recordVersion(state.sentRequests.getOrder(sentRequest), replaceId);
-            }
-        }
     }
 
     /**
@@ -110,11 +91,9 @@ final class DetachedOrders {
 
     private int recordVersion(int order, long clientOrderId) {
         int row = rows.addOrder(state.orders, order, state.group.getTradingDay(), clientOrderId);
-        if (state.group.isActive(Rule.ORDER_STATE_CHECKS)) {
-            rows.set(row, DetachedOrderTable.QUANTITY, state.sentRequests.getVenueQuantity(order));
-            rows.set(row, DetachedOrderTable.LEAVES_QUANTITY, state.orders.get(order, OrderTable.RESERVED_QUANTITY));
-        }
-        if (state.orders.getPendingReplaceCount(order) > 0 && state.group.isActive(Rule.UNCONFIRMED_ORDER_VERSIONS)) {
+        rows.set(row, DetachedOrderTable.QUANTITY, state.sentRequests.getVenueQuantity(order));
+        rows.set(row, DetachedOrderTable.LEAVES_QUANTITY, state.orders.get(order, OrderTable.RESERVED_QUANTITY));
+        if (state.orders.getPendingReplaceCount(order) > 0) {
             rows.set(row, DetachedOrderTable.ORDER_ID, state.orders.get(order, OrderTable.ORDER_ID));
         }
         return row;
@@ -230,9 +209,7 @@ final class DetachedOrders {
             if (!tryRequestFills(row, message)) {
                 endVersion(row, message);
             }
-        } else if (!message.hasOpenStatus()
-                && rows.get(row, TRADING_DAY) != state.group.getTradingDay()
-                && state.group.isActive(Rule.DETACHED_ORDER_OUTCOMES)) {
+        } else if (!message.hasOpenStatus() && rows.get(row, TRADING_DAY) != state.group.getTradingDay()) {
             rows.setFlag(row, REQUESTS_STATUS, true);
             rows.set(row, REFUSED_SLOT, rows.get(row, SLOT));
             rows.set(row, SLOT, 0);

@@ -24,7 +24,6 @@ import com.rakestone.engine.table.Column;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.InboundMessage;
 import com.rakestone.protocol.OrderKeys;
-import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.VenueReport;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Reason;
@@ -45,9 +44,6 @@ final class DetachedOutcomes {
 
     /** Must precede the deletion of {@code order}. */
     void recordOrder(int order) {
-        if (!state.group.isActive(Rule.DETACHED_ORDER_OUTCOMES)) {
-            return;
-        }
         OrderTable orders = state.orders;
         int strategyId = orders.getInt(order, OrderTable.STRATEGY_ID);
         long orderId = orders.get(order, OrderTable.ORDER_ID);
@@ -122,8 +118,7 @@ final class DetachedOutcomes {
     /** Must precede the removal of {@code request} from a detached session. A sequenced one has {@link DetachedOrders}. */
     void recordRequest(int sessionId, long number, int request) {
         if (state.requests.getInt(request, RequestTable.KIND) != RequestTable.REPLACE
-                || state.sessions.isSequenced(sessionId)
-                || !state.group.isActive(Rule.DETACHED_ORDER_OUTCOMES)) {
+                || state.sessions.isSequenced(sessionId)) {
             return;
         }
         int alias = state.requests.getInt(request, RequestTable.ARGUMENT);

@@ -11,7 +11,6 @@ import com.rakestone.engine.state.State;
 import com.rakestone.engine.state.StrategyTable;
 import com.rakestone.protocol.InboundMessage;
 import com.rakestone.protocol.OrderKeys;
-import com.rakestone.protocol.Rule;
 
 /** Identifies the order of an execution by any of its ClOrdIDs, also after its deletion. It holds the last one found. */
 final class ExecutedOrders {
@@ -40,10 +39,8 @@ final class ExecutedOrders {
     /** Returns whether the strategy may have used the ID on the current trading day. */
     static boolean isUsedId(State state, int strategyId, long clientOrderId) {
         StrategyTable strategies = state.strategies;
-        boolean hasRow = strategies.isConfigured(strategyId)
-                || (strategyId > 0
-                        && strategyId < strategies.getRowLimit()
-                        && state.group.isActive(Rule.USED_IDS_OF_REMOVED_STRATEGY));
+        boolean hasRow =
+                strategies.isConfigured(strategyId) || (strategyId > 0 && strategyId < strategies.getRowLimit());
         return hasRow && clientOrderId <= strategies.get(strategyId, StrategyTable.HIGHEST_CLIENT_ORDER_ID);
     }
 

@@ -18,7 +18,6 @@ import com.rakestone.engine.table.SlotTable;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.EventRecord;
 import com.rakestone.protocol.OrderKeys;
-import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.VenueReport;
 import com.rakestone.protocol.sbe.BreakCause;
 import com.rakestone.protocol.sbe.EventType;
@@ -68,10 +67,7 @@ public final class ExecutionHandler {
         }
         detachedOutcomes.countExecution(report);
         long sign = isFill ? 1 : -1;
-        if (report.message != null
-                && isCurrentDay
-                && (!isFill || report.isCorrection)
-                && state.group.isActive(Rule.ORDER_STATE_CHECKS)) {
+        if (report.message != null && isCurrentDay && (!isFill || report.isCorrection)) {
             state.sentRequests.addFillAdjustment(report.strategyId, report.orderId, sign * report.quantity);
         }
         long quantity = report.getSide() == Side.BUY ? report.quantity : -report.quantity;
@@ -96,9 +92,7 @@ public final class ExecutionHandler {
             }
         }
         services.exposure().bookExecution(position, positionChange, sign * notional);
-        if (!isPartOfCurrentDay
-                && state.isEndedDay(report.tradingDay)
-                && state.group.isActive(Rule.PREVIOUS_DAY_OPENING_QUANTITY)) {
+        if (!isPartOfCurrentDay && state.isEndedDay(report.tradingDay)) {
             // Loaded opening positions include the executions of earlier days, so they must replace this one.
             state.positions.add(position, PositionTable.OPENING_QUANTITY, positionChange);
         }
@@ -114,9 +108,7 @@ public final class ExecutionHandler {
                                     + report.tradingDay);
         }
         // A route cannot be removed while its orders can fill, so today's fills skip the search.
-        if ((!isFill || !isCurrentDay || isTransferred)
-                && state.group.isActive(Rule.MOVED_ACCOUNT_ALARM)
-                && !state.hasRoute(report.accountId)) {
+        if ((!isFill || !isCurrentDay || isTransferred) && !state.hasRoute(report.accountId)) {
             services.alarms()
                     .raiseMovedAccountExecution(report.accountId, report.symbolId, sign * quantity, isTransferred);
         }
@@ -128,7 +120,7 @@ public final class ExecutionHandler {
         if (state.sessions.isSet(report.sessionId, SessionTable.IS_DETACHING)) {
             return detachedOutcomes.findOrder(report) != SlotTable.NO_ROW;
         }
-        return (report.message != null && state.group.isActive(Rule.DETACHED_ORDER_TRACKING))
+        return report.message != null
                 ? state.detachedOrders.findOrder(report.strategyId, report.tradingDay, report.clientOrderId) != NO_ROW
                 : state.sessions.isSet(report.sessionId, SessionTable.IS_DETACHED);
     }
@@ -137,7 +129,6 @@ public final class ExecutionHandler {
         // An order of a lost day shows that the account had returned, so its next move has copied the execution.
         boolean hasLeft = state.accounts.hasLeftGroup(report.accountId) && !state.dates.isLostDay(report.tradingDay);
         return (hasLeft || isBeingImported(report.accountId))
-                && state.group.isActive(Rule.MOVED_EXECUTION_TRANSFER)
                 && state.movedExecutions.tryAddExecution(
                         report, positionChange, state.strategies.isConfigured(report.strategyId));
     }
@@ -219,15 +210,12 @@ public final class ExecutionHandler {
                 && report.quantity > 0
                 && report.price > 0
                 && report.tradingDay > 0
-                && state.group.getTradingDay() > 0
-                && (isKnownDay(report) || state.group.isActive(Rule.UNKNOWN_DAY_EXECUTIONS));
+                && state.group.getTradingDay() > 0;
     }
 
     private boolean hasValidSide(VenueReport report) {
         Side side = report.getSide();
-        return side == Side.BUY
-                || side == Side.SELL
-                || (side == Side.SELL_SHORT && state.group.isActive(Rule.EXTENDED_ORDER_TERMS));
+        return side == Side.BUY || side == Side.SELL || side == Side.SELL_SHORT;
     }
 
     /** A journal that was restored from a backup may lack days on which the venue traded. */
@@ -237,9 +225,6 @@ public final class ExecutionHandler {
 
     /** No position can take the execution, so the operator and the strategy must learn of it. */
     private void reportUnbookedExecution(VenueReport report) {
-        if (!state.group.isActive(Rule.UNBOOKED_EXECUTION_ALARM)) {
-            return;
-        }
         String account = report.accountId < 0 ? report.unknownAccount : state.accounts.getNameOrEmpty(report.accountId);
         String symbol = report.symbolId < 0 ? report.unknownSymbol : state.symbols.getNameOrEmpty(report.symbolId);
         // The text is replicated state, and a build of version 2 has no name for the code of SELL_SHORT.
@@ -275,15 +260,12 @@ public final class ExecutionHandler {
 
     /** The repeated 'config apply' adds such a strategy, whose events and audit trail must then have its executions. */
     private boolean isOfLostStrategy(VenueReport report) {
-        return report.strategyId > 0
-                && state.group.isSet(GroupTable.IS_RESTORE_UNCONFIRMED)
-                && state.group.isActive(Rule.RECOVERED_FILL_EVENTS);
+        return report.strategyId > 0 && state.group.isSet(GroupTable.IS_RESTORE_UNCONFIRMED);
     }
 
     /** The account's drop copy and audit trail need the event. That of a moved account is in its new group. */
     private boolean isOfRemovedStrategy(VenueReport report) {
         return report.strategyId > 0
-                && state.group.isActive(Rule.REMOVED_STRATEGY_EXECUTIONS)
                 && (state.isEndedDay(report.tradingDay)
                         || ExecutedOrders.isUsedId(state, report.strategyId, report.orderId))
                 && state.hasRoute(report.accountId);
@@ -295,15 +277,11 @@ public final class ExecutionHandler {
                 || isOfRemovedStrategy(report)) {
             state.strategies.ensureRow(report.strategyId);
             // Client order IDs restart each day and are positive, so no order of the current day has the negated one.
-            boolean isNegated = reason != Reason.NONE && state.group.isActive(Rule.NEGATED_PREVIOUS_DAY_ID);
+            boolean isNegated = reason != Reason.NONE;
             Event event = services.events()
                     .prepareEvent(report.getType(), isNegated ? -report.clientOrderId : report.clientOrderId, reason);
-            if (isNegated || state.group.isActive(Rule.NAMED_EXECUTIONS)) {
-                event.setOrderKey(OrderKeys.packKey(report.accountId, report.symbolId, report.getSide()));
-            }
-            if (reason == Reason.PREVIOUS_DAY
-                    && report.message != null
-                    && state.group.isActive(Rule.EXECUTIONS_BY_ORDER)) {
+            event.setOrderKey(OrderKeys.packKey(report.accountId, report.symbolId, report.getSide()));
+            if (reason == Reason.PREVIOUS_DAY && report.message != null) {
                 event.setOrderDayCode(EventRecord.computeOrderDayCode(report.tradingDay));
             }
             event.executionId = report.executionId;

@@ -9,7 +9,6 @@ import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.state.SequencedSessionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.protocol.InboundMessage;
-import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.sbe.BreakCause;
 
 /** Skips a message that the venue cannot send intact, which would otherwise hide every later one. */
@@ -27,7 +26,7 @@ final class GarbledMessages {
     }
 
     void applyInput(int sessionId, InboundMessage message) {
-        if (!layers.isLoggedOn(sessionId) || !state.group.isActive(Rule.UNREADABLE_MESSAGE_SKIP)) {
+        if (!layers.isLoggedOn(sessionId)) {
             return;
         }
         long number = layers.get(sessionId, NEXT_INBOUND_NUMBER);

@@ -14,7 +14,6 @@ import com.rakestone.engine.state.SequencedSessionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.protocol.InboundMessage;
 import com.rakestone.protocol.OutboundMessage;
-import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.sbe.BreakCause;
 import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.SequenceResetPolicy;
@@ -271,8 +270,7 @@ final class InboundSequence {
      */
     private boolean tryAcceptRepeatedRequest(int sessionId, long confirmedSlot) {
         String problem = "the venue requests " + message.argument + " again, and had confirmed " + confirmedSlot;
-        if (!state.group.isActive(Rule.GAP_FILL_OF_CONFIRMED_SLOTS)
-                || message.argument <= MAX_REQUESTED_SLOT_AFTER_RESET
+        if (message.argument <= MAX_REQUESTED_SLOT_AFTER_RESET
                 || confirmedSlot - message.argument >= OutboundSlotTable.MAX_UNCONFIRMED_COUNT) {
             applyRewind(sessionId, message.argument, problem);
             return false;
@@ -313,7 +311,7 @@ final class InboundSequence {
 
     private void applyLogout(int sessionId, boolean refusesLogon) {
         long expectedNumber = layers.get(sessionId, NEXT_INBOUND_NUMBER);
-        if (refusesLogon && state.group.isActive(Rule.UNCONSUMED_REFUSAL_NUMBER)) {
+        if (refusesLogon) {
             // The venue may give this number to a report too. Otherwise it fills the gap after the next Logon.
             if (message.sequenceNumber == expectedNumber + layers.get(sessionId, SequencedSessionTable.REFUSAL_COUNT)) {
                 layers.add(sessionId, SequencedSessionTable.REFUSAL_COUNT, 1);

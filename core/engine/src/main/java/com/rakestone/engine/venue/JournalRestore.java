@@ -19,7 +19,6 @@ import com.rakestone.protocol.FixOrderId;
 import com.rakestone.protocol.InboundMessage;
 import com.rakestone.protocol.JournalGenerations;
 import com.rakestone.protocol.Names;
-import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.TradingDays;
 import com.rakestone.protocol.VenueReport;
 import com.rakestone.protocol.sbe.EventType;
@@ -57,7 +56,7 @@ public final class JournalRestore {
         group = state.group;
         sessions = state.sessions;
         strategies = state.strategies;
-        coldStartCheck = new ColdStartCheck(group, sessions, state.shared, services.context(), services.alarms());
+        coldStartCheck = new ColdStartCheck(group, sessions, state.shared, services.context());
         sessionOrders = new SessionOrders(services);
         recoveredFills = new RecoveredFills(services);
         lostDays = new LostDays(services);
@@ -116,8 +115,7 @@ public final class JournalRestore {
         return sessions.isSet(sessionId, IS_RESYNC_REQUESTED)
                 && sessions.isSet(sessionId, SessionTable.FIRST_UNKNOWN_NUMBER)
                 && sessions.isSet(sessionId, SessionTable.JOURNAL_GENERATION)
-                && sessions.get(sessionId, SessionTable.JOURNAL_GENERATION) == group.get(JOURNAL_GENERATION)
-                && group.isActive(Rule.EXCUSED_SESSION_REPLAY);
+                && sessions.get(sessionId, SessionTable.JOURNAL_GENERATION) == group.get(JOURNAL_GENERATION);
     }
 
     /** Precedes the booking of each report. */
@@ -139,7 +137,7 @@ public final class JournalRestore {
                 && report.tradingDay > group.getInt(GroupTable.LAST_UNRECORDED_DAY)
                 && !state.usedDays.containsId(report.tradingDay)
                 && isDate(report.tradingDay);
-        if (isUnknownDay && report.getType() == EventType.DAY_CLOSED && ordersDaysByReports()) {
+        if (isUnknownDay && report.getType() == EventType.DAY_CLOSED) {
             inspectUnknownClose(report);
             return;
         }
@@ -156,7 +154,7 @@ public final class JournalRestore {
         if (!group.isSet(IS_RESTORE_UNCONFIRMED)) {
             return;
         }
-        if (isUnknownDay && ordersDaysByReports()) {
+        if (isUnknownDay) {
             state.dates.raiseValue(report.tradingDay, DateTable.LOST_GENERATION, group.get(JOURNAL_GENERATION));
         }
         if (isNextDay) {
@@ -166,10 +164,10 @@ public final class JournalRestore {
             state.usedDays.addId(report.tradingDay);
             lostDays.recordPassedDay(report.tradingDay);
         }
-        if (report.tradingDay == group.getTradingDay() && ordersDaysByReports()) {
+        if (report.tradingDay == group.getTradingDay()) {
             sessions.set(report.sessionId, SessionTable.REPLAYED_DAY, report.tradingDay);
         }
-        if (ordersDaysByReports() && state.dates.isLostDay(report.tradingDay) && isFirstAnswerToOrder(report)) {
+        if (state.dates.isLostDay(report.tradingDay) && isFirstAnswerToOrder(report)) {
             state.replayedDays.recordOrder(report.sessionId, report.tradingDay, getVenueTimeNs(report));
         }
         if (report.getType() == EventType.DAY_CLOSED
@@ -205,8 +203,7 @@ public final class JournalRestore {
     private boolean wasCorrectedToCurrentDay(VenueReport report) {
         int tradingDay = report.tradingDay;
         int currentDay = group.getTradingDay();
-        return ordersDaysByReports()
-                && tradingDay > currentDay
+        return tradingDay > currentDay
                 && (state.dates.getValue(tradingDay, DateTable.HAS_LOST_CLOSE) != 0
                         || precedesOrderOfCurrentDay(report))
                 && state.dates.isLostDay(currentDay)
@@ -228,8 +225,7 @@ public final class JournalRestore {
 
     /** Returns whether the session has sent an order of an earlier date after it had reached the current day. */
     private boolean showsCorrectedDate(VenueReport report) {
-        return ordersDaysByReports()
-                && report.tradingDay < group.getTradingDay()
+        return report.tradingDay < group.getTradingDay()
                 && isFirstAnswerToOrder(report)
                 && (!group.isSet(IS_RESTORE_UNCONFIRMED)
                         || sessions.getInt(report.sessionId, SessionTable.REPLAYED_DAY) == group.getTradingDay());
@@ -251,12 +247,8 @@ public final class JournalRestore {
                 && (message.type == InboundType.ACCEPTED || message.type == InboundType.REJECTED);
     }
 
-    private boolean ordersDaysByReports() {
-        return group.isActive(Rule.LOST_DAYS_BY_REPORT_ORDER);
-    }
-
     private void handleLostHistory() {
-        if (group.isActive(Rule.RESTORE_AFTER_LOST_HISTORY) && !group.isSet(IS_RESTORE_UNCONFIRMED)) {
+        if (!group.isSet(IS_RESTORE_UNCONFIRMED)) {
             startGeneration(TimeUnit.NANOSECONDS.toSeconds(services.context().wallClockNs));
         }
     }
@@ -271,11 +263,9 @@ public final class JournalRestore {
         group.setFlag(GroupTable.IS_HISTORY_LOST, false);
         group.setFlag(IS_NEXT_DAY_RESTORED, !group.isSet(GroupTable.IS_DAY_OPEN));
         group.raiseLastRestoredDay(group.getTradingDay());
-        if (ordersDaysByReports()) {
-            group.set(GroupTable.GENERATION_START_DAY, group.getTradingDay());
-            sessions.streamIds()
-                    .forEach(sessionId -> sessions.set(sessionId, SessionTable.REPLAYED_DAY, group.getTradingDay()));
-        }
+        group.set(GroupTable.GENERATION_START_DAY, group.getTradingDay());
+        sessions.streamIds()
+                .forEach(sessionId -> sessions.set(sessionId, SessionTable.REPLAYED_DAY, group.getTradingDay()));
         for (int strategyId = 1; strategyId < strategies.getRowLimit(); strategyId++) {
             logons.logOutStrategy(strategyId, LogoutReason.INVALID_SEQUENCE, "the journal has lost history");
             strategies.set(strategyId, StrategyTable.INSTANCE_ID, 0);
@@ -294,9 +284,7 @@ public final class JournalRestore {
 
     private void adoptDay(int tradingDay, int reportingSessionId) {
         sessions.streamIds().forEach(sessionId -> {
-            if (sessionId != reportingSessionId
-                    && sessions.isSequenced(sessionId)
-                    && group.isActive(Rule.RESTORE_CANCELS_EARLIER_ORDERS)) {
+            if (sessionId != reportingSessionId && sessions.isSequenced(sessionId)) {
                 sessionOrders.finishOrders(sessionId, Integer.MAX_VALUE, order -> keepOrder(sessionId, order));
             }
             sessionOrders.retireRequests(sessionId, Long.MAX_VALUE, Integer.MAX_VALUE);
@@ -335,7 +323,7 @@ public final class JournalRestore {
         if (tradingDay == group.getTradingDay() && strategyId > 0) {
             strategies.fenceLostId(strategyId, clientOrderId);
         }
-        if (strategyId > 0 && ordersDaysByReports() && !state.isUnavailableDay(tradingDay)) {
+        if (strategyId > 0 && !state.isUnavailableDay(tradingDay)) {
             state.lostIds.recordId(tradingDay, strategyId, clientOrderId);
         }
     }

@@ -9,7 +9,6 @@ import com.rakestone.engine.state.FormerNotionalTable;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.RecoveredFillTable;
 import com.rakestone.engine.state.State;
-import com.rakestone.protocol.Rule;
 
 /** Lets an operator repeat the correction of a date, which no venue's report shows. */
 public final class LostDays {
@@ -25,7 +24,7 @@ public final class LostDays {
     void recordFormerDay(int tradingDay) {
         notionals.deleteAllRows();
         int formerDay = state.group.getTradingDay();
-        if (tradingDay < formerDay || !state.group.isActive(Rule.REPEATED_DATE_CORRECTION)) {
+        if (tradingDay < formerDay) {
             return;
         }
         for (int accountId = 0; accountId < state.accounts.size(); accountId++) {

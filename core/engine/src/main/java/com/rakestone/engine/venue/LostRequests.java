@@ -11,7 +11,6 @@ import com.rakestone.engine.state.RequestTable;
 import com.rakestone.engine.state.SentRequestTable;
 import com.rakestone.engine.state.SequencedSessionTable;
 import com.rakestone.engine.state.State;
-import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Reason;
 
@@ -26,12 +25,10 @@ final class LostRequests {
     private final SentRequestTable sentRequests;
     private final OrderLifecycle lifecycle;
     private final UnsentRequests unsentRequests;
-    private final Slots slots;
     private final CancelRetries retries;
 
     LostRequests(EngineServices services, Slots slots) {
         this.services = services;
-        this.slots = slots;
         state = services.state();
         orders = state.orders;
         sentRequests = state.sentRequests;
@@ -152,15 +149,11 @@ final class LostRequests {
 
     /** Returns whether it has sent a probe; see {@link CancelRetries#expireCancel}. */
     private boolean expireRequest(int sessionId, int sentRequest, boolean mayProbe) {
-        boolean hasPersistentCancels = state.group.isActive(Rule.PERSISTENT_CANCELS);
         if (!orders.isSet(sentRequests.getOrder(sentRequest), OrderTable.IS_OPEN)) {
             rejectRequest(sentRequest);
         } else if (sentRequests.getKind(sentRequest) == RequestTable.CANCEL) {
-            if (hasPersistentCancels) {
-                return retries.expireCancel(sessionId, sentRequest, mayProbe);
-            }
-            slots.repeatCancel(sessionId, sentRequest);
-        } else if (!hasPersistentCancels || !mayStayPending(sentRequest)) {
+            return retries.expireCancel(sessionId, sentRequest, mayProbe);
+        } else if (!mayStayPending(sentRequest)) {
             cancelOrder(sentRequest);
         }
         return false;

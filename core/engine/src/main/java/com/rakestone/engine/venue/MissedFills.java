@@ -9,7 +9,6 @@ import com.rakestone.engine.state.SequencedSessionTable;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.protocol.InboundMessage;
-import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.VenueOrderStatus;
 
@@ -35,9 +34,7 @@ final class MissedFills {
 
     /** Records that reports of the session may be lost for good. */
     static void recordDiscardedReports(State state, int sessionId) {
-        if (state.group.isActive(Rule.MISSED_FILL_RECOVERY)) {
-            state.sequencedSessions.setFlag(sessionId, SequencedSessionTable.HAS_DISCARDED_REPORTS, true);
-        }
+        state.sequencedSessions.setFlag(sessionId, SequencedSessionTable.HAS_DISCARDED_REPORTS, true);
     }
 
     /** Precedes the booking of {@code report}. A held execution may be part of the difference, so none is booked then. */

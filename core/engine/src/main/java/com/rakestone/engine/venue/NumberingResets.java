@@ -20,7 +20,6 @@ import com.rakestone.engine.state.SequencedSessionTable;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.protocol.InboundMessage;
-import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.SequenceResetPolicy;
 
@@ -84,7 +83,7 @@ final class NumberingResets {
     /** Returns whether the numbers have restarted, because the venue has sent or requested the low {@code number}. */
     boolean tryApplyRewind(int sessionId, long number) {
         // The reply to a deposed primary's delayed reset can arrive on the open connection.
-        boolean mayEndOpenConnection = number <= MAX_INITIAL_NUMBER && state.group.isActive(Rule.RESET_OF_IDLE_SESSION);
+        boolean mayEndOpenConnection = number <= MAX_INITIAL_NUMBER;
         boolean isBetweenDays = !layers.hasResetPolicy(sessionId, SequenceResetPolicy.NEVER)
                 && (layers.getPhase(sessionId) != Phase.OPEN || mayEndOpenConnection)
                 && slots.isBetweenTradingDays(sessionId);
@@ -93,9 +92,9 @@ final class NumberingResets {
         }
         connections.endConnection(sessionId);
         boolean usesFlag = layers.hasResetPolicy(sessionId, SequenceResetPolicy.LOGON_FLAG);
-        if (!usesFlag && state.group.isActive(Rule.ALARM_AT_EVERY_RESET)) {
+        if (!usesFlag) {
             reportScheduledReset(sessionId, layers.get(sessionId, NEXT_INBOUND_NUMBER));
-        } else if (usesFlag || sessions.isSet(sessionId, SessionTable.IS_DETACHED)) {
+        } else {
             reportFlaggedReset(sessionId);
         }
         restartNumbering(sessionId);
@@ -111,8 +110,7 @@ final class NumberingResets {
     boolean tryApplyRefusal(int sessionId, long expectedNumber, boolean isVenueAhead) {
         // Some venues give every refusal number 1.
         if (message.sequenceNumber > 1
-                && message.sequenceNumber < Math.max(expectedNumber, layers.get(sessionId, PREVIOUS_INBOUND_NUMBER))
-                && state.group.isActive(Rule.ALARM_AT_EVERY_RESET)) {
+                && message.sequenceNumber < Math.max(expectedNumber, layers.get(sessionId, PREVIOUS_INBOUND_NUMBER))) {
             layers.setFlag(sessionId, HAS_RENUMBERED_REFUSAL, true);
         }
         if (layers.isSet(sessionId, PREVIOUS_NEXT_SLOT) && !layers.isSet(sessionId, IS_RESET_PENDING)) {
@@ -132,8 +130,7 @@ final class NumberingResets {
         }
         if (isVenueAhead
                 || layers.isSet(sessionId, IS_RESET_PENDING)
-                || state.group.isSet(GroupTable.IS_RESTORE_UNCONFIRMED)
-                || !state.group.isActive(Rule.RESET_AFTER_REFUSED_LOGON)) {
+                || state.group.isSet(GroupTable.IS_RESTORE_UNCONFIRMED)) {
             return false;
         }
         boolean hasLostFirstLogon =
@@ -156,8 +153,7 @@ final class NumberingResets {
     }
 
     private boolean isRestoring() {
-        return state.group.isSet(GroupTable.IS_RESTORE_UNCONFIRMED)
-                && state.group.isActive(Rule.NO_PENDING_RESET_AFTER_RESTORE);
+        return state.group.isSet(GroupTable.IS_RESTORE_UNCONFIRMED);
     }
 
     /** A low Logout proves no reset, because some venues give every refusal number 1. So the old numbers can return. */
@@ -206,8 +202,7 @@ final class NumberingResets {
     }
 
     private void restartNumbering(int sessionId) {
-        if (layers.hasResetPolicy(sessionId, SequenceResetPolicy.VENUE_SCHEDULE)
-                && state.group.isActive(Rule.RESET_OF_IDLE_SESSION)) {
+        if (layers.hasResetPolicy(sessionId, SequenceResetPolicy.VENUE_SCHEDULE)) {
             savePreviousNumbers(
                     sessionId,
                     layers.get(sessionId, NEXT_SLOT),
@@ -227,8 +222,7 @@ final class NumberingResets {
     }
 
     private boolean mayFollowScheduledReset(int sessionId) {
-        return state.group.isActive(Rule.RESET_OF_IDLE_SESSION)
-                && layers.hasResetPolicy(sessionId, SequenceResetPolicy.VENUE_SCHEDULE)
+        return layers.hasResetPolicy(sessionId, SequenceResetPolicy.VENUE_SCHEDULE)
                 && (slots.isBetweenTradingDays(sessionId) || !hasSentOrder(sessionId));
     }
 
@@ -267,8 +261,7 @@ final class NumberingResets {
                 - (message.sequenceNumber < expectedNumber
                         ? 1
                         : expectedNumber + layers.get(sessionId, SequencedSessionTable.REFUSAL_COUNT));
-        return state.group.isActive(Rule.RESET_AFTER_REFUSED_LOGON)
-                && !sessions.isSet(sessionId, SessionTable.HAS_BREAK)
+        return !sessions.isSet(sessionId, SessionTable.HAS_BREAK)
                 && (unreadCount < MAX_INITIAL_NUMBER || !state.group.isSet(GroupTable.IS_AWAITING_VENUES));
     }
 
@@ -277,10 +270,7 @@ final class NumberingResets {
      * it had reported anything. See journal/bugs/fix-reset-discards-reports.md.
      */
     private void reportFlaggedReset(int sessionId) {
-        if (!sessions.isSet(sessionId, SessionTable.IS_RESYNC_REQUESTED)
-                || state.group.isActive(Rule.ALARM_AT_EVERY_RESET)) {
-            raiseAlarm(sessionId, "a sequence reset between two connections may have discarded reports");
-        }
+        raiseAlarm(sessionId, "a sequence reset between two connections may have discarded reports");
     }
 
     private void reportScheduledReset(int sessionId, long firstUnreadNumber) {

@@ -17,7 +17,6 @@ import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.protocol.EventHistory;
 import com.rakestone.protocol.EventRecord;
-import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.VenueReport;
 import com.rakestone.protocol.sbe.BreakCause;
 import com.rakestone.protocol.sbe.EventType;
@@ -48,11 +47,7 @@ public final class OrderReportHandler {
         lifecycle = services.lifecycle();
         alarms = services.alarms();
         coldStartCheck = new ColdStartCheck(
-                services.state().group,
-                services.state().sessions,
-                services.state().shared,
-                services.context(),
-                services.alarms());
+                services.state().group, services.state().sessions, services.state().shared, services.context());
         sessionOrders = new SessionOrders(services);
         detachedOutcomes = new DetachedOutcomes(services);
     }
@@ -70,7 +65,7 @@ public final class OrderReportHandler {
     /** A direct cancel's report names no order, and a detached session's reports name deleted ones. */
     private void handleUnmatchedReport(VenueReport report) {
         coldStartCheck.recordReportedDay(report.tradingDay);
-        if (report.getType() == EventType.SESSION_DOWN && state.group.isActive(Rule.DIRECT_CANCEL_REPORT)) {
+        if (report.getType() == EventType.SESSION_DOWN) {
             sessionHandler.applyDirectCancel(report.sessionId);
         } else if (!state.sessions.isSet(report.sessionId, SessionTable.IS_DETACHED)) {
             alarms.raiseBreak(report.sessionId, BreakCause.CONTRADICTORY_REPORT, report.sequence);
@@ -194,8 +189,7 @@ public final class OrderReportHandler {
 
     /** A FIX venue may report the fills that a replace causes before it confirms the replace. */
     private boolean isFilledBeforeConfirmation(int alias, int order) {
-        return state.group.isActive(Rule.ORDER_STATE_CHECKS)
-                && state.sessions.isSequenced(orders.getInt(order, OrderTable.SESSION_ID))
+        return state.sessions.isSequenced(orders.getInt(order, OrderTable.SESSION_ID))
                 && orders.getOpenQuantity(order) == 0
                 && orders.getFilledQuantity(order) >= state.replaceChains.get(alias, ReplaceChainTable.QUANTITY);
     }

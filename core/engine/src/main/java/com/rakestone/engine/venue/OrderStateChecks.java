@@ -20,7 +20,7 @@ import com.rakestone.protocol.sbe.TimeInForce;
 import com.rakestone.protocol.sbe.VenueOrderStatus;
 
 /**
- * Compares the status and the quantities in a sequenced session's report with its order, from version 4. A report
+ * Compares the status and the quantities in a sequenced session's report with its order. A report
  * releases exposure only if it names the current version and its CumQty matches the booked fills.
  */
 final class OrderStateChecks {

@@ -11,7 +11,6 @@ import com.rakestone.engine.state.RecoveredFillTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.state.SymbolTable;
 import com.rakestone.engine.table.Column;
-import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.VenueReport;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Side;
@@ -34,8 +33,7 @@ public final class RecoveredFills {
 
     /** {@code sign} is 1 for a fill and -1 for a bust. */
     void recordExecution(VenueReport report, long sign, long bookedNotional) {
-        if (state.group.isSet(GroupTable.IS_RESTORE_UNCONFIRMED)
-                && state.group.isActive(Rule.RECOVERED_FILL_REVALUATION)) {
+        if (state.group.isSet(GroupTable.IS_RESTORE_UNCONFIRMED)) {
             int row = fills.findOrAddRow(report.tradingDay, report.accountId, report.symbolId);
             addAmount(row, AMOUNT, sign * Amounts.multiplySaturated(report.quantity, report.price));
             addAmount(row, BOOKED_NOTIONAL, sign * bookedNotional);
@@ -51,7 +49,6 @@ public final class RecoveredFills {
     /** Counts a fill without an account in the filled notional of each account that its order may have had. */
     void reserveUnbookedFill(VenueReport report) {
         if (!state.group.isSet(GroupTable.IS_RESTORE_UNCONFIRMED)
-                || !state.group.isActive(Rule.RESTORE_DOUBTS_BLOCK_CONFIRMATION)
                 || report.getType() != EventType.FILLED
                 || report.accountId >= 0
                 || report.symbolId < 0

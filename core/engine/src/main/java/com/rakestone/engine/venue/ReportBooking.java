@@ -10,7 +10,6 @@ import com.rakestone.engine.state.SequencedSessionTable;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.protocol.InboundMessage;
-import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.VenueReport;
 import com.rakestone.protocol.sbe.BreakCause;
 import com.rakestone.protocol.sbe.EventType;
@@ -51,12 +50,10 @@ final class ReportBooking {
     /** Records that the venue has processed {@code sentRequest}, and so has read every number up to its first slot. */
     void confirmRequest(int sentRequest) {
         slots.confirmSlot(report.sessionId, sentRequests.get(sentRequest, SentRequestTable.FIRST_SLOT));
-        if (state.group.isActive(Rule.PERSISTENT_CANCELS)) {
-            state.sequencedSessions.set(
-                    report.sessionId,
-                    SequencedSessionTable.LAST_ANSWERED_SLOT,
-                    sentRequests.get(sentRequest, SentRequestTable.LAST_SLOT));
-        }
+        state.sequencedSessions.set(
+                report.sessionId,
+                SequencedSessionTable.LAST_ANSWERED_SLOT,
+                sentRequests.get(sentRequest, SentRequestTable.LAST_SLOT));
     }
 
     /** Does nothing for {@code NO_ROW}. */
@@ -79,7 +76,7 @@ final class ReportBooking {
     /** The venue has consumed the order's slot before that of its cancel, and every earlier report is booked. */
     void endAbsentOrder(int order, int cancel, boolean isUnsent) {
         confirmRequest(cancel);
-        if (sentRequests.findNewOrder(order) != NO_ROW && state.group.isActive(Rule.PERSISTENT_CANCELS)) {
+        if (sentRequests.findNewOrder(order) != NO_ROW) {
             sentRequests.recordAbsentOrder(order);
         }
         prepareReport(order, 0, EventType.CANCELED, message.reason);

@@ -11,7 +11,6 @@ import com.rakestone.engine.state.OutboundSlotTable;
 import com.rakestone.engine.state.SentRequestTable;
 import com.rakestone.engine.state.SequencedSessionTable;
 import com.rakestone.engine.state.State;
-import com.rakestone.protocol.Rule;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -35,9 +34,7 @@ final class Resends {
 
     /** An unread report may show that the venue has a requested order, so that resend follows the inbound gap. */
     void applyRequest(int sessionId, long beginSlot) {
-        if (layers.isSet(sessionId, SequencedSessionTable.GAP_END_NUMBER)
-                && state.group.isActive(Rule.NO_RESEND_OF_INTERRUPTED_SLOT)
-                && hasOrderFrom(sessionId, beginSlot)) {
+        if (layers.isSet(sessionId, SequencedSessionTable.GAP_END_NUMBER) && hasOrderFrom(sessionId, beginSlot)) {
             layers.set(sessionId, DEFERRED_RESEND_SLOT, beginSlot);
         } else {
             startResend(sessionId, beginSlot, false);
@@ -58,8 +55,7 @@ final class Resends {
     boolean pollStall(int sessionId) {
         long confirmedSlot = layers.get(sessionId, SequencedSessionTable.CONFIRMED_SLOT);
         if (!layers.isSet(sessionId, SequencedSessionTable.RESEND_COUNT)
-                || confirmedSlot >= layers.get(sessionId, SequencedSessionTable.RESEND_END_SLOT)
-                || !state.group.isActive(Rule.STALLED_RESEND_TIMEOUT)) {
+                || confirmedSlot >= layers.get(sessionId, SequencedSessionTable.RESEND_END_SLOT)) {
             return false;
         }
         if (confirmedSlot != layers.get(sessionId, SequencedSessionTable.RESEND_PROGRESS_SLOT)
@@ -71,13 +67,11 @@ final class Resends {
     }
 
     private void recordProgress(int sessionId) {
-        if (state.group.isActive(Rule.STALLED_RESEND_TIMEOUT)) {
-            layers.set(
-                    sessionId,
-                    SequencedSessionTable.RESEND_PROGRESS_SLOT,
-                    layers.get(sessionId, SequencedSessionTable.CONFIRMED_SLOT));
-            layers.set(sessionId, SequencedSessionTable.RESEND_PROGRESS_TIME_NS, context.journalTimeNs);
-        }
+        layers.set(
+                sessionId,
+                SequencedSessionTable.RESEND_PROGRESS_SLOT,
+                layers.get(sessionId, SequencedSessionTable.CONFIRMED_SLOT));
+        layers.set(sessionId, SequencedSessionTable.RESEND_PROGRESS_TIME_NS, context.journalTimeNs);
     }
 
     private void startResend(int sessionId, long beginSlot, boolean hasUnreadReports) {

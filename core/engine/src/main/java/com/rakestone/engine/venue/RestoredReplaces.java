@@ -8,7 +8,6 @@ import com.rakestone.engine.state.OrderTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.state.SymbolTable;
 import com.rakestone.protocol.InboundMessage;
-import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.sbe.InboundType;
 
 /** Gives the orders of a backup the replaces that the venue's replay shows, so that their cancels name the right version. */
@@ -27,7 +26,6 @@ final class RestoredReplaces {
     void applyReport(int sessionId, InboundMessage message) {
         if (message.type != InboundType.REPLACED
                 || !state.group.isSet(GroupTable.IS_RESTORE_UNCONFIRMED)
-                || !state.group.isActive(Rule.UNCONFIRMED_ORDER_VERSIONS)
                 || message.tradingDay != state.group.getTradingDay()
                 || message.originalId.getStrategyId() != message.strategyId
                 || state.replaceChains.findRow(message.strategyId, message.clientOrderId) != NO_ROW) {

@@ -11,7 +11,6 @@ import com.rakestone.engine.state.RecentExecutionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.protocol.InboundMessage;
 import com.rakestone.protocol.OrderKeys;
-import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.VenueReport;
 import com.rakestone.protocol.sbe.BreakCause;
 import com.rakestone.protocol.sbe.EventType;
@@ -60,7 +59,7 @@ final class SequencedExecutions {
     boolean applyExecution(int sessionId, int order) {
         prepareReport(sessionId, order);
         isHistoryComplete = executedOrder.isKnown() && !executions.hasEvictedRows() && heldExecutions.isEmpty();
-        if (state.group.isActive(Rule.EXECUTIONS_BY_ORDER) && heldExecutions.maySearchFor(message) && isDoubtful()) {
+        if (heldExecutions.maySearchFor(message) && isDoubtful()) {
             heldExecutions.holdMessage(sessionId, message);
             return false;
         }
@@ -150,7 +149,7 @@ final class SequencedExecutions {
         if (message.type == InboundType.FILLED) {
             return applyFill(isInHistory);
         }
-        boolean isCorrectionToZero = message.quantity == 0 && state.group.isActive(Rule.EXECUTIONS_BY_ORDER);
+        boolean isCorrectionToZero = message.quantity == 0;
         if (message.type == InboundType.BUSTED || isCorrectionToZero) {
             return applyBust();
         }
@@ -227,7 +226,7 @@ final class SequencedExecutions {
             // A restore has lost the order's IDs, and a flagged repetition may have a later one.
             return hasTerms
                     && (executions.get(row, RecentExecutionTable.CLIENT_ORDER_ID) == message.clientOrderId
-                            || (message.isPossibleResend && state.group.isActive(Rule.EXECUTIONS_BY_ORDER)));
+                            || message.isPossibleResend);
         }
         return (hasTerms || isInHistory)
                 && (message.isPossibleResend
@@ -353,7 +352,7 @@ final class SequencedExecutions {
         services.events().attachVenueDetails(type, message);
         reports.applyNextReport(report);
         int recoveredRow = type == EventType.BUSTED || report.isCorrection ? findRecoveredFills() : NO_ROW;
-        if (recoveredRow != NO_ROW && state.group.isActive(Rule.MISSED_FILL_RECOVERY)) {
+        if (recoveredRow != NO_ROW) {
             long change = type == EventType.BUSTED ? -report.quantity : report.quantity;
             executions.set(
                     recoveredRow,
@@ -382,7 +381,7 @@ final class SequencedExecutions {
         report.price = message.price;
         report.isCorrection = false;
         report.correctedQuantity = 0;
-        executedOrder.identifyOrder(message, state.group.isActive(Rule.EXECUTIONS_BY_ORDER) ? order : NO_ROW);
+        executedOrder.identifyOrder(message, order);
         if (executedOrder.isKnown()) {
             copyOrderFields(order != NO_ROW);
         } else {
@@ -421,7 +420,7 @@ final class SequencedExecutions {
                 message.symbolId,
                 state.symbols.size(),
                 hasOrder ? state.getSymbolId(order) : InboundMessage.UNKNOWN_ID);
-        if (report.accountId < 0 && state.group.isActive(Rule.EXECUTIONS_BY_ORDER)) {
+        if (report.accountId < 0) {
             report.accountId = findRecordedAccount();
         }
         // A restore adds unknown names, and the adapter may have decoded this message before it learned their IDs.
@@ -431,8 +430,7 @@ final class SequencedExecutions {
         }
         if (report.accountId < 0
                 && report.unknownAccount.isEmpty()
-                && state.group.isSet(GroupTable.IS_RESTORE_UNCONFIRMED)
-                && state.group.isActive(Rule.ONLY_ACCOUNT_OF_LOST_ORDER)) {
+                && state.group.isSet(GroupTable.IS_RESTORE_UNCONFIRMED)) {
             report.accountId = RestoredOrders.findOnlyAccount(state, report.sessionId, report.strategyId);
         }
         if (report.symbolId < 0) {

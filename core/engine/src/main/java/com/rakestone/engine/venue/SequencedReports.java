@@ -15,7 +15,6 @@ import com.rakestone.engine.state.State;
 import com.rakestone.protocol.FixOrderId;
 import com.rakestone.protocol.InboundMessage;
 import com.rakestone.protocol.OrderKeys;
-import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.VenueReport;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.InboundType;
@@ -32,7 +31,6 @@ final class SequencedReports {
     private final RestoredReplaces restoredReplaces;
     private final RestoredOrders restoredOrders;
     private final ExecutedOrders executedOrders;
-    private final EngineServices services;
     private final State state;
     private final OrderTable orders;
     private final SentRequestTable sentRequests;
@@ -51,7 +49,6 @@ final class SequencedReports {
             ReportEntries reports,
             JournalRestore restore,
             Slots slots) {
-        this.services = services;
         this.message = message;
         this.restore = restore;
         this.slots = slots;
@@ -116,7 +113,7 @@ final class SequencedReports {
         if (order == NO_ROW) {
             restoredOrders.applyReport(sessionId, message);
         }
-        if (hasStateChecks() && !isRepeated) {
+        if (!isRepeated) {
             int bookedOrder = order == NO_ROW ? NO_ROW : orders.findRow(message.strategyId, orderId);
             detachedOrders.deleteEndedVersion(sessionId, message);
             reopenedOrders.checkReport(
@@ -133,7 +130,7 @@ final class SequencedReports {
         }
         int sentRequest =
                 sentRequests.findByNumber(sessionId, state.outboundSlots.get(row, OutboundSlotTable.REQUEST_NUMBER));
-        if (row == NO_ROW && hasPersistentCancels()) {
+        if (row == NO_ROW) {
             // The answer to a later request has confirmed the slot.
             sentRequest = lostRequests.findByFirstSlot(sessionId, message.argument);
         }
@@ -143,10 +140,8 @@ final class SequencedReports {
         report.sessionId = sessionId;
         int kind = sentRequests.getKind(sentRequest);
         int order = sentRequests.getOrder(sentRequest);
-        if (kind == RequestTable.CANCEL && hasPersistentCancels()) {
+        if (kind == RequestTable.CANCEL) {
             cancelRejects.applyMessageReject(sentRequest);
-        } else if (kind == RequestTable.CANCEL) {
-            applyCancelRefusal(sentRequest, Reason.VENUE_REJECTED);
         } else if (message.argument < state.sequencedSessions.get(sessionId, SequencedSessionTable.RESEND_END_SLOT)) {
             // The venue may have rejected only the second copy.
             lostRequests.cancelOrder(sentRequest);
@@ -170,20 +165,12 @@ final class SequencedReports {
                 }
             }
             case CANCELED -> cancelOrder(order);
-            case CANCEL_REJECTED -> {
-                if (hasPersistentCancels()) {
-                    cancelRejects.applyReject(order);
-                } else {
-                    rejectCancel(order, sentRequests.findNewOrder(order));
-                }
-            }
+            case CANCEL_REJECTED -> cancelRejects.applyReject(order);
             case STATUS -> applyPendingStatus(order);
             case REPLACED ->
                 answerReplace(sentRequests.findReplace(order, message.clientOrderId), EventType.REPLACED, Reason.NONE);
             case REPLACE_REJECTED -> {
-                if (message.orderStatus == VenueOrderStatus.PENDING_NEW
-                        && message.reason != Reason.UNKNOWN_ORDER
-                        && hasPersistentCancels()) {
+                if (message.orderStatus == VenueOrderStatus.PENDING_NEW && message.reason != Reason.UNKNOWN_ORDER) {
                     markPending(sentRequests.findNewOrder(order));
                 }
                 answerReplace(
@@ -191,13 +178,7 @@ final class SequencedReports {
                         EventType.REPLACE_REJECTED,
                         booking.getReason(Reason.VENUE_REJECTED));
             }
-            case RESTATED -> {
-                if (hasStateChecks()) {
-                    stateChecks.restateOrder(order);
-                } else {
-                    restateOrder(order);
-                }
-            }
+            case RESTATED -> stateChecks.restateOrder(order);
             default -> {}
         }
     }
@@ -224,7 +205,7 @@ final class SequencedReports {
     }
 
     private void applyPendingStatus(int order) {
-        if (!hasPersistentCancels() || !message.requestId.isPresent()) {
+        if (!message.requestId.isPresent()) {
             return;
         }
         if (message.orderStatus == VenueOrderStatus.PENDING_REPLACE && message.requestId.isStrategyId()) {
@@ -242,7 +223,7 @@ final class SequencedReports {
         int order = sentRequests.getOrder(replace);
         int cancel = sentRequests.findCancel(order);
         booking.bookAnswer(replace, type, reason);
-        if (cancel != NO_ROW && hasPersistentCancels()) {
+        if (cancel != NO_ROW) {
             cancelRejects.repeatAfterReplaces(cancel);
         }
     }
@@ -252,10 +233,10 @@ final class SequencedReports {
             return;
         }
         boolean namesOrder = message.clientOrderId == orders.get(order, OrderTable.ORDER_ID)
-                || (hasStateChecks() && message.clientOrderId == orders.getCurrentId(order));
-        if (namesOrder && hasStateChecks() && !stateChecks.checkReject(order)) {
+                || message.clientOrderId == orders.getCurrentId(order);
+        if (namesOrder && !stateChecks.checkReject(order)) {
             markPending(message.hasOpenStatus() ? newOrder : NO_ROW);
-        } else if (newOrder != NO_ROW && (namesOrder || !hasStateChecks())) {
+        } else if (newOrder != NO_ROW && namesOrder) {
             booking.bookAnswer(newOrder, EventType.REJECTED, booking.getReason(Reason.VENUE_REJECTED));
         } else if (namesOrder) {
             booking.bookReport(order, 0, EventType.CANCELED, booking.getReason(Reason.VENUE_REJECTED));
@@ -273,24 +254,18 @@ final class SequencedReports {
         }
         int cancel = sentRequests.findCancel(order);
         boolean isAnswer = cancel != NO_ROW
-                && ((hasStateChecks() && message.requestId.isPresent())
-                        ? booking.namesCancel(cancel)
-                        : message.reason == Reason.NONE);
+                && (message.requestId.isPresent() ? booking.namesCancel(cancel) : message.reason == Reason.NONE);
         if (isAnswer && !message.hasWorkingQuantity() && booking.tryAwaitFills(order, cancel)) {
             return;
         }
-        if (hasStateChecks() && !stateChecks.checkCancel(order, isAnswer)) {
+        if (!stateChecks.checkCancel(order, isAnswer)) {
             if (isAnswer) {
                 cancelRejects.applyIneffectiveAnswer(order);
             }
             return;
         }
         if (!isAnswer) {
-            booking.bookReport(
-                    order,
-                    0,
-                    EventType.CANCELED,
-                    hasStateChecks() ? stateChecks.getEndReason(order) : booking.getReason(Reason.VENUE_UNSOLICITED));
+            booking.bookReport(order, 0, EventType.CANCELED, stateChecks.getEndReason(order));
             return;
         }
         Reason reason = orders.getCancelReason(order);
@@ -305,65 +280,6 @@ final class SequencedReports {
                 cancel,
                 isOpen ? EventType.CANCELED : EventType.CANCEL_REJECTED,
                 isOpen ? Reason.NONE : Reason.TOO_LATE);
-    }
-
-    /** Before version 4. */
-    private void rejectCancel(int order, int newOrder) {
-        int cancel = sentRequests.findCancel(order);
-        if (cancel == NO_ROW) {
-            return;
-        }
-        boolean isOpen = orders.isSet(order, OrderTable.IS_OPEN);
-        boolean isUnknown = message.reason == Reason.UNKNOWN_ORDER;
-        boolean isFinishedAtVenue = isUnknown || message.reason == Reason.TOO_LATE;
-        if (isOpen && isUnknown && newOrder != NO_ROW && !sentRequests.isSet(newOrder, SentRequestTable.HAS_REPORT)) {
-            booking.endAbsentOrder(order, cancel, true);
-        } else if (isOpen && booking.mayNameWrongVersion(cancel, order)) {
-            slots.repeatCancel(report.sessionId, cancel);
-        } else if (!isFinishedAtVenue || (isUnknown && newOrder != NO_ROW && !booking.isEndingOrders())) {
-            // A venue may not know an order that it has reported as pending.
-            applyCancelRefusal(cancel, booking.getReason(Reason.VENUE_REJECTED));
-        } else {
-            lostRequests.rejectReplaces(report.sessionId, cancel);
-            // Without its replaces, the order may be filled.
-            if (booking.isEndingOrders() && orders.isSet(order, OrderTable.IS_OPEN)) {
-                booking.endAbsentOrder(order, cancel, false);
-            } else {
-                booking.bookAnswer(cancel, EventType.CANCEL_REJECTED, message.reason);
-            }
-        }
-    }
-
-    /**
-     * The order may still be open at the venue. No strategy learns of the reject of the gateway's own cancel, such as a
-     * kill's, so that cancel stays unanswered and the report timeout repeats it. A close or a resync repeats its own.
-     */
-    private void applyCancelRefusal(int cancel, Reason reason) {
-        int order = sentRequests.getOrder(cancel);
-        if (!orders.isSet(order, OrderTable.IS_OPEN) || booking.isEndingOrders()) {
-            booking.bookAnswer(cancel, EventType.CANCEL_REJECTED, reason);
-        } else if (state.getRequestId(sentRequests.getRequest(cancel)) != 0) {
-            booking.bookAnswer(cancel, EventType.CANCEL_REJECTED, reason);
-            services.kills().cancelIfKilled(order);
-        }
-    }
-
-    /** Before version 4. No limit has checked terms that raise the exposure, so such an order is canceled instead. */
-    private void restateOrder(int order) {
-        long oldQuantity = orders.get(order, OrderTable.QUANTITY);
-        long oldPrice = orders.get(order, OrderTable.PRICE);
-        long quantity = message.quantity > 0 ? message.quantity : oldQuantity;
-        long price = message.price > 0 ? message.price : oldPrice;
-        if (!orders.isSet(order, OrderTable.IS_OPEN) || (quantity == oldQuantity && price == oldPrice)) {
-            return;
-        }
-        if (quantity > oldQuantity || (orders.isSell(order) ? price < oldPrice : price > oldPrice)) {
-            booking.raiseBreak("it restates client order ID " + message.clientOrderId + " of strategy "
-                    + message.strategyId + " to a higher quantity or a more aggressive price");
-            lifecycle.tryCancelOrder(order, Reason.VENUE_BREAK);
-            return;
-        }
-        booking.restateOrder(order, quantity, price);
     }
 
     private boolean mayNameOnlyCancel() {
@@ -403,14 +319,6 @@ final class SequencedReports {
         return (message.type == InboundType.PENDING || impliesAcceptance(message.type))
                 && message.tradingDay == state.group.getTradingDay()
                 && sentRequests.isAbsentOrder(message.strategyId, message.clientOrderId);
-    }
-
-    private boolean hasPersistentCancels() {
-        return state.group.isActive(Rule.PERSISTENT_CANCELS);
-    }
-
-    private boolean hasStateChecks() {
-        return state.group.isActive(Rule.ORDER_STATE_CHECKS);
     }
 
     /** A foreign ClOrdID of 19 digits can be decoded as an order of a day on which this group never traded. */

@@ -8,7 +8,6 @@ import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.protocol.InboundMessage;
 import com.rakestone.protocol.InboundMessageCodec;
-import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.sbe.ExecutionLookupEntryDecoder;
 import com.rakestone.protocol.sbe.SequenceResetPolicy;
 import com.rakestone.protocol.sbe.SessionControlEntryDecoder;
@@ -64,13 +63,9 @@ public final class SequencedSessions {
         switch (entry.type()) {
             case CONNECT -> connections.startConnection(sessionId, entry.logonNumber());
             case TIMER -> timers.applyTimer(sessionId, false);
-            case SILENT_TIMER -> timers.applyTimer(sessionId, state.group.isActive(Rule.SILENT_VENUE_TIMEOUT));
+            case SILENT_TIMER -> timers.applyTimer(sessionId, true);
             case PROBE -> timers.applyProbe(sessionId);
-            case NO_RESENDS ->
-                layers.setFlag(
-                        sessionId,
-                        SequencedSessionTable.HAS_NO_RESENDS,
-                        state.group.isActive(Rule.POSSIBLE_GAP_FILL_RECORD));
+            case NO_RESENDS -> layers.setFlag(sessionId, SequencedSessionTable.HAS_NO_RESENDS, true);
             case REFUSED -> connections.applyRefusedConnection(sessionId);
             default -> connections.applyLostConnection(sessionId);
         }
@@ -104,10 +99,8 @@ public final class SequencedSessions {
     /** Must precede the end of a halt. The adapter may have gap-filled the requests that it covers. */
     public static void recordHaltedRequests(EngineServices services) {
         State state = services.state();
-        if (state.group.isActive(Rule.POSSIBLE_GAP_FILL_RECORD)) {
-            LostRequests lostRequests = new LostRequests(services, new Slots(services));
-            state.sessions.streamIds().filter(state.sessions::isSequenced).forEach(lostRequests::recordHaltedRequests);
-        }
+        LostRequests lostRequests = new LostRequests(services, new Slots(services));
+        state.sessions.streamIds().filter(state.sessions::isSequenced).forEach(lostRequests::recordHaltedRequests);
     }
 
     /** The previous primary's connections get no further output. */

@@ -12,7 +12,6 @@ import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.table.Column;
 import com.rakestone.protocol.OutboundMessage;
-import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.sbe.Reason;
 import java.util.concurrent.TimeUnit;
 
@@ -57,7 +56,7 @@ final class SequencedTimers {
 
     /** A venue may be slow to answer a request, so only an unanswered TestRequest shows that it is unreachable. */
     void applyProbe(int sessionId) {
-        if (layers.getPhase(sessionId) == Phase.OPEN && state.group.isActive(Rule.SILENT_VENUE_TIMEOUT)) {
+        if (layers.getPhase(sessionId) == Phase.OPEN) {
             slots.sendTestRequest(sessionId);
         }
     }
@@ -146,14 +145,14 @@ final class SequencedTimers {
         }
     }
 
-    /** The venue has no message for the end of a day, so each order is canceled. Before version 4, rounds do not overlap. */
+    /** The venue has no message for the end of a day, so each order is canceled.  */
     private void endOrders(int sessionId) {
         boolean isResync = sessions.isSet(sessionId, IS_RESYNC_REQUESTED);
         long endOfDayCount = sessions.get(sessionId, IS_CLOSING);
         boolean isOpen = layers.getPhase(sessionId) == Phase.OPEN;
-        boolean isWaiting = sessions.get(sessionId, UNANSWERED_COUNT) > endOfDayCount
-                || ((isResync || state.group.isActive(Rule.ORDER_STATE_CHECKS)) && detachedOrders.hasOrders(sessionId));
-        if ((isResync && !isOpen) || (isWaiting && !state.group.isActive(Rule.PERSISTENT_CANCELS))) {
+        boolean isWaiting =
+                sessions.get(sessionId, UNANSWERED_COUNT) > endOfDayCount || detachedOrders.hasOrders(sessionId);
+        if (isResync && !isOpen) {
             return;
         }
         Reason reason = isResync ? Reason.VENUE_BREAK : Reason.DAY_EXPIRED;

@@ -14,7 +14,6 @@ import com.rakestone.engine.state.EntryContext;
 import com.rakestone.engine.state.HaltTable;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
-import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.sbe.BreakCause;
 import com.rakestone.protocol.sbe.HaltScope;
 import com.rakestone.protocol.sbe.OrderWithheldEntryDecoder;
@@ -64,8 +63,7 @@ public final class SessionHandler {
         } else if (venueRequestNumber < sessions.get(sessionId, SessionTable.LAST_ANSWERED_NUMBER)) {
             // A venue that has forgotten requests cannot prove that it lacks the later ones.
             alarms.raiseBreak(sessionId, BreakCause.VENUE_STATE_LOST, venueRequestNumber);
-        } else if (!sessions.isSet(sessionId, SessionTable.HAS_BREAK)
-                || !state.group.isActive(Rule.BREAK_KEEPS_UNSENT_REQUESTS)) {
+        } else if (!sessions.isSet(sessionId, SessionTable.HAS_BREAK)) {
             unsentRequests.dropStaleRequests(sessionId, venueRequestNumber, entry.wallClockNs());
         }
         markSessionUp(sessionId);
@@ -77,7 +75,7 @@ public final class SessionHandler {
             sessions.setFlag(sessionId, IS_DOWN, true);
             int routedId = sessions.getRoutedSessionId(sessionId);
             if (sessions.isSet(routedId, IS_DOWN) && !state.hasOpenSpare(routedId)) {
-                notifier.notifyDisconnection(routedId);
+                notifier.notifyChange(routedId);
             }
             alarms.raiseSessionDown(sessionId);
         }
@@ -175,8 +173,7 @@ public final class SessionHandler {
     private boolean isRemoved(int sessionId) {
         return !sessions.isConfigured(sessionId)
                 && sessionId < sessions.getRowLimit()
-                && sessions.isSet(sessionId, SessionTable.VENUE_ID)
-                && state.group.isActive(Rule.REMOVED_SESSION_ENTRIES);
+                && sessions.isSet(sessionId, SessionTable.VENUE_ID);
     }
 
     private boolean checkSessionId(int sessionId) {

@@ -7,7 +7,6 @@ import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.OrderTable;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
-import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.HaltScope;
 import com.rakestone.protocol.sbe.Reason;
@@ -55,7 +54,7 @@ final class SessionOrders {
         boolean isDayClosing =
                 state.sessions.isSet(sessionId, SessionTable.IS_CLOSING) && !state.group.isSet(GroupTable.IS_DAY_OPEN);
         state.sessions.setFlag(sessionId, SessionTable.IS_CLOSING, false);
-        if (!state.sessions.isAnyClosing() && (isDayClosing || !state.group.isActive(Rule.DAY_CLOSE_COMPLETION))) {
+        if (!state.sessions.isAnyClosing() && isDayClosing) {
             EventPublisher events = services.events();
             state.strategies
                     .streamIds()

@@ -14,7 +14,6 @@ import com.rakestone.engine.state.SequencedSessionTable;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.table.Column;
-import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.sbe.BreakCause;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Reason;
@@ -60,9 +59,7 @@ public final class SessionResets {
 
     /** Returns the number of the venue's sessions that had not confirmed the end of the day, or a cancel behind it. */
     public long detachSessions(int venueId) {
-        int[] sessionIds = state.group.isActive(Rule.DAY_CLOSE_COMPLETION)
-                ? findSessions(venueId, IS_CLOSING, SessionTable.UNANSWERED_COUNT)
-                : findSessions(venueId, IS_CLOSING);
+        int[] sessionIds = findSessions(venueId, IS_CLOSING, SessionTable.UNANSWERED_COUNT);
         IntStream.of(sessionIds).forEach(this::detachSession);
         return sessionIds.length;
     }
@@ -182,7 +179,7 @@ public final class SessionResets {
         } else if (sessions.isSet(sessionId, IS_RESYNC_REQUESTED)) {
             sessions.setFlag(sessionId, IS_RESYNC_REQUESTED, false);
             services.alarms().endBreak(sessionId);
-            notifier.notifyBreakEnd(sessionId);
+            notifier.notifyReconnection(sessionId);
         }
         if (sessions.isSet(sessionId, IS_CLOSING)) {
             sessionOrders.finishClosing(sessionId);
@@ -190,20 +187,9 @@ public final class SessionResets {
     }
 
     private void detachSession(int sessionId) {
-        if (state.group.isActive(Rule.BOUNDED_DETACH)) {
-            sessions.setFlag(sessionId, IS_DETACHING, true);
-            markDetached(sessionId);
-            continueDetach(sessionId);
-            return;
-        }
-        if (sessions.isSequenced(sessionId)) {
-            new DetachedOrders(services).recordOrders(sessionId);
-        }
-        // Orders come first, because retiring a pending replace would lower the reservation.
-        sessionOrders.finishOrders(sessionId, Integer.MAX_VALUE, carriedExposure::carryOrder);
-        sessionOrders.retireRequests(sessionId, Long.MAX_VALUE, Integer.MAX_VALUE);
+        sessions.setFlag(sessionId, IS_DETACHING, true);
         markDetached(sessionId);
-        sessionOrders.finishClosing(sessionId);
+        continueDetach(sessionId);
     }
 
     private void markDetached(int sessionId) {

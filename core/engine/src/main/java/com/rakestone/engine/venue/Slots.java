@@ -23,7 +23,6 @@ import com.rakestone.engine.state.SequencedSessionTable;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.protocol.OutboundMessage;
-import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.sbe.SequenceResetPolicy;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
@@ -90,7 +89,7 @@ final class Slots {
 
     /** The venue may lack the slots from {@code firstSlot} to before {@code endSlot}, which earlier connections have written. */
     void recordStaleSlots(int sessionId, long firstSlot, long endSlot) {
-        if (!state.group.isActive(Rule.STALE_NUMBER_SKIP) || !hasOrder(sessionId, firstSlot, endSlot)) {
+        if (!hasOrder(sessionId, firstSlot, endSlot)) {
             return;
         }
         boolean hasRange = context.journalTimeNs < layers.get(sessionId, STALE_DEADLINE_NS);
@@ -176,7 +175,6 @@ final class Slots {
             return lastAssignedNumber;
         }
         return state.sessions.isSet(sessionId, SessionTable.HAS_BREAK)
-                        || !state.group.isActive(Rule.LATER_REQUESTS_AFTER_COLD_START)
                 ? state.sessions.get(sessionId, SessionTable.LAST_REQUEST_NUMBER)
                 : Math.max(lastAssignedNumber, state.sessions.get(sessionId, SessionTable.FIRST_UNKNOWN_NUMBER) - 1);
     }
@@ -191,8 +189,7 @@ final class Slots {
         if (sentRequests.getKind(sentRequest) != RequestTable.REPLACE
                 || slot <= layers.get(sessionId, SequencedSessionTable.LOGON_SLOT)
                 || slot < layers.get(sessionId, SequencedSessionTable.RESEND_END_SLOT)
-                || !isSlotHistoryComplete(sessionId)
-                || !state.group.isActive(Rule.UNWRITTEN_REPLACE_REJECTION)) {
+                || !isSlotHistoryComplete(sessionId)) {
             return false;
         }
         sentRequests.removeRequest(sentRequest);
@@ -205,8 +202,7 @@ final class Slots {
         int lastRow = rows.findRow(sessionId, layers.get(sessionId, NEXT_SLOT) - 1);
         if (layers.getPhase(sessionId) == Phase.OPEN
                 && countFreeSlots(sessionId) == 0
-                && rows.getType(lastRow) != OutboundMessage.Type.TEST_REQUEST
-                && state.group.isActive(Rule.TEST_REQUEST_AFTER_GAP_FILL)) {
+                && rows.getType(lastRow) != OutboundMessage.Type.TEST_REQUEST) {
             sendTestRequest(sessionId);
         }
     }
@@ -237,8 +233,7 @@ final class Slots {
 
     /** Returns whether an unanswered replace may have taken effect, although the venue has answered a later request. */
     boolean mayLackReports(int sessionId) {
-        return state.sessions.isSet(sessionId, SessionTable.HAS_BREAK)
-                && state.group.isActive(Rule.UNCONFIRMED_ORDER_VERSIONS);
+        return state.sessions.isSet(sessionId, SessionTable.HAS_BREAK);
     }
 
     /** New requests can keep a throttle's window full, so repeated cancels have a second one. */
@@ -287,18 +282,15 @@ final class Slots {
         layers.set(sessionId, SequencedSessionTable.REFUSAL_COUNT, 0);
         layers.set(sessionId, SequencedSessionTable.REPLAY_END_NUMBER, 0);
         layers.set(sessionId, SequencedSessionTable.GARBLED_NUMBER, 0);
-        if (state.group.isActive(Rule.REPLAY_NUMBERING_CHECK)) {
-            layers.set(sessionId, SequencedSessionTable.FIRST_REPORT_HASH, -1);
-            layers.setFlag(sessionId, SequencedSessionTable.AWAITS_FIRST_REPORT, true);
-        }
+        layers.set(sessionId, SequencedSessionTable.FIRST_REPORT_HASH, -1);
+        layers.setFlag(sessionId, SequencedSessionTable.AWAITS_FIRST_REPORT, true);
     }
 
     /** Forgets every slot, so that none is resent. Their requests stay unanswered. */
     void continueAt(int sessionId, long nextSlot) {
         if (nextSlot <= layers.get(sessionId, CONFIRMED_SLOT)
                 && layers.isSet(sessionId, LAST_REQUEST_DAY)
-                && layers.get(sessionId, LAST_REQUEST_DAY) == state.group.getTradingDay()
-                && state.group.isActive(Rule.UNIQUE_CANCEL_IDS)) {
+                && layers.get(sessionId, LAST_REQUEST_DAY) == state.group.getTradingDay()) {
             layers.add(sessionId, SequencedSessionTable.INTRADAY_RESET_COUNT, 1);
         }
         if (nextSlot == 1) {
@@ -342,8 +334,7 @@ final class Slots {
     }
 
     private void recordAccount(int sessionId, int order) {
-        if (layers.get(sessionId, LAST_REQUEST_DAY) != state.group.getTradingDay()
-                && state.group.isActive(Rule.EXECUTIONS_BY_ORDER)) {
+        if (layers.get(sessionId, LAST_REQUEST_DAY) != state.group.getTradingDay()) {
             layers.setFlag(sessionId, SequencedSessionTable.RECORDS_ACCOUNTS, true);
         }
         if (layers.isSet(sessionId, SequencedSessionTable.RECORDS_ACCOUNTS)) {
@@ -369,9 +360,7 @@ final class Slots {
         if (type != OutboundMessage.Type.NEW_ORDER) {
             state.orderIdentities.recordRequest(sentRequest, sessionId);
         }
-        if (state.group.isActive(Rule.THROTTLE_QUEUE_OF_UNREAD_REQUESTS)) {
-            layers.set(sessionId, SequencedSessionTable.LAST_REQUEST_SLOT, layers.get(sessionId, NEXT_SLOT));
-        }
+        layers.set(sessionId, SequencedSessionTable.LAST_REQUEST_SLOT, layers.get(sessionId, NEXT_SLOT));
         int row = assignSlot(sessionId, type, previousId);
         rows.set(row, OutboundSlotTable.REQUEST_NUMBER, sentRequests.get(sentRequest, SentRequestTable.REQUEST_NUMBER));
         return row;

@@ -15,7 +15,6 @@ import com.rakestone.engine.state.SequencedSessionTable;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.protocol.InboundMessage;
-import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.sbe.InboundType;
 import java.util.concurrent.TimeUnit;
 
@@ -92,7 +91,7 @@ final class SpareSessions {
 
     /** A poll for busts ends as soon as its session is open, because a frozen primary would keep that logon. */
     void observeMessage(int sessionId, InboundMessage message) {
-        if (!sessions.isSet(sessionId, SessionTable.MAIN_SESSION_ID) || !state.group.isActive(Rule.SPARE_BUST_POLLS)) {
+        if (!sessions.isSet(sessionId, SessionTable.MAIN_SESSION_ID)) {
             return;
         }
         if (message.isExecution()) {
@@ -121,8 +120,7 @@ final class SpareSessions {
                 && !sessions.isSet(mainId, SessionTable.IS_DETACHED)
                 && !sessions.isRetired(mainId)
                 && slots.isSlotHistoryComplete(mainId)
-                && state.group.isSet(GroupTable.IS_DAY_OPEN)
-                && state.group.isActive(Rule.RETURN_FROM_SPARE);
+                && state.group.isSet(GroupTable.IS_DAY_OPEN);
     }
 
     private void moveOrders(int sourceId, int targetId) {

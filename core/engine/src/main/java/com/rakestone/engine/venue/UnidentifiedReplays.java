@@ -8,7 +8,6 @@ import com.rakestone.engine.state.RecentExecutionTable;
 import com.rakestone.engine.state.SequencedSessionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.protocol.InboundMessage;
-import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.VenueReport;
 import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.Side;
@@ -36,8 +35,7 @@ final class UnidentifiedReplays {
     /** Returns whether the backup lacks the message's bust or correction. Raises an alarm for an undecidable execution. */
     boolean checkExecution(int sessionId) {
         if (!message.isExecution()
-                || state.sequencedSessions.isSet(sessionId, SequencedSessionTable.FIRST_REPORT_HASH)
-                || !state.group.isActive(Rule.REPLAY_NUMBERING_CHECK)) {
+                || state.sequencedSessions.isSet(sessionId, SequencedSessionTable.FIRST_REPORT_HASH)) {
             return false;
         }
         boolean isBust =

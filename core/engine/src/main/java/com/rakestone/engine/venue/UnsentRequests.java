@@ -13,7 +13,6 @@ import com.rakestone.engine.state.RequestTable;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.protocol.RequestRecord;
-import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Reason;
 
@@ -51,7 +50,6 @@ final class UnsentRequests {
     /** Returns whether a halt withholds a request with these columns of the {@link RequestTable}. */
     boolean isHalted(int kind, int order, long argument) {
         return state.halts.size() > 0
-                && state.group.isActive(Rule.HALT_WITHHOLDS_REQUESTS)
                 && isPerishable(kind, order, argument)
                 && state.halts.isOrderHalted(
                         orders.getInt(order, OrderTable.ACCOUNT_ID),
@@ -103,9 +101,7 @@ final class UnsentRequests {
         }
         if (orders.isSet(order, OrderTable.IS_ENDED_UNSENT)) {
             lifecycle.retireRequest(request);
-        } else if (reason != Reason.NONE
-                && kind == RequestTable.REPLACE
-                && state.group.isActive(Rule.UNSENT_REPLACE_REJECTION)) {
+        } else if (reason != Reason.NONE && kind == RequestTable.REPLACE) {
             EventPublisher events = services.events();
             events.publishEvent(
                     orders.getInt(order, OrderTable.STRATEGY_ID),
@@ -116,10 +112,6 @@ final class UnsentRequests {
 
     /** The cause of an omission can end before its entry is applied, as a halt does at its resume. */
     private Reason findOmissionReason(int request) {
-        if (!state.group.isActive(Rule.UNSENT_REPLACE_REJECTION)) {
-            int order = requests.getInt(request, RequestTable.ORDER);
-            return orders.isCancelable(order) ? Reason.SEND_DEADLINE : orders.getCancelReason(order);
-        }
         Reason reason = findRefusalReason(request);
         return reason == Reason.NONE ? Reason.UNSENT : reason;
     }

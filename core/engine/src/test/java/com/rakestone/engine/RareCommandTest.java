@@ -15,7 +15,6 @@ import com.rakestone.engine.api.KeyIdentity;
 import com.rakestone.engine.api.LimitValues;
 import com.rakestone.engine.api.ResultData;
 import com.rakestone.engine.api.Topology;
-import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.reference.AccountLimits;
 import com.rakestone.protocol.reference.LimitTable;
 import com.rakestone.protocol.reference.LimitType;
@@ -32,25 +31,17 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedClass;
-import org.junit.jupiter.params.provider.ValueSource;
 
-/** Each test asserts the result of version 3, which journals must replay to, and that of version 4. */
-@ParameterizedClass
-@ValueSource(ints = {Versions.V3, Versions.V4})
-class Version4CommandRulesTest {
+/** Rare cases of the commands for limits, keys, symbols and account moves. */
+class RareCommandTest {
     private static final Topology TOPOLOGY = EngineFixture.createTopology(Capacities.DEFAULTS);
     private static final KeyIdentity OPERATOR = new KeyIdentity(Role.ADMIN_OPERATE, 1, 1, "alice");
 
-    private final int version;
-    private final boolean isVersion4;
     private final EngineFixture fixture;
     private final FakeVenue venue;
 
-    Version4CommandRulesTest(int version) {
-        this.version = version;
-        isVersion4 = version == Versions.V4;
-        fixture = new EngineFixture(TOPOLOGY, version);
+    RareCommandTest() {
+        fixture = new EngineFixture(TOPOLOGY);
         venue = fixture.getVenue(1);
     }
 
@@ -59,21 +50,21 @@ class Version4CommandRulesTest {
         fixture.setLimit(LimitType.REDUCE_ONLY, 1);
         LimitTable file = new LimitTable(List.of(EngineFixture.createUnboundedLimits("MAIN")), List.of());
 
-        assertAppliedIf(!isVersion4, new Command.ApplyLimits(file, true));
-        assertAppliedIf(!isVersion4, new Command.ApplyLimits(file, false));
+        assertRefused(new Command.ApplyLimits(file, true));
+        assertRefused(new Command.ApplyLimits(file, false));
 
-        assertThat(fixture.submitOrder(buy(1, 1, 20)).reason).isEqualTo(isVersion4 ? Reason.REDUCE_ONLY : Reason.NONE);
+        assertThat(fixture.submitOrder(buy(1, 1, 20)).reason).isEqualTo(Reason.REDUCE_ONLY);
     }
 
     @Test
     void permissionIsRemovedOnlyWithTheDay() {
         Command removal = new Command.ApplyTopology(buildTopology(TOPOLOGY.routes(), "OTHER"));
-        assertAppliedIf(!isVersion4, removal);
+        assertRefused(removal);
 
         closeDay();
         fixture.applyCommand(removal);
 
-        assertAppliedIf(!isVersion4, new Command.ReopenDay(FIRST_DAY));
+        assertRefused(new Command.ReopenDay(FIRST_DAY));
     }
 
     @Test
@@ -81,7 +72,7 @@ class Version4CommandRulesTest {
         fixture.applyCommand(new Command.ApplyKeys(List.of(OPERATOR)));
         KeyIdentity successor = new KeyIdentity(Role.ADMIN_OPERATE, 1, 1, "bob");
 
-        assertAppliedIf(!isVersion4, new Command.ApplyKeys(List.of(successor)));
+        assertRefused(new Command.ApplyKeys(List.of(successor)));
 
         assertThat(fixture.applyCommand(new Command.ApplyKeys(List.of(successor.withGeneration(2))))
                         .affectedCount())
@@ -109,7 +100,7 @@ class Version4CommandRulesTest {
 
         fixture.applyCommand(new Command.SetExchangeRate("EUR", 2 * Valuation.UNIT));
 
-        assertThat(fixture.getExposure().workingNotional()).isEqualTo(10 * (isVersion4 ? 2 * 30 : 2 * 18) + 2 * 18);
+        assertThat(fixture.getExposure().workingNotional()).isEqualTo(10 * (2 * 30) + 2 * 18);
     }
 
     @Test
@@ -117,7 +108,7 @@ class Version4CommandRulesTest {
         fixture.applyCommand(createValuedSymbol());
         SymbolDefinition row = new SymbolDefinition("XYZ", 21, 1, 1, 5000);
 
-        assertAppliedIf(!isVersion4, new Command.ApplySymbols(List.of(row)));
+        assertRefused(new Command.ApplySymbols(List.of(row)));
 
         fixture.applyCommand(new Command.ApplySymbols(List.of(row.withExplicitValuation())));
     }
@@ -135,7 +126,7 @@ class Version4CommandRulesTest {
 
     @Test
     void overdraftBehindAnUnansweredRequestKeepsTheCutPending() {
-        GroupsFixture groups = new GroupsFixture(version);
+        GroupsFixture groups = new GroupsFixture();
         groups.applyCommand(createValuedSymbol());
         groups.setLimit(LimitType.MAX_GROSS_NOTIONAL, 4000);
         long allocation = groups.getAllocations(LimitType.MAX_GROSS_NOTIONAL, LimitValues.ALL_SYMBOLS)
@@ -146,7 +137,7 @@ class Version4CommandRulesTest {
 
         groups.applyCommand(new Command.SetExchangeRate("EUR", 2 * Valuation.UNIT));
 
-        assertThat(groups.hasPendingCut()).isEqualTo(isVersion4);
+        assertThat(groups.hasPendingCut()).isTrue();
         groups.isolatedGroupIds.clear();
         groups.exchangeMessages();
         groups.advanceTime(GroupsFixture.MAX_WAIT_NS);
@@ -162,9 +153,9 @@ class Version4CommandRulesTest {
         venue.bustFill(order, 4, 20);
         fixture.applyCommand(new Command.ClearBreaks());
 
-        assertThat(fixture.getExposure().positions().get(0).position()).isEqualTo(isVersion4 ? 10 : 6);
+        assertThat(fixture.getExposure().positions().get(0).position()).isEqualTo(10);
         assertThat(fixture.getActiveAlarms().contains(Alarm.Kind.MOVED_ACCOUNT_EXECUTION))
-                .isEqualTo(isVersion4);
+                .isTrue();
         for (ResultData.MovedExecution execution : getGroupState().movedExecutions()) {
             fixture.sendCommand(execution.transferId(), new Command.AdjustPosition(execution.change()));
             fixture.sendCommand(execution.transferId(), new Command.AdjustPosition(execution.change()));
@@ -182,9 +173,7 @@ class Version4CommandRulesTest {
 
         LongStream.rangeClosed(1, 32).forEach(quantity -> venue.bustFill(order, quantity, 20));
 
-        assertThat(getGroupState().movedExecutions())
-                .hasSize(isVersion4 ? 32 : 0)
-                .allMatch(execution -> execution.transferId() > 0);
+        assertThat(getGroupState().movedExecutions()).hasSize(32).allMatch(execution -> execution.transferId() > 0);
     }
 
     @Test
@@ -203,12 +192,12 @@ class Version4CommandRulesTest {
             }
         }
 
-        assertThat(transferIds).hasSize(isVersion4 ? 2 : 0).doesNotHaveDuplicates();
+        assertThat(transferIds).hasSize(2).doesNotHaveDuplicates();
     }
 
     @Test
-    void sessionIsReservedOnlyInVersion4() {
-        assertAppliedIf(isVersion4, new Command.ReserveSession(9, 2));
+    void sessionCanBeReserved() {
+        fixture.applyCommand(new Command.ReserveSession(9, 2));
     }
 
     @Test
@@ -241,10 +230,10 @@ class Version4CommandRulesTest {
         venue.confirmRequests();
         fixture.finishPendingWork();
 
-        assertThat(fixture.getActiveAlarms().contains(Alarm.Kind.OVER_LIMIT)).isEqualTo(!isVersion4);
+        assertThat(fixture.getActiveAlarms().contains(Alarm.Kind.OVER_LIMIT)).isFalse();
         closeDay();
         fixture.applyCommand(new Command.OpenDay(FIRST_DAY + 1));
-        fixture.applyCommand(new Command.ActivateVersion(Versions.V4));
+
         fixture.finishPendingWork();
         assertThat(fixture.getActiveAlarms()).isEmpty();
     }
@@ -259,7 +248,7 @@ class Version4CommandRulesTest {
         ResultData history =
                 fixture.applyCommand(new Command.QueryLimitHistory("ADDED199")).data();
 
-        assertThat(((ResultData.LimitChanges) history).changes()).hasSize(isVersion4 ? 6 : 0);
+        assertThat(((ResultData.LimitChanges) history).changes()).hasSize(6);
     }
 
     @Test
@@ -271,18 +260,16 @@ class Version4CommandRulesTest {
 
         LongStream.of(2, 3).forEach(id -> fixture.submitOrder(sell(id, 1, 20)));
 
-        assertThat(fixture.submitOrder(sell(4, 1, 20)).reason)
-                .isEqualTo(isVersion4 ? Reason.HALTED : Reason.SELF_TRADE);
+        assertThat(fixture.submitOrder(sell(4, 1, 20)).reason).isEqualTo(Reason.HALTED);
     }
 
-    private void assertAppliedIf(boolean isApplied, Command command) {
-        assertThat(fixture.sendCommand(command).status())
-                .isEqualTo(isApplied ? CommandResult.Status.APPLIED : CommandResult.Status.REFUSED);
+    private void assertRefused(Command command) {
+        assertThat(fixture.sendCommand(command).status()).isEqualTo(CommandResult.Status.REFUSED);
     }
 
     private void assertRetry(long commandId, Command command, Command retry) {
         assertThat(fixture.sendCommand(commandId, command).status()).isEqualTo(CommandResult.Status.APPLIED);
-        assertThat(fixture.sendCommand(commandId, retry).isRetry()).isEqualTo(isVersion4);
+        assertThat(fixture.sendCommand(commandId, retry).isRetry()).isTrue();
     }
 
     private void releaseAccount() {

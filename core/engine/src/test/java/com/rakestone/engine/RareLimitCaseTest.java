@@ -10,28 +10,19 @@ import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.CommandResult;
 import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.engine.api.VenueQueue;
-import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.reference.OpeningPosition;
 import com.rakestone.protocol.sbe.Reason;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedClass;
-import org.junit.jupiter.params.provider.ValueSource;
 
-/** Each test asserts the result of version 3, which journals must replay to, and that of version 4. */
-@ParameterizedClass
-@ValueSource(ints = {Versions.V3, Versions.V4})
-class Version4LimitRulesTest {
-    private final int version;
-    private final boolean isVersion4;
+/** Rare cases in which a late retry, a correction or a clock could exceed a limit. */
+class RareLimitCaseTest {
     private final DayScenario scenario;
     private final EngineFixture fixture;
 
-    Version4LimitRulesTest(int version) {
-        this.version = version;
-        isVersion4 = version == Versions.V4;
-        scenario = new DayScenario(version);
+    RareLimitCaseTest() {
+        scenario = new DayScenario();
         fixture = scenario.fixture;
     }
 
@@ -42,8 +33,8 @@ class Version4LimitRulesTest {
 
         CommandResult retry = fixture.sendCommand(1, new Command.Resume(HaltTarget.FIRM));
 
-        assertThat(retry.detail().contains("was applied earlier")).isEqualTo(isVersion4);
-        assertThat(fixture.submitOrder(buy(1, 1, 20)).reason).isEqualTo(isVersion4 ? Reason.HALTED : Reason.NONE);
+        assertThat(retry.detail().contains("was applied earlier")).isTrue();
+        assertThat(fixture.submitOrder(buy(1, 1, 20)).reason).isEqualTo(Reason.HALTED);
     }
 
     @Test
@@ -52,7 +43,7 @@ class Version4LimitRulesTest {
         fixture.sendCommand(1, transfer);
         IntStream.range(0, 4096).forEach(count -> fixture.applyCommand(new Command.Halt(HaltTarget.FIRM)));
 
-        assertThat(fixture.sendCommand(1, transfer).isRetry()).isEqualTo(isVersion4);
+        assertThat(fixture.sendCommand(1, transfer).isRetry()).isTrue();
     }
 
     @Test
@@ -63,8 +54,7 @@ class Version4LimitRulesTest {
 
         scenario.rollDay(DayScenario.CORRECT_DAY);
 
-        assertThat(fixture.submitOrder(buy(2, 45, 20)).reason)
-                .isEqualTo(isVersion4 ? Reason.NOTIONAL_LIMIT : Reason.NONE);
+        assertThat(fixture.submitOrder(buy(2, 45, 20)).reason).isEqualTo(Reason.NOTIONAL_LIMIT);
     }
 
     @Test
@@ -86,7 +76,7 @@ class Version4LimitRulesTest {
         fixture.sendCommand(new Command.ImportFilledNotional("MOVED", notional));
         fixture.sendCommand(new Command.ImportFilledNotional("MAIN", notional));
 
-        assertThat(fixture.engine.getExposure("MOVED").filledNotional()).isEqualTo(isVersion4 ? notional : 0);
+        assertThat(fixture.engine.getExposure("MOVED").filledNotional()).isEqualTo(notional);
         assertThat(scenario.getFilledNotional()).isZero();
     }
 
@@ -95,15 +85,14 @@ class Version4LimitRulesTest {
         int aliasCapacity = 17_000;
         int lastId = aliasCapacity + 1000;
         Capacities capacities = new Capacities(64, aliasCapacity, 4, 4, 4, 16, 1_000_000, 100_000, 500);
-        EngineFixture small = new EngineFixture(EngineFixture.createTopology(capacities), version);
+        EngineFixture small = new EngineFixture(EngineFixture.createTopology(capacities));
         small.openOrder(buy(1, 10, 20));
         for (int id = 2; id <= lastId; id++) {
             small.replaceOrder(buy(id, 10, 20), id - 1);
             small.getVenue(1).confirmRequests();
         }
 
-        assertThat(small.cancelOrder(lastId + 1, 2).reason)
-                .isEqualTo(isVersion4 ? Reason.TARGET_ID_EVICTED : Reason.UNKNOWN_ORDER);
+        assertThat(small.cancelOrder(lastId + 1, 2).reason).isEqualTo(Reason.TARGET_ID_EVICTED);
         assertThat(small.cancelOrder(lastId + 2, lastId + 1).reason).isEqualTo(Reason.UNKNOWN_ORDER);
         assertThat(small.cancelOrder(lastId + 3, 1).reason).isEqualTo(Reason.NONE);
     }
@@ -117,7 +106,7 @@ class Version4LimitRulesTest {
         fixture.submitOrder(buy(2, 1, 20));
 
         VenueQueue queue = fixture.getVenue(1).queue;
-        assertThat(queue.isWithheld(1, fixture.wallClockNs)).isEqualTo(isVersion4);
+        assertThat(queue.isWithheld(1, fixture.wallClockNs)).isTrue();
         assertThat(queue.isWithheld(2, fixture.wallClockNs)).isFalse();
     }
 }

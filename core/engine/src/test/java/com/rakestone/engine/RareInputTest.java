@@ -12,7 +12,6 @@ import com.rakestone.engine.api.Topology;
 import com.rakestone.engine.api.UnsupportedJournalException;
 import com.rakestone.engine.table.SnapshotValues;
 import com.rakestone.protocol.Event;
-import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.reference.AccountLimits;
 import com.rakestone.protocol.reference.LimitTable;
 import com.rakestone.protocol.reference.LimitType;
@@ -28,24 +27,16 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedClass;
-import org.junit.jupiter.params.provider.ValueSource;
 
-/** The rules of version 2 that the golden journals do not show on both sides. See tools/mutations/force-rules. */
-@ParameterizedClass
-@ValueSource(ints = {Versions.V1, Versions.V2})
-class Version2RulesTest {
+/** Rare requests, reports and allocation messages. */
+class RareInputTest {
     private static final Topology TOPOLOGY = EngineFixture.createTopology(Capacities.DEFAULTS);
 
-    private final int version;
-    private final boolean isVersion2;
     private final EngineFixture fixture;
     private final FakeVenue venue;
 
-    Version2RulesTest(int version) {
-        this.version = version;
-        isVersion2 = version == Versions.V2;
-        fixture = new EngineFixture(TOPOLOGY, version);
+    RareInputTest() {
+        fixture = new EngineFixture(TOPOLOGY);
         venue = fixture.getVenue(1);
     }
 
@@ -54,8 +45,7 @@ class Version2RulesTest {
         fixture.openOrder(buy(1, 1000, 20));
         fixture.setLimit(LimitType.MAX_ORDER_QUANTITY, 100);
 
-        assertThat(fixture.replaceOrder(buy(2, 500, 20), 1).reason)
-                .isEqualTo(isVersion2 ? Reason.NONE : Reason.ORDER_LIMIT);
+        assertThat(fixture.replaceOrder(buy(2, 500, 20), 1).reason).isEqualTo(Reason.NONE);
     }
 
     /** The expected values are those of releases 0.1.0 and 0.2.0, whose event stores hold them. */
@@ -63,8 +53,7 @@ class Version2RulesTest {
     void fingerprintHasLongNameHashes() {
         fixture.submitOrder(buy(1, 10, 20));
 
-        assertThat(fixture.history.findOutcome(1, 1, new Event()))
-                .isEqualTo(isVersion2 ? 4453311387230219106L : 8371815006997119239L);
+        assertThat(fixture.history.findOutcome(1, 1, new Event())).isEqualTo(4453311387230219106L);
     }
 
     @Test
@@ -79,15 +68,15 @@ class Version2RulesTest {
 
         fixture.advanceTime(EngineFixture.SECOND_NS);
 
-        assertThat(venue.listRequests()).hasSize(isVersion2 ? 1 : 0);
+        assertThat(venue.listRequests()).hasSize(1);
     }
 
     @Test
     void unknownEntryStopsTheEngine() {
         Throwable failure = catchThrowable(() -> fixture.applyFrame(new byte[] {0, 0, 0, (byte) 0xEE}));
 
-        assertThat(failure instanceof UnsupportedJournalException).isEqualTo(isVersion2);
-        assertAlarm(Alarm.Kind.MALFORMED_ENTRY, !isVersion2);
+        assertThat(failure instanceof UnsupportedJournalException).isTrue();
+        assertAlarm(Alarm.Kind.MALFORMED_ENTRY, false);
     }
 
     @Test
@@ -98,7 +87,7 @@ class Version2RulesTest {
 
         venue.reconcileSession(0);
 
-        assertThat(fixture.engine.getSummary().openOrderCount()).isEqualTo(isVersion2 ? 1 : 0);
+        assertThat(fixture.engine.getSummary().openOrderCount()).isEqualTo(1);
     }
 
     @Test
@@ -111,15 +100,15 @@ class Version2RulesTest {
 
         fixture.getVenue(4).markDown();
 
-        assertAlarm(Alarm.Kind.MALFORMED_ENTRY, !isVersion2);
+        assertAlarm(Alarm.Kind.MALFORMED_ENTRY, false);
     }
 
     @Test
     void directCancelReportBecomesAKill() {
         venue.sendReport(new FakeVenue.Request(0, 0, 0, 0), EventType.SESSION_DOWN, Reason.NONE);
 
-        assertThat(fixture.engine.getSummary().halts()).hasSize(isVersion2 ? 1 : 0);
-        assertAlarm(Alarm.Kind.VENUE_BREAK, !isVersion2);
+        assertThat(fixture.engine.getSummary().halts()).hasSize(1);
+        assertAlarm(Alarm.Kind.VENUE_BREAK, false);
     }
 
     @Test
@@ -127,16 +116,16 @@ class Version2RulesTest {
         List<Event> events =
                 fixture.applyEntry(venue.prepareFill(buy(1, 10, 20), 10, 20).tradingDay(EngineFixture.FIRST_DAY + 1));
 
-        assertThat(events).hasSize(isVersion2 ? 1 : 0);
-        assertAlarm(Alarm.Kind.PREVIOUS_DAY_EXECUTION, isVersion2);
+        assertThat(events).extracting(event -> event.type).containsOnlyOnce(EventType.FILLED);
+        assertAlarm(Alarm.Kind.PREVIOUS_DAY_EXECUTION, true);
     }
 
     @Test
     void fillOfUnknownSymbolIsPublishedWithAnAlarm() {
         List<Event> events = venue.fillOrder(buy(1, 10, 20).withNames("MAIN", "ABSENT"), 10, 20);
 
-        assertThat(events).hasSize(isVersion2 ? 1 : 0);
-        assertAlarm(Alarm.Kind.MALFORMED_ENTRY, isVersion2);
+        assertThat(events).extracting(event -> event.type).containsOnlyOnce(EventType.FILLED);
+        assertAlarm(Alarm.Kind.MALFORMED_ENTRY, true);
     }
 
     @Test
@@ -151,25 +140,23 @@ class Version2RulesTest {
 
         venue.bustFill(order, 10, 20);
 
-        assertAlarm(Alarm.Kind.MOVED_ACCOUNT_EXECUTION, isVersion2);
+        assertAlarm(Alarm.Kind.MOVED_ACCOUNT_EXECUTION, true);
     }
 
     @Test
     void fullWaitingQueueSparesStrategyWithFewRequests() {
-        GroupsFixture groups = new GroupsFixture(version);
+        GroupsFixture groups = new GroupsFixture();
         groups.setLimit(LimitType.MAX_LONG_POSITION, 400);
         groups.sendOrder(2, buy(1, 300, 20).withStrategy(2));
 
         IntStream.rangeClosed(2, 9000).forEach(id -> groups.sendOrder(2, buy(id, 300, 20)));
 
-        assertEvents(
-                groups.getGroup(2).output.events.subList(0, 1),
-                "DENIED " + (isVersion2 ? 2 : 1) + " ALLOCATION_UNAVAILABLE");
+        assertEvents(groups.getGroup(2).output.events.subList(0, 1), "DENIED 2 ALLOCATION_UNAVAILABLE");
     }
 
     @Test
     void raisedDefaultIsNotSharedIfItExcludesTooManySymbols() {
-        GroupsFixture groups = new GroupsFixture(version);
+        GroupsFixture groups = new GroupsFixture();
         List<String> symbols = addSymbols(groups, 4200);
         groups.applyCommand(new Command.ApplyLimits(
                 new LimitTable(
@@ -186,12 +173,12 @@ class Version2RulesTest {
         assertThat(groups.getAllocations(LimitType.MAX_LONG_POSITION, "XYZ")
                         .get(1)
                         .allocation())
-                .isEqualTo(isVersion2 ? 100 : 10_000);
+                .isEqualTo(100);
     }
 
     @Test
     void reviewTimerAddsNoHoldersThroughASettledBaseRow() throws IOException {
-        GroupsFixture groups = new GroupsFixture(version);
+        GroupsFixture groups = new GroupsFixture();
         EngineFixture home = groups.getGroup(GroupsFixture.HOME);
         groups.setLimit(LimitType.MAX_LONG_POSITION, 400);
         // This message adds the symbol's row, and its holders up to group 2.
@@ -210,13 +197,13 @@ class Version2RulesTest {
 
         assertThat(SnapshotValues.listDifferences(before, Snapshots.takeSnapshot(home.engine)).stream()
                         .anyMatch(difference -> difference.contains("holders[")))
-                .isEqualTo(!isVersion2);
+                .isFalse();
     }
 
     /** The settled base row is one of the 512 rows of a step, and must not review the other symbols. */
     @Test
     void reviewTimerPollsABoundedNumberOfDeficits() {
-        GroupsFixture groups = new GroupsFixture(version);
+        GroupsFixture groups = new GroupsFixture();
         EngineFixture home = groups.getGroup(GroupsFixture.HOME);
         List<String> symbols = addSymbols(groups, 600);
         for (int id = 1; id <= symbols.size(); id++) {
@@ -230,7 +217,7 @@ class Version2RulesTest {
         home.advanceTime(10 * EngineFixture.SECOND_NS);
 
         assertThat(home.engine.getAllocationOutbox().getLastNumber(2) - lastNumber)
-                .isEqualTo(isVersion2 ? 511 : 600);
+                .isEqualTo(511);
     }
 
     private static List<String> addSymbols(GroupsFixture groups, int symbolCount) {
