@@ -20,6 +20,7 @@ import com.rakestone.engine.api.ReferenceSnapshot;
 import com.rakestone.engine.api.ResultData;
 import com.rakestone.engine.api.Topology;
 import com.rakestone.engine.api.VenueQueue;
+import com.rakestone.engine.fix.FixLayer;
 import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.order.StateImages;
 import com.rakestone.engine.state.DetachedHeapEstimate;
@@ -28,8 +29,6 @@ import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.HeapEstimate;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.table.SnapshotCursor;
-import com.rakestone.engine.venue.HeldExecutions;
-import com.rakestone.engine.venue.SequencedQueue;
 import com.rakestone.engine.venue.SessionQueue;
 import com.rakestone.protocol.EventHistory;
 import com.rakestone.protocol.Frame;
@@ -59,6 +58,7 @@ public final class Engine {
     private final EntryContext context;
     private final EngineOutput output;
     private final EntryDispatcher dispatcher;
+    private final FixLayer fix;
     private final EntryPrefetcher prefetcher;
     private final Queries queries;
     private final StateImages images;
@@ -82,7 +82,8 @@ public final class Engine {
         context = services.context();
         context.maxVersion = maxVersion;
         dispatcher = new EntryDispatcher(services);
-        prefetcher = new EntryPrefetcher(state);
+        fix = dispatcher.getFixLayer();
+        prefetcher = new EntryPrefetcher(state, fix);
         queries = new Queries(services);
         images = services.images();
         allocations = services.allocations();
@@ -95,8 +96,8 @@ public final class Engine {
             int sessionCount,
             int sequencedSessionCount,
             int sharingGroupCount) {
-        return HeapEstimate.computePeakBytes(
-                preallocation, capacities, sessionCount, sequencedSessionCount, sharingGroupCount);
+        return HeapEstimate.computePeakBytes(preallocation, capacities, sessionCount, sharingGroupCount)
+                + FixLayer.estimateHeapBytes(sequencedSessionCount);
     }
 
     /** Passes the header of the batch whose entries are applied next. */
@@ -210,12 +211,12 @@ public final class Engine {
 
     /** Returns the number of the first execution that waits for a search of the event history, or 0. */
     public long getHeldExecutionNumber() {
-        return state.heldExecutions.getFirstNumber();
+        return fix.getHeldExecutionNumber();
     }
 
     /** An execution must be held. */
     public ExecutionLookup createExecutionLookup() {
-        return new HeldExecutions(state).createLookup();
+        return fix.createExecutionLookup();
     }
 
     public ImageSource getImageSource() {
@@ -265,7 +266,7 @@ public final class Engine {
 
     /** Allocates a view; the caller keeps it. */
     public OutboundQueue getOutboundQueue(int sessionId) {
-        return new SequencedQueue(services, sessionId);
+        return fix.createOutboundQueue(sessionId);
     }
 
     /**

@@ -7,9 +7,13 @@ import com.rakestone.engine.allocation.Allocations;
 import com.rakestone.engine.allocation.RequestProcessor;
 import com.rakestone.engine.allocation.WaitingRequests;
 import com.rakestone.engine.api.UnsupportedJournalException;
+import com.rakestone.engine.fix.FixLayer;
+import com.rakestone.engine.fix.SequencedSessions;
 import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.state.Alarms;
 import com.rakestone.engine.state.GroupTable;
+import com.rakestone.engine.state.SessionLayer;
+import com.rakestone.engine.state.SessionLayers;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.strategy.DisconnectTimers;
 import com.rakestone.engine.strategy.HeldRequests;
@@ -18,7 +22,6 @@ import com.rakestone.engine.strategy.RequestEntry;
 import com.rakestone.engine.strategy.RequestHandler;
 import com.rakestone.engine.venue.JournalRestore;
 import com.rakestone.engine.venue.ReportEntries;
-import com.rakestone.engine.venue.SequencedSessions;
 import com.rakestone.engine.venue.SessionHandler;
 import com.rakestone.engine.venue.SessionResets;
 import com.rakestone.protocol.Frame;
@@ -89,9 +92,11 @@ final class EntryDispatcher implements RequestProcessor {
     private final SessionResets sessionResets;
     private final JournalRestore restore;
     private final ReportEntries reports;
+    private final FixLayer fix;
     private final SequencedSessions sequencedSessions;
+    private final SessionLayers layers;
     private final SessionTable sessionTable;
-    private final IntArrayList enqueuedSequencedSessions;
+    private final IntArrayList enqueuedSessions;
     private final CommandHandler commands;
     private final VersionActivation versions;
     private final GroupTable group;
@@ -112,9 +117,11 @@ final class EntryDispatcher implements RequestProcessor {
         commands = new CommandHandler(services, logons);
         restore = new JournalRestore(services, logons, commands::startLostDay);
         reports = new ReportEntries(services, sessions, restore);
-        sequencedSessions = new SequencedSessions(services, sessions, reports, restore);
+        fix = new FixLayer(services, sessions, reports, restore);
+        sequencedSessions = fix.getEntries();
+        layers = services.state().layers;
         sessionTable = services.state().sessions;
-        enqueuedSequencedSessions = services.state().requests.getEnqueuedSequencedSessions();
+        enqueuedSessions = services.state().requests.getEnqueuedSessions();
         staging = commands.getStaging();
         versions = new VersionActivation(services);
         group = services.state().group;
@@ -138,9 +145,14 @@ final class EntryDispatcher implements RequestProcessor {
             frames.wrap(bytes);
             dispatchEntry(frames, frameOffset);
         }
-        if (!enqueuedSequencedSessions.isEmpty()) {
-            sequencedSessions.assignNewRequestSlots();
+        while (!enqueuedSessions.isEmpty()) {
+            int sessionId = enqueuedSessions.popInt();
+            layers.getSessionLayer(sessionId).sendQueuedRequests(sessionId);
         }
+    }
+
+    FixLayer getFixLayer() {
+        return fix;
     }
 
     private boolean tryDispatchInPlace(int header, byte[] bytes, int frameOffset) {
@@ -272,7 +284,7 @@ final class EntryDispatcher implements RequestProcessor {
                 applyReportRun(body.byteArray(), 0, Frame.getBodyLength(buffer, frameOffset));
             case EntryDecoders.EPOCH_STARTED -> {
                 logons.applyEpochStart();
-                sequencedSessions.applyEpochStart();
+                layers.forEachLayer(SessionLayer::abandonConnections);
                 waitingRequests.shortenWaits();
                 staging.discardRows();
                 clockOffsets.applyEpochStart();
@@ -344,7 +356,7 @@ final class EntryDispatcher implements RequestProcessor {
     }
 
     private void applyOrderWithheld(OrderWithheldEntryDecoder entry) {
-        if (sessionTable.isSequenced(entry.sessionId())) {
+        if (sessionTable.hasLayer(entry.sessionId())) {
             sequencedSessions.applyGapFill(entry.sessionId(), entry.requestNumber());
         } else {
             sessions.applyOrderWithheld(entry);

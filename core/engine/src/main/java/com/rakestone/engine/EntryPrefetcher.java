@@ -5,6 +5,8 @@ import static com.rakestone.protocol.LittleEndian.getInt;
 import static com.rakestone.protocol.LittleEndian.getLong;
 import static com.rakestone.protocol.LittleEndian.getUnsignedShort;
 
+import com.rakestone.engine.fix.FixLayer;
+import com.rakestone.engine.fix.SequencedPrefetcher;
 import com.rakestone.engine.state.OrderTable;
 import com.rakestone.engine.state.OwnBookPrefetcher;
 import com.rakestone.engine.state.ReplaceChainTable;
@@ -78,7 +80,7 @@ public final class EntryPrefetcher {
     @SuppressWarnings("UnusedVariable")
     private long loadedSum;
 
-    EntryPrefetcher(State state) {
+    EntryPrefetcher(State state, FixLayer fix) {
         this.state = state;
         orders = state.orders;
         replaceChains = state.replaceChains;
@@ -87,7 +89,7 @@ public final class EntryPrefetcher {
         positions = new LookupBatch(state.positions, WINDOW_ENTRY_COUNT);
         orderBuckets = new LookupBatch(orders, WINDOW_ENTRY_COUNT);
         aliasBuckets = new LookupBatch(replaceChains, WINDOW_ENTRY_COUNT);
-        sequencedRows = new SequencedPrefetcher(state, WINDOW_ENTRY_COUNT);
+        sequencedRows = fix.createPrefetcher(WINDOW_ENTRY_COUNT);
         targets = new LookupBatch(orders, WINDOW_ENTRY_COUNT);
         targetAliases = new LookupBatch(replaceChains, WINDOW_ENTRY_COUNT);
     }
@@ -244,7 +246,7 @@ public final class EntryPrefetcher {
         if (isSearched || type == ReplaceEntryDecoder.TEMPLATE_ID) {
             aliasBuckets.addKey(strategyId, clientOrderId);
         }
-        boolean hasSequencedSessions = state.sequencedSessions.getRowLimit() > 1;
+        boolean hasSequencedSessions = sequencedRows.hasSessions();
         if (type > DeadlineOrderEntryDecoder.TEMPLATE_ID) {
             long targetId = getLong(bytes, offset + CancelEntryDecoder.origClientOrderIdEncodingOffset());
             boolean isCancel = type == CancelEntryDecoder.TEMPLATE_ID;

@@ -3,8 +3,8 @@ package com.rakestone.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.engine.api.Capacities;
-import com.rakestone.engine.state.OrderIdentityTable;
-import com.rakestone.engine.state.RecentExecutionTable;
+import com.rakestone.engine.fix.OrderIdentityTable;
+import com.rakestone.engine.fix.RecentExecutionTable;
 import com.rakestone.protocol.sbe.InboundType;
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.engine.api.Alarm;
 import com.rakestone.engine.api.OutboundQueue;
-import com.rakestone.engine.state.HeldExecutionTable;
+import com.rakestone.engine.fix.HeldExecutionTable;
 import com.rakestone.protocol.OrderKeys;
 import com.rakestone.protocol.sbe.ExecutionLookupEntryEncoder;
 import com.rakestone.protocol.sbe.InboundType;

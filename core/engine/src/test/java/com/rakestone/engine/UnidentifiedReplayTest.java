@@ -3,7 +3,7 @@ package com.rakestone.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.engine.api.Alarm;
-import com.rakestone.engine.state.SequencedSessionTable;
+import com.rakestone.engine.fix.SequencedSessionTable;
 import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.RestoreEntryEncoder;
 import com.rakestone.protocol.sbe.SequenceResetPolicy;
@@ -86,7 +86,7 @@ class UnidentifiedReplayTest {
     }
 
     private void restoreUnidentifiedNumbering() {
-        venue.fixture.getState().sequencedSessions.set(1, SequencedSessionTable.FIRST_REPORT_HASH, 0);
+        venue.fixture.getTable("sequenced_sessions").set(1, SequencedSessionTable.FIRST_REPORT_HASH, 0);
         restoreJournal();
     }
 

@@ -201,7 +201,11 @@ public final class InboundMessage {
         rejectCode = ABSENT;
     }
 
-    /** Returns whether the message names an order. */
+    public void copyDetails(VenueDetails target) {
+target.setValues(venueOrderId, venueExecutionId, transactTimeNs, text);
+}
+
+/** Returns whether the message names an order. */
     public boolean isReport() {
         return (type.value() >= InboundType.PENDING.value() && type.value() <= InboundType.CORRECTED.value())
                 || (type == InboundType.STATUS && hasOrderState);

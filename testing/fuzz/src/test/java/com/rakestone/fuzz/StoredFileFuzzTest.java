@@ -1,5 +1,6 @@
 package com.rakestone.fuzz;
 
+import com.rakestone.engine.fix.FixLayer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
@@ -174,7 +175,7 @@ class StoredFileFuzzTest {
                 return List.of();
             }
             try (InputStream state = snapshots.openState(snapshot)) {
-                new State(Capacities.MINIMAL).loadSnapshot(state);
+                FixLayer.addTables(new State(Capacities.MINIMAL)).loadSnapshot(state);
                 EventStoreContext context = new EventStoreContext(
                         snapshots.attachDerivedDisk(snapshot), name -> {}, clock, EventStoreOptions.small());
                 return readEvents(EventStore.open(context, state.readAllBytes()));

@@ -7,6 +7,7 @@ import com.rakestone.engine.state.DateTable;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.RequestTable;
 import com.rakestone.engine.state.ReviewTable;
+import com.rakestone.engine.state.SessionLayer;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.state.StrategyTable;
@@ -130,7 +131,7 @@ final class DayCommands {
         continueDate(tradingDay);
         state.shedRanges.deleteAllRows();
         state.formerPermissions.deleteAllRows();
-        state.sentRequests.deleteAllRows();
+        state.layers.forEachLayer(SessionLayer::clearTradingDay);
         // What was traded under a mistyped date belongs to the corrected day.
         if (!isCorrection) {
             carryExposureOver();

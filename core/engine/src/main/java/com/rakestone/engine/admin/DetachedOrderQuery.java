@@ -52,7 +52,9 @@ final class DetachedOrderQuery {
     private IntStream streamSumRows() {
         return sums.streamRows()
                 .filter(row -> sums.getInt(row, CarriedExposureTable.OWNER) != CarriedExposureTable.UNRECONCILED)
-                .filter(row -> !state.sessions.isSequenced(sums.getInt(row, CarriedExposureTable.OWNER)))
+                .filter(row -> !state.layers
+                        .getSessionLayer(sums.getInt(row, CarriedExposureTable.OWNER))
+                        .cancelsDetachedOrders())
                 .filter(row -> isInScope(
                         sums.getInt(row, CarriedExposureTable.OWNER),
                         state.positions.getInt(sums.getPosition(row), PositionTable.ACCOUNT_ID),

@@ -8,9 +8,9 @@ import com.rakestone.engine.order.Kills;
 import com.rakestone.engine.order.RiskNotifier;
 import com.rakestone.engine.state.HaltTable;
 import com.rakestone.engine.state.OrderTable;
+import com.rakestone.engine.state.SessionLayer;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.table.SlotTable;
-import com.rakestone.engine.venue.SequencedSessions;
 import com.rakestone.protocol.sbe.CommandEntryDecoder;
 import com.rakestone.protocol.sbe.HaltScope;
 import java.util.stream.IntStream;
@@ -18,7 +18,7 @@ import java.util.stream.Stream;
 
 /** Halt, kill and resume, and the query for what a kill has left open. */
 final class HaltCommands {
-    private final EngineServices services;
+
     private final State state;
     private final HaltTable halts;
     private final OrderTable orders;
@@ -26,7 +26,7 @@ final class HaltCommands {
     private final RiskNotifier notifier;
 
     HaltCommands(EngineServices services) {
-        this.services = services;
+
         state = services.state();
         halts = state.halts;
         orders = state.orders;
@@ -55,7 +55,7 @@ final class HaltCommands {
         if (halts.isSet(halt, HaltTable.NEXT_ORDER)) {
             throw CommandRefusal.ofTemporary("the kill of this target has not queued all its cancels yet");
         }
-        SequencedSessions.recordHaltedRequests(services);
+        state.layers.forEachLayer(SessionLayer::recordHaltedRequests);
         notifier.notifyHalt(halt, false);
         halts.deleteRow(halt);
         return 1;

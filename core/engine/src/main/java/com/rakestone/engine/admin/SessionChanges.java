@@ -4,7 +4,6 @@ import com.rakestone.engine.api.Topology;
 import com.rakestone.engine.state.CarriedExposureTable;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.PositionTable;
-import com.rakestone.engine.state.SequencedSessionTable;
 import com.rakestone.engine.state.SessionAddressTable;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.StagingTable;
@@ -106,8 +105,7 @@ final class SessionChanges {
     /** Returns whether the session's removal releases the orders that a restore has kept for its venue's answer. */
     static boolean hasExcusedOrders(State state, int sessionId) {
         return isExcusedFromRestore(state, sessionId)
-                && state.sessions.isSequenced(sessionId)
-                && state.sequencedSessions.isSet(sessionId, SequencedSessionTable.HAS_REOPENED_ORDERS);
+                && state.layers.getSessionLayer(sessionId).hasReopenedOrders(sessionId);
     }
 
     private static void requireNoCarriedExposure(State state, int sessionId, Set<Integer> plannedIds, String subject) {

@@ -7,7 +7,6 @@ import com.rakestone.engine.state.StrategyTable;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.EventHistory;
 import com.rakestone.protocol.EventRecord;
-import com.rakestone.protocol.InboundMessage;
 import com.rakestone.protocol.RecordBuffer;
 import com.rakestone.protocol.VenueDetails;
 import com.rakestone.protocol.sbe.EventType;
@@ -57,10 +56,10 @@ public final class EventPublisher {
         return reusedEvents[type.value()].reset(type, clientOrderId, reason);
     }
 
-    /** Gives the next event of {@code type} the venue's values in {@code message}, until {@link #discardVenueDetails}. */
-    public void attachVenueDetails(EventType type, InboundMessage message) {
+    /** Gives the next event of {@code type} the venue's values that the caller sets in the result, until {@link #discardVenueDetails}. */
+    public VenueDetails attachVenueDetails(EventType type) {
         reportTypeCode = type.value();
-        venueDetails.setValues(message.venueOrderId, message.venueExecutionId, message.transactTimeNs, message.text);
+        return venueDetails;
     }
 
     /** Must end a message's entry: its report may have published no event, and no snapshot has the details. */

@@ -150,7 +150,7 @@ public final class OrderLifecycle {
 
     /** The order must be cancelable. {@code clientOrderId} is 0 for a cancel that the gateway makes itself. */
     public void queueCancel(int order, long clientOrderId, Reason reason) {
-        if (clientOrderId != 0 && hasPersistentCancels(order)) {
+        if (clientOrderId != 0 && state.layers.getOrderLayer(order).hasUnorderedAmendments()) {
             recordFirstBulkCancel(order);
         }
         killCancelCount += reason == Reason.KILL_SWITCH ? 1 : 0;
@@ -194,7 +194,7 @@ public final class OrderLifecycle {
             queueCancel(order, 0, reason);
         } else if (orders.isSet(order, OrderTable.IS_OPEN)
                 && orders.getCancelReason(order) == Reason.CANCEL_REQUESTED
-                && hasPersistentCancels(order)
+                && state.layers.getOrderLayer(order).hasUnorderedAmendments()
                 && getCancelIntent(order) == Reason.NONE) {
             orders.addExtension(order);
             orders.extensions.set(order, OrderExtensionTable.CANCEL_INTENT, reason.value());
@@ -210,11 +210,6 @@ public final class OrderLifecycle {
             reasonCode = strategies.get(strategyId, StrategyTable.LAST_BULK_CANCEL_REASON);
         }
         return Reason.get((short) reasonCode);
-    }
-
-    /** Only the venue of a sequenced session can refuse the cancel of an open order. */
-    private boolean hasPersistentCancels(int order) {
-        return state.sessions.isSequenced(orders.getInt(order, OrderTable.SESSION_ID));
     }
 
     /** A bulk cancel passes over an order with a pending cancel, so the order records which ones cover it. */
@@ -399,7 +394,7 @@ public final class OrderLifecycle {
     }
 
     private void deleteOrder(int order) {
-        state.orderIdentities.recordOrder(order);
+        state.layers.getOrderLayer(order).recordDeletedOrder(order);
         if (orders.hasExtension(order)) {
             state.replaceChainIndex.deleteChain(order);
         }

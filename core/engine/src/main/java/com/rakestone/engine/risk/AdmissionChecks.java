@@ -5,12 +5,10 @@ import static com.rakestone.engine.state.Strides.STRATEGIES;
 import static com.rakestone.engine.state.Strides.SYMBOLS;
 import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
-import com.rakestone.engine.api.VenueQueue;
 import com.rakestone.engine.state.AccountTable;
 import com.rakestone.engine.state.Candidate;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.PositionCapacity;
-import com.rakestone.engine.state.SequencedSessionTable;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.state.StrategyTable;
@@ -114,7 +112,10 @@ public final class AdmissionChecks {
         long admissionCount = unansweredCount - SessionTable.UNANSWERED_CANCEL_COUNT.get(words, session);
         long capacity = group.get(GroupTable.MAX_UNANSWERED_REQUESTS);
         return (requestsPerSecond == 0
-                        || checkThrottle(requestsPerSecond, countQueuedRequests(sessionId, unansweredCount), ownCount))
+                        || checkThrottle(
+                                requestsPerSecond,
+                                state.layers.getSessionLayer(sessionId).countQueuedRequests(sessionId, unansweredCount),
+                                ownCount))
                 && (!CapacityShares.isScarce(capacity, admissionCount)
                         || checkShare(capacity, admissionCount, ownCount));
     }
@@ -151,24 +152,6 @@ public final class AdmissionChecks {
     private boolean checkShare(long capacity, long used, long ownUsage) {
         long limit = CapacityShares.computeLimit(group, capacity, ownUsage);
         return used < limit || outcome.deny(Reason.CAPACITY, limit, used, 1);
-    }
-
-    /** A FIX request that the venue has read delays no other, however long it stays unanswered. */
-    private long countQueuedRequests(int sessionId, long unansweredCount) {
-        if (!state.sessions.isSequenced(sessionId)) {
-            return unansweredCount;
-        }
-        SequencedSessionTable layers = state.sequencedSessions;
-        long firstWaitingNumber = state.requests.findNextNumber(
-                sessionId, layers.get(sessionId, SequencedSessionTable.LAST_ASSIGNED_NUMBER));
-        long waitingCount = firstWaitingNumber == VenueQueue.NO_REQUEST
-                ? 0
-                : state.sessions.get(sessionId, SessionTable.LAST_REQUEST_NUMBER) - firstWaitingNumber + 1;
-        long unconfirmedCount = layers.get(sessionId, SequencedSessionTable.LAST_REQUEST_SLOT)
-                - Math.max(
-                        layers.get(sessionId, SequencedSessionTable.CONFIRMED_SLOT),
-                        layers.get(sessionId, SequencedSessionTable.LAST_ANSWERED_SLOT));
-        return Math.min(unansweredCount, waitingCount + Math.max(0, unconfirmedCount));
     }
 
     /** A request waits for those ahead of it, so the bound on its wait is a bound on the length of the queue. */

@@ -222,10 +222,8 @@ public final class Alarms {
 
     /** A session that the searches have paused has that alarm instead. */
     private Optional<Alarm> findSearchAlarm(int sessionId) {
-        if (!state.sessions.isSequenced(sessionId)
-                || state.sequencedSessions.isSet(sessionId, SequencedSessionTable.HAS_SEARCH_BACKLOG)
-                || state.sequencedSessions.get(sessionId, SequencedSessionTable.HELD_EXECUTION_COUNT)
-                        < MIN_ALARMED_SEARCH_COUNT) {
+        SessionLayer layer = state.layers.getSessionLayer(sessionId);
+        if (layer.hasSearchBacklog(sessionId) || layer.getHeldExecutionCount(sessionId) < MIN_ALARMED_SEARCH_COUNT) {
             return Optional.empty();
         }
         return Optional.of(new Alarm(
@@ -235,7 +233,6 @@ public final class Alarms {
 
     private Alarm createSessionDownAlarm(int sessionId) {
         if (state.sessions.isRetired(sessionId)) {
-
             return new Alarm(
                     Alarm.Kind.SESSION_DOWN,
                     state.sessions.describeSession(sessionId)
@@ -244,8 +241,7 @@ public final class Alarms {
         String condition = state.sessions.isSet(sessionId, SessionTable.IS_DETACHED)
                 ? " is detached; its exposure stays reserved until the venue answers"
                 : " is down";
-        if (state.sessions.isSequenced(sessionId)
-                && state.sequencedSessions.isSet(sessionId, SequencedSessionTable.HAS_SEARCH_BACKLOG)) {
+        if (state.layers.getSessionLayer(sessionId).hasSearchBacklog(sessionId)) {
             condition += ", and" + SEARCH_CONDITION;
         }
         return new Alarm(Alarm.Kind.SESSION_DOWN, state.sessions.describeSession(sessionId) + condition);

@@ -6,10 +6,13 @@ public final class DetachedHeapEstimate {
 
     /** Includes {@code addedOrderCount} further orders, and the growth of each table by half. */
     public static long computeBytes(State state, long addedOrderCount) {
-        boolean hasSequencedSession = state.sessions.streamIds().anyMatch(state.sessions::isSequenced);
+        boolean keepsVersions = state.sessions
+                .streamIds()
+                .mapToObj(state.layers::getSessionLayer)
+                .anyMatch(SessionLayer::cancelsDetachedOrders);
         // An order has a row for each of its unanswered replaces too.
         long addedVersionCount =
-                hasSequencedSession && addedOrderCount > 0 ? addedOrderCount + state.sentRequests.size() : 0;
+                keepsVersions && addedOrderCount > 0 ? addedOrderCount + state.replaceChainIndex.getPinnedCount() : 0;
         long addedReplaceCount = addedOrderCount > 0 ? state.replaceChains.size() : 0;
         long addedExposureCount = Math.min(
                 addedOrderCount,

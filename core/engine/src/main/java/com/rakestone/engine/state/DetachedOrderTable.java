@@ -91,12 +91,6 @@ public final class DetachedOrderTable extends KeyedTable {
     }
 
     /** {@code identityRow} may be {@code NO_ROW}. */
-    public void copyInstructions(int row, OrderIdentityTable identities, int identityRow) {
-        if (identities.isSet(identityRow, OrderIdentityTable.HAS_INSTRUCTIONS)) {
-            setInstructions(row, identities.instructions, identityRow);
-        }
-    }
-
     public void copyInstructions(int row, int sourceRow) {
         if (isSet(sourceRow, HAS_INSTRUCTIONS)) {
             setInstructions(row, instructions, sourceRow);
@@ -139,7 +133,7 @@ public final class DetachedOrderTable extends KeyedTable {
         }
     }
 
-    private void setInstructions(int row, OrderInstructionTable source, int sourceRow) {
+    public void setInstructions(int row, OrderInstructionTable source, int sourceRow) {
         instructions.copyRowFrom(source, sourceRow, row);
         markInstructions(row);
     }

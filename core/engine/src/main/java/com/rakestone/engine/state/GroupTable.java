@@ -147,12 +147,12 @@ public final class GroupTable extends ScalarTable {
     static final Column LAST_EVICTED_OVERTAKEN_REQUEST = LAYOUT.addRowNumber("last_evicted_overtaken_request");
 
     /** A row of the {@link RecentExecutionTable}. */
-    static final Column LAST_EVICTED_EXECUTION = LAYOUT.addRowNumber("last_evicted_execution");
+    public static final Column LAST_EVICTED_EXECUTION = LAYOUT.addRowNumber("last_evicted_execution");
 
     /** A row of the {@link OrderIdentityTable}. */
-    static final Column LAST_EVICTED_IDENTITY = LAYOUT.addRowNumber("last_evicted_identity");
+    public static final Column LAST_EVICTED_IDENTITY = LAYOUT.addRowNumber("last_evicted_identity");
 
-    static final Column LAST_EVICTED_SESSION_ACCOUNT = LAYOUT.addRowNumber("last_evicted_session_account");
+    public static final Column LAST_EVICTED_SESSION_ACCOUNT = LAYOUT.addRowNumber("last_evicted_session_account");
 
     /** The last trading day whose executions a loaded position may include; 0 for none, and before version 4. */
     public static final Column LAST_LOADED_DAY = LAYOUT.addBits("last_loaded_day", Integer.SIZE);
@@ -167,7 +167,7 @@ public final class GroupTable extends ScalarTable {
     static final Column LAST_EVICTED_LOAD_CHANGE = LAYOUT.addRowNumber("last_evicted_load_change");
 
     /** A number of the {@link HeldExecutionTable}. */
-    static final Column LAST_HELD_EXECUTION = LAYOUT.addLong("last_held_execution");
+    public static final Column LAST_HELD_EXECUTION = LAYOUT.addLong("last_held_execution");
 
     /** This group's share of the firm's max_open_notional; 0 without {@link #HAS_FIRM_OPEN_NOTIONAL_LIMIT}. */
     public static final Column FIRM_OPEN_NOTIONAL_SHARE = LAYOUT.addLong("firm_open_notional_share");

@@ -26,11 +26,8 @@ public final class HeapEstimate {
      * @param sharingGroupCount the most groups that an account spans
      */
     public static long computePeakBytes(
-            Capacities preallocation,
-            Capacities capacities,
-            int sessionCount,
-            int sequencedSessionCount,
-            int sharingGroupCount) {
+            Capacities preallocation, Capacities capacities, int sessionCount, int sharingGroupCount) {
+
         long[] initialSizes = computeTableSizes(preallocation, State.PREALLOCATED_SESSION_COUNT);
         long[] fullSizes = computeTableSizes(capacities, sessionCount);
         long totalSize = 0;
@@ -40,9 +37,7 @@ public final class HeapEstimate {
             totalSize += fullSizes[index] > initialSizes[index] ? fullSizes[index] * 3 / 2 : initialSizes[index];
             largestSize = Math.max(largestSize, fullSizes[index]);
         }
-        return totalSize
-                + addAllocations(largestSize, capacities, sharingGroupCount)
-                + computeSessionLayerSize(sequencedSessionCount);
+        return totalSize + addAllocations(largestSize, capacities, sharingGroupCount);
     }
 
     /** Counts the configured strategies instead of the capacity, because each can add its ranges in a day. */
@@ -67,23 +62,6 @@ public final class HeapEstimate {
         // The home group gets no messages, which leaves space for the allocation's own rows.
         long holderSize = SAMPLE.shared.holders.getBytesPerRow() + 2 * SAMPLE.shared.outbox.getBytesPerRow();
         return Math.max(secondCopySize, coveredCount * holderSize) + 2 * (holderCount - coveredCount) * holderSize;
-    }
-
-    /** These tables are not preallocated. Each session counts with a full window of unanswered requests. */
-    private static long computeSessionLayerSize(int sequencedSessionCount) {
-        if (sequencedSessionCount == 0) {
-            return 0;
-        }
-        long slotCount = (long) sequencedSessionCount * OutboundSlotTable.MAX_UNCONFIRMED_COUNT;
-        long evictingSize = RecentExecutionTable.MAX_ROW_COUNT * SAMPLE.recentExecutions.getBytesPerRow()
-                + OrderIdentityTable.MAX_ROW_COUNT
-                        * (SAMPLE.orderIdentities.getBytesPerRow()
-                                + SAMPLE.orderIdentities.instructions.getBytesPerRow())
-                + SessionAccountTable.MAX_ROW_COUNT * SAMPLE.sessionAccounts.getBytesPerRow();
-        long growingSize = HeldExecutionTable.MAX_ROW_COUNT * SAMPLE.heldExecutions.getBytesPerRow()
-                + slotCount * SAMPLE.outboundSlots.getBytesPerRow()
-                + (slotCount + SentRequestTable.MAX_SIZE_FOR_ABSENT_ORDERS) * SAMPLE.sentRequests.getBytesPerRow();
-        return evictingSize + growingSize * 3 / 2;
     }
 
     /** Cancels are accepted beyond the session's limit. An order has at most one, its NEW request and its replaces. */

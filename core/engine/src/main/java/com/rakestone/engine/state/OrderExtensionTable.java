@@ -35,7 +35,7 @@ public final class OrderExtensionTable extends RowTable {
     public static final Column HAS_UNTRACKED_FILLS = LAYOUT.addFlag("has_untracked_fills");
 
     /** The {@link SentRequestTable} had no room for a bust or a correction of the order. */
-    static final Column LACKS_ADJUSTMENT = LAYOUT.addFlag("lacks_adjustment");
+    public static final Column LACKS_ADJUSTMENT = LAYOUT.addFlag("lacks_adjustment");
 
     /** The highest band top since a sell's admission; 0 while that equals its valuation price. A larger top saturates. */
     static final Column HIGHEST_BAND_TOP = LAYOUT.addBits("highest_band_top", 44);

@@ -11,7 +11,7 @@ public final class OrderInstructionTable extends RowTable {
     private static final RowLayout LAYOUT = new RowLayout();
     private static final BytesColumn INSTRUCTIONS = LAYOUT.addBytes("instructions", OrderInstructions.LENGTH);
 
-    OrderInstructionTable(int initialCapacity) {
+    public OrderInstructionTable(int initialCapacity) {
         super(LAYOUT, initialCapacity + 1);
         ensureRow(OrderTable.NO_ROW);
     }
@@ -23,7 +23,7 @@ public final class OrderInstructionTable extends RowTable {
         }
     }
 
-    void copyRowFrom(OrderInstructionTable source, int sourceRow, int row) {
+    public void copyRowFrom(OrderInstructionTable source, int sourceRow, int row) {
         ensureRow(row);
         for (int index = 0; index < OrderInstructions.WORD_COUNT; index++) {
             setElement(row, INSTRUCTIONS, index, source.getElement(sourceRow, INSTRUCTIONS, index));

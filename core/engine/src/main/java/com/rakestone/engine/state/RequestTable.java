@@ -50,7 +50,7 @@ public final class RequestTable extends RowTable {
 
     private final SessionTable sessions;
     private final RequestPageOrder pageOrder;
-    private final IntArrayList enqueuedSequencedSessions = new IntArrayList();
+    private final IntArrayList enqueuedSessions = new IntArrayList();
 
     /** A direct-mapped cache of pages: each has its key, and then its session ID above its row. */
     private final long[] recentPages = new long[2 * RECENT_PAGE_COUNT];
@@ -99,14 +99,14 @@ public final class RequestTable extends RowTable {
         }
         UNANSWERED_COUNT.add(sessionWords, session, 1);
         writeRequest(toRow(page, number), kind, order, argument);
-        if (SessionTable.IS_SEQUENCED.isSet(sessionWords, session)) {
-            enqueuedSequencedSessions.addInt(sessionId);
+        if (SessionTable.LAYER_ID.isSet(sessionWords, session)) {
+            enqueuedSessions.addInt(sessionId);
         }
     }
 
-    /** Returns the sequenced session of each request of the current entry. The caller empties it before the next. */
-    public IntArrayList getEnqueuedSequencedSessions() {
-        return enqueuedSequencedSessions;
+    /** Returns the session of each request of the current entry, if it has a layer. The caller empties it before the next. */
+    public IntArrayList getEnqueuedSessions() {
+        return enqueuedSessions;
     }
 
     public void removeRequest(int request) {

@@ -64,8 +64,8 @@ public final class SessionTable extends TopologyTable {
     /** In a restore: the last trading day that was current at one of the session's reports of it. */
     public static final Column REPLAYED_DAY = LAYOUT.addBits("replayed_day", Integer.SIZE);
 
-    /** The state machine numbers the session's messages; see {@link SequencedSessionTable}. It is never cleared. */
-    public static final Column IS_SEQUENCED = LAYOUT.addFlag("is_sequenced");
+    /** Selects the {@link SessionLayer}, from that layer's first entry on. The stored name is that of version 4's flag. */
+    public static final Column LAYER_ID = LAYOUT.addBits("is_sequenced", 2);
 
     /** In a spare session: the session whose new orders it can take. */
     public static final Column MAIN_SESSION_ID = LAYOUT.addBits("main_session_id", Short.SIZE);
@@ -96,12 +96,13 @@ public final class SessionTable extends TopologyTable {
         return isSet(sessionId, MAIN_SESSION_ID) ? getInt(sessionId, MAIN_SESSION_ID) : sessionId;
     }
 
-    public boolean isSequenced(int sessionId) {
-        return isConfigured(sessionId) && isSet(sessionId, IS_SEQUENCED);
+    /** Returns whether the session has another layer than {@link SessionLayer#FENCED}. */
+    public boolean hasLayer(int sessionId) {
+        return isConfigured(sessionId) && isSet(sessionId, LAYER_ID);
     }
 
     /** A session that has logged on with another protocol may have sent requests that have no slot. */
-    public boolean mayBecomeSequenced(int sessionId) {
+    public boolean mayGetLayer(int sessionId) {
         return isConfigured(sessionId) && !isSet(sessionId, RECONCILED_EPOCH);
     }
 

@@ -2,7 +2,6 @@ package com.rakestone.engine.state;
 
 import com.rakestone.engine.api.Capacities;
 import com.rakestone.engine.api.EngineSummary;
-import com.rakestone.engine.api.OutboundQueue;
 import com.rakestone.engine.api.ReferenceSnapshot;
 import com.rakestone.engine.table.Column;
 import com.rakestone.engine.table.RowTable;
@@ -11,6 +10,7 @@ import com.rakestone.protocol.Names;
 import com.rakestone.protocol.OrderTerms;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** All replicated state. Nothing outside these tables influences a later entry, except the event history. */
@@ -21,12 +21,6 @@ public final class State {
     public final GroupTable group = new GroupTable();
     public final CounterTable counters = new CounterTable();
     public final SessionTable sessions = new SessionTable();
-    public final SequencedSessionTable sequencedSessions = new SequencedSessionTable();
-    public final OutboundSlotTable outboundSlots = new OutboundSlotTable();
-    public final RecentExecutionTable recentExecutions = new RecentExecutionTable(group);
-    public final OrderIdentityTable orderIdentities = new OrderIdentityTable(this);
-    public final HeldExecutionTable heldExecutions = new HeldExecutionTable(group);
-    public final SessionAccountTable sessionAccounts = new SessionAccountTable(group);
     public final DetachedOrderTable detachedOrders = new DetachedOrderTable();
     public final DetachedOutcomeTable detachedOutcomes = new DetachedOutcomeTable();
     public final DetachedReplaceTable detachedReplaces = new DetachedReplaceTable();
@@ -81,7 +75,6 @@ public final class State {
     public final ReplaceChainTable replaceChains;
     public final ReplaceChainIndex replaceChainIndex;
     public final RequestTable requests;
-    public final SentRequestTable sentRequests;
     public final HeldRequestTable heldRequests;
     public final ShedRangeTable shedRanges;
     public final OvertakenRequestTable overtakenRequests;
@@ -90,6 +83,7 @@ public final class State {
     public final OwnBooks ownBooks;
     public final OrderScopeIndex orderScopes;
     public final CancelableOrderIndex cancelableOrders;
+    public final SessionLayers layers;
     public final TableSet tables = new TableSet();
 
     private boolean hasPreallocation = true;
@@ -101,10 +95,10 @@ public final class State {
         symbols = new SymbolTable(preallocation.maxSymbols());
         positions = new PositionTable(preallocation.maxPositions(), accounts);
         orders = new OrderTable(preallocation.maxOpenOrders());
+        layers = new SessionLayers(sessions, orders);
         replaceChains = new ReplaceChainTable(HeapEstimate.countAliasRows(preallocation));
         replaceChainIndex = new ReplaceChainIndex(replaceChains, orders, strategies, group);
         requests = new RequestTable(HeapEstimate.countRequestRows(preallocation, PREALLOCATED_SESSION_COUNT), sessions);
-        sentRequests = new SentRequestTable(orders, requests, replaceChains);
         heldRequests = new HeldRequestTable(strategies);
         shedRanges = new ShedRangeTable(strategies);
         overtakenRequests = new OvertakenRequestTable(group);
@@ -167,18 +161,10 @@ public final class State {
                 .addTable("overtaken_requests", overtakenRequests)
                 .addTable("former_permissions", formerPermissions)
                 .addTable("rate_window", rateWindow)
-                .addTable("sequenced_sessions", sequencedSessions)
-                .addTable("outbound_slots", outboundSlots)
-                .addTable("sent_requests", sentRequests)
-                .addTable("order_identities", orderIdentities)
-                .addTable("held_executions", heldExecutions)
-                .addTable("session_accounts", sessionAccounts)
                 .addTable("detached_orders", detachedOrders)
                 .addTable("detached_instructions", detachedOrders.instructions)
-                .addTable("identity_instructions", orderIdentities.instructions)
                 .addTable("detached_outcomes", detachedOutcomes)
-                .addTable("detached_replaces", detachedReplaces)
-                .addTable("recent_executions", recentExecutions);
+                .addTable("detached_replaces", detachedReplaces);
         shared.addTables(tables);
     }
 
@@ -275,9 +261,8 @@ public final class State {
     /** Returns whether {@code sessionId} has a spare session that can send new orders now. */
     public boolean hasOpenSpare(int sessionId) {
         int spareId = sessions.getInt(sessionId, SessionTable.SPARE_SESSION_ID);
-        return sessions.isSequenced(spareId)
-                && sessions.isSequenced(sessionId)
-                && sequencedSessions.getPhase(spareId) == OutboundQueue.Phase.OPEN
+        return layers.getSessionLayer(spareId).isOpen(spareId)
+                && sessions.hasLayer(sessionId)
                 && !sessions.isRetired(spareId)
                 && !sessions.isSet(spareId, SessionTable.IS_DOWN)
                 && !sessions.isSet(spareId, SessionTable.HAS_BREAK)
@@ -286,11 +271,20 @@ public final class State {
 
     /** Returns whether only the spare of {@code sessionId} can send its new orders now. */
     public boolean isDivertedToSpare(int sessionId) {
+        SessionLayer layer = layers.getSessionLayer(sessionId);
         return hasOpenSpare(sessionId)
-                && (sequencedSessions.getPhase(sessionId) != OutboundQueue.Phase.OPEN
-                        || sequencedSessions.isSet(sessionId, SequencedSessionTable.HAS_SEARCH_BACKLOG)
+                && (!layer.isOpen(sessionId)
+                        || layer.hasSearchBacklog(sessionId)
                         || sessions.isSet(sessionId, SessionTable.IS_DOWN)
                         || sessions.isSet(sessionId, SessionTable.IS_DETACHED));
+    }
+
+    public IntStream streamPossibleAccounts(int sessionId, int strategyId) {
+        int routedId = sessions.getRoutedSessionId(sessionId);
+        int venueId = sessions.getInt(sessionId, SessionTable.VENUE_ID);
+        return routes.findRoutedAccountIds().stream()
+                .filter(accountId -> routes.findSessionId(accountId, venueId) == routedId
+                        && permissions.isPermitted(strategyId, accountId));
     }
 
     public int getSymbolId(int order) {

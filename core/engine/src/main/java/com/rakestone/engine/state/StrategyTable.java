@@ -182,4 +182,11 @@ public final class StrategyTable extends TopologyTable {
         add(strategyId, INSTANCE_NUMBER, 1);
         setFlag(strategyId, IS_INSTANCE_CONFIRMED, false);
     }
+
+    /** Returns whether the strategy may have used the ID on the current trading day. */
+    public boolean isUsedId(int strategyId, long clientOrderId) {
+        return strategyId > 0
+                && strategyId < getRowLimit()
+                && clientOrderId <= get(strategyId, HIGHEST_CLIENT_ORDER_ID);
+    }
 }

@@ -15,19 +15,19 @@ import com.rakestone.protocol.OrderTerms;
 import com.rakestone.protocol.VenueReport;
 
 /** Keeps the exposure of a detached session reserved after its orders are deleted. */
-final class CarriedExposure {
+public final class CarriedExposure {
     private final EngineServices services;
     private final State state;
     private final CarriedExposureTable rows;
 
-    CarriedExposure(EngineServices services) {
+    public CarriedExposure(EngineServices services) {
         this.services = services;
         state = services.state();
         rows = state.carriedExposure;
     }
 
     /** Finishes an open order without an event, because its outcome is unknown, and keeps its reservation. */
-    void carryOrder(int order) {
+    public void carryOrder(int order) {
         OrderTable orders = state.orders;
         int row = rows.findOrInsertRow(
                 orders.getInt(order, OrderTable.SESSION_ID),
@@ -45,7 +45,7 @@ final class CarriedExposure {
      * Reserves the quantity of a deleted order, unless the working notional would overflow. A sell, and a buy without a
      * positive {@code price}, is valued at the top of the band.
      */
-    void addOrder(int sessionId, int accountId, long attributes, long quantity, long price) {
+    public void addOrder(int sessionId, int accountId, long attributes, long quantity, long price) {
         int symbolId = OrderTerms.getSymbolId(attributes);
         long valuationPrice = price > 0 && !OrderTerms.isSell(attributes)
                 ? state.symbols.convertPrice(symbolId, SymbolTable.BUY_FACTOR, price)
@@ -75,7 +75,7 @@ final class CarriedExposure {
     }
 
     /** Ends the session's deleted orders first. Returns whether the session has no row left. */
-    boolean releaseSession(int sessionId, int maxRowCount) {
+    public boolean releaseSession(int sessionId, int maxRowCount) {
         if (!new DetachedOutcomes(services).endOrders(sessionId, maxRowCount)) {
             return false;
         }

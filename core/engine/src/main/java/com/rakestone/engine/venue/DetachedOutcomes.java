@@ -17,7 +17,7 @@ import com.rakestone.engine.state.DetachedReplaceTable;
 import com.rakestone.engine.state.OrderTable;
 import com.rakestone.engine.state.ReplaceChainTable;
 import com.rakestone.engine.state.RequestTable;
-import com.rakestone.engine.state.SequencedSessionTable;
+import com.rakestone.engine.state.SessionLayer;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.table.Column;
@@ -29,13 +29,13 @@ import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Reason;
 
 /** Publishes the final events of the orders that were deleted before their outcome was known. */
-final class DetachedOutcomes {
+public final class DetachedOutcomes {
     private final EngineServices services;
     private final State state;
     private final DetachedOutcomeTable rows;
     private final DetachedReplaceTable replaces;
 
-    DetachedOutcomes(EngineServices services) {
+    public DetachedOutcomes(EngineServices services) {
         this.services = services;
         state = services.state();
         rows = state.detachedOutcomes;
@@ -59,8 +59,9 @@ final class DetachedOutcomes {
         rows.set(row, DetachedOutcomeTable.QUANTITY, orders.get(order, OrderTable.QUANTITY));
         rows.set(row, DetachedOutcomeTable.PRICE, orders.get(order, OrderTable.PRICE));
         rows.set(row, FILLED_QUANTITY, orders.getFilledQuantity(order));
-        rows.set(row, FILL_ADJUSTMENT, state.sentRequests.getFillAdjustment(strategyId, orderId));
-        rows.set(row, COUNTED_ADJUSTMENT, state.sentRequests.getCountedAdjustment(strategyId, orderId));
+        SessionLayer layer = state.layers.getOrderLayer(order);
+        rows.set(row, FILL_ADJUSTMENT, layer.getFillAdjustment(strategyId, orderId));
+        rows.set(row, COUNTED_ADJUSTMENT, layer.getCountedAdjustment(strategyId, orderId));
     }
 
     int findOrder(VenueReport report) {
@@ -100,7 +101,7 @@ final class DetachedOutcomes {
     }
 
     /** Returns whether {@code message} shows that the venue has applied the replace to {@code quantity} that it names. */
-    boolean isReplaceConfirmed(int row, InboundMessage message, long quantity) {
+    public boolean isReplaceConfirmed(int row, InboundMessage message, long quantity) {
         if (row == NO_ROW) {
             return false;
         }
@@ -115,10 +116,10 @@ final class DetachedOutcomes {
         };
     }
 
-    /** Must precede the removal of {@code request} from a detached session. A sequenced one has {@link DetachedOrders}. */
+    /** Must precede the removal of {@code request} from a detached session. A layer that cancels detached orders keeps their replaces itself. */
     void recordRequest(int sessionId, long number, int request) {
         if (state.requests.getInt(request, RequestTable.KIND) != RequestTable.REPLACE
-                || state.sessions.isSequenced(sessionId)) {
+                || state.layers.getSessionLayer(sessionId).cancelsDetachedOrders()) {
             return;
         }
         int alias = state.requests.getInt(request, RequestTable.ARGUMENT);
@@ -152,7 +153,7 @@ final class DetachedOutcomes {
      * Ignores a repeated or superseded confirmation. An earlier day's replace gets no event, because its IDs may belong
      * to orders of the current day.
      */
-    void confirmReplace(int row, long requestNumber, long replaceId, long quantity, long price) {
+    public void confirmReplace(int row, long requestNumber, long replaceId, long quantity, long price) {
         if (requestNumber <= rows.get(row, DetachedOutcomeTable.REPLACE_NUMBER)) {
             return;
         }
@@ -172,21 +173,20 @@ final class DetachedOutcomes {
     }
 
     /** Returns false for {@code NO_ROW}. */
-    boolean mayLackFills(int row) {
+    public boolean mayLackFills(int row) {
         int sessionId = rows.getInt(row, SESSION_ID);
-        return state.sessions.isSequenced(sessionId)
-                && state.sequencedSessions.isSet(sessionId, SequencedSessionTable.HAS_DISCARDED_REPORTS);
+        return state.layers.getSessionLayer(sessionId).hasDiscardedReports(sessionId);
     }
 
     /** Applies a report that the order has ended. Unless its fills are then known, the order waits for {@link #endOrders}. */
-    void applyEnd(int row, InboundMessage message) {
+    public void applyEnd(int row, InboundMessage message) {
         if (row != NO_ROW && hasAllFills(row, message)) {
             endOrder(row);
         }
     }
 
     /** Applies a report that one of the order's IDs is filled. A pending replace may still have reopened it. */
-    void applyFilledVersion(int row, InboundMessage message) {
+    public void applyFilledVersion(int row, InboundMessage message) {
         if (row != NO_ROW && message.cumulativeQuantity != InboundMessage.ABSENT) {
             rows.setFlag(row, DetachedOutcomeTable.HAS_STATED_FILLS, hasAllFills(row, message));
         }

@@ -67,8 +67,10 @@ public final class ExecutionHandler {
         }
         detachedOutcomes.countExecution(report);
         long sign = isFill ? 1 : -1;
-        if (report.message != null && isCurrentDay && (!isFill || report.isCorrection)) {
-            state.sentRequests.addFillAdjustment(report.strategyId, report.orderId, sign * report.quantity);
+        if (isCurrentDay && (!isFill || report.isCorrection)) {
+            state.layers
+                    .getSessionLayer(report.sessionId)
+                    .addFillAdjustment(report.strategyId, report.orderId, sign * report.quantity);
         }
         long quantity = report.getSide() == Side.BUY ? report.quantity : -report.quantity;
         long unitValue = state.symbols.convertPrice(
@@ -246,7 +248,7 @@ public final class ExecutionHandler {
     private boolean fillOrder(VenueReport report, int position) {
         int order = orders.findRow(report.strategyId, report.orderId);
         if (!orders.isSet(order, OrderTable.IS_OPEN)) {
-            return ExecutedOrders.isUsedId(state, report.strategyId, report.orderId);
+            return state.strategies.isUsedId(report.strategyId, report.orderId);
         }
         if (orders.getInt(order, OrderTable.POSITION) != position
                 || orders.getSide(order) != report.getSide()
@@ -266,8 +268,7 @@ public final class ExecutionHandler {
     /** The account's drop copy and audit trail need the event. That of a moved account is in its new group. */
     private boolean isOfRemovedStrategy(VenueReport report) {
         return report.strategyId > 0
-                && (state.isEndedDay(report.tradingDay)
-                        || ExecutedOrders.isUsedId(state, report.strategyId, report.orderId))
+                && (state.isEndedDay(report.tradingDay) || state.strategies.isUsedId(report.strategyId, report.orderId))
                 && state.hasRoute(report.accountId);
     }
 

@@ -10,7 +10,7 @@ import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.state.DateTable;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.OrderTable;
-import com.rakestone.engine.state.SequencedSessionTable;
+import com.rakestone.engine.state.SessionLayer;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.state.StrategyTable;
@@ -111,7 +111,7 @@ public final class JournalRestore {
     }
 
     /** Returns whether the latest restore has requested the session's reset, and its venue has not been checked since. */
-    boolean isSessionExcused(int sessionId) {
+    public boolean isSessionExcused(int sessionId) {
         return sessions.isSet(sessionId, IS_RESYNC_REQUESTED)
                 && sessions.isSet(sessionId, SessionTable.FIRST_UNKNOWN_NUMBER)
                 && sessions.isSet(sessionId, SessionTable.JOURNAL_GENERATION)
@@ -119,7 +119,7 @@ public final class JournalRestore {
     }
 
     /** Precedes the booking of each report. */
-    void inspectReport(VenueReport report) {
+    public void inspectReport(VenueReport report) {
         if (mayReportLostHistory(report.sessionId)) {
             inspectLostReport(report);
         }
@@ -284,7 +284,8 @@ public final class JournalRestore {
 
     private void adoptDay(int tradingDay, int reportingSessionId) {
         sessions.streamIds().forEach(sessionId -> {
-            if (sessionId != reportingSessionId && sessions.isSequenced(sessionId)) {
+            if (sessionId != reportingSessionId
+                    && state.layers.getSessionLayer(sessionId).cancelsDetachedOrders()) {
                 sessionOrders.finishOrders(sessionId, Integer.MAX_VALUE, order -> keepOrder(sessionId, order));
             }
             sessionOrders.retireRequests(sessionId, Long.MAX_VALUE, Integer.MAX_VALUE);
@@ -303,14 +304,15 @@ public final class JournalRestore {
     /** The lost history may have detached the session, whose order then still works at its venue. */
     private void keepOrder(int sessionId, int order) {
         OrderTable orders = state.orders;
-        new DetachedOrders(services).recordOrder(order, false);
+        SessionLayer layer = state.layers.getSessionLayer(sessionId);
+        layer.recordDetachedOrder(order);
         int accountId = orders.getInt(order, OrderTable.ACCOUNT_ID);
         long attributes = orders.get(order, OrderTable.ATTRIBUTES);
         long quantity = orders.get(order, OrderTable.RESERVED_QUANTITY);
         long price = orders.get(order, OrderTable.PRICE);
         services.lifecycle().endOrder(order, EventType.CANCELED, Reason.DAY_EXPIRED);
         new CarriedExposure(services).addOrder(sessionId, accountId, attributes, quantity, price);
-        state.sequencedSessions.setFlag(sessionId, SequencedSessionTable.HAS_REOPENED_ORDERS, true);
+        layer.setReopenedOrders(sessionId, true);
     }
 
     private void fenceRequestId(FixOrderId requestId) {
@@ -329,7 +331,7 @@ public final class JournalRestore {
     }
 
     /** An account or a symbol that the backup lacks gets its position, and stays untradable until its command. */
-    void addUnknownNames(VenueReport report) {
+    public void addUnknownNames(VenueReport report) {
         int nameCount = state.accounts.size() + state.symbols.size();
         if (report.accountId < 0 && Names.isValid(report.unknownAccount)) {
             report.accountId = state.accounts.internName(report.unknownAccount);

@@ -189,7 +189,7 @@ public final class OrderReportHandler {
 
     /** A FIX venue may report the fills that a replace causes before it confirms the replace. */
     private boolean isFilledBeforeConfirmation(int alias, int order) {
-        return state.sessions.isSequenced(orders.getInt(order, OrderTable.SESSION_ID))
+        return state.layers.getOrderLayer(order).hasUnorderedAmendments()
                 && orders.getOpenQuantity(order) == 0
                 && orders.getFilledQuantity(order) >= state.replaceChains.get(alias, ReplaceChainTable.QUANTITY);
     }

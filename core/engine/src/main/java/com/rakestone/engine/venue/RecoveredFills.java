@@ -55,14 +55,13 @@ public final class RecoveredFills {
                 || report.symbolId >= state.symbols.size()) {
             return;
         }
-        RestoredOrders.streamPossibleAccounts(state, report.sessionId, report.strategyId)
-                .forEach(accountId -> {
-                    int row = fills.findOrAddRow(report.tradingDay, accountId, report.symbolId);
-                    addAmount(row, AMOUNT, Amounts.multiplySaturated(report.quantity, report.price));
-                    if (state.dates.isPartOfCurrentDay(report.tradingDay)) {
-                        raiseNotional(row);
-                    }
-                });
+        state.streamPossibleAccounts(report.sessionId, report.strategyId).forEach(accountId -> {
+            int row = fills.findOrAddRow(report.tradingDay, accountId, report.symbolId);
+            addAmount(row, AMOUNT, Amounts.multiplySaturated(report.quantity, report.price));
+            if (state.dates.isPartOfCurrentDay(report.tradingDay)) {
+                raiseNotional(row);
+            }
+        });
     }
 
     /** Precedes the erasure of outdated accounts. No journal shows whether their new holders have the recovered busts. */

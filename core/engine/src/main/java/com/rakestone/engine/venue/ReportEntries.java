@@ -67,12 +67,12 @@ public final class ReportEntries {
     }
 
     /** Applies a report whose session has already deduplicated it. */
-    void applyNextReport(VenueReport report) {
+    public void applyNextReport(VenueReport report) {
         report.sequence = state.sessions.get(report.sessionId, SessionTable.LAST_REPORT_SEQUENCE) + 1;
         applyReport(report);
     }
 
-    void observeReport(VenueReport report) {
+    public void observeReport(VenueReport report) {
         if (observer != null) {
             observer.accept(report);
         }

@@ -48,7 +48,7 @@ public final class SessionHandler {
         if (!checkConnectionEntry(sessionId) || isStale(entry)) {
             return;
         }
-        if (sessions.isSequenced(sessionId)) {
+        if (sessions.hasLayer(sessionId)) {
             raiseProtocolChange(sessionId);
             return;
         }
@@ -111,7 +111,7 @@ public final class SessionHandler {
         unsentRequests.applyOmission(entry.sessionId(), entry.requestNumber());
     }
 
-    void markSessionUp(int sessionId) {
+    public void markSessionUp(int sessionId) {
         if (sessions.isSet(sessionId, IS_DOWN) && !sessions.isSet(sessionId, SessionTable.IS_DETACHED)) {
             sessions.setFlag(sessionId, IS_DOWN, false);
             notifier.notifyReconnection(sessionId);
@@ -119,14 +119,14 @@ public final class SessionHandler {
     }
 
     /** Strategies see a venue as up while a spare session takes the new orders of one that is down. */
-    void announceSpare(int sessionId) {
+    public void announceSpare(int sessionId) {
         int mainId = sessions.getInt(sessionId, SessionTable.MAIN_SESSION_ID);
         if (state.hasOpenSpare(mainId) && sessions.isSet(mainId, IS_DOWN)) {
             notifier.notifyReconnection(mainId);
         }
     }
 
-    void raiseProtocolChange(int sessionId) {
+    public void raiseProtocolChange(int sessionId) {
         alarms.raiseMalformedEntry(sessions.describeSession(sessionId)
                 + " has used another venue protocol; give the new protocol a new session ID");
     }
@@ -166,7 +166,7 @@ public final class SessionHandler {
     }
 
     /** The primary can journal a change of a connection before it has applied the removal of its session. */
-    boolean checkConnectionEntry(int sessionId) {
+    public boolean checkConnectionEntry(int sessionId) {
         return !isRemoved(sessionId) && checkSessionId(sessionId);
     }
 

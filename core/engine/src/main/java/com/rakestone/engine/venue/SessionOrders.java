@@ -14,17 +14,17 @@ import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 
 /** Operations on all orders and requests of one session. */
-final class SessionOrders {
+public final class SessionOrders {
     private final EngineServices services;
     private final State state;
 
-    SessionOrders(EngineServices services) {
+    public SessionOrders(EngineServices services) {
         this.services = services;
         state = services.state();
     }
 
     /** Removes the oldest unanswered requests below {@code endNumber}, at most {@code maxCount}. */
-    void retireRequests(int sessionId, long endNumber, int maxCount) {
+    public void retireRequests(int sessionId, long endNumber, int maxCount) {
         for (int count = 0; count < maxCount; count++) {
             long number = state.requests.findNextNumber(sessionId, 0);
             if (number == VenueQueue.NO_REQUEST || number >= endNumber) {
@@ -39,7 +39,7 @@ final class SessionOrders {
     }
 
     /** Passes at most {@code maxCount} open orders to {@code finisher}, in row order, and returns their number. */
-    int finishOrders(int sessionId, int maxCount, IntConsumer finisher) {
+    public int finishOrders(int sessionId, int maxCount, IntConsumer finisher) {
         int venueId = state.sessions.getInt(sessionId, SessionTable.VENUE_ID);
         int[] orders = state.orderScopes.findOpenOrders(HaltScope.VENUE, venueId).stream()
                 .filter(order -> state.orders.getInt(order, OrderTable.SESSION_ID) == sessionId)
@@ -50,7 +50,7 @@ final class SessionOrders {
     }
 
     /** Ends the day of a closing session. The last one tells the strategies, unless the day has been reopened. */
-    void finishClosing(int sessionId) {
+    public void finishClosing(int sessionId) {
         boolean isDayClosing =
                 state.sessions.isSet(sessionId, SessionTable.IS_CLOSING) && !state.group.isSet(GroupTable.IS_DAY_OPEN);
         state.sessions.setFlag(sessionId, SessionTable.IS_CLOSING, false);

@@ -10,11 +10,10 @@ import static com.rakestone.engine.state.SessionTable.LAST_REQUEST_NUMBER;
 import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.order.SessionNotifier;
 import com.rakestone.engine.state.CarriedExposureTable;
-import com.rakestone.engine.state.SequencedSessionTable;
+import com.rakestone.engine.state.SessionLayer;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.table.Column;
-import com.rakestone.protocol.sbe.BreakCause;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.protocol.sbe.SessionResetEntryDecoder;
@@ -49,9 +48,8 @@ public final class SessionResets {
 
     /** Returns the number of the venue's sessions that have a break, or whose logon needs new numbers. */
     public long requestResync(int venueId) {
-        IntStream.of(findSessions(venueId, SessionTable.IS_SEQUENCED))
-                .filter(sessionId -> state.sequencedSessions.isSet(sessionId, SequencedSessionTable.MAY_NEED_RESET))
-                .forEach(this::raiseRefusalBreak);
+        IntStream.of(findSessions(venueId, SessionTable.LAYER_ID))
+                .forEach(sessionId -> state.layers.getSessionLayer(sessionId).confirmSuspectedBreak(sessionId));
         int[] sessionIds = findSessions(venueId, HAS_BREAK);
         IntStream.of(sessionIds).forEach(this::requestSessionResync);
         return sessionIds.length;
@@ -89,18 +87,18 @@ public final class SessionResets {
         carriedExposure.releaseSession(sessionId, Integer.MAX_VALUE);
         IntStream.of(state.detachedOrders.streamSessionRows(sessionId).toArray())
                 .forEach(state.detachedOrders::deleteRow);
-        state.sequencedSessions.setFlag(sessionId, SequencedSessionTable.HAS_REOPENED_ORDERS, false);
+        state.layers.getSessionLayer(sessionId).setReopenedOrders(sessionId, false);
     }
 
     /** Takes one bounded step. The primary repeats the entry while a reset is due. */
     public void applyReset(SessionResetEntryDecoder entry) {
-        if (!sessions.isSequenced(entry.sessionId())) {
+        if (!sessions.hasLayer(entry.sessionId())) {
             resetSession(entry.sessionId(), entry.lastRequestNumber());
         }
     }
 
     /** Takes one bounded step, if a reset is due. */
-    void resetSession(int sessionId, long venueRequestNumber) {
+    public void resetSession(int sessionId, long venueRequestNumber) {
         if (!sessions.isConfigured(sessionId)
                 || !sessions.isResetDue(sessionId)
                 || sessions.isSet(sessionId, IS_DETACHING)) {
@@ -118,44 +116,9 @@ public final class SessionResets {
         }
     }
 
-    /** Cancels the session's orders and recovers their fills. The operator must still compare the positions. */
-    void startAutomaticResync(int sessionId) {
-        boolean isRequested = sessions.isSet(sessionId, IS_RESYNC_REQUESTED) && !isResyncAutomatic(sessionId);
-        requestSessionResync(sessionId);
-        state.sequencedSessions.setFlag(sessionId, SequencedSessionTable.IS_RESYNC_AUTOMATIC, !isRequested);
-    }
-
-    private boolean isResyncAutomatic(int sessionId) {
-        return sessions.isSequenced(sessionId)
-                && state.sequencedSessions.isSet(sessionId, SequencedSessionTable.IS_RESYNC_AUTOMATIC);
-    }
-
-    /** Numbers that contradict each other restart, with the operator's consent: the venue's unread reports are lost. */
-    private void requestSessionResync(int sessionId) {
+    public void requestSessionResync(int sessionId) {
         sessions.setFlag(sessionId, IS_RESYNC_REQUESTED, true);
-        new DetachedOrders(services).deleteReportedOrders(sessionId);
-        if (sessions.isSequenced(sessionId)) {
-            state.sequencedSessions.setFlag(sessionId, SequencedSessionTable.IS_RESYNC_AUTOMATIC, false);
-            new GarbledMessages(services).applyResync(sessionId);
-        }
-        SequencedSessionTable layers = state.sequencedSessions;
-        if (sessions.isSequenced(sessionId) && layers.isSet(sessionId, SequencedSessionTable.HAS_NUMBERING_BREAK)) {
-            layers.setFlag(sessionId, SequencedSessionTable.HAS_NUMBERING_BREAK, false);
-            layers.setFlag(sessionId, SequencedSessionTable.IS_RESET_PENDING, true);
-            MissedFills.recordDiscardedReports(state, sessionId);
-        }
-    }
-
-    /** A refused logon proves no reset, so only the operator's resync makes it a numbering break. */
-    private void raiseRefusalBreak(int sessionId) {
-        SequencedSessionTable layers = state.sequencedSessions;
-        layers.setFlag(sessionId, SequencedSessionTable.HAS_NUMBERING_BREAK, true);
-        services.alarms()
-                .raiseBreak(
-                        sessionId,
-                        BreakCause.VENUE_STATE_LOST,
-                        layers.get(sessionId, SequencedSessionTable.NEXT_INBOUND_NUMBER),
-                        "the venue refuses logons of this numbering");
+        state.layers.getSessionLayer(sessionId).startResync(sessionId);
     }
 
     private void cancelOrder(int order) {
@@ -170,12 +133,8 @@ public final class SessionResets {
                 Math.max(sessions.get(sessionId, LAST_REQUEST_NUMBER), venueRequestNumber));
         sessions.set(sessionId, SessionTable.LAST_ANSWERED_NUMBER, venueRequestNumber);
         sessions.setFlag(sessionId, IS_DETACHED, false);
-        if (sessions.isSequenced(sessionId)) {
-            state.sequencedSessions.setFlag(sessionId, SequencedSessionTable.HAS_DISCARDED_REPORTS, false);
-        }
-        if (isResyncAutomatic(sessionId)) {
+        if (state.layers.getSessionLayer(sessionId).completeReset(sessionId)) {
             sessions.setFlag(sessionId, IS_RESYNC_REQUESTED, false);
-            state.sequencedSessions.setFlag(sessionId, SequencedSessionTable.IS_RESYNC_AUTOMATIC, false);
         } else if (sessions.isSet(sessionId, IS_RESYNC_REQUESTED)) {
             sessions.setFlag(sessionId, IS_RESYNC_REQUESTED, false);
             services.alarms().endBreak(sessionId);
@@ -200,11 +159,9 @@ public final class SessionResets {
     }
 
     private void continueDetach(int sessionId) {
-        DetachedOrders detachedOrders = new DetachedOrders(services);
+        SessionLayer layer = state.layers.getSessionLayer(sessionId);
         int orderCount = sessionOrders.finishOrders(sessionId, MAX_ROWS_PER_STEP, order -> {
-            if (sessions.isSequenced(sessionId)) {
-                detachedOrders.recordOrder(order, false);
-            }
+            layer.recordDetachedOrder(order);
             carriedExposure.carryOrder(order);
         });
         if (orderCount == MAX_ROWS_PER_STEP) {

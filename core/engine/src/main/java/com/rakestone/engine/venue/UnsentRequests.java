@@ -20,7 +20,7 @@ import com.rakestone.protocol.sbe.Reason;
  * Decides which queued requests must not be sent any more, and ends those that are proven unsent. The proof is an
  * adapter's omission entry or a venue's answer to a logon, never a clock. See journal/withheld-orders.md.
  */
-final class UnsentRequests {
+public final class UnsentRequests {
     private final EngineServices services;
     private final State state;
     private final OrderTable orders;
@@ -28,7 +28,7 @@ final class UnsentRequests {
     private final ReplaceChainTable aliases;
     private final OrderLifecycle lifecycle;
 
-    UnsentRequests(EngineServices services) {
+    public UnsentRequests(EngineServices services) {
         this.services = services;
         state = services.state();
         orders = state.orders;
@@ -58,14 +58,14 @@ final class UnsentRequests {
     }
 
     /** After a break an earlier connection may have sent the request, so it remains until the reset. */
-    void applyOmission(int sessionId, long requestNumber) {
+    public void applyOmission(int sessionId, long requestNumber) {
         int request = requests.findRow(sessionId, requestNumber);
         boolean isProven = request != NO_ROW && !state.sessions.isSet(sessionId, SessionTable.HAS_BREAK);
         endRequest(request, isProven ? findOmissionReason(request) : Reason.NONE);
     }
 
     /** Requests above {@code venueRequestNumber} are proven not to be at the venue. */
-    void dropStaleRequests(int sessionId, long venueRequestNumber, long wallClockNs) {
+    public void dropStaleRequests(int sessionId, long venueRequestNumber, long wallClockNs) {
         for (long number = requests.findNextNumber(sessionId, venueRequestNumber);
                 number != VenueQueue.NO_REQUEST;
                 number = requests.findNextNumber(sessionId, number)) {
@@ -75,7 +75,7 @@ final class UnsentRequests {
     }
 
     /** Returns whether a request that is proven unsent has ended, because it must not be sent any more. */
-    boolean tryDropRequest(int sessionId, long number) {
+    public boolean tryDropRequest(int sessionId, long number) {
         int request = requests.findRow(sessionId, number);
         endRequest(request, findRefusalReason(request));
         return !requests.isSet(request, RequestTable.KIND);
@@ -122,14 +122,15 @@ final class UnsentRequests {
         if (reason != Reason.NONE || requests.getInt(request, RequestTable.KIND) != RequestTable.REPLACE) {
             return reason;
         }
+        int order = requests.getInt(request, RequestTable.ORDER);
         long quantity = aliases.get(requests.getInt(request, RequestTable.ARGUMENT), ReplaceChainTable.QUANTITY);
-        return state.sentRequests.computeOrderQuantity(requests.getInt(request, RequestTable.ORDER), quantity) == 0
-                ? Reason.VENUE_QUANTITY_UNKNOWN
-                : Reason.NONE;
+        return state.layers.getOrderLayer(order).canReplaceOrder(order, quantity)
+                ? Reason.NONE
+                : Reason.VENUE_QUANTITY_UNKNOWN;
     }
 
     /** Returns why an unsent request must not be sent any more, or NONE. */
-    Reason findEndReason(int request, long wallClockNs) {
+    public Reason findEndReason(int request, long wallClockNs) {
         int kind = requests.getInt(request, RequestTable.KIND);
         int order = requests.getInt(request, RequestTable.ORDER);
         long argument = requests.get(request, RequestTable.ARGUMENT);

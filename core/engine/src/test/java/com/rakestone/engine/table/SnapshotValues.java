@@ -1,6 +1,7 @@
 package com.rakestone.engine.table;
 
 import com.rakestone.engine.api.Capacities;
+import com.rakestone.engine.fix.FixLayer;
 import com.rakestone.engine.state.State;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -25,8 +26,12 @@ public final class SnapshotValues {
                 .toList();
     }
 
+    public static RowTable getTable(State state, String name) {
+        return state.tables.getTablesByName().get(name);
+    }
+
     private static Map<String, Long> readNonZeroValues(byte[] snapshot) throws IOException {
-        State state = new State(Capacities.MINIMAL);
+        State state = FixLayer.addTables(new State(Capacities.MINIMAL));
         state.loadSnapshot(new ByteArrayInputStream(snapshot));
         Map<String, Long> values = new LinkedHashMap<>();
         state.tables

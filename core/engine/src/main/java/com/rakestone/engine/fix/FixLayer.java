@@ -1,0 +1,215 @@
+package com.rakestone.engine.fix;
+
+import static com.rakestone.engine.fix.SequencedSessionTable.HAS_NUMBERING_BREAK;
+import static com.rakestone.engine.fix.SequencedSessionTable.IS_RESYNC_AUTOMATIC;
+
+import com.rakestone.engine.api.Capacities;
+import com.rakestone.engine.api.ExecutionLookup;
+import com.rakestone.engine.api.OutboundQueue;
+import com.rakestone.engine.api.VenueQueue;
+import com.rakestone.engine.order.EngineServices;
+import com.rakestone.engine.state.SessionLayer;
+import com.rakestone.engine.state.SessionTable;
+import com.rakestone.engine.state.State;
+import com.rakestone.engine.venue.JournalRestore;
+import com.rakestone.engine.venue.ReportEntries;
+import com.rakestone.engine.venue.SessionHandler;
+import com.rakestone.protocol.sbe.BreakCause;
+
+/** All that the rest of the engine sees of FIX. */
+public final class FixLayer implements SessionLayer {
+    /** The value of {@link SessionTable#LAYER_ID}. */
+    static final int ID = 1;
+
+    private final FixServices fix;
+    private final State state;
+    private final SequencedSessionTable sessions;
+    private final SequencedSessions entries;
+    private final DetachedOrders detachedOrders;
+
+    /** Adds the layer and its tables to the state. */
+    public FixLayer(
+            EngineServices services, SessionHandler sessionHandler, ReportEntries reports, JournalRestore restore) {
+        fix = new FixServices(services);
+        state = fix.state;
+        sessions = fix.sequencedSessions;
+        entries = new SequencedSessions(fix, sessionHandler, reports, restore);
+        detachedOrders = new DetachedOrders(fix);
+        state.layers.putLayer(ID, this);
+    }
+
+    /** Adds only the tables, to a state that loads snapshots and applies no entry. */
+    public static State addTables(State state) {
+        return new FixTables(state).state;
+    }
+
+    /** Returns the handler of the entries of FIX sessions. */
+    public SequencedSessions getEntries() {
+        return entries;
+    }
+
+    public SequencedPrefetcher createPrefetcher(int capacity) {
+        return new SequencedPrefetcher(fix, capacity);
+    }
+
+    public OutboundQueue createOutboundQueue(int sessionId) {
+        return new SequencedQueue(fix, sessionId);
+    }
+
+    /** Returns the number of the first execution that waits for a search of the event history, or 0. */
+    public long getHeldExecutionNumber() {
+        return fix.heldExecutions.getFirstNumber();
+    }
+
+    /** An execution must be held. */
+    public ExecutionLookup createExecutionLookup() {
+        return new HeldExecutions(fix).createLookup();
+    }
+
+    /** Returns the most heap that the layer's tables need for {@code sessionCount} sessions. */
+    public static long estimateHeapBytes(int sessionCount) {
+        return new FixTables(new State(Capacities.MINIMAL)).estimateHeapBytes(sessionCount);
+    }
+
+    @Override
+    public void sendQueuedRequests(int sessionId) {
+        entries.sendWaitingRequests(sessionId);
+    }
+
+    /** A request that the venue has read delays no other, however long it stays unanswered. */
+    @Override
+    public long countQueuedRequests(int sessionId, long unansweredCount) {
+        long firstWaitingNumber = state.requests.findNextNumber(
+                sessionId, sessions.get(sessionId, SequencedSessionTable.LAST_ASSIGNED_NUMBER));
+        long waitingCount = firstWaitingNumber == VenueQueue.NO_REQUEST
+                ? 0
+                : state.sessions.get(sessionId, SessionTable.LAST_REQUEST_NUMBER) - firstWaitingNumber + 1;
+        long unconfirmedCount = sessions.get(sessionId, SequencedSessionTable.LAST_REQUEST_SLOT)
+                - Math.max(
+                        sessions.get(sessionId, SequencedSessionTable.CONFIRMED_SLOT),
+                        sessions.get(sessionId, SequencedSessionTable.LAST_ANSWERED_SLOT));
+        return Math.min(unansweredCount, waitingCount + Math.max(0, unconfirmedCount));
+    }
+
+    @Override
+    public boolean hasUnorderedAmendments() {
+        return true;
+    }
+
+    @Override
+    public boolean canReplaceOrder(int order, long quantity) {
+        return fix.sentRequests.computeOrderQuantity(order, quantity) != 0;
+    }
+
+    @Override
+    public void recordDeletedOrder(int order) {
+        fix.orderIdentities.recordOrder(order);
+    }
+
+    @Override
+    public boolean isOpen(int sessionId) {
+        return sessions.getPhase(sessionId) == OutboundQueue.Phase.OPEN;
+    }
+
+    @Override
+    public long getHeldExecutionCount(int sessionId) {
+        return sessions.get(sessionId, SequencedSessionTable.HELD_EXECUTION_COUNT);
+    }
+
+    @Override
+    public boolean hasSearchBacklog(int sessionId) {
+        return sessions.isSet(sessionId, SequencedSessionTable.HAS_SEARCH_BACKLOG);
+    }
+
+    @Override
+    public void abandonConnections() {
+        entries.applyEpochStart();
+    }
+
+    /** The adapter may have gap-filled the requests that the halt covers. */
+    @Override
+    public void recordHaltedRequests() {
+        state.sessions.streamIds().filter(fix::isFixSession).forEach(new LostRequests(fix)::recordHaltedRequests);
+    }
+
+    @Override
+    public void clearTradingDay() {
+        fix.sentRequests.deleteAllRows();
+    }
+
+    @Override
+    public void addFillAdjustment(int strategyId, long orderId, long quantity) {
+        fix.sentRequests.addFillAdjustment(strategyId, orderId, quantity);
+    }
+
+    @Override
+    public long getFillAdjustment(int strategyId, long orderId) {
+        return fix.sentRequests.getFillAdjustment(strategyId, orderId);
+    }
+
+    @Override
+    public long getCountedAdjustment(int strategyId, long orderId) {
+        return fix.sentRequests.getCountedAdjustment(strategyId, orderId);
+    }
+
+    @Override
+    public boolean cancelsDetachedOrders() {
+        return true;
+    }
+
+    @Override
+    public void recordDetachedOrder(int order) {
+        detachedOrders.recordOrder(order, false);
+    }
+
+    @Override
+    public boolean hasReopenedOrders(int sessionId) {
+        return sessions.isSet(sessionId, SequencedSessionTable.HAS_REOPENED_ORDERS);
+    }
+
+    @Override
+    public void setReopenedOrders(int sessionId, boolean hasOrders) {
+        sessions.setFlag(sessionId, SequencedSessionTable.HAS_REOPENED_ORDERS, hasOrders);
+    }
+
+    @Override
+    public boolean hasDiscardedReports(int sessionId) {
+        return sessions.isSet(sessionId, SequencedSessionTable.HAS_DISCARDED_REPORTS);
+    }
+
+    /** A refused logon proves no reset, so only the operator's resync makes it a numbering break. */
+    @Override
+    public void confirmSuspectedBreak(int sessionId) {
+        if (sessions.isSet(sessionId, SequencedSessionTable.MAY_NEED_RESET)) {
+            sessions.setFlag(sessionId, HAS_NUMBERING_BREAK, true);
+            fix.services
+                    .alarms()
+                    .raiseBreak(
+                            sessionId,
+                            BreakCause.VENUE_STATE_LOST,
+                            sessions.get(sessionId, SequencedSessionTable.NEXT_INBOUND_NUMBER),
+                            "the venue refuses logons of this numbering");
+        }
+    }
+
+    /** Numbers that contradict each other restart, with the operator's consent: the venue's unread reports are lost. */
+    @Override
+    public void startResync(int sessionId) {
+        detachedOrders.deleteReportedOrders(sessionId);
+        sessions.setFlag(sessionId, IS_RESYNC_AUTOMATIC, false);
+        new GarbledMessages(fix).applyResync(sessionId);
+        if (sessions.isSet(sessionId, HAS_NUMBERING_BREAK)) {
+            sessions.setFlag(sessionId, HAS_NUMBERING_BREAK, false);
+            sessions.setFlag(sessionId, SequencedSessionTable.IS_RESET_PENDING, true);
+            sessions.recordDiscardedReports(sessionId);
+        }
+    }
+
+    @Override
+    public boolean completeReset(int sessionId) {
+        boolean isAutomatic = sessions.isSet(sessionId, IS_RESYNC_AUTOMATIC);
+        sessions.setFlag(sessionId, SequencedSessionTable.HAS_DISCARDED_REPORTS, false);
+        sessions.setFlag(sessionId, IS_RESYNC_AUTOMATIC, false);
+        return isAutomatic;
+    }
+}

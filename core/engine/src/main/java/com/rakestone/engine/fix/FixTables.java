@@ -1,0 +1,53 @@
+package com.rakestone.engine.fix;
+
+import com.rakestone.engine.state.SessionTable;
+import com.rakestone.engine.state.State;
+
+/** The tables of the FIX layer. */
+class FixTables {
+    final State state;
+    final SequencedSessionTable sequencedSessions = new SequencedSessionTable();
+    final OutboundSlotTable outboundSlots = new OutboundSlotTable();
+    final SentRequestTable sentRequests;
+    final OrderIdentityTable orderIdentities;
+    final RecentExecutionTable recentExecutions;
+    final HeldExecutionTable heldExecutions;
+    final SessionAccountTable sessionAccounts;
+
+    /** Adds the tables to the state's digest and snapshots. */
+    FixTables(State state) {
+        this.state = state;
+        sentRequests = new SentRequestTable(state.orders, state.requests, state.replaceChains);
+        orderIdentities = new OrderIdentityTable(this);
+        recentExecutions = new RecentExecutionTable(state.group);
+        heldExecutions = new HeldExecutionTable(state.group);
+        sessionAccounts = new SessionAccountTable(state.group);
+        state.tables
+                .addTable("sequenced_sessions", sequencedSessions)
+                .addTable("outbound_slots", outboundSlots)
+                .addTable("sent_requests", sentRequests)
+                .addTable("order_identities", orderIdentities)
+                .addTable("identity_instructions", orderIdentities.instructions)
+                .addTable("recent_executions", recentExecutions)
+                .addTable("held_executions", heldExecutions)
+                .addTable("session_accounts", sessionAccounts);
+    }
+
+    final boolean isFixSession(int sessionId) {
+        return state.sessions.isConfigured(sessionId)
+                && state.sessions.get(sessionId, SessionTable.LAYER_ID) == FixLayer.ID;
+    }
+
+    /** The tables are not preallocated. Each session counts with a full window of unanswered requests. */
+    final long estimateHeapBytes(int sessionCount) {
+        long slotCount = (long) sessionCount * OutboundSlotTable.MAX_UNCONFIRMED_COUNT;
+        long evictingSize = RecentExecutionTable.MAX_ROW_COUNT * recentExecutions.getBytesPerRow()
+                + OrderIdentityTable.MAX_ROW_COUNT
+                        * (orderIdentities.getBytesPerRow() + orderIdentities.instructions.getBytesPerRow())
+                + SessionAccountTable.MAX_ROW_COUNT * sessionAccounts.getBytesPerRow();
+        long growingSize = HeldExecutionTable.MAX_ROW_COUNT * heldExecutions.getBytesPerRow()
+                + slotCount * outboundSlots.getBytesPerRow()
+                + (slotCount + SentRequestTable.MAX_SIZE_FOR_ABSENT_ORDERS) * sentRequests.getBytesPerRow();
+        return sessionCount == 0 ? 0 : evictingSize + growingSize * 3 / 2;
+    }
+}

@@ -1,0 +1,61 @@
+package com.rakestone.engine.fix;
+
+import com.rakestone.engine.state.GroupTable;
+import com.rakestone.engine.table.BytesColumn;
+import com.rakestone.engine.table.Column;
+import com.rakestone.engine.table.KeyedTable;
+import com.rakestone.engine.table.RowLayout;
+import com.rakestone.protocol.InboundMessage;
+import com.rakestone.protocol.InboundMessageCodec;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** The queue of executions that wait for a search of the event history. Their numbers start at 1. */
+public final class HeldExecutionTable extends KeyedTable {
+    /** The full table takes about 5 MiB. A session without a row may still add one. */
+    public static final int MAX_ROW_COUNT = 1 << 13;
+
+    /** Above the longest body of an inbound entry. */
+    private static final int BODY_LENGTH = 576;
+
+    private static final RowLayout LAYOUT = createKeyedLayout();
+    private static final Column ENTRY_TYPE = LAYOUT.addBits("entry_type", Byte.SIZE);
+    private static final BytesColumn BODY = LAYOUT.addBytes("body", BODY_LENGTH);
+
+    private final InboundMessageCodec codec = new InboundMessageCodec();
+    private final GroupTable group;
+
+    HeldExecutionTable(GroupTable group) {
+        super(LAYOUT, 0);
+        this.group = group;
+    }
+
+    boolean isFull() {
+        return size() >= MAX_ROW_COUNT;
+    }
+
+    void appendMessage(int sessionId, InboundMessage message) {
+        UnsafeBuffer body = new UnsafeBuffer(new byte[BODY_LENGTH]);
+        codec.encodeBody(sessionId, message, body, 0);
+        group.add(GroupTable.LAST_HELD_EXECUTION, 1);
+        int row = insertRow(0, group.get(GroupTable.LAST_HELD_EXECUTION));
+        set(row, ENTRY_TYPE, InboundMessageCodec.getEntryType(message));
+        setBytes(row, BODY, body, 0);
+    }
+
+    /** Returns 0 if the queue is empty. */
+    long getFirstNumber() {
+        return size() == 0 ? 0 : group.get(GroupTable.LAST_HELD_EXECUTION) - size() + 1;
+    }
+
+    /** Returns the session ID of the first message. Its texts are valid until the next call. */
+    int decodeFirstMessage(InboundMessage message) {
+        int row = findRow(0, getFirstNumber());
+        byte[] body = new byte[BODY_LENGTH];
+        getBytes(row, BODY, body, 0);
+        return codec.decodeBody(getInt(row, ENTRY_TYPE), new UnsafeBuffer(body), 0, message);
+    }
+
+    void removeFirstMessage() {
+        deleteRow(findRow(0, getFirstNumber()));
+    }
+}

@@ -1,0 +1,141 @@
+package com.rakestone.engine.fix;
+
+import static com.rakestone.engine.fix.SequencedSessionTable.HAS_SEARCH_BACKLOG;
+import static com.rakestone.engine.fix.SequencedSessionTable.HELD_EXECUTION_COUNT;
+import static com.rakestone.engine.table.SlotTable.NO_ROW;
+
+import com.rakestone.engine.api.ExecutionLookup;
+import com.rakestone.engine.state.GroupTable;
+import com.rakestone.engine.state.SessionTable;
+import com.rakestone.engine.state.State;
+import com.rakestone.engine.state.StrategyTable;
+import com.rakestone.protocol.FixOrderId;
+import com.rakestone.protocol.InboundMessage;
+import com.rakestone.protocol.OrderKeys;
+import com.rakestone.protocol.sbe.ExecutionLookupEntryDecoder;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * Queues the executions whose order or earlier versions have left the bounded tables. The state machine must not wait
+ * for the disk, so the primary searches the event history and journals the result, for one execution at a time.
+ */
+final class HeldExecutions {
+    /** The rest of the queue is for the executions that the adapters have read before they learn of the pause. */
+    private static final int PAUSE_ROW_COUNT = HeldExecutionTable.MAX_ROW_COUNT / 2;
+
+    /** The adapter refills the queue after each search, so a backlog ends only this far below the pause. */
+    private static final int BACKLOG_MARGIN_ROW_COUNT = 64;
+
+    private final FixServices fix;
+    private final State state;
+    private final HeldExecutionTable queue;
+
+    HeldExecutions(FixServices fix) {
+        this.fix = fix;
+        state = fix.state;
+        queue = fix.heldExecutions;
+    }
+
+    /** The queue must not be empty. */
+    ExecutionLookup createLookup() {
+        InboundMessage message = new InboundMessage();
+        int sessionId = queue.decodeFirstMessage(message);
+        SortedMap<Integer, Long> lastSequences = new TreeMap<>();
+        for (int strategyId = 1; strategyId < state.strategies.getRowLimit(); strategyId++) {
+            if (state.strategies.isConfigured(strategyId)
+                    && (message.strategyId == strategyId || message.strategyId == FixOrderId.GATEWAY_STRATEGY_ID)) {
+                lastSequences.put(strategyId, state.strategies.get(strategyId, StrategyTable.LAST_SEQUENCE));
+            }
+        }
+        return new ExecutionLookup(
+                queue.getFirstNumber(),
+                state.group.getTradingDay(),
+                state.sessions.getInt(sessionId, SessionTable.VENUE_ID),
+                message,
+                lastSequences);
+    }
+
+    boolean isEmpty() {
+        return queue.size() == 0;
+    }
+
+    /** Returns false while a restore replays the executions of orders that the history lacks, and for an unused ID. */
+    boolean maySearchFor(InboundMessage message) {
+        if (state.group.isSet(GroupTable.IS_RESTORE_UNCONFIRMED)) {
+            return false;
+        }
+        return message.strategyId == FixOrderId.GATEWAY_STRATEGY_ID
+                || message.tradingDay != state.group.getTradingDay()
+                || state.strategies.isUsedId(message.strategyId, message.clientOrderId);
+    }
+
+    /** Returns whether the session's adapter must read nothing after a connection's first execution until searches have completed. */
+    boolean isInputPaused(int sessionId) {
+        return queue.size() >= PAUSE_ROW_COUNT && fix.sequencedSessions.isSet(sessionId, HELD_EXECUTION_COUNT);
+    }
+
+    /** Sets and returns the session's {@code HAS_SEARCH_BACKLOG}. */
+    boolean updateBacklog(int sessionId) {
+        SequencedSessionTable layers = fix.sequencedSessions;
+        int marginRowCount = layers.isSet(sessionId, HAS_SEARCH_BACKLOG) ? BACKLOG_MARGIN_ROW_COUNT : 0;
+        boolean hasBacklog =
+                queue.size() >= PAUSE_ROW_COUNT - marginRowCount && layers.isSet(sessionId, HELD_EXECUTION_COUNT);
+        layers.setFlag(sessionId, HAS_SEARCH_BACKLOG, hasBacklog);
+        return hasBacklog;
+    }
+
+    /** Returns whether the session's next execution must stay unconsumed, because it may need a row. */
+    boolean isFull(int sessionId) {
+        return queue.isFull() && isInputPaused(sessionId);
+    }
+
+    void holdMessage(int sessionId, InboundMessage message) {
+        queue.appendMessage(sessionId, message);
+        fix.sequencedSessions.add(sessionId, HELD_EXECUTION_COUNT, 1);
+    }
+
+    /**
+     * Moves the first message into {@code message}, which then names the order that the search has found. Returns its
+     * session ID, or 0 if {@code result} is for another message.
+     */
+    int takeMessage(ExecutionLookupEntryDecoder result, InboundMessage message) {
+        if (isEmpty() || result.number() != queue.getFirstNumber()) {
+            return 0;
+        }
+        int sessionId = queue.decodeFirstMessage(message);
+        queue.removeFirstMessage();
+        fix.sequencedSessions.add(sessionId, HELD_EXECUTION_COUNT, -1);
+        if (result.orderId() != 0 && hasKnownNames(result.orderKey())) {
+            message.strategyId = result.strategyId();
+            message.clientOrderId = result.orderId();
+            if (new ExecutedOrders(fix).findLiveOrder(sessionId, message) == NO_ROW) {
+                message.clientOrderId = restoreOrder(result, message.tradingDay);
+            }
+        }
+        return sessionId;
+    }
+
+    private boolean hasKnownNames(long orderKey) {
+        return OrderKeys.getAccountId(orderKey) < state.accounts.size()
+                && OrderKeys.getSymbolId(orderKey) < state.symbols.size();
+    }
+
+    /** Returns the order's current ID. A row that the table still has is at least as recent as the result. */
+    private long restoreOrder(ExecutionLookupEntryDecoder result, int tradingDay) {
+        OrderIdentityTable identities = fix.orderIdentities;
+        int row = identities.findOrder(result.strategyId(), tradingDay, result.orderId());
+        if (row == NO_ROW) {
+            row = identities.putOrder(result.strategyId(), tradingDay, result.orderId(), result.currentId());
+            identities.setFlag(row, OrderIdentityTable.IS_FROM_SEARCH, true);
+        } else {
+            row = identities.renewOrder(row, tradingDay);
+        }
+        identities.set(row, OrderIdentityTable.ORDER_KEY, result.orderKey());
+        identities.set(
+                row,
+                OrderIdentityTable.FILLED_QUANTITY,
+                Math.max(result.filledQuantity(), identities.get(row, OrderIdentityTable.FILLED_QUANTITY)));
+        return identities.get(row, OrderIdentityTable.CURRENT_ID);
+    }
+}

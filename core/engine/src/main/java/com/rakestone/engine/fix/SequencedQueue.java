@@ -1,0 +1,238 @@
+package com.rakestone.engine.fix;
+
+import static com.rakestone.engine.table.SlotTable.NO_ROW;
+
+import com.rakestone.engine.api.OutboundQueue;
+import com.rakestone.engine.state.GroupTable;
+import com.rakestone.engine.state.OrderTable;
+import com.rakestone.engine.state.RequestTable;
+import com.rakestone.engine.state.SessionTable;
+import com.rakestone.engine.state.State;
+import com.rakestone.engine.venue.SessionQueue;
+import com.rakestone.protocol.OrderTerms;
+import com.rakestone.protocol.OutboundMessage;
+import com.rakestone.protocol.RequestRecord;
+
+/** Reads one sequenced session's connection and slots from the tables. */
+final class SequencedQueue implements OutboundQueue {
+    private final FixServices fix;
+    private final State state;
+    private final SequencedSessionTable layers;
+    private final OutboundSlotTable slots;
+    private final SessionQueue requests;
+    private final HeldExecutions heldExecutions;
+    private final int sessionId;
+
+    SequencedQueue(FixServices fix, int sessionId) {
+        this.fix = fix;
+        this.sessionId = sessionId;
+        state = fix.state;
+        layers = fix.sequencedSessions;
+        slots = fix.outboundSlots;
+        requests = new SessionQueue(fix.services, sessionId);
+        heldExecutions = new HeldExecutions(fix);
+    }
+
+    @Override
+    public boolean mayConnect() {
+        return fix.isFixSession(sessionId)
+                ? !layers.isSet(sessionId, SequencedSessionTable.HAS_NUMBERING_BREAK)
+                        && !isStandingBy()
+                        && !heldExecutions.isFull(sessionId)
+                : state.sessions.mayGetLayer(sessionId);
+    }
+
+    @Override
+    public boolean isInputPaused() {
+        return fix.isFixSession(sessionId) && heldExecutions.isInputPaused(sessionId);
+    }
+
+    @Override
+    public boolean hasUnansweredCancel() {
+        return state.sessions.isSet(sessionId, SessionTable.UNANSWERED_CANCEL_COUNT);
+    }
+
+    @Override
+    public boolean isStandingBy() {
+        return fix.isFixSession(sessionId) && layers.isSet(sessionId, SequencedSessionTable.IS_STANDING_BY);
+    }
+
+    @Override
+    public boolean isDownDuringDay() {
+        return fix.isFixSession(sessionId)
+                && state.sessions.isSet(sessionId, SessionTable.IS_DOWN)
+                && !state.sessions.isRetired(sessionId)
+                && (state.group.isSet(GroupTable.IS_DAY_OPEN)
+                        || state.sessions.isSet(sessionId, SessionTable.IS_CLOSING));
+    }
+
+    @Override
+    public boolean isLatestConnection(long epoch, long logonNumber) {
+        return fix.isFixSession(sessionId)
+                && layers.get(sessionId, SequencedSessionTable.CONNECTION_EPOCH) == epoch
+                && layers.get(sessionId, SequencedSessionTable.LOGON_NUMBER) == logonNumber;
+    }
+
+    @Override
+    public Phase getPhase() {
+        return layers.getPhase(sessionId);
+    }
+
+    @Override
+    public int getNumberingDay() {
+        return layers.getInt(sessionId, SequencedSessionTable.NUMBERING_DAY);
+    }
+
+    @Override
+    public long getVenueResetCount() {
+        return layers.get(sessionId, SequencedSessionTable.VENUE_RESET_COUNT);
+    }
+
+    @Override
+    public long getNextInboundNumber() {
+        return layers.get(sessionId, SequencedSessionTable.NEXT_INBOUND_NUMBER);
+    }
+
+    @Override
+    public long getLogonSlot() {
+        return layers.get(sessionId, SequencedSessionTable.LOGON_SLOT);
+    }
+
+    @Override
+    public long getNextSlot() {
+        return layers.get(sessionId, SequencedSessionTable.NEXT_SLOT);
+    }
+
+    @Override
+    public long getConfirmedSlot() {
+        return layers.get(sessionId, SequencedSessionTable.CONFIRMED_SLOT);
+    }
+
+    @Override
+    public long getResendCount() {
+        return layers.get(sessionId, SequencedSessionTable.RESEND_COUNT);
+    }
+
+    @Override
+    public long getResendBeginSlot() {
+        return layers.get(sessionId, SequencedSessionTable.RESEND_BEGIN_SLOT);
+    }
+
+    @Override
+    public long getResendEndSlot() {
+        return layers.get(sessionId, SequencedSessionTable.RESEND_END_SLOT);
+    }
+
+    @Override
+    public void copySlot(long slot, boolean isResent, OutboundMessage target) {
+        int row = slots.findRow(sessionId, slot);
+        long number = slots.get(row, OutboundSlotTable.REQUEST_NUMBER);
+        int request = number == 0 ? NO_ROW : state.requests.findRow(sessionId, number);
+        int detachedOrder = slots.getInt(row, OutboundSlotTable.DETACHED_ORDER);
+        boolean isSkipped = detachedOrder == NO_ROW
+                ? request == NO_ROW && (isResent || number != 0)
+                : !isCurrentOrderSlot(row, slot);
+        target.reset(
+                isSkipped ? OutboundMessage.Type.GAP_FILL : slots.getType(row),
+                slot,
+                isSkipped && slots.getType(row) != OutboundMessage.Type.GAP_FILL
+                        ? 0
+                        : slots.get(row, OutboundSlotTable.ARGUMENT),
+                slots.get(row, OutboundSlotTable.WALL_CLOCK_NS),
+                isResent);
+        target.setResetCount(layers.get(sessionId, SequencedSessionTable.INTRADAY_RESET_COUNT));
+        if (detachedOrder != NO_ROW && !isSkipped) {
+            if (slots.isSet(row, OutboundSlotTable.NAMES_OPEN_ORDER)) {
+                copyStatusRequest(detachedOrder, target.getWords(), target.getOffset());
+            } else {
+                state.detachedOrders.copyCancel(detachedOrder, target.getWords(), target.getOffset());
+            }
+        }
+        if (request == NO_ROW) {
+            return;
+        }
+        requests.copyRequest(number, target.getWords(), target.getOffset());
+        if (target.getType() == OutboundMessage.Type.REPLACE || target.getType() == OutboundMessage.Type.CANCEL) {
+            int order = state.requests.getInt(request, RequestTable.ORDER);
+            copyInstructions(order, target.getWords(), target.getOffset());
+            if (state.orders.getFilledQuantity(order) > 0) {
+                putOrderQuantity(order, target);
+            }
+        }
+        if (slots.isSet(row, OutboundSlotTable.IS_RETRY)) {
+            RequestRecord.clearClientOrderId(target.getWords(), target.getOffset());
+        }
+        if (isResent && !mayResend(request, slot, target.getType())) {
+            RequestRecord.markWithheld(target.getWords(), target.getOffset());
+        }
+    }
+
+    /** A replace restates the whole order, so the venue would drop an instruction that it omits. A cancel has the order's header tags. */
+    private void copyInstructions(int order, long[] words, int offset) {
+        if (OrderTerms.hasInstructions(RequestRecord.getAttributes(words, offset))) {
+            state.orders.instructions.copyInstructions(
+                    order, words, RequestRecord.getInstructionsOffset(words, offset));
+        }
+    }
+
+    /** After a bust or a correction, OrderQty differs from the strategy's quantity. */
+    private void putOrderQuantity(int order, OutboundMessage target) {
+        long[] words = target.getWords();
+        int offset = target.getOffset();
+        long quantity = target.getType() == OutboundMessage.Type.CANCEL
+                ? fix.sentRequests.getVenueQuantity(order)
+                : fix.sentRequests.computeOrderQuantity(order, RequestRecord.getQuantity(words, offset));
+        if (quantity == 0 && target.getType() == OutboundMessage.Type.REPLACE) {
+            // A bust or a correction has followed the assignment of its slot.
+            RequestRecord.markWithheld(words, offset);
+            return;
+        }
+        RequestRecord.putTerms(
+                words,
+                offset,
+                quantity,
+                RequestRecord.getPrice(words, offset),
+                RequestRecord.getAttributes(words, offset));
+    }
+
+    /** For a row with DETACHED_ORDER. The venue may have ended an earlier connection because of its status request. */
+    private boolean isCurrentOrderSlot(int row, long slot) {
+        int order = slots.getInt(row, OutboundSlotTable.DETACHED_ORDER);
+        if (slots.getType(row) == OutboundMessage.Type.STATUS_REQUEST && slot < getLogonSlot()) {
+            return false;
+        }
+        if (!slots.isSet(row, OutboundSlotTable.NAMES_OPEN_ORDER)) {
+            return state.detachedOrders.hasSlot(order, sessionId, slot);
+        }
+        return state.orders.isSet(order, OrderTable.IS_OPEN)
+                && state.orders.getInt(order, OrderTable.SESSION_ID) == sessionId
+                && state.orders.getCurrentId(order) == slots.get(row, OutboundSlotTable.ARGUMENT)
+                && fix.sentRequests.hasStatusRequest(order);
+    }
+
+    private void copyStatusRequest(int order, long[] words, int offset) {
+        OrderTable orders = state.orders;
+        RequestRecord.putHeader(
+                words, offset, 0, RequestRecord.CANCEL, orders.getInt(order, OrderTable.STRATEGY_ID), NO_ROW);
+        RequestRecord.putIds(
+                words,
+                offset,
+                orders.getCurrentId(order),
+                0,
+                orders.getInt(order, OrderTable.ACCOUNT_ID),
+                state.group.getTradingDay());
+        RequestRecord.putTerms(words, offset, 0, 0, orders.getAttributes(order));
+        RequestRecord.putSendDeadline(words, offset, 0);
+        copyInstructions(order, words, offset);
+    }
+
+    private boolean mayResend(int request, long slot, OutboundMessage.Type type) {
+        return type == OutboundMessage.Type.CANCEL
+                || (slot >= layers.get(sessionId, SequencedSessionTable.FIRST_RESENDABLE_SLOT)
+                        && (type != OutboundMessage.Type.NEW_ORDER || !isCanceled(request)));
+    }
+
+    private boolean isCanceled(int request) {
+        return !state.orders.isCancelable(state.requests.getInt(request, RequestTable.ORDER));
+    }
+}

@@ -1,0 +1,142 @@
+package com.rakestone.engine.fix;
+
+import com.rakestone.engine.order.EventPublisher;
+import com.rakestone.engine.state.GroupTable;
+import com.rakestone.engine.state.SessionTable;
+import com.rakestone.engine.state.State;
+import com.rakestone.engine.venue.JournalRestore;
+import com.rakestone.engine.venue.ReportEntries;
+import com.rakestone.engine.venue.SessionHandler;
+import com.rakestone.protocol.InboundMessage;
+import com.rakestone.protocol.InboundMessageCodec;
+import com.rakestone.protocol.sbe.ExecutionLookupEntryDecoder;
+import com.rakestone.protocol.sbe.SequenceResetPolicy;
+import com.rakestone.protocol.sbe.SessionControlEntryDecoder;
+import org.agrona.DirectBuffer;
+
+/**
+ * Applies the entries of sequenced sessions, whose venues consume numbered messages once and in order, as in FIX. The
+ * numbers come from the journal, so every primary gives a message the same one. See journal/fix-sessions.md.
+ */
+public final class SequencedSessions {
+    private final InboundMessageCodec codec = new InboundMessageCodec();
+    private final InboundMessage message = new InboundMessage();
+    private final FixServices fix;
+    private final State state;
+    private final SessionTable sessions;
+    private final SequencedSessionTable layers;
+    private final SessionHandler sessionHandler;
+    private final EventPublisher events;
+    private final Slots slots;
+    private final LostRequests lostRequests;
+    private final Connections connections;
+    private final InboundSequence inbound;
+    private final SequencedTimers timers;
+    private final SpareSessions spares;
+    private final SequencedExecutions executions;
+
+    SequencedSessions(FixServices fix, SessionHandler sessionHandler, ReportEntries reports, JournalRestore restore) {
+        this.fix = fix;
+        this.sessionHandler = sessionHandler;
+        state = fix.state;
+        sessions = state.sessions;
+        layers = fix.sequencedSessions;
+        events = fix.services.events();
+        slots = fix.slots;
+        lostRequests = new LostRequests(fix);
+        connections = new Connections(fix, sessionHandler, restore);
+        inbound = new InboundSequence(fix, message, reports, restore, connections);
+        executions = new SequencedExecutions(fix, message, reports);
+        spares = new SpareSessions(fix, connections);
+        timers = new SequencedTimers(fix, sessionHandler, restore, connections);
+    }
+
+    public void applyControl(SessionControlEntryDecoder entry) {
+        int sessionId = entry.sessionId();
+        if (!sessionHandler.checkConnectionEntry(sessionId) || !tryMakeSequenced(entry)) {
+            return;
+        }
+        layers.set(sessionId, SequencedSessionTable.RESET_POLICY, entry.resetPolicyRaw());
+        layers.set(sessionId, SequencedSessionTable.HEARTBEAT_INTERVAL_MS, Math.max(0, entry.heartbeatIntervalMs()));
+        layers.set(sessionId, SequencedSessionTable.REPORT_TIMEOUT_MS, Math.max(0, entry.reportTimeoutMs()));
+        sessions.set(sessionId, SessionTable.MAX_REQUESTS_PER_SECOND, Math.max(0, entry.maxRequestsPerSecond()));
+        spares.pairSessions(sessionId, entry.mainSessionId());
+        switch (entry.type()) {
+            case CONNECT -> connections.startConnection(sessionId, entry.logonNumber());
+            case TIMER -> timers.applyTimer(sessionId, false);
+            case SILENT_TIMER -> timers.applyTimer(sessionId, true);
+            case PROBE -> timers.applyProbe(sessionId);
+            case NO_RESENDS -> layers.setFlag(sessionId, SequencedSessionTable.HAS_NO_RESENDS, true);
+            case REFUSED -> connections.applyRefusedConnection(sessionId);
+            default -> connections.applyLostConnection(sessionId);
+        }
+        spares.updateStandby(sessionId);
+        sendWaitingRequests(sessionId);
+    }
+
+    /** The entry's body must be valid. */
+    public void applyMessage(int entryType, DirectBuffer buffer, int bodyOffset) {
+        int sessionId = codec.decodeBody(entryType, buffer, bodyOffset, message);
+        if (sessionHandler.checkConnectionEntry(sessionId) && fix.isFixSession(sessionId)) {
+            inbound.applyMessage(sessionId);
+            spares.observeMessage(sessionId, message);
+            events.discardVenueDetails();
+            sendWaitingRequests(sessionId);
+        }
+    }
+
+    public void applyExecutionLookup(ExecutionLookupEntryDecoder entry) {
+        executions.applyLookup(entry);
+        events.discardVenueDetails();
+    }
+
+    public void applyGapFill(int sessionId, long requestNumber) {
+        if (!slots.tryRejectUnwrittenReplace(sessionId, requestNumber)) {
+            lostRequests.applyGapFill(sessionId, requestNumber);
+        }
+        slots.confirmFullWindow(sessionId);
+    }
+
+    /** The previous primary's connections get no further output. */
+    void applyEpochStart() {
+        for (int sessionId = 1; sessionId < layers.getRowLimit(); sessionId++) {
+            if (sessions.get(sessionId, SessionTable.LAYER_ID) == FixLayer.ID) {
+                connections.abandonConnection(sessionId);
+                layers.set(sessionId, SequencedSessionTable.RECOVERY_DEADLINE_NS, 0);
+                spares.announceAvailability(sessionId);
+            }
+        }
+    }
+
+    void sendWaitingRequests(int sessionId) {
+        if (layers.isSet(sessionId, SequencedSessionTable.HAS_SEARCH_BACKLOG)
+                || sessions.isSet(sessionId, SessionTable.IS_DOWN)) {
+            // The session still assigns slots, so its spare must take the new orders first.
+            spares.moveWaitingOrders(sessionId);
+        }
+        slots.assignRequestSlots(sessionId);
+        spares.moveWaitingOrders(sessionId);
+        spares.announceAvailability(sessionId);
+    }
+
+    private boolean tryMakeSequenced(SessionControlEntryDecoder entry) {
+        int sessionId = entry.sessionId();
+        if (fix.isFixSession(sessionId)) {
+            return true;
+        }
+        if (!sessions.mayGetLayer(sessionId)) {
+            sessionHandler.raiseProtocolChange(sessionId);
+            return false;
+        }
+        sessions.set(sessionId, SessionTable.LAYER_ID, FixLayer.ID);
+        layers.ensureRow(sessionId);
+        layers.set(sessionId, SequencedSessionTable.NEXT_SLOT, 1);
+        slots.restartNumbering(sessionId);
+        layers.setFlag(
+                sessionId,
+                SequencedSessionTable.IS_RESET_PENDING,
+                entry.resetPolicy() == SequenceResetPolicy.LOGON_FLAG
+                        && !state.group.isSet(GroupTable.IS_RESTORE_UNCONFIRMED));
+        return true;
+    }
+}

@@ -1,0 +1,108 @@
+package com.rakestone.engine.state;
+
+/**
+ * What the order, risk and command code needs from a venue protocol whose session state is replicated. A layer owns its
+ * tables, applies its own entries, and books what they mean through {@code ReportEntries} and {@code OrderLifecycle}.
+ *
+ * <p>The defaults describe a venue whose logon fences earlier connections and that answers every request, which needs
+ * no further state. A method with a session or an order is called on that session's layer, and the others on all layers.
+ */
+public interface SessionLayer {
+    SessionLayer FENCED = new SessionLayer() {};
+
+    // The order path.
+
+    /** Ends an entry that has queued a request for the session. */
+    default void sendQueuedRequests(int sessionId) {}
+
+    /** Returns how many of the session's unanswered requests delay a new one behind a throttle. */
+    default long countQueuedRequests(int sessionId, long unansweredCount) {
+        return unansweredCount;
+    }
+
+    /** Returns whether the venue can refuse the cancel of an open order, or report a replace's fills before the replace. */
+    default boolean hasUnorderedAmendments() {
+        return false;
+    }
+
+    /** Returns false if no message is known to give {@code order} exactly the total quantity {@code quantity}. */
+    default boolean canReplaceOrder(int order, long quantity) {
+        return true;
+    }
+
+    /** Precedes the deletion of an order's row. */
+    default void recordDeletedOrder(int order) {}
+
+    // The connection.
+
+    /** Returns whether the session is logged on, has recovered, and can send a request without a further entry. */
+    default boolean isOpen(int sessionId) {
+        return false;
+    }
+
+    /** Returns the session's executions that wait for a search of the event history. */
+    default long getHeldExecutionCount(int sessionId) {
+        return 0;
+    }
+
+    /** Returns whether those executions pause the session's input. */
+    default boolean hasSearchBacklog(int sessionId) {
+        return false;
+    }
+
+    /** Follows an EpochStarted entry. */
+    default void abandonConnections() {}
+
+    /** Precedes the end of a halt. */
+    default void recordHaltedRequests() {}
+
+    /** Precedes the start of a trading day, when no request is unanswered. */
+    default void clearTradingDay() {}
+
+    // Busts and corrections.
+
+    /** Records that a bust or a correction has changed the sum of the fills of an order of the current day. */
+    default void addFillAdjustment(int strategyId, long orderId, long quantity) {}
+
+    default long getFillAdjustment(int strategyId, long orderId) {
+        return 0;
+    }
+
+    /** Returns the part of {@link #getFillAdjustment} that the venue has applied to its own sum. */
+    default long getCountedAdjustment(int strategyId, long orderId) {
+        return 0;
+    }
+
+    // Detaches and resyncs.
+
+    /** Returns whether the layer cancels each detached order itself. Otherwise the venue's reset ends them all. */
+    default boolean cancelsDetachedOrders() {
+        return false;
+    }
+
+    /** Precedes the deletion of an order that may still work at the venue. */
+    default void recordDetachedOrder(int order) {}
+
+    /** Returns whether the session has deleted orders to cancel, although it is not detached. */
+    default boolean hasReopenedOrders(int sessionId) {
+        return false;
+    }
+
+    default void setReopenedOrders(int sessionId, boolean hasOrders) {}
+
+    /** Returns whether reports of the session may be lost for good. */
+    default boolean hasDiscardedReports(int sessionId) {
+        return false;
+    }
+
+    /** Precedes an operator's resync, and raises the break of a fault that only the operator may treat as one. */
+    default void confirmSuspectedBreak(int sessionId) {}
+
+    /** Follows the request of a resync. */
+    default void startResync(int sessionId) {}
+
+    /** Follows the end of every order of the session. Returns whether that ends a resync which no operator has requested. */
+    default boolean completeReset(int sessionId) {
+        return false;
+    }
+}
