@@ -2,7 +2,11 @@ package com.rakestone.engine;
 
 import com.rakestone.engine.api.Capacities;
 import com.rakestone.engine.api.EngineOutput;
+import com.rakestone.engine.api.OutboundCursor;
+import com.rakestone.engine.api.OutboundQueue;
+import com.rakestone.engine.api.VenueQueue;
 import com.rakestone.protocol.EventRecord;
+import com.rakestone.protocol.OutboundMessage;
 import com.rakestone.protocol.RecordBuffer;
 import com.rakestone.storage.journal.Batch;
 import java.lang.reflect.Proxy;
@@ -22,7 +26,8 @@ import org.openjdk.jmh.annotations.State;
 import org.openjdk.jmh.annotations.Warmup;
 
 /**
- * Prefetching and applying the second half of a {@link SyntheticJournal}. The time per entry is {@code cpuTimeNs} divided by
+ * Prefetching and applying the second half of a {@link SyntheticJournal}, and copying out its venue requests.
+ * The time per entry is {@code cpuTimeNs} divided by
  * {@code entryCount}. {@link StateMachineFloor} is its lower bound.
  */
 @State(Scope.Thread)
@@ -44,15 +49,23 @@ public class StateMachineBenchmark {
     @Param({"false", "true"})
     public boolean hasRandomIds;
 
+    @Param({"false", "true"})
+    public boolean usesFix;
+
     private final RecordBuffer events = new DiscardingOutput().getEventRecords();
 
-    /** Ignores every other call, none of which is on the order path. */
+    /** Ignores every other call. Of those, only {@code onVenueDetails} is on the order path. */
     private final EngineOutput output = (EngineOutput) Proxy.newProxyInstance(
             getClass().getClassLoader(), new Class<?>[] {EngineOutput.class}, (proxy, method, arguments) -> events);
 
     private final UnsafeBuffer window = new UnsafeBuffer(new byte[WINDOW_LENGTH]);
     private final Batch batch = new Batch();
 
+    private final VenueQueue[] venueQueues = new VenueQueue[SyntheticLoad.SESSION_COUNT];
+    private final OutboundQueue[] outboundQueues = new OutboundQueue[SyntheticLoad.SESSION_COUNT];
+    private final OutboundCursor[] cursors = new OutboundCursor[SyntheticLoad.SESSION_COUNT];
+    private final long[] lastNumbers = new long[SyntheticLoad.SESSION_COUNT];
+    private final OutboundMessage message = new OutboundMessage();
     private UnsafeBuffer journal;
     private Engine engine;
     private int secondHalfOffset;
@@ -62,12 +75,18 @@ public class StateMachineBenchmark {
 
     @Setup
     public void generateJournal() {
-        journal = SyntheticJournal.generateBatches(journalEntryCount, workingOrderCount, hasRandomIds);
+        journal = SyntheticJournal.generateBatches(journalEntryCount, workingOrderCount, hasRandomIds, usesFix);
     }
 
     @Setup(Level.Iteration)
     public void applyFirstHalf() {
         engine = new Engine(Capacities.DEFAULTS, new DiscardingOutput(), output);
+        for (int index = 0; index < SyntheticLoad.SESSION_COUNT; index++) {
+            venueQueues[index] = engine.getVenueQueue(index + 1);
+            outboundQueues[index] = engine.getOutboundQueue(index + 1);
+            cursors[index] = new OutboundCursor(1, 1);
+            lastNumbers[index] = 0;
+        }
         // Write barriers cost more on old objects, and a gateway's objects are old.
         System.gc();
         secondHalfOffset = 0;
@@ -84,6 +103,22 @@ public class StateMachineBenchmark {
             offset += applyWindow(offset);
         }
         totals.stopTimer(eventCount);
+    }
+
+    private void copyRequests(int sessionIndex) {
+        if (usesFix) {
+            while (cursors[sessionIndex].hasNextMessage(outboundQueues[sessionIndex])) {
+                cursors[sessionIndex].copyNextMessage(outboundQueues[sessionIndex], message);
+            }
+            return;
+        }
+        VenueQueue queue = venueQueues[sessionIndex];
+        for (long number = queue.findNextRequestNumber(lastNumbers[sessionIndex]);
+                number != VenueQueue.NO_REQUEST;
+                number = queue.findNextRequestNumber(number)) {
+            queue.copyRequest(number, message.getWords(), 0);
+            lastNumbers[sessionIndex] = number;
+        }
     }
 
     /** Returns the length of the batches applied. */
@@ -103,6 +138,9 @@ public class StateMachineBenchmark {
             engine.beginBatch(batch.getEpoch(), batch.getJournalTimeNs(), batch.getWallClockTimeNs());
             engine.applyEntries(
                     batch.getFirstIndex(), bytes, batch.getEntriesOffset(), batch.getLength() - Batch.HEADER_LENGTH);
+        }
+        for (int index = 0; index < SyntheticLoad.SESSION_COUNT; index++) {
+            copyRequests(index);
         }
         eventCount += events.getWordCount() / EventRecord.WORD_COUNT;
         events.removeWords(events.getWordCount());

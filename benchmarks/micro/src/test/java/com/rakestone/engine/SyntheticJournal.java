@@ -28,9 +28,10 @@ public final class SyntheticJournal implements SyntheticLoad.BatchListener {
 
     private SyntheticJournal() {}
 
-    public static UnsafeBuffer generateBatches(int entryCount, int workingOrderCount, boolean hasRandomIds) {
+    public static UnsafeBuffer generateBatches(
+            int entryCount, int workingOrderCount, boolean hasRandomIds, boolean usesFix) {
         SyntheticJournal journal = new SyntheticJournal();
-        SyntheticLoad load = new SyntheticLoad(workingOrderCount, hasRandomIds, journal);
+        SyntheticLoad load = new SyntheticLoad(workingOrderCount, hasRandomIds, usesFix, journal);
         while (load.entryCount < entryCount) {
             load.runBatches(1, OLD_ORDER_PERCENT);
         }

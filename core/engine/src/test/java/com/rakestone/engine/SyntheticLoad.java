@@ -8,6 +8,8 @@ import com.rakestone.engine.api.Topology;
 import com.rakestone.engine.api.VenueQueue;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.Frame;
+import com.rakestone.protocol.InboundMessage;
+import com.rakestone.protocol.InboundMessageCodec;
 import com.rakestone.protocol.OrderTerms;
 import com.rakestone.protocol.RequestRecord;
 import com.rakestone.protocol.reference.LimitType;
@@ -23,6 +25,7 @@ import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.protocol.sbe.ReplaceEntryEncoder;
 import com.rakestone.protocol.sbe.Side;
 import com.rakestone.protocol.sbe.TimeInForce;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -39,12 +42,13 @@ import org.agrona.sbe.MessageEncoderFlyweight;
 final class SyntheticLoad extends DiscardingOutput {
     private static final int STRATEGY_COUNT = 60;
     private static final int SYMBOL_COUNT = 3000;
-    private static final int SESSION_COUNT = 4;
+    static final int SESSION_COUNT = 4;
     private static final int FIRST_SYMBOL_ID = 2;
     private static final int ORDERS_PER_BATCH = 16;
     private static final int RECENT_ORDER_COUNT = 4096;
     private static final long BATCH_INTERVAL_NS = 160_000;
     static final long PRICE = 1_000_000;
+    static final long QUANTITY = 100;
 
     /** Receives each batch before it is applied. */
     @FunctionalInterface
@@ -65,6 +69,11 @@ final class SyntheticLoad extends DiscardingOutput {
     private final OrderReportEntryEncoder report = new OrderReportEntryEncoder();
     private final long[] lastIds = new long[STRATEGY_COUNT + 1];
     private final VenueQueue[] queues;
+
+    /** Empty unless the sessions speak FIX. */
+    private final List<SyntheticFixVenue> fixVenues = new ArrayList<>();
+
+    private final InboundMessageCodec messageCodec = new InboundMessageCodec();
     private final long[] workingOrderIds;
     private final byte[] workingStrategyIds;
     private final int activeStrategyCount;
@@ -82,12 +91,12 @@ final class SyntheticLoad extends DiscardingOutput {
     }
 
     SyntheticLoad(Capacities preallocation, int workingOrderCount, int activeStrategyCount) {
-        this(preallocation, workingOrderCount, activeStrategyCount, false, (timeNs, entries, length) -> {});
+        this(preallocation, workingOrderCount, activeStrategyCount, false, false, (timeNs, entries, length) -> {});
     }
 
     /** This load also has a fill in one of ten steps, and a denied order in one of twenty. */
-    SyntheticLoad(int workingOrderCount, boolean hasRandomIds, BatchListener listener) {
-        this(Capacities.DEFAULTS, workingOrderCount, STRATEGY_COUNT, hasRandomIds, listener);
+    SyntheticLoad(int workingOrderCount, boolean hasRandomIds, boolean usesFix, BatchListener listener) {
+        this(Capacities.DEFAULTS, workingOrderCount, STRATEGY_COUNT, hasRandomIds, usesFix, listener);
         hasFillsAndDenials = true;
     }
 
@@ -96,18 +105,24 @@ final class SyntheticLoad extends DiscardingOutput {
             int workingOrderCount,
             int activeStrategyCount,
             boolean hasRandomIds,
+            boolean usesFix,
             BatchListener listener) {
         this.hasRandomIds = hasRandomIds;
         this.listener = listener;
         this.activeStrategyCount = activeStrategyCount;
         engine = new Engine(preallocation, this, this);
-        for (EngineFixture.JournalEntry entry : createBootstrapJournal()) {
+        for (EngineFixture.JournalEntry entry : createBootstrapJournal(usesFix)) {
             listener.onBatch(entry.journalTimeNs(), entry.frame(), Frame.getFrameLength(entry.frame(), 0));
             entry.applyTo(engine);
         }
         queues = IntStream.rangeClosed(1, SESSION_COUNT)
                 .mapToObj(engine::getVenueQueue)
                 .toArray(VenueQueue[]::new);
+        if (usesFix) {
+            IntStream.rangeClosed(1, SESSION_COUNT)
+                    .forEach(sessionId -> fixVenues.add(new SyntheticFixVenue(
+                            engine.getOutboundQueue(sessionId), message -> appendMessage(sessionId, message))));
+        }
         workingOrderIds = new long[workingOrderCount];
         workingStrategyIds = new byte[workingOrderCount];
         workingAttributes = new long[workingOrderCount];
@@ -195,7 +210,7 @@ final class SyntheticLoad extends DiscardingOutput {
                 .accountId(1 + strategyId)
                 .symbolId(OrderTerms.getSymbolId(attributes))
                 .venueId(OrderTerms.getVenueId(attributes))
-                .quantity(100)
+                .quantity(QUANTITY)
                 .price(price)
                 .side(OrderTerms.getSide(attributes))
                 .timeInForce(TimeInForce.DAY);
@@ -203,6 +218,17 @@ final class SyntheticLoad extends DiscardingOutput {
 
     private void appendFill(int index) {
         int sessionId = OrderTerms.getVenueId(workingAttributes[index]);
+        if (!fixVenues.isEmpty()) {
+            fixVenues
+                    .get(sessionId - 1)
+                    .fillOrder(
+                            workingStrategyIds[index],
+                            workingOrderIds[index],
+                            workingAttributes[index],
+                            40,
+                            getPrice(index));
+            return;
+        }
         appendEntry(execution)
                 .sessionId(sessionId)
                 .sequence(++lastReportSequences[sessionId])
@@ -230,8 +256,20 @@ final class SyntheticLoad extends DiscardingOutput {
         applyTimeNs += System.nanoTime() - startNs;
         batchLength = 0;
         for (int sessionId = 1; sessionId <= queues.length; sessionId++) {
-            appendAnswers(sessionId, queues[sessionId - 1]);
+            if (fixVenues.isEmpty()) {
+                appendAnswers(sessionId, queues[sessionId - 1]);
+            } else {
+                fixVenues.get(sessionId - 1).answerRequests();
+            }
         }
+    }
+
+    private void appendMessage(int sessionId, InboundMessage message) {
+        int bodyLength = InboundMessageCodec.computeBodyLength(message);
+        int offset = Frame.putHeader(batch, batchLength, InboundMessageCodec.getEntryType(message), bodyLength);
+        messageCodec.encodeBody(sessionId, message, batch, offset);
+        batchLength = offset + bodyLength;
+        entryCount++;
     }
 
     private void appendAnswers(int sessionId, VenueQueue queue) {
@@ -302,7 +340,7 @@ final class SyntheticLoad extends DiscardingOutput {
         }
     }
 
-    private static List<EngineFixture.JournalEntry> createBootstrapJournal() {
+    private static List<EngineFixture.JournalEntry> createBootstrapJournal(boolean usesFix) {
         EngineFixture fixture = new EngineFixture();
         fixture.applyCommand(new Command.ApplySymbols(IntStream.range(0, SYMBOL_COUNT)
                 .mapToObj(index -> new SymbolDefinition("S" + index, PRICE, 100, 100, 1000))
@@ -322,6 +360,9 @@ final class SyntheticLoad extends DiscardingOutput {
             if (fixture.getLogonNumber(strategyId) == 0) {
                 fixture.applyEntry(fixture.prepareLogon(strategyId));
             }
+        }
+        for (int sessionId = 1; usesFix && sessionId <= SESSION_COUNT; sessionId++) {
+            new SequencedLink(fixture, sessionId).logOn();
         }
         return fixture.journal;
     }

@@ -89,7 +89,7 @@ public class EngineStageBenchmark {
     @Setup
     public void prepareJournal() {
         journal = dataDirectory.isEmpty()
-                ? SyntheticJournal.generateBatches(journalEntryCount, workingOrderCount, hasRandomIds)
+                ? SyntheticJournal.generateBatches(journalEntryCount, workingOrderCount, hasRandomIds, false)
                 : loadJournal(new FileSystemDisk(Path.of(dataDirectory)));
     }
 

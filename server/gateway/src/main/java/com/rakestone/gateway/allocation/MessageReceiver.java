@@ -85,9 +85,8 @@ final class MessageReceiver implements AutoCloseable {
         }
         boolean isMessage = type == AllocationEntryDecoder.TEMPLATE_ID && length == AllocationEntryDecoder.BLOCK_LENGTH;
         boolean isConfirmation = type == header.sbeTemplateId() && length == header.sbeBlockLength();
-        boolean isGeneration = type == PeerGenerationEntryDecoder.TEMPLATE_ID
-                && length == PeerGenerationEntryDecoder.BLOCK_LENGTH
-                && outbox.acceptsPeerGeneration();
+        boolean isGeneration =
+                type == PeerGenerationEntryDecoder.TEMPLATE_ID && length == PeerGenerationEntryDecoder.BLOCK_LENGTH;
         if (!(isMessage || isConfirmation || isGeneration)
                 || header.wrap(buffer, offset, length, 0).groupId() != peerGroupId) {
             Objects.requireNonNull(connection).refuseFrame(type, length);

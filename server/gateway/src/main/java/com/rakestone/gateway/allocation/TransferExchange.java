@@ -62,7 +62,7 @@ final class TransferExchange {
     /** Handles the frame that {@link #isTransferFrame} has just accepted. Only the primary calls it. */
     void receiveFrame(Connection connection) {
         boolean isOffer = decoder.isBooked() == 0;
-        if (!view.isEnabled() || (isOffer && !view.canBookExecution(decoder))) {
+        if (isOffer && !view.canBookExecution(decoder)) {
             return;
         }
         if (isOffer && view.isTransferBooked(decoder.transferId())) {
