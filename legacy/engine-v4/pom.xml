@@ -12,6 +12,13 @@
   <description>The frozen state machine of versions 1 to 4, which only replays their journals</description>
 
   <dependencies>
+    <!-- Only for the build order: two code generators in one Maven process would share their system properties. -->
+    <dependency>
+      <groupId>com.rakestone</groupId>
+      <artifactId>rakestone-protocol</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
     <dependency>
       <groupId>org.agrona</groupId>
       <artifactId>agrona</artifactId>

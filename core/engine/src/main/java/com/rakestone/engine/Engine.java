@@ -248,14 +248,14 @@ public final class Engine {
      */
     public void trackSessionChanges(BitSet sessionIds) {
         state.sessions.trackChanges(sessionIds);
-        state.sequencedSessions.trackChanges(sessionIds);
+        fix.trackSessionChanges(sessionIds);
     }
 
     /** Returns a value that changes with the state that the queues of all sessions depend on. */
     public long getSharedSessionVersion() {
         return state.halts.getDigest()
                 + (services.lifecycle().getKillCancelCount() << Integer.SIZE)
-                + 2L * state.heldExecutions.size()
+                + 2L * fix.countHeldExecutions()
                 + state.group.get(GroupTable.IS_DAY_OPEN);
     }
 

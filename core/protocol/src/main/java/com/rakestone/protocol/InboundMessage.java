@@ -202,10 +202,10 @@ public final class InboundMessage {
     }
 
     public void copyDetails(VenueDetails target) {
-target.setValues(venueOrderId, venueExecutionId, transactTimeNs, text);
-}
+        target.setValues(venueOrderId, venueExecutionId, transactTimeNs, text);
+    }
 
-/** Returns whether the message names an order. */
+    /** Returns whether the message names an order. */
     public boolean isReport() {
         return (type.value() >= InboundType.PENDING.value() && type.value() <= InboundType.CORRECTED.value())
                 || (type == InboundType.STATUS && hasOrderState);

@@ -69,19 +69,36 @@ class ArchitectureTest {
     }
 
     @Test
-void onlyTheEntryPointsOfTheEngineUseItsFixLayer() {
-ArchRuleDefinition.noClasses().that().resideOutsideOfPackages("com.rakestone.engine", "com.rakestone.engine.fix")
-.should().dependOnClassesThat().resideInAPackage("com.rakestone.engine.fix").check(CLASSES);
-}
+    void onlyTheEntryPointsOfTheEngineUseItsFixLayer() {
+        ArchRuleDefinition.noClasses()
+                .that()
+                .resideOutsideOfPackages("com.rakestone.engine", "com.rakestone.engine.fix")
+                .should()
+                .dependOnClassesThat()
+                .resideInAPackage("com.rakestone.engine.fix")
+                .check(CLASSES);
+    }
 
-@Test
-void orderAndRiskCodeUsesNoVenueCode() {
-ArchRuleDefinition.noClasses().that().resideInAnyPackage("com.rakestone.engine.order", "com.rakestone.engine.risk", "com.rakestone.engine.strategy", "com.rakestone.engine.state")
-.should().dependOnClassesThat().resideInAPackage("com.rakestone.engine.venue").orShould().dependOnClassesThat().haveNameMatching("com.rakestone..*(Fix|Inbound|OutboundMessage|Sequenced)[^.]*").check(CLASSES);
-}
+    @Test
+    void orderAndRiskCodeUsesNoVenueCode() {
+        ArchRuleDefinition.noClasses()
+                .that()
+                .resideInAnyPackage(
+                        "com.rakestone.engine.order",
+                        "com.rakestone.engine.risk",
+                        "com.rakestone.engine.strategy",
+                        "com.rakestone.engine.state")
+                .should()
+                .dependOnClassesThat()
+                .resideInAPackage("com.rakestone.engine.venue")
+                .orShould()
+                .dependOnClassesThat()
+                .haveNameMatching("com.rakestone..*(Fix|Inbound|OutboundMessage|Sequenced)[^.]*")
+                .check(CLASSES);
+    }
 
-@Test
-void engineReadsNoClockRandomSourceFileOrSocket() {
+    @Test
+    void engineReadsNoClockRandomSourceFileOrSocket() {
         ArchRuleDefinition.noClasses()
                 .that()
                 .resideInAPackage(toPackage("engine"))

@@ -1,6 +1,5 @@
 package com.rakestone.fuzz;
 
-import com.rakestone.engine.fix.FixLayer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
@@ -9,6 +8,7 @@ import com.code_intelligence.jazzer.junit.FuzzTest;
 import com.rakestone.engine.EntryFormatter;
 import com.rakestone.engine.api.Capacities;
 import com.rakestone.engine.api.Command;
+import com.rakestone.engine.fix.FixLayer;
 import com.rakestone.engine.state.State;
 import com.rakestone.eventstore.EventReader;
 import com.rakestone.eventstore.EventStore;

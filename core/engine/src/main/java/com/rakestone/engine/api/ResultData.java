@@ -1,6 +1,5 @@
 package com.rakestone.engine.api;
 
-import com.rakestone.protocol.Rule;
 import com.rakestone.protocol.reference.ExposureAmounts;
 import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.reference.OpeningPosition;
@@ -115,10 +114,6 @@ public sealed interface ResultData {
             implements ResultData {
         public boolean isDayOpen() {
             return dayState == EngineSummary.DayState.OPEN;
-        }
-
-        public boolean isActive(Rule rule) {
-            return activeVersion >= rule.getVersion();
         }
     }
 

@@ -15,6 +15,7 @@ import com.rakestone.engine.venue.JournalRestore;
 import com.rakestone.engine.venue.ReportEntries;
 import com.rakestone.engine.venue.SessionHandler;
 import com.rakestone.protocol.sbe.BreakCause;
+import java.util.BitSet;
 
 /** All that the rest of the engine sees of FIX. */
 public final class FixLayer implements SessionLayer {
@@ -59,6 +60,15 @@ public final class FixLayer implements SessionLayer {
     /** Returns the number of the first execution that waits for a search of the event history, or 0. */
     public long getHeldExecutionNumber() {
         return fix.heldExecutions.getFirstNumber();
+    }
+
+    public int countHeldExecutions() {
+        return fix.heldExecutions.size();
+    }
+
+    /** See {@code Engine.trackSessionChanges}. */
+    public void trackSessionChanges(BitSet sessionIds) {
+        sessions.trackChanges(sessionIds);
     }
 
     /** An execution must be held. */
