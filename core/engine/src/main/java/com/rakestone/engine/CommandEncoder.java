@@ -62,56 +62,6 @@ public final class CommandEncoder {
         return streamFrames(commandId, author, reason, command).toList();
     }
 
-    /** Returns whether a replica of an earlier build would stop at the entry of {@code command}. */
-    public static boolean needsVersion3(Command command) {
-        return command instanceof Command.QueryOrders
-                || command instanceof Command.QuerySymbols
-                || command instanceof Command.SetReferencePrices
-                || hasOptionalLimit(command)
-                || hasValuation(command)
-                || command instanceof Command.SetScopeLimits
-                || (command instanceof Command.PackedFile file
-                        && (file.type() == CommandType.SET_REFERENCE_PRICES
-                                || PackedFrames.hasVersion3Row(file.frames())))
-                || (command instanceof Command.QueryPage page && needsVersion3(page.query()));
-    }
-
-    /** Returns whether a replica of release 0.3.0 would stop at the entry of {@code command}, or misread it. */
-    public static boolean needsVersion4(Command command) {
-        return command instanceof Command.ReserveSession
-                || command instanceof Command.CorrectDay
-                || command instanceof Command.ImportFilledNotional
-                || command instanceof Command.RecordMoveCount
-                || command instanceof Command.CopyAccount
-                || command instanceof Command.AdjustPosition
-                || command instanceof Command.EndExecutionTransfer
-                || command instanceof Command.RegainAccount
-                || command instanceof Command.QueryAccountCopy
-                || command instanceof Command.QueryTransfers
-                || command instanceof Command.QueryBookedTransfer
-                || command instanceof Command.LoadCurrentPositions
-                || command instanceof Command.DerivedLoad
-                || (command instanceof Command.PackedFile file && PackedFrames.hasVersion4Row(file.frames()));
-    }
-
-    private static boolean hasValuation(Command command) {
-        if (command instanceof Command.ApplySymbols apply) {
-            return apply.symbols().stream()
-                    .anyMatch(symbol -> symbol.valuation().isPresent());
-        }
-        return command instanceof Command.SetExchangeRate;
-    }
-
-    private static boolean hasOptionalLimit(Command command) {
-        if (command instanceof Command.ApplyLimits apply) {
-            return apply.limits().hasOptionalLimit();
-        } else if (command instanceof Command.EditLimits edit) {
-            return edit.limits().hasOptionalLimit();
-        }
-        return command instanceof Command.SetLimits set
-                && !set.limits().optionalLimits().isEmpty();
-    }
-
     /** Converts a command with a file's rows to a {@link Command.PackedFile}. Returns any other command unchanged. */
     public static Command packFile(Command command) {
         if (command instanceof Command.DerivedLoad derived) {

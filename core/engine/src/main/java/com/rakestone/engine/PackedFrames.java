@@ -66,18 +66,6 @@ final class PackedFrames {
                 .map(Optional::orElseThrow);
     }
 
-    static boolean hasVersion3Row(String text) {
-        return unpackFrames(text)
-                .anyMatch(frame -> Frame.getType(new UnsafeBuffer(frame), 0) == StagedValuedSymbolEncoder.TEMPLATE_ID
-                        || StagedLimitsLayout.hasOptionalLimit(frame));
-    }
-
-    static boolean hasVersion4Row(String text) {
-        return unpackFrames(text)
-                .anyMatch(
-                        frame -> Frame.getType(new UnsafeBuffer(frame), 0) == StagedCurrentPositionEncoder.TEMPLATE_ID);
-    }
-
     private static Optional<byte[]> readFrame(DataInputStream input) {
         try {
             UnsafeBuffer header = new UnsafeBuffer(new byte[Frame.HEADER_LENGTH]);

@@ -5,7 +5,6 @@ public final class Versions {
     /** In force until a journal's first VersionEntry. */
     public static final int V1 = 1;
 
-    public static final int V2 = 2;
     public static final int V3 = 3;
     public static final int V4 = 4;
 

@@ -13,9 +13,6 @@ public final class GroupTable extends ScalarTable {
 
     public static final Column APPLIED_INDEX = LAYOUT.addLong("applied_index");
 
-    /** A hash of every event emitted, so that the state digest covers the outputs too. */
-    public static final Column EVENT_HASH = LAYOUT.addLong("event_hash");
-
     /** The earliest {@link StrategyTable#CANCEL_DEADLINE_NS}; 0 for none. */
     public static final Column NEXT_TIMER_NS = LAYOUT.addLong("next_timer_ns");
 
@@ -32,7 +29,7 @@ public final class GroupTable extends ScalarTable {
     public static final Column TRADING_DAY = LAYOUT.addBits("trading_day", Integer.SIZE);
     public static final Column IS_DAY_OPEN = LAYOUT.addFlag("is_day_open");
     public static final Column IS_DISK_LOW = LAYOUT.addFlag("is_disk_low");
-    public static final Column HAS_BREAK = LAYOUT.addFlag("has_break");
+
     public static final Column HAS_SHARED_ACCOUNTS = LAYOUT.addFlag("has_shared_accounts");
     static final Column USES_SECOND_OVERRIDES = LAYOUT.addFlag("uses_second_overrides");
     public static final Column RULES_VERSION = LAYOUT.addBits("rules_version", Integer.SIZE);

@@ -40,11 +40,6 @@ public final class OrderExtensionTable extends RowTable {
     /** The highest band top since a sell's admission; 0 while that equals its valuation price. A larger top saturates. */
     static final Column HIGHEST_BAND_TOP = LAYOUT.addBits("highest_band_top", 44);
 
-    /** Set only between the load of a format 8 snapshot and {@link OrderTable#migrateFormat8Order}. */
-    static final Column IS_SELL = LAYOUT.addFlag("is_sell");
-
-    static final Column IS_IOC = LAYOUT.addFlag("is_ioc");
-
     OrderExtensionTable(int initialCapacity) {
         super(LAYOUT, initialCapacity + 1);
         ensureRow(OrderTable.NO_ROW);

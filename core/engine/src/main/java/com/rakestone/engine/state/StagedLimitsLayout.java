@@ -2,7 +2,6 @@ package com.rakestone.engine.state;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
-import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.sbe.StagedLimitsDecoder;
 import org.agrona.DirectBuffer;
@@ -23,11 +22,6 @@ public final class StagedLimitsLayout {
                 && bodyLength >= StagedLimitsDecoder.BLOCK_LENGTH
                 && bodyLength <= MAX_LENGTH
                 && bodyLength % Long.BYTES == 0;
-    }
-
-    /** {@code frame} is a row of a limits file, or a shorter entry. */
-    public static boolean hasOptionalLimit(byte[] frame) {
-        return frame.length > Frame.HEADER_LENGTH + StagedLimitsDecoder.BLOCK_LENGTH;
     }
 
     /** {@code body} must be padded to {@link #MAX_LENGTH}. */

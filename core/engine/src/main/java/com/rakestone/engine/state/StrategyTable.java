@@ -22,9 +22,6 @@ public final class StrategyTable extends TopologyTable {
 
     public static final Column CANCELS_ON_DISCONNECT = LAYOUT.addFlag("cancels_on_disconnect");
 
-    /** In version 1: a replace of the day was denied with REPLACE_CAPACITY, so only the event history has its ID. */
-    public static final Column HAS_UNINDEXED_ALIAS = LAYOUT.addFlag("has_unindexed_alias");
-
     public static final Column GRACE_PERIOD_MS = LAYOUT.addBits("grace_period_ms", Integer.SIZE);
     public static final Column LAST_SEQUENCE = LAYOUT.addLong("last_sequence");
     public static final Column HIGHEST_CLIENT_ORDER_ID = LAYOUT.addLong("highest_client_order_id");
@@ -69,7 +66,7 @@ public final class StrategyTable extends TopologyTable {
     /** The highest number of a cancel-all or cancel-on-disconnect that has started. */
     public static final Column BULK_CANCEL_NUMBER = LAYOUT.addLong("bulk_cancel_number");
 
-    /** In version 2: the ends of the queue of requests that wait for a bulk cancel. */
+    /** The ends of the queue of requests that wait for a bulk cancel. */
     static final Column OLDEST_HELD_REQUEST = LAYOUT.addRowNumber("oldest_held_request");
 
     static final Column NEWEST_HELD_REQUEST = LAYOUT.addRowNumber("newest_held_request");
@@ -165,7 +162,6 @@ public final class StrategyTable extends TopologyTable {
         set(strategyId, LAST_SHED_ID, 0);
         set(strategyId, LOWEST_EVICTED_ID, 0);
         set(strategyId, HIGHEST_EVICTED_ID, 0);
-        setFlag(strategyId, HAS_UNINDEXED_ALIAS, false);
         setFlag(strategyId, HAS_RESERVED_BULK_CANCEL, false);
     }
 

@@ -17,8 +17,8 @@ import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * Continues the unfinished bulk cancels, and keeps a strategy's later requests in order behind its own: all of them in
- * version 2, and from version 4 those from the first order that could trade with an order that is still to be canceled.
+ * Continues the unfinished bulk cancels, and keeps a strategy's later requests in order behind its own: those
+ * from the first order that could trade with an order that is still to be canceled.
  */
 public final class HeldRequests {
     private static final int MAX_RELEASES_PER_STEP = 512;

@@ -12,7 +12,8 @@ import java.util.function.Function;
  */
 final class StateConversion {
     /** In the order in which they run. */
-    static final List<Function<OldTables, ConversionStep>> STEPS = List.of(ActiveVersionStep::new);
+    static final List<Function<OldTables, ConversionStep>> STEPS =
+            List.of(ActiveVersionStep::new, ObsoleteColumnStep::new);
 
     private final OldTables oldTables;
     private final List<ConversionStep> steps;

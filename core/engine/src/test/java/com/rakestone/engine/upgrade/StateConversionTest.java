@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.rakestone.engine.api.Capacities;
+import com.rakestone.engine.fix.FixLayer;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.table.Column;
 import com.rakestone.engine.table.RowLayout;
@@ -20,7 +21,7 @@ class StateConversionTest {
                 new com.rakestone.legacy.v4.engine.state.State(com.rakestone.legacy.v4.engine.api.Capacities.MINIMAL);
 
         assertThat(new StateConversion(frozenState.tables.exportTables())
-                        .listUnconvertibleColumns(new State(Capacities.MINIMAL)))
+                        .listUnconvertibleColumns(FixLayer.addTables(new State(Capacities.MINIMAL))))
                 .as("columns that need a ConversionStep")
                 .isEmpty();
     }
