@@ -62,7 +62,7 @@ public final class AdminClient implements AutoCloseable {
         for (GroupConfiguration group : configuration.groups()) {
             linksByGroupId.put(
                     group.id(),
-                    group.replicas().stream()
+                    group.listMembers().stream()
                             .map(replica -> new AdminLink(context, replica.adminAddress(), credential))
                             .toList());
         }
@@ -85,6 +85,7 @@ public final class AdminClient implements AutoCloseable {
         List<GroupStatus> groups = new ArrayList<>();
         callsByGroupId.forEach((groupId, calls) -> groups.add(GroupStatus.evaluate(
                 groupId,
+                configuration.getGroup(groupId).replicas().size(),
                 IntStream.range(0, calls.size())
                         .mapToObj(replicaId ->
                                 toStatus(replicaId, calls.get(replicaId).getReply()))

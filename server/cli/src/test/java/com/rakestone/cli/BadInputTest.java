@@ -225,7 +225,7 @@ class BadInputTest extends ClusterTestBase {
             principals.put(replica.adminAddress(), new Principal(Role.ADMIN_VIEW, 1, 1));
         }
         // Replica 2 connects to both of its peers, and accepts neither.
-        Principal lastReplica = new Principal(Role.REPLICA, GroupConfiguration.REPLICA_COUNT + 2, 1);
+        Principal lastReplica = new Principal(Role.REPLICA, GroupConfiguration.DEFAULT_VOTER_COUNT + 2, 1);
         cluster.getConfiguration()
                 .getGroup(1)
                 .replicas()

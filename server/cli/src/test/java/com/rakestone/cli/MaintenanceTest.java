@@ -48,8 +48,8 @@ class MaintenanceTest extends ClusterTestBase {
         run("limits set --account ACCOUNT1 --max-orders-per-second 1000").expectDone();
         try (RunawayStrategy strategy = new RunawayStrategy(cluster.getConfiguration(), 1)) {
             int firstId = awaitPrimaryId();
-            for (int step = 0; step < GroupConfiguration.REPLICA_COUNT; step++) {
-                LocalNode gateway = stopGateway((firstId + step) % GroupConfiguration.REPLICA_COUNT);
+            for (int step = 0; step < GroupConfiguration.DEFAULT_VOTER_COUNT; step++) {
+                LocalNode gateway = stopGateway((firstId + step) % GroupConfiguration.DEFAULT_VOTER_COUNT);
                 awaitMoreOrders(strategy);
                 gateway.start();
                 cluster.awaitTrading(TIMEOUT);
@@ -143,7 +143,7 @@ class MaintenanceTest extends ClusterTestBase {
     }
 
     private void restartGateways() {
-        IntStream.range(0, GroupConfiguration.REPLICA_COUNT).forEach(this::stopGateway);
+        IntStream.range(0, GroupConfiguration.DEFAULT_VOTER_COUNT).forEach(this::stopGateway);
         cluster.getGateways().forEach(LocalNode::start);
         cluster.awaitStatus(ClusterStatus::isEveryNodeUp, TIMEOUT);
     }

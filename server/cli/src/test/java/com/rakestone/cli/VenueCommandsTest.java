@@ -40,7 +40,7 @@ class VenueCommandsTest extends ClusterTestBase {
     void venueIsAddedResynchronizedAndDetachedWithoutARestart() {
         LocalNode venue = addVenue();
         run(SUBMIT).expectDone();
-        transferPrimary("--to", (awaitPrimaryId() + 1) % GroupConfiguration.REPLICA_COUNT);
+        transferPrimary("--to", (awaitPrimaryId() + 1) % GroupConfiguration.DEFAULT_VOTER_COUNT);
         run(SUBMIT).expectDone();
         run("reconcile").expectDone();
 

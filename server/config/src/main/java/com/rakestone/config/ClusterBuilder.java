@@ -24,6 +24,8 @@ public final class ClusterBuilder {
 
     private Layout layout = Layout.SHARED;
     private int accountGroupCount = 2;
+    private int voterCount = GroupConfiguration.DEFAULT_VOTER_COUNT;
+    private int learnerCount;
     private List<String> venueNames = DEFAULT_VENUES;
     private List<StrategyConfiguration> strategies = createStrategies(DEFAULT_STRATEGY_COUNT);
     private Map<String, Integer> groupIdsByAccount = Map.of();
@@ -51,6 +53,19 @@ public final class ClusterBuilder {
     /** Sets the number of groups of the per-account layout. The other layouts imply theirs. */
     public ClusterBuilder groupCount(int groupCount) {
         accountGroupCount = groupCount;
+        return this;
+    }
+
+    /** Sets the members of each group. */
+    public ClusterBuilder memberCounts(int voterCount, int learnerCount) {
+        if ((voterCount != 3 && voterCount != 5)
+                || learnerCount < 0
+                || learnerCount > GroupConfiguration.MAX_LEARNER_COUNT) {
+            throw new InvalidInputException("expected 3 or 5 replicas and 0 to %d learners, got %d and %d"
+                    .formatted(GroupConfiguration.MAX_LEARNER_COUNT, voterCount, learnerCount));
+        }
+        this.voterCount = voterCount;
+        this.learnerCount = learnerCount;
         return this;
     }
 
@@ -179,18 +194,18 @@ public final class ClusterBuilder {
         };
     }
 
-    private static GroupConfiguration createGroup(int groupId, Path directory, Supplier<Address> addresses) {
+    private GroupConfiguration createGroup(int groupId, Path directory, Supplier<Address> addresses) {
+        List<ReplicaConfiguration> members = IntStream.range(0, voterCount + learnerCount)
+                .mapToObj(replicaId -> new ReplicaConfiguration(
+                        addresses.get(),
+                        addresses.get(),
+                        addresses.get(),
+                        addresses.get(),
+                        Optional.empty(),
+                        directory.resolve("data/gateway-" + groupId + "-" + replicaId)))
+                .toList();
         return new GroupConfiguration(
-                groupId,
-                IntStream.range(0, GroupConfiguration.REPLICA_COUNT)
-                        .mapToObj(replicaId -> new ReplicaConfiguration(
-                                addresses.get(),
-                                addresses.get(),
-                                addresses.get(),
-                                addresses.get(),
-                                Optional.empty(),
-                                directory.resolve("data/gateway-" + groupId + "-" + replicaId)))
-                        .toList());
+                groupId, members.subList(0, voterCount), members.subList(voterCount, members.size()));
     }
 
     private List<SessionConfiguration> createSessions() {

@@ -99,7 +99,7 @@ public record ClusterConfiguration(
 
     public List<Address> listReplicaAddresses(Function<ReplicaConfiguration, Address> port) {
         return groups.stream()
-                .flatMap(group -> group.replicas().stream())
+                .flatMap(group -> group.listMembers().stream())
                 .map(port)
                 .toList();
     }

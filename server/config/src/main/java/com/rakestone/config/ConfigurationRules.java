@@ -25,11 +25,11 @@ final class ConfigurationRules {
         requireUnique(venues, "venues[%d].name", VenueConfiguration::name);
         Set<String> resources = new HashSet<>();
         for (int index = 0; index < groups.size(); index++) {
-            for (int replicaId = 0; replicaId < GroupConfiguration.REPLICA_COUNT; replicaId++) {
+            for (int replicaId = 0; replicaId < groups.get(index).countMembers(); replicaId++) {
                 ReplicaConfiguration replica = groups.get(index).getReplica(replicaId);
                 reserveResources(
                         resources,
-                        "groups[" + index + "].replicas[" + replicaId + "]",
+                        "groups[" + index + "]." + groups.get(index).formatKeyPath(replicaId),
                         replica.getAddresses(),
                         Optional.of(replica.dataDirectory()));
             }
@@ -49,9 +49,9 @@ final class ConfigurationRules {
     /** The JDK verifies no certificate for a host name with an underscore. */
     static void checkTlsHosts(List<GroupConfiguration> groups, List<VenueConfiguration> venues, TlsMode tls) {
         for (int index = 0; index < groups.size(); index++) {
-            for (int replicaId = 0; replicaId < GroupConfiguration.REPLICA_COUNT; replicaId++) {
+            for (int replicaId = 0; replicaId < groups.get(index).countMembers(); replicaId++) {
                 checkTlsHosts(
-                        "groups[" + index + "].replicas[" + replicaId + "]",
+                        "groups[" + index + "]." + groups.get(index).formatKeyPath(replicaId),
                         groups.get(index).getReplica(replicaId).getAddresses(),
                         tls);
             }

@@ -2,7 +2,7 @@ package com.rakestone.config;
 
 import java.util.Locale;
 
-/** What two replicas must have done with an entry before it is committed. */
+/** What a quorum must have done with an entry before it is committed. */
 public enum Durability {
     /** Synced it to disk. */
     DISK,

@@ -38,7 +38,7 @@ public record NodeTuning(GatewaySettings settings, int coreCount, int hostCoreCo
     /** Returns the tuning of the node that listens on {@code address}, on a host with this JVM's cores. */
     public static NodeTuning of(ClusterConfiguration configuration, Address address) {
         long gatewayCount = configuration.groups().stream()
-                .flatMap(group -> group.replicas().stream())
+                .flatMap(group -> group.listMembers().stream())
                 .filter(replica -> replica.strategyAddress().host().equals(address.host()))
                 .count();
         boolean hasVenue = configuration.venues().stream()

@@ -6,7 +6,7 @@ import java.util.Optional;
 import java.util.function.UnaryOperator;
 
 /**
- * One gateway process. Its replica ID is its index in the group.
+ * One gateway process. Its replica ID is its index among the group's members.
  *
  * @param replicationAddress where the other gateways connect
  * @param bindHost the interface to listen on, if it differs from the host in the addresses

@@ -56,10 +56,10 @@ public record GatewayIdentity(ClusterConfiguration configuration, ClusterSecret 
         Predicate<ReplicaConfiguration> isLocal =
                 replica -> replica.strategyAddress().host().equals(host);
         List<GroupConfiguration> groups = configuration.groups().stream()
-                .filter(group -> group.replicas().stream().anyMatch(isLocal))
+                .filter(group -> group.listMembers().stream().anyMatch(isLocal))
                 .toList();
         List<ReplicaConfiguration> replicas = groups.stream()
-                .flatMap(group -> group.replicas().stream())
+                .flatMap(group -> group.listMembers().stream())
                 .filter(isLocal)
                 .toList();
         List<Integer> cpus = configuration.gateway().orderPathCpus();
@@ -72,14 +72,15 @@ public record GatewayIdentity(ClusterConfiguration configuration, ClusterSecret 
     }
 
     Membership toMembership() {
-        List<InetSocketAddress> addresses = listReplicationAddresses(groupId);
+        GroupConfiguration group = configuration.getGroup(groupId);
+        List<InetSocketAddress> addresses = listReplicationAddresses(group.listMembers());
         return new Membership(
                 secret,
                 groupId,
                 replicaId,
                 getBindAddress(ReplicaConfiguration::replicationAddress),
                 addresses,
-                new Quorum(addresses.size()));
+                new Quorum(group.replicas().size()));
     }
 
     int getSessionCount() {
@@ -101,7 +102,7 @@ public record GatewayIdentity(ClusterConfiguration configuration, ClusterSecret 
         return new SessionEndpoints(configuration.venues(), secret);
     }
 
-    /** Returns the strategy ports of the other replicas of the group. */
+    /** Returns the strategy ports of the group's other voters. */
     List<InetSocketAddress> listRelayAddresses() {
         return configuration.getGroup(groupId).replicas().stream()
                 .filter(replica -> !replica.equals(getReplica()))
@@ -125,7 +126,7 @@ public record GatewayIdentity(ClusterConfiguration configuration, ClusterSecret 
     List<PeerGroup> listPeerGroups() {
         return configuration.groups().stream()
                 .filter(group -> group.id() != groupId)
-                .map(group -> new PeerGroup(group.id(), listReplicationAddresses(group.id())))
+                .map(group -> new PeerGroup(group.id(), listReplicationAddresses(group.replicas())))
                 .toList();
     }
 
@@ -139,8 +140,8 @@ public record GatewayIdentity(ClusterConfiguration configuration, ClusterSecret 
         return principal.role() == Role.GROUP && principal.id() != groupId ? secret.deriveCredential(principal) : null;
     }
 
-    private List<InetSocketAddress> listReplicationAddresses(int id) {
-        return configuration.getGroup(id).replicas().stream()
+    private static List<InetSocketAddress> listReplicationAddresses(List<ReplicaConfiguration> members) {
+        return members.stream()
                 .map(replica -> replica.replicationAddress().toSocketAddress())
                 .toList();
     }

@@ -58,9 +58,7 @@ public record GatewayOptions(
                 EventStoreOptions.defaults().withCacheBytes(heapBudget.getCacheBytes()),
                 DIGEST_INTERVAL_ENTRIES,
                 snapshotInterval,
-                snapshotInterval
-                        / configuration.getGroup(identity.groupId()).replicas().size()
-                        * identity.replicaId());
+                snapshotInterval / configuration.getGroup(identity.groupId()).countMembers() * identity.replicaId());
         return new GatewayOptions(
                 tuning.getStrategyThreadCount(),
                 tuning.getVenueThreadCount(),

@@ -1,7 +1,10 @@
 package com.rakestone.gateway;
 
 import com.rakestone.protocol.sbe.ReplicaRole;
+import com.rakestone.replication.PeerStatus;
+import com.rakestone.replication.Quorum;
 import com.rakestone.replication.ReplicaStatus;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -10,8 +13,8 @@ import org.agrona.concurrent.NanoClock;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tells the {@link Watchdog} whether this gateway is a primary whose two standbys form a quorum without it. So after a
- * kill, no further primary is killed until that replica has rejoined.
+ * Tells the {@link Watchdog} whether this gateway is a primary whose standbys form a quorum without it. So a kill
+ * never leaves the group without one.
  */
 final class ReplaceablePrimary implements BooleanSupplier {
     private static final long QUERY_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -49,7 +52,7 @@ final class ReplaceablePrimary implements BooleanSupplier {
             pendingStatus = statusQuery.get();
         }
         if (pendingStatus != null && pendingStatus.isDone()) {
-            if (!pendingStatus.isCompletedExceptionally() && hasBothStandbys(pendingStatus.join())) {
+            if (!pendingStatus.isCompletedExceptionally() && hasQuorumOfStandbys(pendingStatus.join())) {
                 expiryTimeNs = nowNs + MAX_OBSERVATION_AGE_NS;
             }
             pendingStatus = null;
@@ -57,7 +60,12 @@ final class ReplaceablePrimary implements BooleanSupplier {
         return nowNs - expiryTimeNs < 0;
     }
 
-    private static boolean hasBothStandbys(ReplicaStatus status) {
-        return status.peers().stream().allMatch(peer -> peer.role() == ReplicaRole.STANDBY);
+    private static boolean hasQuorumOfStandbys(ReplicaStatus status) {
+        List<PeerStatus> voters =
+                status.peers().stream().filter(peer -> !peer.isLearner()).toList();
+        return voters.stream()
+                        .filter(peer -> peer.role() == ReplicaRole.STANDBY)
+                        .count()
+                >= new Quorum(voters.size() + 1).getSize();
     }
 }

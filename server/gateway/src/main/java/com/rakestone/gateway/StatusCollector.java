@@ -176,6 +176,7 @@ record StatusCollector(
         return switch (role) {
             case PRIMARY -> ReplicaStatus.Role.PRIMARY;
             case STANDBY -> ReplicaStatus.Role.STANDBY;
+            case LEARNER -> ReplicaStatus.Role.LEARNER;
             case CANDIDATE -> ReplicaStatus.Role.CANDIDATE;
             default -> ReplicaStatus.Role.RECOVERING;
         };

@@ -61,7 +61,7 @@ final class WarmUpCluster implements StageThreads, AutoCloseable {
             }
         }
         for (GroupConfiguration group : configuration.groups()) {
-            for (int replicaId = 0; replicaId < GroupConfiguration.REPLICA_COUNT; replicaId++) {
+            for (int replicaId = 0; replicaId < group.countMembers(); replicaId++) {
                 gateways.add(
                         new WarmUpGateway(new GatewayIdentity(configuration, secret, group.id(), replicaId), this));
             }

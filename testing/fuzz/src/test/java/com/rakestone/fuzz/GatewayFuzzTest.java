@@ -117,7 +117,7 @@ class GatewayFuzzTest {
         trading.createPeer(trading.venue.getHost())
                 .acceptConnections(
                         trading.cluster.getConfiguration().getVenue(1).address().toSocketAddress(),
-                        GroupConfiguration.REPLICA_COUNT)
+                        GroupConfiguration.DEFAULT_VOTER_COUNT)
                 .sendBytes(data);
         trading.assertGroupCommits();
     }
@@ -131,7 +131,7 @@ class GatewayFuzzTest {
         for (GatewayNode replica : trading.group.listPeers(replaced)) {
             peer.connectTo(
                     trading.getConfiguration(replica).replicationAddress().toSocketAddress(),
-                    new Principal(Role.REPLICA, GroupConfiguration.REPLICA_COUNT + 2, 1));
+                    new Principal(Role.REPLICA, GroupConfiguration.DEFAULT_VOTER_COUNT + 2, 1));
         }
         peer.sendBytes(data);
         trading.assertGroupCommits();

@@ -18,7 +18,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -37,7 +36,7 @@ public final class LocalCluster implements AutoCloseable {
         this.configurationFile = configurationFile;
         configuration = ClusterConfiguration.read(configurationFile);
         for (GroupConfiguration group : configuration.groups()) {
-            for (int replicaId = 0; replicaId < GroupConfiguration.REPLICA_COUNT; replicaId++) {
+            for (int replicaId = 0; replicaId < group.countMembers(); replicaId++) {
                 gateways.add(new LocalNode(
                         "gateway-" + group.id() + "-" + replicaId,
                         configuration.clusterId(),
@@ -86,9 +85,11 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     public LocalNode getGateway(int groupId, int replicaId) {
-        int groupIndex = configuration.groups().indexOf(configuration.getGroup(groupId));
-        return gateways.get(groupIndex * GroupConfiguration.REPLICA_COUNT
-                + Objects.checkIndex(replicaId, GroupConfiguration.REPLICA_COUNT));
+        int firstIndex = configuration.groups().stream()
+                .takeWhile(group -> group.id() != groupId)
+                .mapToInt(GroupConfiguration::countMembers)
+                .sum();
+        return gateways.get(firstIndex + configuration.getGroup(groupId).checkReplicaId(replicaId));
     }
 
     public List<LocalNode> getGateways() {

@@ -27,6 +27,7 @@ public final class SeedRun implements ClusterListener {
     /** Longer than the promised wait, so that a fault that stops service until its repair is detected. */
     private static final Duration SINGLE_FAULT_DURATION = Duration.ofMillis(1500);
 
+    private static final long MEMBER_SEED_MASK = 1L << 32;
     private static final int SEEDS_PER_RESTORE_RUN = 12;
     private static final int SEEDS_PER_PROCEDURE_RUN = 4;
     private static final int SEEDS_PER_SLOW_PRIMARY_RUN = 12;
@@ -74,6 +75,7 @@ public final class SeedRun implements ClusterListener {
             }
             options.variesFixReports = optionsRandom.nextInt(3) == 0;
         }
+        drawMemberCounts(seed, options);
         cluster = new SimulatedCluster(clusterSeed, options);
         random = cluster.getRandom();
         hash = new RunHash(cluster);
@@ -93,6 +95,18 @@ public final class SeedRun implements ClusterListener {
             RandomOptions.drawLatencies(cluster);
         }
         paths.countPath("durability", cluster.getConfiguration().durability().name());
+    }
+
+    /** A generator of its own leaves the runs with three voters and no learner independent of this choice. */
+    private void drawMemberCounts(long seed, ClusterOptions options) {
+        RandomGenerator memberRandom = new SplittableRandom(seed ^ MEMBER_SEED_MASK);
+        int voterCount = memberRandom.nextInt(5) == 0 ? 5 : 3;
+        int learnerCount = memberRandom.nextInt(5) == 0 ? memberRandom.nextInt(1, 3) : 0;
+        options.builder.memberCounts(voterCount, learnerCount);
+        paths.countPath("members", voterCount + "_VOTERS");
+        if (learnerCount > 0) {
+            paths.countPath("members", "LEARNERS");
+        }
     }
 
     public static SeedResult runSeed(long seed, Layout layout) {

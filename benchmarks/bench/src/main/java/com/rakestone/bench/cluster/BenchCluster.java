@@ -49,7 +49,7 @@ public final class BenchCluster implements AutoCloseable {
         cluster.getGateways().forEach(node -> node.addJvmOptions(options.gatewayJvmOptions()));
         cluster.getVenues().forEach(node -> node.addJvmOptions(options.venueJvmOptions()));
         for (GroupConfiguration group : cluster.getConfiguration().groups()) {
-            for (int replicaId = 0; replicaId < GroupConfiguration.REPLICA_COUNT; replicaId++) {
+            for (int replicaId = 0; replicaId < group.countMembers(); replicaId++) {
                 gateways.add(new GatewayNode(cluster, group.id(), replicaId));
             }
         }
@@ -91,6 +91,7 @@ public final class BenchCluster implements AutoCloseable {
     public GroupStatus getGroupStatus(int groupId) {
         return GroupStatus.evaluate(
                 groupId,
+                getConfiguration().getGroup(groupId).replicas().size(),
                 getGateways(groupId).stream().map(GatewayNode::getStatus).toList());
     }
 

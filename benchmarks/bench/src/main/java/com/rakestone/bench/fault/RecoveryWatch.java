@@ -80,7 +80,7 @@ final class RecoveryWatch {
         Long catchUpIndex = catchUpIndexes.put(target.getId(), primary.journal().commitIndex());
         ReplicaStatus status = target.getStatus();
         return catchUpIndex != null
-                && (status.role() == ReplicaStatus.Role.STANDBY || status.role() == ReplicaStatus.Role.PRIMARY)
+                && (status.isFollower() || status.isPrimary())
                 && status.epoch() == primary.epoch()
                 && status.journal().appliedIndex() >= catchUpIndex;
     }

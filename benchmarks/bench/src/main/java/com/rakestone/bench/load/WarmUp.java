@@ -71,7 +71,8 @@ final class WarmUp {
         Map<String, Integer> venueIds = summary.getVenueNames().stream()
                 .collect(Collectors.toMap(
                         venue -> venue, venue -> summary.getVenueNames().indexOf(venue) + 1));
-        GroupRoute route = new GroupRoute(1, Collections.nCopies(GroupConfiguration.REPLICA_COUNT, address), venueIds);
+        GroupRoute route =
+                new GroupRoute(1, Collections.nCopies(GroupConfiguration.DEFAULT_VOTER_COUNT, address), venueIds);
 
         control.setStartTimeNs(System.nanoTime());
         return new StrategyReplay(

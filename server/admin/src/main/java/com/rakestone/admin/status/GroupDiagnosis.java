@@ -20,7 +20,7 @@ import java.util.stream.Collectors;
  *
  * @param reference the primary, or a standby that follows it; empty if no primary is known
  */
-record GroupDiagnosis(List<ReplicaStatus> replicas, Optional<ReplicaStatus> reference) {
+record GroupDiagnosis(int voterCount, List<ReplicaStatus> replicas, Optional<ReplicaStatus> reference) {
     private static final String WAIT_STEP =
             "repeat rakestone status; if the lag does not fall, read the log of replica ";
 
@@ -47,23 +47,30 @@ record GroupDiagnosis(List<ReplicaStatus> replicas, Optional<ReplicaStatus> refe
     }
 
     private Optional<Problem> describeMissingPrimary() {
-        List<ReplicaStatus> reachable =
-                replicas.stream().filter(ReplicaStatus::isReachable).toList();
+        List<ReplicaStatus> reachable = replicas.stream()
+                .limit(voterCount)
+                .filter(ReplicaStatus::isReachable)
+                .toList();
         return createOutage(
                 switch (reachable.size()) {
                     case 0 -> "no primary or standby answers, so the state is unknown";
                     case 1 ->
-                        "no primary: two of three replicas are needed, and only replica "
+                        "no primary: " + describeQuorum() + " are needed, and only replica "
                                 + reachable.get(0).replicaId() + " answers";
-                    default -> "no primary: two of three replicas must be recovered and reach each other to elect one";
+                    default ->
+                        "no primary: " + describeQuorum() + " must be recovered and reach each other to elect one";
                 },
                 "start or reconnect the replicas; to cancel working orders, rakestone venue cancel-all --direct, or a FIX venue's own facility");
     }
 
-    private static Optional<Problem> findOutageWithPrimary(ReplicaStatus source) {
+    private String describeQuorum() {
+        return voterCount == 5 ? "three of five replicas" : "two of three replicas";
+    }
+
+    private Optional<Problem> findOutageWithPrimary(ReplicaStatus source) {
         if (source.replication().isCommitStalled()) {
             return createOutage(
-                    "nothing commits: two of three replicas must be able to sync their journals",
+                    "nothing commits: " + describeQuorum() + " must be able to sync their journals",
                     "repair or start the replicas that are named below");
         }
         EngineSummary engine = source.findCurrentEngine().orElse(null);
@@ -146,7 +153,7 @@ record GroupDiagnosis(List<ReplicaStatus> replicas, Optional<ReplicaStatus> refe
         return findReplicaCondition(replica)
                 .map(condition -> new Problem(
                         Problem.Severity.WARNING,
-                        "replica " + replicaId + " is " + condition,
+                        (replicaId < voterCount ? "replica " : "learner ") + replicaId + " is " + condition,
                         selectReplicaStep(replica)));
     }
 
@@ -156,6 +163,7 @@ record GroupDiagnosis(List<ReplicaStatus> replicas, Optional<ReplicaStatus> refe
             return "read the log of replica " + replicaId + ", then start or reconnect it";
         }
         return replicas.stream()
+                .limit(voterCount)
                 .filter(peer -> replica.role() == ReplicaStatus.Role.RECOVERING && !peer.isReachable())
                 .findFirst()
                 .map(peer -> "start or reconnect replica " + peer.replicaId() + "; if it is lost, rakestone force-join")
@@ -165,11 +173,12 @@ record GroupDiagnosis(List<ReplicaStatus> replicas, Optional<ReplicaStatus> refe
     private Optional<String> findReplicaCondition(ReplicaStatus replica) {
         String detail = prefixText(": ", replica.detail());
         long primaryEpoch = reference.orElse(replica).epoch();
-        if (!replica.isPrimary() && replica.role() != ReplicaStatus.Role.STANDBY) {
+        if (!replica.isPrimary() && !replica.isFollower()) {
             return Optional.of(replica.role() + detail);
         }
         if (replica.epoch() != primaryEpoch) {
-            return Optional.of("in epoch " + replica.epoch() + ", the primary in " + primaryEpoch);
+            return Optional.of("in epoch " + replica.epoch() + ", the primary in " + primaryEpoch
+                    + (replica.role() == ReplicaStatus.Role.LEARNER ? detail : ""));
         }
         return replica.replication().isCaughtUp() ? Optional.empty() : Optional.of("not caught up" + detail);
     }

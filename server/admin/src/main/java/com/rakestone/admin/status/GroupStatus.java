@@ -9,8 +9,14 @@ import java.util.Optional;
 
 /** The state of one group, why it is not TRADING (the most severe problem first), and its replicas by replica ID. */
 public record GroupStatus(int groupId, TradingState state, List<Problem> problems, List<ReplicaStatus> replicas) {
+    /** For a group without learners. */
     public static GroupStatus evaluate(int groupId, List<ReplicaStatus> replicas) {
-        List<Problem> problems = new GroupDiagnosis(replicas, findReference(replicas)).listProblems();
+        return evaluate(groupId, replicas.size(), replicas);
+    }
+
+    /** The {@code replicas} from {@code voterCount} onwards are learners. */
+    public static GroupStatus evaluate(int groupId, int voterCount, List<ReplicaStatus> replicas) {
+        List<Problem> problems = new GroupDiagnosis(voterCount, replicas, findReference(replicas)).listProblems();
         return new GroupStatus(groupId, TradingState.fromProblems(problems), problems, replicas);
     }
 
@@ -87,10 +93,7 @@ public record GroupStatus(int groupId, TradingState state, List<Problem> problem
                         .filter(primary -> primary.sessions().stream()
                                 .allMatch(session -> session.isTrading() || primary.isRetired(session.sessionId())))
                         .isPresent()
-                && replicas.stream()
-                                .filter(replica -> replica.role() == ReplicaStatus.Role.STANDBY)
-                                .count()
-                        == replicas.size() - 1
+                && replicas.stream().filter(ReplicaStatus::isFollower).count() == replicas.size() - 1
                 && replicas.stream().allMatch(replica -> replica.replication().isCaughtUp())
                 && replicas.stream().map(ReplicaStatus::epoch).distinct().count() == 1;
     }

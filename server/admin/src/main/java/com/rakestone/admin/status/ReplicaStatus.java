@@ -34,6 +34,7 @@ public record ReplicaStatus(
         STANDBY,
         CANDIDATE,
         RECOVERING,
+        LEARNER,
         UNREACHABLE
     }
 
@@ -53,6 +54,11 @@ public record ReplicaStatus(
 
     public boolean isPrimary() {
         return role == Role.PRIMARY;
+    }
+
+    /** Returns whether the replica receives the journal in normal operation: as a standby or as a learner. */
+    public boolean isFollower() {
+        return role == Role.STANDBY || role == Role.LEARNER;
     }
 
     public boolean isReachable() {

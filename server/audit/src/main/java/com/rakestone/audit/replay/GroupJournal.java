@@ -19,8 +19,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 
 /**
- * A group's journal, assembled from its replicas' files. Its end is fixed at construction: with all three replicas, at
- * the last entry that two of them hold; with fewer, at the last one that they show to be committed.
+ * A group's journal, assembled from its replicas' files. Its end is fixed at construction: with every voter, at
+ * the last entry that a majority holds; with fewer, at the last one that they show to be committed.
  */
 public final class GroupJournal {
     public static final int UNKNOWN_GROUP = 0;
@@ -52,6 +52,12 @@ public final class GroupJournal {
     private final long generation;
 
     public GroupJournal(int groupId, List<ReplicaJournal> replicas) {
+        this(groupId, replicas, GroupConfiguration.DEFAULT_VOTER_COUNT);
+    }
+
+    /** A learner holds only committed entries, so its journal is given alone, with a {@code voterCount} of 1. */
+    public GroupJournal(int groupId, List<ReplicaJournal> replicas, int voterCount) {
+        int quorumSize = voterCount / 2 + 1;
         this.groupId = groupId;
         List<Tail> tails = replicas.stream()
                 .map(replica -> new Tail(replica, replica.readLastFile()))
@@ -73,17 +79,18 @@ public final class GroupJournal {
         List<Tail> intactTails = tails.stream()
                 .filter(tail -> tail.summary().problems().isEmpty())
                 .toList();
-        boolean hasEveryReplica = intactTails.size() == GroupConfiguration.REPLICA_COUNT;
-        lastIndex = hasEveryReplica ? sources.get(1).lastIndex() : findCommitIndex();
+        boolean hasEveryReplica = intactTails.size() == voterCount;
+        lastIndex = hasEveryReplica ? sources.get(quorumSize - 1).lastIndex() : findCommitIndex(quorumSize);
         omittedEntryCount = hasEveryReplica ? 0 : sources.get(0).lastIndex() - lastIndex;
         // The damage can hide later entries, unless a quorum is intact or an intact replica ends at the same position.
-        boolean isEndConfirmed = intactTails.size() > 1
+        boolean isEndConfirmed = intactTails.size() >= quorumSize
                 || intactTails.stream().anyMatch(tail -> tail.getPosition().equals(highest.getPosition()));
         tailProblems = isEndConfirmed ? List.of() : highest.summary().problems();
     }
 
-    private long findCommitIndex() {
-        long sharedIndex = sources.size() > 1 ? sources.get(1).lastIndex() : 0;
+    private long findCommitIndex(int quorumSize) {
+        long sharedIndex =
+                sources.size() >= quorumSize ? sources.get(quorumSize - 1).lastIndex() : 0;
         return sources.stream()
                 .filter(source -> source.lastIndex() > sharedIndex)
                 .mapToLong(source -> source.replica().findCommitIndex(source.lastIndex()))

@@ -4,7 +4,6 @@ import com.rakestone.admin.AdminException;
 import com.rakestone.admin.GroupRequests;
 import com.rakestone.admin.Outcome;
 import com.rakestone.cli.ExitCodes;
-import com.rakestone.config.GroupConfiguration;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.EngineSummary;
 import com.rakestone.engine.api.ResultData;
@@ -130,7 +129,8 @@ final class GroupFeed {
                 .getReplicaStatus(groupId, statusReplicaId, STATUS_TIMEOUT)
                 .findCurrentEngine();
         if (engine.isEmpty()) {
-            statusReplicaId = (statusReplicaId + 1) % GroupConfiguration.REPLICA_COUNT;
+            statusReplicaId = (statusReplicaId + 1)
+                    % requests.configuration().getGroup(groupId).replicas().size();
         }
         return engine.map(EngineSummary::registeredGroupIds).orElse(List.of());
     }

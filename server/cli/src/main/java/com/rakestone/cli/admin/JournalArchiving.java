@@ -19,8 +19,6 @@ import java.util.function.Predicate;
 
 /** Makes every replica archive its group's committed entries, and waits for that. */
 final class JournalArchiving {
-    /** As many as a commit needs, so that one stopped replica does not fail the close. */
-    private static final int REQUIRED_REPLICA_COUNT = 2;
 
     private JournalArchiving() {}
 
@@ -34,6 +32,8 @@ final class JournalArchiving {
             // The first request starts the work, so the replicas archive concurrently.
             group.replicas()
                     .forEach(replica -> sendRequest(session, group, replica, request, AdminSession.STATUS_TIMEOUT));
+            int voterCount =
+                    session.configuration().getGroup(group.groupId()).replicas().size();
             int archivedCount = 0;
             for (ReplicaStatus replica : group.replicas()) {
                 boolean isAwaited = replica.replication().isCaughtUp();
@@ -43,12 +43,13 @@ final class JournalArchiving {
                         session.timeout());
                 table.addRow(group.groupId(), replica.replicaId(), result.outcome(), result.message());
                 if (result.outcome() == Outcome.DONE) {
-                    archivedCount++;
+                    archivedCount += replica.replicaId() < voterCount ? 1 : 0;
                 } else if (isAwaited) {
                     exitCode = ExitCodes.UNKNOWN_OUTCOME;
                 }
             }
-            if (archivedCount < REQUIRED_REPLICA_COUNT) {
+            // As many as a commit needs, so that a stopped replica does not fail the close.
+            if (archivedCount <= voterCount / 2) {
                 exitCode = ExitCodes.UNKNOWN_OUTCOME;
             }
         }

@@ -4,7 +4,6 @@ import com.rakestone.certificates.CertificateAuthority;
 import com.rakestone.certificates.PemPair;
 import com.rakestone.config.Address;
 import com.rakestone.config.ClusterConfiguration;
-import com.rakestone.config.GroupConfiguration;
 import com.rakestone.config.NodeTls;
 import com.rakestone.config.TextFiles;
 import com.rakestone.config.TlsFiles;
@@ -30,7 +29,7 @@ record ServerFiles(TlsFiles files, String name, List<String> hosts) {
      */
     static List<ServerFiles> listServers(ClusterConfiguration configuration) {
         Stream<NodeTls.Node> gateways = configuration.groups().stream()
-                .flatMap(group -> IntStream.range(0, GroupConfiguration.REPLICA_COUNT)
+                .flatMap(group -> IntStream.range(0, group.countMembers())
                         .mapToObj(replicaId -> NodeTls.Node.ofGateway(configuration, group.id(), replicaId)));
         Stream<NodeTls.Node> venues = configuration.venues().stream()
                 .filter(venue -> venue.dataDirectory().isPresent())

@@ -11,6 +11,7 @@ import com.rakestone.cli.admin.ChangeCommand;
 import com.rakestone.config.Address;
 import com.rakestone.config.AdminRole;
 import com.rakestone.config.GroupConfiguration;
+import com.rakestone.config.InvalidInputException;
 import com.rakestone.engine.api.Command;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -36,11 +37,14 @@ public final class MoveReplicaCommand extends ChangeCommand {
     @Override
     protected int runRequests(AdminSession session, Report report) {
         GroupConfiguration group = groupOption.selectGroup(configuration.get());
-        Address address =
-                group.getReplica(GroupConfiguration.checkReplicaId(replicaId)).replicationAddress();
+        if (group.isLearner(replicaId)) {
+            throw new InvalidInputException(
+                    "replica " + replicaId + " is a learner, which needs no command: start it at its new addresses");
+        }
+        Address address = group.getReplica(replicaId).replicationAddress();
         CommandOrigin origin = createOrigin(report);
         AdminRequest request = new AdminRequest.SetPeerAddress(origin, replicaId, address);
-        List<GroupResult> results = IntStream.range(0, GroupConfiguration.REPLICA_COUNT)
+        List<GroupResult> results = IntStream.range(0, group.countMembers())
                 .filter(peerId -> peerId != replicaId)
                 .mapToObj(peerId -> session.client().sendToReplica(group.id(), peerId, request, timeout))
                 .toList();

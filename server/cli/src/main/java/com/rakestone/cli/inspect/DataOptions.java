@@ -104,10 +104,7 @@ public final class DataOptions {
     }
 
     private GroupJournal openJournal(GroupConfiguration group) {
-        IntStream replicaIds = replicaId != null
-                ? IntStream.of(replicaId)
-                : IntStream.range(0, GroupConfiguration.REPLICA_COUNT)
-                        .filter(id -> Files.isDirectory(group.getReplica(id).dataDirectory()));
+        List<Integer> replicaIds = replicaId != null ? List.of(replicaId) : listLocalReplicaIds(group);
         // Replicas on separate hosts can have the same path, which is one copy on this host.
         Map<Path, List<Disk>> archivesByDirectory = new LinkedHashMap<>();
         replicaIds.forEach(id -> {
@@ -125,7 +122,23 @@ public final class DataOptions {
             Disk disk = openReplicaDirectory(group, directory);
             replicas.add(new ReplicaJournal(disk, archives.isEmpty() ? List.of(disk) : archives));
         });
-        return new GroupJournal(group.id(), replicas);
+        return new GroupJournal(
+                group.id(),
+                replicas,
+                replicaIds.stream().anyMatch(group::isLearner)
+                        ? 1
+                        : group.replicas().size());
+    }
+
+    /** Returns the voters whose directories are on this host or, without any, the first such learner. */
+    private static List<Integer> listLocalReplicaIds(GroupConfiguration group) {
+        List<Integer> localIds = IntStream.range(0, group.countMembers())
+                .filter(id -> Files.isDirectory(group.getReplica(id).dataDirectory()))
+                .boxed()
+                .toList();
+        List<Integer> voterIds =
+                localIds.stream().filter(id -> !group.isLearner(id)).toList();
+        return voterIds.isEmpty() ? localIds.stream().limit(1).toList() : voterIds;
     }
 
     private void rejectIgnoredOptions() {

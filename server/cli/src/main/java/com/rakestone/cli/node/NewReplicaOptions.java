@@ -28,14 +28,14 @@ final class NewReplicaOptions {
     @Option(
             names = "--replica",
             paramLabel = "ID",
-            description = "Only this replica. By default all three, for a group on one host.")
+            description = "Only this replica. By default every voter, for a group on one host.")
     @Nullable
     Integer replicaId;
 
     List<Target> selectTargets(GroupConfiguration group) {
         IntStream replicaIds = replicaId == null
-                ? IntStream.range(0, GroupConfiguration.REPLICA_COUNT)
-                : IntStream.of(GroupConfiguration.checkReplicaId(replicaId));
+                ? IntStream.range(0, group.replicas().size())
+                : IntStream.of(group.checkReplicaId(replicaId));
         return replicaIds
                 .mapToObj(id -> new Target(
                         new ReplicaIdentity(configuration.get().clusterId(), group.id(), id),

@@ -48,8 +48,7 @@ public final class BackupCommand extends ChangeCommand {
     protected int runRequests(AdminSession session, Report report) {
 
         GroupConfiguration group = groupOption.selectGroup(configuration.get());
-        Path dataDirectory =
-                group.getReplica(GroupConfiguration.checkReplicaId(replicaId)).dataDirectory();
+        Path dataDirectory = group.getReplica(replicaId).dataDirectory();
         Disk dataDisk = new FileSystemDisk(dataDirectory);
         OfflineJournalReader.requireGroup(
                 dataDisk, OptionalLong.of(configuration.get().clusterId()), group.id());

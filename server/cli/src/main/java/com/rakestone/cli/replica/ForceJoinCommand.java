@@ -15,7 +15,6 @@ import com.rakestone.cli.Table;
 import com.rakestone.cli.admin.AdminSession;
 import com.rakestone.cli.admin.ChangeCommand;
 import com.rakestone.config.AdminRole;
-import com.rakestone.config.GroupConfiguration;
 import com.rakestone.engine.api.Command;
 import com.rakestone.supervisor.Polling;
 import java.util.ArrayList;
@@ -89,7 +88,7 @@ public final class ForceJoinCommand extends ChangeCommand {
     private void compareJournals(AdminSession session, GroupStatus group, Report report) {
         Table table = report.addTable("findings", "verdict", "detail");
         group.replicas().stream()
-                .filter(ReplicaStatus::isReachable)
+                .filter(replica -> replica.isReachable() && replica.role() != ReplicaStatus.Role.LEARNER)
                 .flatMap(replica -> requestFindings(session, group.groupId(), replica.replicaId()))
                 .distinct()
                 .map(finding -> finding.split(": ", 2))
@@ -107,7 +106,7 @@ public final class ForceJoinCommand extends ChangeCommand {
 
     private List<Integer> selectTargetIds(GroupStatus group) {
         if (replicaId != null) {
-            return List.of(GroupConfiguration.checkReplicaId(replicaId));
+            return List.of(configuration.get().getGroup(group.groupId()).checkReplicaId(replicaId));
         }
         List<Integer> recoveringIds = group.replicas().stream()
                 .filter(replica -> replica.role() == ReplicaStatus.Role.RECOVERING)

@@ -11,7 +11,6 @@ import com.rakestone.cli.admin.AdminSession;
 import com.rakestone.cli.admin.ChangeCommand;
 import com.rakestone.cli.admin.GroupResults;
 import com.rakestone.config.AdminRole;
-import com.rakestone.config.GroupConfiguration;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +40,7 @@ public final class TransferPrimaryCommand extends ChangeCommand {
         int groupId = groupOption.selectGroup(configuration.get()).id();
         int replicaId = targetReplicaId == null
                 ? selectStandby(session.getStatus(), groupId)
-                : GroupConfiguration.checkReplicaId(targetReplicaId);
+                : configuration.get().getGroup(groupId).checkReplicaId(targetReplicaId);
         report.addValue("target_replica", replicaId);
         AdminRequest request = new AdminRequest.TransferPrimary(createOrigin(report), replicaId);
         GroupResult result = session.client()

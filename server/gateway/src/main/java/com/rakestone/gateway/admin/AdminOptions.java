@@ -23,7 +23,7 @@ public record AdminOptions(
         HeapBudget heap,
         int maxVersion) {
     InetSocketAddress getBindAddress() {
-        ReplicaConfiguration replica = getReplicas().get(replicaId);
+        ReplicaConfiguration replica = configuration.getGroup(groupId).getReplica(replicaId);
         return replica.adminAddress().toBindAddress(replica.bindHost());
     }
 

@@ -5,7 +5,6 @@ import com.rakestone.admin.AdminRequest;
 import com.rakestone.admin.Outcome;
 import com.rakestone.config.Address;
 import com.rakestone.config.ClusterConfiguration;
-import com.rakestone.config.GroupConfiguration;
 import com.rakestone.config.toml.InvalidSettingException;
 import com.rakestone.transport.Listener;
 import com.rakestone.transport.Network;
@@ -52,7 +51,7 @@ public final class ReplicaDirectory {
         List<Address> addresses = configured.groups().stream()
                 .filter(group -> group.id() == move.groupId()
                         && move.replicaId() >= 0
-                        && move.replicaId() < GroupConfiguration.REPLICA_COUNT)
+                        && move.replicaId() < group.countMembers())
                 .flatMap(group -> group.getReplica(move.replicaId()).getAddresses().stream())
                 .toList();
         if (addresses.size() != move.addresses().size()) {

@@ -137,7 +137,7 @@ final class ClusterPoller {
         }
         List<GroupSamples> groups = options.configuration().groups().stream()
                 .map(group -> GroupSamples.fromViews(
-                        group.id(),
+                        group,
                         responses.entrySet().stream()
                                 .filter(entry -> entry.getKey().groupId() == group.id())
                                 .map(entry -> parseView(

@@ -14,7 +14,7 @@ record ClusterView(Layout layout, Durability durability, List<ClusterView.Replic
     static ClusterView fromConfiguration(ClusterConfiguration configuration) {
         List<ClusterView.Replica> replicas = new ArrayList<>();
         for (GroupConfiguration group : configuration.groups()) {
-            for (int replicaId = 0; replicaId < group.replicas().size(); replicaId++) {
+            for (int replicaId = 0; replicaId < group.countMembers(); replicaId++) {
                 replicas.add(new ClusterView.Replica(
                         group.id(), replicaId, configuration.getPageUrl(group.id(), replicaId)));
             }

@@ -2,6 +2,7 @@ package com.rakestone.gateway.monitoring;
 
 import com.rakestone.admin.status.GroupStatus;
 import com.rakestone.admin.status.ReplicaStatus;
+import com.rakestone.config.GroupConfiguration;
 import com.rakestone.engine.api.ExposureReport;
 import java.util.List;
 import java.util.Optional;
@@ -10,13 +11,14 @@ import java.util.stream.IntStream;
 /** The views of a group's replicas, by replica ID, and the status that follows from them. */
 record GroupSamples(GroupStatus status, List<Optional<ReplicaView>> views) {
     /** A view is empty if its replica did not answer. */
-    static GroupSamples fromViews(int groupId, List<Optional<ReplicaView>> views) {
+    static GroupSamples fromViews(GroupConfiguration group, List<Optional<ReplicaView>> views) {
         List<ReplicaStatus> replicas = IntStream.range(0, views.size())
                 .mapToObj(replicaId -> views.get(replicaId)
                         .map(ReplicaView::getStatus)
                         .orElseGet(() -> ReplicaStatus.ofUnreachable(replicaId, "no answer on its http_address")))
                 .toList();
-        return new GroupSamples(GroupStatus.evaluate(groupId, replicas), views);
+        return new GroupSamples(
+                GroupStatus.evaluate(group.id(), group.replicas().size(), replicas), views);
     }
 
     Optional<ReplicaView> findStateSource() {

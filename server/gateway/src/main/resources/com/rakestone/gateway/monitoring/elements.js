@@ -7,6 +7,7 @@ const SEVERITIES = {
   UP: "normal",
   PRIMARY: "accent",
   STANDBY: "neutral",
+  LEARNER: "neutral",
   DEGRADED: "warning",
   CANDIDATE: "warning",
   RECOVERING: "warning",

@@ -2,7 +2,6 @@ package com.rakestone.cli.node;
 
 import com.rakestone.cli.GroupOption;
 import com.rakestone.config.Address;
-import com.rakestone.config.GroupConfiguration;
 import com.rakestone.gateway.GatewayProcess;
 import com.rakestone.gateway.adapters.fix.FixProtocol;
 import com.rakestone.gateway.adapters.fix.SavedSessions;
@@ -21,7 +20,11 @@ public final class GatewayCommand extends NodeCommand {
     @Mixin
     final GroupOption groupOption = new GroupOption();
 
-    @Option(names = "--replica", required = true, paramLabel = "ID", description = "0, 1 or 2.")
+    @Option(
+            names = "--replica",
+            required = true,
+            paramLabel = "ID",
+            description = "From 0, in the order of the replicas and then the learners.")
     int replicaId;
 
     @Override
@@ -44,11 +47,8 @@ public final class GatewayCommand extends NodeCommand {
                 configuration.get().getGroup(groupId).getReplica(replicaId).dataDirectory();
         SavedSessions savedSessions = new SavedSessions(configuration.get(), groupId, dataDirectory);
         VenueProtocol fixProtocol = FixProtocol.create(configuration.get(), groupId, savedSessions);
-        GatewayProcess gateway = GatewayProcess.start(
-                configuration.get(),
-                groupId,
-                GroupConfiguration.checkReplicaId(replicaId),
-                protocol -> switch (protocol) {
+        GatewayProcess gateway =
+                GatewayProcess.start(configuration.get(), groupId, replicaId, protocol -> switch (protocol) {
                     case SIMULATED -> SimulatedAdapter.PROTOCOL;
                     case FIX -> fixProtocol;
                 });

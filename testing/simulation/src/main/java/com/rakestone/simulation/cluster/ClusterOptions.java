@@ -116,10 +116,7 @@ public final class ClusterOptions {
                 32L * bufferScale,
                 snapshotIntervalEntries,
                 snapshotIntervalEntries
-                        / identity.configuration()
-                                .getGroup(identity.groupId())
-                                .replicas()
-                                .size()
+                        / identity.configuration().getGroup(identity.groupId()).countMembers()
                         * identity.replicaId());
         BufferSizes buffers = new BufferSizes(1024 * bufferScale, 1024 * bufferScale);
         return new GatewayOptions(

@@ -77,6 +77,10 @@ public final class GatewayNode extends Node {
         return identity.groupId();
     }
 
+    public boolean isLearner() {
+        return identity.configuration().getGroup(identity.groupId()).isLearner(identity.replicaId());
+    }
+
     public GatewayDisk getDisk() {
         return disk;
     }

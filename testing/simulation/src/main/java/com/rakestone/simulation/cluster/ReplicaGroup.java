@@ -8,7 +8,7 @@ import java.util.Optional;
 /**
  * The gateways of one group.
  *
- * @param replicas the three current ones, by replica ID
+ * @param replicas the current voters and learners, by replica ID
  * @param allGateways those, and the ones that they replaced
  */
 public record ReplicaGroup(int id, List<GatewayNode> replicas, List<GatewayNode> allGateways) {
@@ -17,6 +17,10 @@ public record ReplicaGroup(int id, List<GatewayNode> replicas, List<GatewayNode>
         return replicas.stream()
                 .filter(replica -> replica.getPrimaryEpoch() != 0 && !replica.isPaused())
                 .max(Comparator.comparingLong(GatewayNode::getPrimaryEpoch));
+    }
+
+    public List<GatewayNode> listVoters() {
+        return replicas.stream().filter(replica -> !replica.isLearner()).toList();
     }
 
     public List<GatewayNode> listPeers(GatewayNode replica) {

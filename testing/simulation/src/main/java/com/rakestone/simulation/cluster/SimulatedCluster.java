@@ -2,7 +2,6 @@ package com.rakestone.simulation.cluster;
 
 import com.rakestone.config.Address;
 import com.rakestone.config.ClusterConfiguration;
-import com.rakestone.config.GroupConfiguration;
 import com.rakestone.config.Routes;
 import com.rakestone.config.SessionConfiguration;
 import com.rakestone.config.VenueConfiguration;
@@ -367,7 +366,8 @@ public final class SimulatedCluster {
     }
 
     private ReplicaGroup createGroup(int groupId) {
-        List<GatewayNode> replicas = IntStream.range(0, GroupConfiguration.REPLICA_COUNT)
+        List<GatewayNode> replicas = IntStream.range(
+                        0, configuration.getGroup(groupId).countMembers())
                 .mapToObj(replicaId -> new GatewayIdentity(configuration, secret, groupId, replicaId))
                 .map(identity ->
                         addNode(new GatewayNode(this, "gateway-" + groupId + "-" + identity.replicaId(), identity)))

@@ -119,14 +119,15 @@ public final class FaultInjector implements ClusterListener {
     }
 
     /**
-     * Injects {@code faultCount} faults of one replica, during which service is promised, and repairs them after
+     * Injects {@code faultCount} faults of one replica, or of two among five voters, during which service is promised, and repairs them after
      * {@code duration}. Returns whether a FIX venue may keep the primary's logon until its heartbeat timeout.
      */
     public boolean injectReplicaFaults(int faultCount, Duration duration) {
         FaultTarget target = pickTarget();
+        List<FaultTarget> targets = listSimultaneousTargets(target);
         List<Fault> candidates =
                 new ArrayList<>(FAULTS.stream().filter(Fault::isServicePromised).toList());
-        if (faultCount > 1) {
+        if (faultCount > 1 || targets.size() > 1) {
             candidates.remove(NetworkFault.VENUE_PARTITION_OF_EACH_REPLICA);
         }
         if (cluster.hasFixVenue() && model.allowsOverlappingCrashes()) {
@@ -134,16 +135,32 @@ public final class FaultInjector implements ClusterListener {
         }
         GatewayNode primary = target.getGroup().findPrimary().orElseThrow();
         boolean isPrimarySilent = false;
-        for (int count = 0; count < faultCount; count++) {
+        for (int count = 0; count < faultCount * targets.size(); count++) {
             Fault fault = Choices.pickElement(random, candidates);
-            injectFault(fault, target, cluster.getTimeNs() + duration.toNanos());
-            isPrimarySilent |= SILENT_FAULTS.contains(fault) && target.gateway().equals(primary);
+            FaultTarget next = targets.get(count % targets.size());
+            injectFault(fault, next, cluster.getTimeNs() + duration.toNanos());
+            isPrimarySilent |= SILENT_FAULTS.contains(fault) && next.gateway().equals(primary);
         }
         return isPrimarySilent
                 || cluster.getVenues().stream()
                         .filter(VenueNode::isFix)
                         .anyMatch(venue -> cluster.getLink(primary, venue).isBlocked()
                                 || cluster.getLink(venue, primary).isBlocked());
+    }
+
+    /** Adds as many voters as the group tolerates besides {@code first}, and every learner. */
+    private List<FaultTarget> listSimultaneousTargets(FaultTarget first) {
+        ReplicaGroup group = first.getGroup();
+        List<GatewayNode> spareVoters = new ArrayList<>(group.listVoters());
+        int addedCount = spareVoters.size() / 2 - (spareVoters.remove(first.gateway()) ? 1 : 0);
+        List<GatewayNode> added = new ArrayList<>(group.listPeers(first.gateway()).stream()
+                .filter(GatewayNode::isLearner)
+                .toList());
+        for (int count = 0; count < addedCount; count++) {
+            added.add(spareVoters.remove(random.nextInt(spareVoters.size())));
+        }
+        return Stream.concat(Stream.of(first), added.stream().map(gateway -> pickLink(group, gateway)))
+                .toList();
     }
 
     /** Runs {@code action} after a random duration, and at the latest when the faults stop. */
@@ -153,7 +170,7 @@ public final class FaultInjector implements ClusterListener {
 
     /** The new process has no data. Returns false, without a call of {@code replacement}, if a peer is faulty. */
     public boolean tryReplaceReplica(GatewayNode old, Supplier<GatewayNode> replacement) {
-        return model.tryReplaceReplica(cluster.getGroup(old.getGroupId()).listPeers(old), replacement);
+        return model.tryReplaceReplica(old, replacement);
     }
 
     @Override
@@ -263,6 +280,10 @@ public final class FaultInjector implements ClusterListener {
         ReplicaGroup group = Choices.pickElement(random, cluster.getGroups());
         GatewayNode anyReplica = Choices.pickElement(random, group.replicas());
         GatewayNode gateway = random.nextInt(3) == 0 ? group.findPrimary().orElse(anyReplica) : anyReplica;
+        return pickLink(group, gateway);
+    }
+
+    private FaultTarget pickLink(ReplicaGroup group, GatewayNode gateway) {
         List<? extends Node> others = random.nextInt(3) == 0
                 ? group.listPeers(gateway)
                 : cluster.getNodes().stream()

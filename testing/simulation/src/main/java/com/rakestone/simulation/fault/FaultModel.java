@@ -7,25 +7,29 @@ import com.rakestone.simulation.cluster.SimulatedCluster;
 import com.rakestone.storage.memory.MemoryDisk;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps faults within the fault model: at most one replica of a group is faulty at a time. A replica is faulty from
- * losing data that it may have acknowledged until it completes recovery.
+ * Keeps faults within the fault model: at most a minority of a group's voters is faulty at a time. A replica is faulty from
+ * losing data that it may have acknowledged until it completes recovery. A learner acknowledges nothing.
  */
 public final class FaultModel {
     private final boolean isMemoryDurability;
-    private final Map<Integer, GatewayNode> faultyReplicasByGroup = new HashMap<>();
+    private final SimulatedCluster cluster;
+    private final Set<GatewayNode> faultyReplicas = new LinkedHashSet<>();
     /** Has one element for each unrepaired fault that may make its replica lose data. */
     private final List<GatewayNode> affectedReplicas = new ArrayList<>();
 
     private final Map<String, MemoryDisk> backupsByHost = new HashMap<>();
 
     FaultModel(SimulatedCluster cluster) {
+        this.cluster = cluster;
         isMemoryDurability = cluster.getConfiguration().durability() == Durability.MEMORY;
         cluster.getGroups().forEach(group -> group.replicas().forEach(this::takeBackup));
     }
@@ -39,13 +43,12 @@ public final class FaultModel {
         return repair;
     }
 
-    /** Injects a fault that makes {@code gateway} faulty. Returns its repair, or null if a peer is faulty. */
+    /** Injects a fault that makes {@code gateway} faulty. Returns its repair, or null if too many peers are faulty. */
     public @Nullable Runnable injectDataLoss(GatewayNode gateway, Runnable injection, Runnable repair) {
-        GatewayNode previous = faultyReplicasByGroup.getOrDefault(gateway.getGroupId(), gateway);
-        if (!previous.equals(gateway) && !hasRecovered(previous)) {
+        if (!mayLoseData(gateway)) {
             return null;
         }
-        faultyReplicasByGroup.put(gateway.getGroupId(), gateway);
+        faultyReplicas.add(gateway);
         affectedReplicas.add(gateway);
         injection.run();
         return () -> {
@@ -54,12 +57,12 @@ public final class FaultModel {
         };
     }
 
-    boolean tryReplaceReplica(List<GatewayNode> peers, Supplier<GatewayNode> replacement) {
-        if (peers.stream().anyMatch(peer -> faultyReplicasByGroup.containsValue(peer) && !hasRecovered(peer))) {
+    boolean tryReplaceReplica(GatewayNode old, Supplier<GatewayNode> replacement) {
+        if (!mayLoseData(old)) {
             return false;
         }
         GatewayNode gateway = replacement.get();
-        faultyReplicasByGroup.put(gateway.getGroupId(), gateway);
+        faultyReplicas.add(gateway);
         takeBackup(gateway);
         return true;
     }
@@ -74,6 +77,21 @@ public final class FaultModel {
 
     MemoryDisk getBackup(GatewayNode gateway) {
         return Objects.requireNonNull(backupsByHost.get(gateway.getHost()));
+    }
+
+    private boolean mayLoseData(GatewayNode gateway) {
+        if (gateway.isLearner()) {
+            return true;
+        }
+        List<GatewayNode> voters = cluster.getGroup(gateway.getGroupId()).listVoters();
+        List<GatewayNode> faultyPeers = voters.stream()
+                .filter(voter -> !voter.equals(gateway) && faultyReplicas.contains(voter) && !hasRecovered(voter))
+                .toList();
+        if (faultyPeers.size() >= voters.size() / 2) {
+            return false;
+        }
+        faultyReplicas.removeIf(replica -> voters.contains(replica) && !faultyPeers.contains(replica));
+        return true;
     }
 
     /** A flipped bit may be read at any later time, so its replica stays faulty. */

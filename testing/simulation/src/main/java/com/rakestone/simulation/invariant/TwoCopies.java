@@ -31,6 +31,7 @@ import com.rakestone.storage.LogPosition;
 import com.rakestone.storage.journal.Batch;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import org.agrona.DirectBuffer;
@@ -38,7 +39,8 @@ import org.agrona.collections.LongHashSet;
 import quickfix.field.ClOrdID;
 
 /**
- * Promise 1: when an event or a venue request is written to a socket, two replicas have held its journal entry. A copy
+ * Promise 1: when an event or a venue request is written to a socket, a majority of the voters have held its
+ * journal entry, and so they have when a learner receives it. A copy
  * counts when a disk has synced it or, with memory durability, when a socket has delivered it. No replica's own record of
  * its copies is used.
  */
@@ -68,7 +70,7 @@ final class TwoCopies implements Invariant {
 
     private final ReplicaGroup group;
     private final Durability durability;
-    private final Map<LogPosition, Node> firstHolders = new HashMap<>();
+    private final Map<LogPosition, Set<Node>> holdersByPosition = new HashMap<>();
     private final BitSet copiedIndexes = new BitSet();
     private final LongHashSet copiedClientOrderIds = new LongHashSet();
     private final EventFieldsDecoder event = new EventFieldsDecoder();
@@ -125,7 +127,7 @@ final class TwoCopies implements Invariant {
         }
     }
 
-    /** Until an epoch's first entry has two copies, another election could still replace the entries before it. */
+    /** Until an epoch's first entry is on a majority, another election could still replace the entries before it. */
     @Override
     public void onStep() {
         for (GatewayNode replica : group.allGateways()) {
@@ -134,7 +136,7 @@ final class TwoCopies implements Invariant {
                 long commitIndex = replica.getReplica().getStatus().commitIndex();
                 if (commitIndex > initialCommitIndexesByEpoch.computeIfAbsent(epoch, key -> commitIndex)) {
                     throw new AssertionError(
-                            "EARLY_COMMIT: %s committed index %d before two replicas held an entry of epoch %d"
+                            "EARLY_COMMIT: %s committed index %d before a majority held an entry of epoch %d"
                                     .formatted(replica, commitIndex, epoch));
                 }
             }
@@ -142,8 +144,16 @@ final class TwoCopies implements Invariant {
     }
 
     private void recordCopy(Node holder, Batch batch) {
-        Node firstHolder = firstHolders.putIfAbsent(new LogPosition(batch.getEpoch(), batch.getFirstIndex()), holder);
-        if (firstHolder == null || firstHolder.equals(holder)) {
+        if (holder instanceof GatewayNode gateway && gateway.isLearner()) {
+            if (!copiedIndexes.get((int) batch.getLastIndex())) {
+                throw new AssertionError("UNCOMMITTED_AT_LEARNER: %s has index %d, which no majority has held"
+                        .formatted(holder, batch.getLastIndex()));
+            }
+            return;
+        }
+        Set<Node> holders = holdersByPosition.computeIfAbsent(
+                new LogPosition(batch.getEpoch(), batch.getFirstIndex()), position -> new HashSet<>());
+        if (!holders.add(holder) || holders.size() <= group.listVoters().size() / 2) {
             return;
         }
         copiedIndexes.set((int) batch.getFirstIndex(), (int) batch.getLastIndex() + 1);
@@ -159,7 +169,7 @@ final class TwoCopies implements Invariant {
     }
 
     private AssertionError createViolation(WireFrame frame, String subject) {
-        return new AssertionError("TWO_COPIES: %s sent %s to %s before two replicas held it with %s durability"
+        return new AssertionError("TWO_COPIES: %s sent %s to %s before a majority held it with %s durability"
                 .formatted(frame.source(), subject, frame.destination(), durability));
     }
 }

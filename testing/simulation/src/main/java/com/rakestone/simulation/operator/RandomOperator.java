@@ -141,13 +141,13 @@ public final class RandomOperator {
             case HANDOVER ->
                 operator.getClient()
                         .transferPrimary(
-                                group.id(), random.nextInt(group.replicas().size()), HANDOVER_TIMEOUT);
+                                group.id(), random.nextInt(group.listVoters().size()), HANDOVER_TIMEOUT);
             case SNAPSHOT -> operator.executeCommand(group.id(), new Command.TakeSnapshot());
             case STATE_IMAGE -> keys.startObserver();
             case DIRECT_CANCEL -> risk.cancelDirectly(venue);
             case POSITION_LOAD -> risk.loadPositions();
             case CONFIGURATION_CHANGE -> configuration.applyRandomEdit(!venues.hasUndetectedLoss());
-            case REPLICA_MOVE -> configuration.moveReplica(Choices.pickElement(random, group.replicas()));
+            case REPLICA_MOVE -> configuration.moveReplica(Choices.pickElement(random, group.listVoters()));
             case STRATEGY_KEY_REVOCATION -> keys.revokeStrategyKey();
             case ADMIN_KEY_REVOCATION -> keys.revokeAdminKey();
             case LEDGER_LOSS -> venues.loseLedgerRows(venue);

@@ -216,6 +216,6 @@ final class GroupChanges {
         GroupConfiguration template = new ClusterBuilder()
                 .build(1, Path.of("/simulation/group-" + groupId), () -> Address.ofLoopback(lastPort.incrementAndGet()))
                 .getGroup(1);
-        return new GroupConfiguration(groupId, template.replicas());
+        return template.withId(groupId);
     }
 }

@@ -90,7 +90,7 @@ class TemporaryGroupScenarioTest extends GroupChangeScenario {
         AtomicInteger lastPort = new AtomicInteger(30_000);
         ClusterConfiguration template = new ClusterBuilder()
                 .build(1, Path.of("/simulation/temporary"), () -> Address.ofLoopback(lastPort.incrementAndGet()));
-        return new GroupConfiguration(TEMPORARY_GROUP_ID, template.getGroup(1).replicas());
+        return template.getGroup(1).withId(TEMPORARY_GROUP_ID);
     }
 
     private void applyConfiguration(Set<Integer> abandonedGroupIds) {
