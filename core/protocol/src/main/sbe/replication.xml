@@ -211,4 +211,9 @@
   <sbe:message name="PeerHelloVoters" id="251" description="Follows a PeerHelloExtension. Builds up to 0.4.0 omit it, and have three voters.">
     <field name="voterCount" id="1" type="uint8"/>
   </sbe:message>
+
+  <!-- The only frame on a connection with the fence key. A receiver of an earlier journal generation stops for good. -->
+  <sbe:message name="FenceNotice" id="252">
+    <field name="promisedEpoch" id="1" type="int64"/>
+  </sbe:message>
 </sbe:messageSchema>

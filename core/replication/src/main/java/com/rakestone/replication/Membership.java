@@ -12,6 +12,7 @@ import java.util.List;
  * A replica's identity and the addresses of its group. Of two replicas, the one with the higher ID connects.
  *
  * @param replicaAddresses the replication addresses of the voters and then the learners, as this member reaches them, by replica ID
+ * @param fencedAddresses the replication addresses of a site that the group has left
  */
 public record Membership(
         ClusterSecret secret,
@@ -19,7 +20,7 @@ public record Membership(
         int replicaId,
         InetSocketAddress listenAddress,
         List<InetSocketAddress> replicaAddresses,
-        Quorum quorum) {
+        Quorum quorum, List<InetSocketAddress> fencedAddresses) {
 
     /** The highest epoch of a venue that leaves room for later elections within the range of the wire format. */
     public static final long MAX_VENUE_EPOCH = FrameDecoders.FIELD_LIMIT / 2;
@@ -43,9 +44,12 @@ public record Membership(
                             .formatted(quorum.voterCount(), Quorum.MAX_MEMBER_COUNT, replicaAddresses, replicaId));
         }
         replicaAddresses = List.copyOf(replicaAddresses);
+fencedAddresses = List.copyOf(fencedAddresses);
     }
 
-    public boolean isLearner() {
+    public boolean hasLearners() { return replicaAddresses.size() > quorum.voterCount(); }
+
+public boolean isLearner() {
         return !quorum.isVoter(replicaId);
     }
 
@@ -56,4 +60,9 @@ public record Membership(
                 : SECOND_RANGE_KEY_ID + groupId * Quorum.MAX_MEMBER_COUNT + memberId;
         return secret.deriveCredential(new Principal(Role.REPLICA, keyId, KEY_GENERATION));
     }
+
+/** Its key ID is the unused one of replica 0 in the second range. */
+public Credential deriveFenceCredential() {
+return secret.deriveCredential(new Principal(Role.REPLICA, SECOND_RANGE_KEY_ID + groupId * Quorum.MAX_MEMBER_COUNT, KEY_GENERATION));
+}
 }

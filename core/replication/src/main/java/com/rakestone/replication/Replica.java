@@ -1,5 +1,8 @@
 package com.rakestone.replication;
 
+import com.rakestone.storage.metadata.Exclusion;
+import com.rakestone.protocol.JournalGenerations;
+import com.rakestone.replication.peer.SiteFence;
 import com.rakestone.replication.election.CurrentRole;
 import com.rakestone.replication.election.ElectionContext;
 import com.rakestone.replication.election.ExcludedRole;
@@ -93,7 +96,8 @@ public final class Replica implements AutoCloseable {
         readers = Arrays.stream(peers.getAll())
                 .map(peer -> new PeerReader(membership, options, log, members, roles, reporter, peer))
                 .toArray(PeerReader[]::new);
-        network = new PeerNetwork(membership, options, clock, peers, maxBatchLength, chunkLength, transport);
+        SiteFence fence = new SiteFence(membership, transport, options.reconnectIntervalNs(), log.durableState::getPromisedEpoch, epoch -> excludeIfSuperseded(epoch, "a replica of another site"));
+network = new PeerNetwork(membership, options, clock, peers, maxBatchLength, chunkLength, transport, fence);
         roles.start();
     }
 
@@ -103,8 +107,7 @@ public final class Replica implements AutoCloseable {
     }
 
     /** Runs one duty cycle and returns the amount of work done, which excludes heartbeats. */
-    public int doWork() {
-        if (roles.getCurrent() instanceof ExcludedRole excluded) {
+    public int doWork() { if (roles.getCurrent() instanceof ExcludedRole excluded) {
             excluded.doWork();
             return 0;
         }
@@ -236,7 +239,17 @@ public final class Replica implements AutoCloseable {
         return log.digests.getConfirmedIndex();
     }
 
-    /** Makes the next election use at least {@code minimumNextEpoch}. The primary of a lower epoch steps down. */
+    /**
+ * Handles a logon that was refused because of {@code venueEpoch}. A later journal generation shows that a learner's site has
+ * taken over. Without learners it shows old copies of this group's own disks, which a cold start detects.
+ */
+public void onVenueRefusal(long venueEpoch) {
+if (!membership.hasLearners() || !excludeIfSuperseded(venueEpoch, "a venue")) {
+stepDown(venueEpoch + 1, "a venue has seen epoch " + venueEpoch);
+}
+}
+
+/** Makes the next election use at least {@code minimumNextEpoch}. The primary of a lower epoch steps down. */
     public void stepDown(long minimumNextEpoch, String reason) {
         sealBatch();
         log.durableState.observeEpoch(minimumNextEpoch - 1);
@@ -387,7 +400,19 @@ public final class Replica implements AutoCloseable {
         return workCount;
     }
 
-    private RoleTransitions getRoles() {
+    /** Returns whether {@code epoch} is of a later journal generation than any that this replica knows. */
+private boolean excludeIfSuperseded(long epoch, String source) {
+long generation = JournalGenerations.fromEpoch(epoch);
+long knownEpoch = Math.max(log.durableState.getHighestEpoch(), log.durableState.getPromisedEpoch());
+boolean isSuperseded = generation > JournalGenerations.fromEpoch(knownEpoch);
+if (isSuperseded && !(roles.getCurrent() instanceof ExcludedRole)) {
+sealBatch();
+roles.excludeReplica(Exclusion.SUPERSEDED, source + " is in journal generation " + generation);
+}
+return isSuperseded;
+}
+
+private RoleTransitions getRoles() {
         return roles;
     }
 

@@ -1,5 +1,6 @@
 package com.rakestone.cli;
 
+import com.rakestone.cli.node.PromoteCommand;
 import com.rakestone.cli.admin.ClearBreaksCommand;
 import com.rakestone.cli.admin.DayCommand;
 import com.rakestone.cli.admin.ExposureCommand;
@@ -82,7 +83,7 @@ public final class Rakestone {
             JournalCommand.class,
             SnapshotCommand.class,
             BackupCommand.class,
-            RestoreCommand.class,
+            RestoreCommand.class, PromoteCommand.class,
             LoadCommand.class,
             BenchCommand.class,
             VerifyCommand.class,

@@ -205,7 +205,7 @@ public final class ClusterBuilder {
                         directory.resolve("data/gateway-" + groupId + "-" + replicaId)))
                 .toList();
         return new GroupConfiguration(
-                groupId, members.subList(0, voterCount), members.subList(voterCount, members.size()));
+                groupId, members.subList(0, voterCount), members.subList(voterCount, members.size()), List.of());
     }
 
     private List<SessionConfiguration> createSessions() {

@@ -161,26 +161,18 @@ public record ClusterConfiguration(
     }
 
     /** Returns a copy with every address replaced, for example to route one gateway's connections through proxies. */
-    public ClusterConfiguration mapAddresses(UnaryOperator<Address> mapper) {
-        return new ClusterConfiguration(
-                version,
-                clusterId,
-                keyDirectory,
-                symbolsFile,
-                limitsFile,
-                durability,
-                tls,
-                tlsOptional,
-                gateway,
-                capacities,
-                groups.stream().map(group -> group.mapAddresses(mapper)).toList(),
-                venues.stream().map(venue -> venue.mapAddresses(mapper)).toList(),
-                sessions,
-                adminKeys,
-                strategies);
-    }
+    public ClusterConfiguration mapAddresses(UnaryOperator<Address> mapper) { return withNodes(groups.stream().map(group -> group.mapAddresses(mapper)).toList(), venues.stream().map(venue -> venue.mapAddresses(mapper)).toList()); }
 
-    private static <T> T getElement(List<T> elements, Predicate<T> filter, String description) {
+/** Returns a copy in which {@code group} replaces the one with its ID. */
+public ClusterConfiguration withGroup(GroupConfiguration group) {
+return withNodes(groups.stream().map(other -> other.id() == group.id() ? group : other).toList(), venues);
+}
+
+private ClusterConfiguration withNodes(List<GroupConfiguration> newGroups, List<VenueConfiguration> newVenues) {
+return new ClusterConfiguration(version, clusterId, keyDirectory, symbolsFile, limitsFile, durability, tls, tlsOptional, gateway, capacities, newGroups, newVenues, sessions, adminKeys, strategies);
+}
+
+private static <T> T getElement(List<T> elements, Predicate<T> filter, String description) {
         return elements.stream()
                 .filter(filter)
                 .findFirst()

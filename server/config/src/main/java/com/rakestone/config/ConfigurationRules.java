@@ -34,9 +34,10 @@ final class ConfigurationRules {
                         Optional.of(replica.dataDirectory()));
             }
         }
-        for (int index = 0; index < venues.size(); index++) {
-            VenueConfiguration venue = venues.get(index);
-            requireNames("venues[" + index + "].name", List.of(venue.name()));
+        for (int index = 0; index < groups.size(); index++) {
+reserveResources(resources, "groups[" + index + "].fenced_addresses", groups.get(index).fencedAddresses(), Optional.empty());
+}
+for (int index = 0; index < venues.size(); index++) { VenueConfiguration venue = venues.get(index); requireNames("venues[" + index + "].name", List.of(venue.name()));
             reserveResources(
                     resources,
                     "venues[" + index + "]",

@@ -14,11 +14,12 @@ import java.util.stream.Stream;
  *
  * @param replicas the voters
  * @param learners the members that copy the committed journal, and never vote
+ * @param fencedAddresses the replication addresses of the voters that {@code promote} has replaced
  */
 public record GroupConfiguration(
         @Range(min = 1, max = ClusterConfiguration.MAX_ID) int id,
         List<ReplicaConfiguration> replicas,
-        @Default("[]") List<ReplicaConfiguration> learners) {
+        @Default("[]") List<ReplicaConfiguration> learners, @Default("[]") List<Address> fencedAddresses) {
     public static final int DEFAULT_VOTER_COUNT = 3;
 
     static final int MAX_LEARNER_COUNT = 3;
@@ -26,6 +27,7 @@ public record GroupConfiguration(
     public GroupConfiguration {
         replicas = List.copyOf(replicas);
         learners = List.copyOf(learners);
+fencedAddresses = List.copyOf(fencedAddresses);
         if (replicas.size() != 3 && replicas.size() != 5) {
             throw new InvalidSettingException(
                     "replicas", "group " + id + " has " + replicas.size() + " replicas; expected 3 or 5");
@@ -69,7 +71,7 @@ public record GroupConfiguration(
 
     /** Returns a group with the same members. */
     public GroupConfiguration withId(int groupId) {
-        return new GroupConfiguration(groupId, replicas, learners);
+        return new GroupConfiguration(groupId, replicas, learners, fencedAddresses);
     }
 
     /** Returns the path of a member's table within that of the group. */
@@ -81,6 +83,6 @@ public record GroupConfiguration(
         return new GroupConfiguration(
                 id,
                 replicas.stream().map(replica -> replica.mapAddresses(mapper)).toList(),
-                learners.stream().map(learner -> learner.mapAddresses(mapper)).toList());
+                learners.stream().map(learner -> learner.mapAddresses(mapper)).toList(), fencedAddresses);
     }
 }

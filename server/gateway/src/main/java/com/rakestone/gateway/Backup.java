@@ -1,5 +1,15 @@
 package com.rakestone.gateway;
 
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
+import tools.jackson.databind.node.ObjectNode;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import com.rakestone.storage.metadata.ReplicaMetadata;
+import com.rakestone.storage.journal.JournalSummary;
+import com.rakestone.storage.journal.OfflineJournalReader;
+import com.rakestone.storage.LogPosition;
 import com.rakestone.admin.AdminJson;
 import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.config.InvalidInputException;
@@ -28,13 +38,38 @@ import tools.jackson.core.JacksonException;
 
 /**
  * A directory with one snapshot of a group, its event files, the journal that precedes it and may not be archived yet, and a
- * descriptor that is written last. A snapshot holds only committed state that a second replica has confirmed. See
- * journal/backup.md.
+ * descriptor that is written last. A snapshot holds only committed state that a quorum has confirmed. The backup of a stopped
+ * learner also has the entries after the snapshot, and may have no snapshot. See journal/backup.md.
  */
 public final class Backup {
     private static final String DESCRIPTOR_NAME = "backup.json";
 
-    private record Descriptor(long clusterId, int groupId, long snapshotNumber) {}
+    private static final long NO_SNAPSHOT = -1;
+
+/** {@code lastIndex} is 0 unless the journal continues after the snapshot. */
+private record Descriptor(long clusterId, int groupId, long snapshotNumber, long lastIndex) {}
+
+/**
+ * The committed entries that follow a snapshot without a gap.
+ *
+ * @param last the snapshot's position if no entry follows it
+ * @param wallClockTimeNs that of the last entry, on its primary's clock; 0 if the journal lacks that entry
+ * @param problems the damage that may hide later entries
+ */
+public record Tail(LogPosition last, long wallClockTimeNs, List<String> problems) {
+/** {@code source} must hold only committed entries. */
+public static Tail read(ReplicaDisks source, LogPosition start) {
+AtomicReference<Tail> tail = new AtomicReference<>(new Tail(start, 0, List.of()));
+JournalSummary summary = OfflineJournalReader.read(source.data(), source.archives(), Math.max(1, start.index()), batch -> {
+boolean isContiguous = batch.getFirstIndex() <= tail.get().last().index() + 1;
+if (isContiguous) {
+tail.set(new Tail(new LogPosition(batch.getEpoch(), batch.getLastIndex()), batch.getWallClockTimeNs(), List.of()));
+}
+return isContiguous;
+});
+return new Tail(tail.get().last(), tail.get().wallClockTimeNs(), summary.problems());
+}
+}
 
     /** A replica's data directory and archive directory, which may be the same. */
     public record ReplicaDisks(Disk data, Disk archives) {
@@ -53,24 +88,36 @@ public final class Backup {
 
     private final Disk disk;
     private final SnapshotFiles files;
-    private final Snapshot snapshot;
-    private boolean hasJournalGap;
+    private final @Nullable Snapshot snapshot;
+private final LogPosition lastPosition;
+private boolean hasJournalGap;
 
-    private Backup(Disk disk, long snapshotNumber, EventStoreOptions eventOptions) {
-        this.disk = disk;
-        files = new SnapshotFiles(disk);
-        try {
-            snapshot = files.readManifest(snapshotNumber);
-            files.verify(snapshot);
-            snapshot.derivedFiles()
-                    .forEach(new EventStoreVerifier(files.getDerivedDisk(snapshot), eventOptions)::verifyFile);
-            files.verifyDigests(snapshot);
-        } catch (IOException | EventStoreCorruptedException damage) {
-            throw new InvalidInputException("the backup in " + disk + " is damaged: " + damage.getMessage());
-        }
-    }
+private Backup(Disk disk, Descriptor descriptor, EventStoreOptions eventOptions) {
+this.disk = disk;
+files = new SnapshotFiles(disk);
+try {
+snapshot = descriptor.snapshotNumber() == NO_SNAPSHOT ? null : readSnapshot(files, descriptor.snapshotNumber(), eventOptions);
+} catch (IOException | EventStoreCorruptedException damage) {
+throw new InvalidInputException("the backup in " + disk + " is damaged: " + damage.getMessage());
+}
+lastPosition = descriptor.lastIndex() == 0 ? getPosition(snapshot) : Tail.read(new ReplicaDisks(disk, disk), getPosition(snapshot)).last();
+if (descriptor.lastIndex() != 0 && lastPosition.index() != descriptor.lastIndex()) {
+throw new InvalidInputException("the backup in %s is damaged: its journal ends at index %d; expected %d".formatted(disk, lastPosition.index(), descriptor.lastIndex()));
+}
+}
 
-    /** Returns the replica's latest snapshot if it includes {@code minimumIndex}. */
+private static Snapshot readSnapshot(SnapshotFiles files, long number, EventStoreOptions eventOptions) throws IOException {
+Snapshot snapshot = files.readManifest(number);
+files.verify(snapshot);
+snapshot.derivedFiles().forEach(new EventStoreVerifier(files.getDerivedDisk(snapshot), eventOptions)::verifyFile);
+files.verifyDigests(snapshot);
+return snapshot;
+}
+
+/** Returns where the journal after {@code snapshot} starts. */
+public static LogPosition getPosition(@Nullable Snapshot snapshot) { return snapshot == null ? LogPosition.NONE : snapshot.position(); }
+
+/** Returns the replica's latest snapshot if it includes {@code minimumIndex}. */
     public static Optional<Snapshot> findSnapshot(Disk dataDisk, long minimumIndex) {
         SnapshotFiles files = new SnapshotFiles(dataDisk);
         return files.listNumbers().stream()
@@ -79,21 +126,16 @@ public final class Backup {
                 .filter(snapshot -> snapshot.position().index() >= minimumIndex);
     }
 
-    /** Copies {@code snapshot} from a replica, which may be running, and verifies the copy. */
-    public static Backup writeBackup(
-            Disk target,
-            ReplicaDisks source,
-            Snapshot snapshot,
-            long clusterId,
-            int groupId,
-            EventStoreOptions eventOptions) {
-        IoCalls.run(
-                "copy a snapshot to", target, () -> new SnapshotFiles(source.data()).copySnapshot(snapshot, target));
-        boolean isJournalComplete = JournalBackup.archiveSegments(
-                source.data(), source.archives(), snapshot.position().index(), target);
-        Backup backup = new Backup(target, snapshot.number(), eventOptions);
-        IoCalls.run("write the descriptor in", target, () -> backup.writeDescriptor(clusterId, groupId));
-        backup.hasJournalGap = !isJournalComplete;
+    /** Copies {@code snapshot} and the committed journal through {@code lastIndex} from a replica, which may be running, and verifies the copy. */
+public static Backup writeBackup(Disk target, ReplicaDisks source, @Nullable Snapshot snapshot, long lastIndex, ReplicaIdentity identity, EventStoreOptions eventOptions) {
+if (snapshot != null) {
+IoCalls.run("copy a snapshot to", target, () -> new SnapshotFiles(source.data()).copySnapshot(snapshot, target));
+}
+boolean isJournalComplete = JournalBackup.archiveSegments(source.data(), source.archives(), lastIndex, target);
+Descriptor descriptor = new Descriptor(identity.clusterId(), identity.groupId(), snapshot == null ? NO_SNAPSHOT : snapshot.number(), lastIndex > getPosition(snapshot).index() ? lastIndex : 0);
+Backup backup = new Backup(target, descriptor, eventOptions);
+IoCalls.run("write the descriptor in", target, () -> backup.writeDescriptor(descriptor));
+backup.hasJournalGap = !isJournalComplete;
         return backup;
     }
 
@@ -105,7 +147,7 @@ public final class Backup {
                     "%s is a backup of cluster %016x, group %d; expected cluster %016x, group %d"
                             .formatted(directory, descriptor.clusterId(), descriptor.groupId(), clusterId, groupId));
         }
-        return new Backup(new FileSystemDisk(directory), descriptor.snapshotNumber(), EventStoreOptions.defaults());
+        return new Backup(new FileSystemDisk(directory), descriptor, EventStoreOptions.defaults());
     }
 
     /** Returns whether {@link #writeBackup} met a damaged segment. The state is intact, but the audit trail is not. */
@@ -113,44 +155,44 @@ public final class Backup {
         return hasJournalGap;
     }
 
-    public Snapshot getSnapshot() {
-        return snapshot;
-    }
+    /** Returns the position of the last entry that a restore keeps. */
+public LogPosition getLastPosition() { return lastPosition; }
 
     /** Creates a replica's data from this backup. The caller deletes the sync marker of the lost replica. */
     public void restoreReplica(
             ReplicaDisks target, ReplicaIdentity identity, StorageOptions options, Instant restoreTime) {
-        Storage.createData(
-                target.data(),
-                identity,
-                options,
-                RestoredMetadata.createMetadata(identity.replicaId(), snapshot.position(), restoreTime),
-                () -> IoCalls.run("copy the backup in", disk, () -> copyFiles(target)));
-    }
+        ReplicaMetadata metadata = RestoredMetadata.createMetadata(identity.replicaId(), lastPosition, restoreTime);
+boolean hasTail = !lastPosition.equals(getPosition(snapshot));
+// Until the tail is complete, the replica counts as one that has lost data.
+Storage.createData(target.data(), identity, options, metadata.withRebuilding(hasTail), () -> IoCalls.run("copy the backup in", disk, () -> copyFiles(target)));
+if (hasTail) { Storage.extendJournal(target.data(), identity, options, disk, lastPosition, metadata); }
+}
 
-    private void copyFiles(ReplicaDisks target) throws IOException {
+private void copyFiles(ReplicaDisks target) throws IOException {
         for (String name : JournalBackup.listArchiveNames(disk)) {
             if (!target.archives().exists(name)) {
                 files.copyFile(name, target.archives(), name);
             }
         }
-        files.copyAuditBase(snapshot, target.archives());
-        target.archives().syncDirectory();
-        files.copySnapshot(snapshot, target.data());
+        if (snapshot != null) { files.copyAuditBase(snapshot, target.archives()); files.copySnapshot(snapshot, target.data()); }
+target.archives().syncDirectory();
     }
 
     private static Descriptor readDescriptor(Path file) {
         try {
-            return AdminJson.MAPPER.readValue(TextFiles.read(file), Descriptor.class);
+            ObjectNode fields = AdminJson.MAPPER.readValue(TextFiles.read(file), ObjectNode.class);
+// Releases up to 0.4.0 wrote no such key.
+fields.putIfAbsent("last_index", fields.numberNode(0));
+return AdminJson.MAPPER.treeToValue(fields, Descriptor.class);
         } catch (JacksonException cause) {
             throw new InvalidInputException(file + ": " + cause.getOriginalMessage());
         }
     }
 
-    private void writeDescriptor(long clusterId, int groupId) throws IOException {
+    private void writeDescriptor(Descriptor descriptor) throws IOException {
         try (OutputStream output =
                 new DiskOutputStream(disk, DESCRIPTOR_NAME, disk.allocateBuffer(disk.getSectorLength()))) {
-            output.write(AdminJson.MAPPER.writeValueAsBytes(new Descriptor(clusterId, groupId, snapshot.number())));
+            output.write(AdminJson.MAPPER.writeValueAsBytes(descriptor));
         }
         disk.syncDirectory();
     }

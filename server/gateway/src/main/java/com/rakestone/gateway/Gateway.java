@@ -370,7 +370,7 @@ public final class Gateway implements AutoCloseable {
     private void onVenueRefusal(long venueEpoch) {
         channels.sequencer()
                 .tasks
-                .execute(() -> replica.stepDown(venueEpoch + 1, "a venue has seen epoch " + venueEpoch));
+                .execute(() -> replica.onVenueRefusal(venueEpoch));
     }
 
     private void onDigest(long index, long digest) {

@@ -27,7 +27,9 @@ public final class PeerNetwork implements AutoCloseable {
     private final Membership membership;
     private final TimeoutClock clock;
     private final Peers peers;
-    private final Acceptor acceptor;
+    private final SiteFence fence;
+private final Credential fenceCredential;
+private final Acceptor acceptor;
     private final List<OutboundLink> outboundLinks = new ArrayList<>();
     private final Map<Principal, Peer> inboundPeers = new HashMap<>();
     private final BiConsumer<Principal, Connection> acceptHandler = this::onAccepted;
@@ -44,7 +46,9 @@ public final class PeerNetwork implements AutoCloseable {
             Peers peers,
             int maxBatchLength,
             int chunkLength,
-            TransportContext transport) {
+            TransportContext transport, SiteFence fence) {
+this.fence = fence;
+fenceCredential = membership.deriveFenceCredential();
         this.membership = membership;
         this.clock = clock;
         this.peers = peers;
@@ -72,6 +76,7 @@ public final class PeerNetwork implements AutoCloseable {
 
     public int pollConnections() {
         int workCount = acceptor.poll(acceptHandler);
+fence.poll(clock.getCycleStartNs());
         for (int index = 0; index < outboundLinks.size(); index++) {
             pollDialer(outboundLinks.get(index));
         }
@@ -87,6 +92,7 @@ public final class PeerNetwork implements AutoCloseable {
     @Override
     public void close() {
         acceptor.close();
+fence.close();
         for (Peer peer : peers.getAll()) {
             peer.disconnect("the replica was closed");
         }
@@ -105,14 +111,14 @@ public final class PeerNetwork implements AutoCloseable {
     }
 
     private @Nullable Credential findCredential(Principal principal) {
+if (principal.equals(fenceCredential.getPrincipal())) { return fenceCredential; }
         Peer peer = inboundPeers.get(principal);
         return peer == null ? foreignCredentials.findCredential(principal) : membership.deriveCredential(peer.id);
     }
 
     private void onAccepted(Principal principal, Connection connection) {
         Peer peer = inboundPeers.get(principal);
-        if (peer == null) {
-            foreignHandler.accept(principal, connection);
+        if (principal.equals(fenceCredential.getPrincipal())) { fence.acceptConnection(connection); } else if (peer == null) { foreignHandler.accept(principal, connection);
         } else if (peer.isResponsive()) {
             // Two processes with one replica ID would otherwise displace each other continually.
             connection.refuse(RefusalReason.NOT_AUTHORIZED, "another process is connected as replica " + peer.id);

@@ -1,5 +1,6 @@
 package com.rakestone.storage.journal;
 
+import java.util.function.Consumer;
 import com.rakestone.storage.FormatVersion;
 import com.rakestone.storage.LogPosition;
 import com.rakestone.storage.ReplicaIdentity;
@@ -49,12 +50,24 @@ public final class JournalStore implements AutoCloseable {
             journal.restartAt(journal.getLastPosition(), journal.getLastJournalTimeNs(), journal.getLastIndex());
         }
         alignWithSnapshot(snapshots);
-        while (!journal.isSynced()) {
-            if (!writer.writeQueuedRecords()) {
-                preparer.doWork();
-            }
-        }
-    }
+        syncJournal();
+}
+
+/**
+ * Appends and syncs the batches that {@code source} passes to its visitor. Later entries start a new segment, because a reader
+ * takes a segment's journal generation from its first batch. Only for use before the agents run.
+ */
+public void appendBatches(Consumer<JournalVisitor> source) {
+source.accept(batch -> {
+if (!journal.hasCapacity(batch.getLength())) { syncJournal(); }
+return journal.append(batch);
+});
+syncJournal();
+journal.restartAt(journal.getLastPosition(), journal.getLastJournalTimeNs(), journal.getLastIndex());
+syncJournal();
+}
+
+private void syncJournal() { while (!journal.isSynced()) { if (!writer.writeQueuedRecords()) { preparer.doWork(); } } }
 
     /** Resets a journal that lacks the snapshot's position: after damage, or a crash right after an installation. */
     private void alignWithSnapshot(SnapshotStore snapshots) {

@@ -9,7 +9,9 @@ public enum Exclusion {
     /** Its state differed from the state on which a quorum agreed. */
     DIVERGED(1),
     /** Another process has joined the group with its replica ID. */
-    REPLACED(2);
+    REPLACED(2),
+/** Its group has been promoted or restored at another site. */
+SUPERSEDED(3);
 
     private final byte code;
 

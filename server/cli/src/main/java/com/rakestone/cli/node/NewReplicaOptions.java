@@ -1,5 +1,13 @@
 package com.rakestone.cli.node;
 
+import java.time.Instant;
+import com.rakestone.config.ClusterConfiguration;
+import com.rakestone.gateway.GatewayIdentity;
+import com.rakestone.gateway.GatewayOptions;
+import com.rakestone.gateway.Backup;
+import com.rakestone.cli.OutputFiles;
+import com.rakestone.config.KeyDirectory;
+import com.rakestone.transport.ClusterSecret;
 import com.rakestone.cli.ConfigurationOption;
 import com.rakestone.cli.GroupOption;
 import com.rakestone.cli.Report;
@@ -56,4 +64,22 @@ final class NewReplicaOptions {
                     target.dataDirectory().toString());
         }
     }
+
+/** As {@link #selectTargets}, and refuses a directory that has any file. */
+List<Target> selectEmptyTargets(GroupConfiguration group) {
+List<Target> targets = selectTargets(group);
+targets.forEach(target -> OutputFiles.requireEmptyDirectory(target.dataDirectory()));
+return targets;
+}
+
+void restoreReplicas(List<Target> targets, Backup backup, Report report) {
+ClusterConfiguration cluster = configuration.get();
+ClusterSecret secret = new KeyDirectory(cluster).loadClusterSecret();
+report.addValue("journal_index", backup.getLastPosition().index());
+report.addValue("next_step", "start the gateways; the group stays halted until 'confirm-restore', and 'status' lists what to check first");
+Instant restoreTime = Instant.now();
+createReplicas(targets, report, identity -> backup.restoreReplica(
+Backup.ReplicaDisks.create(cluster, identity.groupId(), identity.replicaId()), identity,
+GatewayOptions.create(new GatewayIdentity(cluster, secret, identity.groupId(), identity.replicaId())).storage(), restoreTime));
+}
 }

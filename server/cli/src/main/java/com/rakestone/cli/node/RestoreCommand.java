@@ -32,31 +32,15 @@ public final class RestoreCommand extends ReportingCommand {
             names = "--from",
             required = true,
             paramLabel = "DIRECTORY",
-            description = "The output of the backup command.")
+            description = "The output of backup or promote.")
     Path backupDirectory = Path.of("");
 
     @Override
     protected int buildReport(Report report) {
         ClusterConfiguration cluster = replicas.configuration.get();
         GroupConfiguration group = replicas.groupOption.selectGroup(cluster);
-        ClusterSecret secret = new KeyDirectory(cluster).loadClusterSecret();
-        List<Target> targets = replicas.selectTargets(group);
-        targets.forEach(target -> OutputFiles.requireEmptyDirectory(target.dataDirectory()));
-        Backup backup = Backup.openBackup(backupDirectory, cluster.clusterId(), group.id());
-        report.addValue("journal_index", backup.getSnapshot().position().index());
-        report.addValue(
-                "next_step",
-                "start the gateways; the group stays halted until 'confirm-restore', and 'status' lists what to check first");
-        Instant restoreTime = Instant.now();
-        replicas.createReplicas(
-                targets,
-                report,
-                identity -> backup.restoreReplica(
-                        Backup.ReplicaDisks.create(cluster, group.id(), identity.replicaId()),
-                        identity,
-                        GatewayOptions.create(new GatewayIdentity(cluster, secret, group.id(), identity.replicaId()))
-                                .storage(),
-                        restoreTime));
-        return ExitCodes.DONE;
+        List<Target> targets = replicas.selectEmptyTargets(group);
+replicas.restoreReplicas(targets, Backup.openBackup(backupDirectory, cluster.clusterId(), group.id()), report);
+return ExitCodes.DONE;
     }
 }

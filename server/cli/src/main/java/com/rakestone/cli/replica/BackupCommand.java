@@ -1,5 +1,6 @@
 package com.rakestone.cli.replica;
 
+import com.rakestone.storage.ReplicaIdentity;
 import com.rakestone.admin.AdminException;
 import com.rakestone.admin.AdminRequest;
 import com.rakestone.admin.GroupResult;
@@ -69,9 +70,7 @@ public final class BackupCommand extends ChangeCommand {
         Backup backup = Backup.writeBackup(
                 FileSystemDisk.create(outputDirectory),
                 Backup.ReplicaDisks.create(configuration.get(), group.id(), replicaId),
-                snapshot,
-                configuration.get().clusterId(),
-                group.id(),
+                snapshot, snapshot.position().index(), new ReplicaIdentity(configuration.get().clusterId(), group.id(), replicaId),
                 EventStoreOptions.defaults());
         if (backup.hasJournalGap()) {
             throw new AdminException(

@@ -24,7 +24,7 @@ public final class GroupRestores {
     }
 
     private static void restoreGroup(SimulatedCluster cluster, ReplicaGroup group, Backup backup) {
-        for (GatewayNode replica : group.replicas()) {
+        for (GatewayNode replica : group.listVoters()) {
             replica.restoreBackup(backup);
             replica.start();
         }
