@@ -20,7 +20,8 @@ public record Membership(
         int replicaId,
         InetSocketAddress listenAddress,
         List<InetSocketAddress> replicaAddresses,
-        Quorum quorum, List<InetSocketAddress> fencedAddresses) {
+        Quorum quorum,
+        List<InetSocketAddress> fencedAddresses) {
 
     /** The highest epoch of a venue that leaves room for later elections within the range of the wire format. */
     public static final long MAX_VENUE_EPOCH = FrameDecoders.FIELD_LIMIT / 2;
@@ -44,12 +45,14 @@ public record Membership(
                             .formatted(quorum.voterCount(), Quorum.MAX_MEMBER_COUNT, replicaAddresses, replicaId));
         }
         replicaAddresses = List.copyOf(replicaAddresses);
-fencedAddresses = List.copyOf(fencedAddresses);
+        fencedAddresses = List.copyOf(fencedAddresses);
     }
 
-    public boolean hasLearners() { return replicaAddresses.size() > quorum.voterCount(); }
+    public boolean hasLearners() {
+        return replicaAddresses.size() > quorum.voterCount();
+    }
 
-public boolean isLearner() {
+    public boolean isLearner() {
         return !quorum.isVoter(replicaId);
     }
 
@@ -61,8 +64,9 @@ public boolean isLearner() {
         return secret.deriveCredential(new Principal(Role.REPLICA, keyId, KEY_GENERATION));
     }
 
-/** Its key ID is the unused one of replica 0 in the second range. */
-public Credential deriveFenceCredential() {
-return secret.deriveCredential(new Principal(Role.REPLICA, SECOND_RANGE_KEY_ID + groupId * Quorum.MAX_MEMBER_COUNT, KEY_GENERATION));
-}
+    /** Its key ID is the unused one of replica 0 in the second range. */
+    public Credential deriveFenceCredential() {
+        return secret.deriveCredential(
+                new Principal(Role.REPLICA, SECOND_RANGE_KEY_ID + groupId * Quorum.MAX_MEMBER_COUNT, KEY_GENERATION));
+    }
 }

@@ -1,8 +1,6 @@
 package com.rakestone.replication;
 
-import com.rakestone.storage.metadata.Exclusion;
 import com.rakestone.protocol.JournalGenerations;
-import com.rakestone.replication.peer.SiteFence;
 import com.rakestone.replication.election.CurrentRole;
 import com.rakestone.replication.election.ElectionContext;
 import com.rakestone.replication.election.ExcludedRole;
@@ -19,12 +17,14 @@ import com.rakestone.replication.peer.Peer;
 import com.rakestone.replication.peer.PeerListener;
 import com.rakestone.replication.peer.PeerNetwork;
 import com.rakestone.replication.peer.Peers;
+import com.rakestone.replication.peer.SiteFence;
 import com.rakestone.replication.peer.TimeoutClock;
 import com.rakestone.replication.recovery.ForceJoin;
 import com.rakestone.replication.recovery.MemberRegistry;
 import com.rakestone.replication.recovery.RecoveringRole;
 import com.rakestone.storage.LogPosition;
 import com.rakestone.storage.journal.ArchiveProgress;
+import com.rakestone.storage.metadata.Exclusion;
 import com.rakestone.transport.Connection;
 import com.rakestone.transport.CredentialSource;
 import com.rakestone.transport.Principal;
@@ -96,8 +96,13 @@ public final class Replica implements AutoCloseable {
         readers = Arrays.stream(peers.getAll())
                 .map(peer -> new PeerReader(membership, options, log, members, roles, reporter, peer))
                 .toArray(PeerReader[]::new);
-        SiteFence fence = new SiteFence(membership, transport, options.reconnectIntervalNs(), log.durableState::getPromisedEpoch, epoch -> excludeIfSuperseded(epoch, "a replica of another site"));
-network = new PeerNetwork(membership, options, clock, peers, maxBatchLength, chunkLength, transport, fence);
+        SiteFence fence = new SiteFence(
+                membership,
+                transport,
+                options.reconnectIntervalNs(),
+                log.durableState::getPromisedEpoch,
+                epoch -> excludeIfSuperseded(epoch, "a replica of another site"));
+        network = new PeerNetwork(membership, options, clock, peers, maxBatchLength, chunkLength, transport, fence);
         roles.start();
     }
 
@@ -107,13 +112,14 @@ network = new PeerNetwork(membership, options, clock, peers, maxBatchLength, chu
     }
 
     /** Runs one duty cycle and returns the amount of work done, which excludes heartbeats. */
-    public int doWork() { if (roles.getCurrent() instanceof ExcludedRole excluded) {
+    public int doWork() {
+        if (roles.getCurrent() instanceof ExcludedRole excluded) {
             excluded.doWork();
             return 0;
         }
         int workCount = sealBatch();
         clock.update();
-        workCount += network.pollConnections();
+        workCount += network.pollConnections(isPrimary());
         for (PeerReader reader : readers) {
             workCount += reader.poll();
         }
@@ -240,16 +246,16 @@ network = new PeerNetwork(membership, options, clock, peers, maxBatchLength, chu
     }
 
     /**
- * Handles a logon that was refused because of {@code venueEpoch}. A later journal generation shows that a learner's site has
- * taken over. Without learners it shows old copies of this group's own disks, which a cold start detects.
- */
-public void onVenueRefusal(long venueEpoch) {
-if (!membership.hasLearners() || !excludeIfSuperseded(venueEpoch, "a venue")) {
-stepDown(venueEpoch + 1, "a venue has seen epoch " + venueEpoch);
-}
-}
+     * Handles a logon that was refused because of {@code venueEpoch}. A later journal generation shows that a learner's site has
+     * taken over. Without learners it shows old copies of this group's own disks, which a cold start detects.
+     */
+    public void onVenueRefusal(long venueEpoch) {
+        if (!membership.hasLearners() || !excludeIfSuperseded(venueEpoch, "a venue")) {
+            stepDown(venueEpoch + 1, "a venue has seen epoch " + venueEpoch);
+        }
+    }
 
-/** Makes the next election use at least {@code minimumNextEpoch}. The primary of a lower epoch steps down. */
+    /** Makes the next election use at least {@code minimumNextEpoch}. The primary of a lower epoch steps down. */
     public void stepDown(long minimumNextEpoch, String reason) {
         sealBatch();
         log.durableState.observeEpoch(minimumNextEpoch - 1);
@@ -401,18 +407,18 @@ stepDown(venueEpoch + 1, "a venue has seen epoch " + venueEpoch);
     }
 
     /** Returns whether {@code epoch} is of a later journal generation than any that this replica knows. */
-private boolean excludeIfSuperseded(long epoch, String source) {
-long generation = JournalGenerations.fromEpoch(epoch);
-long knownEpoch = Math.max(log.durableState.getHighestEpoch(), log.durableState.getPromisedEpoch());
-boolean isSuperseded = generation > JournalGenerations.fromEpoch(knownEpoch);
-if (isSuperseded && !(roles.getCurrent() instanceof ExcludedRole)) {
-sealBatch();
-roles.excludeReplica(Exclusion.SUPERSEDED, source + " is in journal generation " + generation);
-}
-return isSuperseded;
-}
+    private boolean excludeIfSuperseded(long epoch, String source) {
+        long generation = JournalGenerations.fromEpoch(epoch);
+        long knownEpoch = Math.max(log.durableState.getHighestEpoch(), log.durableState.getPromisedEpoch());
+        boolean isSuperseded = generation > JournalGenerations.fromEpoch(knownEpoch);
+        if (isSuperseded && !(roles.getCurrent() instanceof ExcludedRole)) {
+            sealBatch();
+            roles.excludeReplica(Exclusion.SUPERSEDED, source + " is in journal generation " + generation);
+        }
+        return isSuperseded;
+    }
 
-private RoleTransitions getRoles() {
+    private RoleTransitions getRoles() {
         return roles;
     }
 

@@ -65,7 +65,8 @@ final class TestNode {
                 replicaId,
                 TestGroup.ADDRESSES.get(replicaId),
                 TestGroup.ADDRESSES.subList(0, 3),
-                new Quorum(3), List.of());
+                new Quorum(3),
+                List.of());
     }
 
     /** A start has another clock origin, unless the sync marker has a time of the same boot. */
@@ -83,7 +84,8 @@ final class TestNode {
         application = new DigestApplication(group, id, storage.getSnapshots());
         replica = new Replica(
                 new ReplicaContext(transport, clock::nanoTime, storage, syncMarker),
-                new Membership(TestGroup.SECRET, TestGroup.GROUP_ID, id, addresses.get(id), addresses, quorum, List.of()),
+                new Membership(
+                        TestGroup.SECRET, TestGroup.GROUP_ID, id, addresses.get(id), addresses, quorum, List.of()),
                 group.options,
                 application,
                 application.appliedPosition.index());

@@ -1,12 +1,12 @@
 package com.rakestone.storage;
 
-import com.rakestone.storage.journal.OfflineJournalReader;
 import com.rakestone.storage.disk.Disk;
 import com.rakestone.storage.disk.PacedDeletionDisk;
 import com.rakestone.storage.disk.StorageException;
 import com.rakestone.storage.journal.Journal;
 import com.rakestone.storage.journal.JournalScan;
 import com.rakestone.storage.journal.JournalStore;
+import com.rakestone.storage.journal.OfflineJournalReader;
 import com.rakestone.storage.metadata.MetadataStore;
 import com.rakestone.storage.metadata.ReplicaMetadata;
 import com.rakestone.storage.snapshot.SnapshotStore;
@@ -98,18 +98,26 @@ public final class Storage implements AutoCloseable {
     }
 
     /** Continues the journal of an unopened directory with the archives on {@code source} through {@code last}, then stores {@code metadata}. */
-public static void extendJournal(Disk disk, ReplicaIdentity identity, StorageOptions options, Disk source, LogPosition last, ReplicaMetadata metadata) {
-try (Storage storage = open(StorageContext.of(disk, () -> 0), identity, options)) {
-Journal journal = storage.getJournal();
-storage.journalStore.appendBatches(visitor -> OfflineJournalReader.read(source, source, journal.getLastIndex() + 1, visitor));
-if (!journal.getLastPosition().equals(last)) {
-throw new StorageException("The journal in %s ends at %s; expected %s".formatted(source, journal.getLastPosition(), last));
-}
-storage.metadata.updateAndSync(metadata);
-}
-}
+    public static void extendJournal(
+            Disk disk,
+            ReplicaIdentity identity,
+            StorageOptions options,
+            Disk source,
+            LogPosition last,
+            ReplicaMetadata metadata) {
+        try (Storage storage = open(StorageContext.of(disk, () -> 0), identity, options)) {
+            Journal journal = storage.getJournal();
+            storage.journalStore.appendBatches(
+                    visitor -> OfflineJournalReader.read(source, source, journal.getLastIndex() + 1, visitor));
+            if (!journal.getLastPosition().equals(last)) {
+                throw new StorageException(
+                        "The journal in %s ends at %s; expected %s".formatted(source, journal.getLastPosition(), last));
+            }
+            storage.metadata.updateAndSync(metadata);
+        }
+    }
 
-public static boolean hasData(Disk disk) {
+    public static boolean hasData(Disk disk) {
         return MetadataStore.exists(disk) || JournalStore.exists(disk);
     }
 

@@ -2,6 +2,7 @@ package com.rakestone.cli;
 
 import com.rakestone.config.Durability;
 import com.rakestone.config.FixAcceptorName;
+import com.rakestone.config.GroupConfiguration;
 import com.rakestone.config.InvalidInputException;
 import com.rakestone.config.Layout;
 import com.rakestone.config.VenueProtocolName;
@@ -19,6 +20,15 @@ public abstract class CommonClusterOptions {
 
     @Option(names = "--groups", paramLabel = "N", description = "The groups of the per-account layout (default: 2).")
     protected int groupCount;
+
+    @Option(names = "--replicas", paramLabel = "N", description = "The voters of each group: 3 (default) or 5.")
+    protected int voterCount = GroupConfiguration.DEFAULT_VOTER_COUNT;
+
+    @Option(
+            names = "--learners",
+            paramLabel = "N",
+            description = "The members of each group that do not vote: 0 (default) to 3.")
+    protected int learnerCount;
 
     @Option(names = "--durability", paramLabel = "MODE", description = "disk (default) or memory.")
     protected Durability durability = Durability.DISK;

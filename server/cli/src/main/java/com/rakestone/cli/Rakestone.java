@@ -1,6 +1,5 @@
 package com.rakestone.cli;
 
-import com.rakestone.cli.node.PromoteCommand;
 import com.rakestone.cli.admin.ClearBreaksCommand;
 import com.rakestone.cli.admin.DayCommand;
 import com.rakestone.cli.admin.ExposureCommand;
@@ -29,6 +28,7 @@ import com.rakestone.cli.inspect.SnapshotCommand;
 import com.rakestone.cli.node.ClusterCommand;
 import com.rakestone.cli.node.FormatCommand;
 import com.rakestone.cli.node.GatewayCommand;
+import com.rakestone.cli.node.PromoteCommand;
 import com.rakestone.cli.node.RestoreCommand;
 import com.rakestone.cli.node.VenueCommand;
 import com.rakestone.cli.replica.AcceptJournalCommand;
@@ -83,7 +83,8 @@ public final class Rakestone {
             JournalCommand.class,
             SnapshotCommand.class,
             BackupCommand.class,
-            RestoreCommand.class, PromoteCommand.class,
+            RestoreCommand.class,
+            PromoteCommand.class,
             LoadCommand.class,
             BenchCommand.class,
             VerifyCommand.class,

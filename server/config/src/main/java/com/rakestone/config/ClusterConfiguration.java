@@ -161,18 +161,41 @@ public record ClusterConfiguration(
     }
 
     /** Returns a copy with every address replaced, for example to route one gateway's connections through proxies. */
-    public ClusterConfiguration mapAddresses(UnaryOperator<Address> mapper) { return withNodes(groups.stream().map(group -> group.mapAddresses(mapper)).toList(), venues.stream().map(venue -> venue.mapAddresses(mapper)).toList()); }
+    public ClusterConfiguration mapAddresses(UnaryOperator<Address> mapper) {
+        return withNodes(
+                groups.stream().map(group -> group.mapAddresses(mapper)).toList(),
+                venues.stream().map(venue -> venue.mapAddresses(mapper)).toList());
+    }
 
-/** Returns a copy in which {@code group} replaces the one with its ID. */
-public ClusterConfiguration withGroup(GroupConfiguration group) {
-return withNodes(groups.stream().map(other -> other.id() == group.id() ? group : other).toList(), venues);
-}
+    /** Returns a copy in which {@code group} replaces the one with its ID. */
+    public ClusterConfiguration withGroup(GroupConfiguration group) {
+        return withNodes(
+                groups.stream()
+                        .map(other -> other.id() == group.id() ? group : other)
+                        .toList(),
+                venues);
+    }
 
-private ClusterConfiguration withNodes(List<GroupConfiguration> newGroups, List<VenueConfiguration> newVenues) {
-return new ClusterConfiguration(version, clusterId, keyDirectory, symbolsFile, limitsFile, durability, tls, tlsOptional, gateway, capacities, newGroups, newVenues, sessions, adminKeys, strategies);
-}
+    private ClusterConfiguration withNodes(List<GroupConfiguration> newGroups, List<VenueConfiguration> newVenues) {
+        return new ClusterConfiguration(
+                version,
+                clusterId,
+                keyDirectory,
+                symbolsFile,
+                limitsFile,
+                durability,
+                tls,
+                tlsOptional,
+                gateway,
+                capacities,
+                newGroups,
+                newVenues,
+                sessions,
+                adminKeys,
+                strategies);
+    }
 
-private static <T> T getElement(List<T> elements, Predicate<T> filter, String description) {
+    private static <T> T getElement(List<T> elements, Predicate<T> filter, String description) {
         return elements.stream()
                 .filter(filter)
                 .findFirst()

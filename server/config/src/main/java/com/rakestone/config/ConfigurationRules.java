@@ -35,9 +35,15 @@ final class ConfigurationRules {
             }
         }
         for (int index = 0; index < groups.size(); index++) {
-reserveResources(resources, "groups[" + index + "].fenced_addresses", groups.get(index).fencedAddresses(), Optional.empty());
-}
-for (int index = 0; index < venues.size(); index++) { VenueConfiguration venue = venues.get(index); requireNames("venues[" + index + "].name", List.of(venue.name()));
+            reserveResources(
+                    resources,
+                    "groups[" + index + "].fenced_addresses",
+                    groups.get(index).fencedAddresses(),
+                    Optional.empty());
+        }
+        for (int index = 0; index < venues.size(); index++) {
+            VenueConfiguration venue = venues.get(index);
+            requireNames("venues[" + index + "].name", List.of(venue.name()));
             reserveResources(
                     resources,
                     "venues[" + index + "]",

@@ -19,7 +19,8 @@ import java.util.stream.Stream;
 public record GroupConfiguration(
         @Range(min = 1, max = ClusterConfiguration.MAX_ID) int id,
         List<ReplicaConfiguration> replicas,
-        @Default("[]") List<ReplicaConfiguration> learners, @Default("[]") List<Address> fencedAddresses) {
+        @Default("[]") List<ReplicaConfiguration> learners,
+        @Default("[]") List<Address> fencedAddresses) {
     public static final int DEFAULT_VOTER_COUNT = 3;
 
     static final int MAX_LEARNER_COUNT = 3;
@@ -27,7 +28,7 @@ public record GroupConfiguration(
     public GroupConfiguration {
         replicas = List.copyOf(replicas);
         learners = List.copyOf(learners);
-fencedAddresses = List.copyOf(fencedAddresses);
+        fencedAddresses = List.copyOf(fencedAddresses);
         if (replicas.size() != 3 && replicas.size() != 5) {
             throw new InvalidSettingException(
                     "replicas", "group " + id + " has " + replicas.size() + " replicas; expected 3 or 5");
@@ -83,6 +84,7 @@ fencedAddresses = List.copyOf(fencedAddresses);
         return new GroupConfiguration(
                 id,
                 replicas.stream().map(replica -> replica.mapAddresses(mapper)).toList(),
-                learners.stream().map(learner -> learner.mapAddresses(mapper)).toList(), fencedAddresses);
+                learners.stream().map(learner -> learner.mapAddresses(mapper)).toList(),
+                fencedAddresses);
     }
 }

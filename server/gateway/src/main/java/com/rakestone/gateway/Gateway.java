@@ -368,9 +368,7 @@ public final class Gateway implements AutoCloseable {
     }
 
     private void onVenueRefusal(long venueEpoch) {
-        channels.sequencer()
-                .tasks
-                .execute(() -> replica.onVenueRefusal(venueEpoch));
+        channels.sequencer().tasks.execute(() -> replica.onVenueRefusal(venueEpoch));
     }
 
     private void onDigest(long index, long digest) {

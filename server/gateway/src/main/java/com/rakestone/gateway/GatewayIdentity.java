@@ -80,7 +80,8 @@ public record GatewayIdentity(ClusterConfiguration configuration, ClusterSecret 
                 replicaId,
                 getBindAddress(ReplicaConfiguration::replicationAddress),
                 addresses,
-                new Quorum(group.replicas().size()), group.fencedAddresses().stream().map(Address::toSocketAddress).toList());
+                new Quorum(group.replicas().size()),
+                group.fencedAddresses().stream().map(Address::toSocketAddress).toList());
     }
 
     int getSessionCount() {
@@ -114,7 +115,8 @@ public record GatewayIdentity(ClusterConfiguration configuration, ClusterSecret 
     List<Address> listPeerAddresses() {
         return Stream.of(
                         configuration.listReplicaAddresses(ReplicaConfiguration::replicationAddress),
-                        configuration.listReplicaAddresses(ReplicaConfiguration::strategyAddress), configuration.getGroup(groupId).fencedAddresses(),
+                        configuration.listReplicaAddresses(ReplicaConfiguration::strategyAddress),
+                        configuration.getGroup(groupId).fencedAddresses(),
                         configuration.venues().stream()
                                 .filter(venue -> !venue.isFix())
                                 .map(VenueConfiguration::address)

@@ -17,13 +17,15 @@ import com.rakestone.simulation.cluster.StrategyNode;
 import com.rakestone.simulation.fault.Choices;
 import com.rakestone.simulation.invariant.RestoreCheck;
 import com.rakestone.simulation.procedure.GroupRestores;
+import com.rakestone.simulation.procedure.SitePromotion;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 
-/** A seeded run that loses whole groups under traffic, restores them from backups, and confirms the restores. */
+/** A seeded run that loses whole groups under traffic, restores them from backups or promotes their learners, and confirms the restores. */
 final class RestoreRun {
     private final SimulatedCluster cluster;
     private final RandomGenerator random;
@@ -37,7 +39,10 @@ final class RestoreRun {
 
     RestoreRun(RandomGenerator optionsRandom, Layout layout, PathCounter paths) {
         this.paths = paths;
-        cluster = new SimulatedCluster(optionsRandom.nextLong(), RandomOptions.drawOptions(optionsRandom, layout));
+        long clusterSeed = optionsRandom.nextLong();
+        ClusterOptions options = RandomOptions.drawOptions(optionsRandom, layout);
+        options.builder.memberCounts(optionsRandom.nextInt(5) == 0 ? 5 : 3, optionsRandom.nextInt(3) == 0 ? 1 : 0);
+        cluster = new SimulatedCluster(clusterSeed, options);
         random = cluster.getRandom();
         operator = cluster.getOperator();
         cluster.getStrategies().forEach(StrategyNode::kill);
@@ -86,13 +91,19 @@ final class RestoreRun {
         List<ReplicaGroup> lostGroups = cluster.getGroups().stream()
                 .filter(group -> group.equals(firstGroup) || random.nextInt(4) == 0)
                 .toList();
+        List<GatewayNode> returningHosts = new ArrayList<>();
         for (ReplicaGroup group : lostGroups) {
             cluster.runUntil(() -> group.findPrimary().isPresent());
             check.onGroupLost(group);
             group.replicas().forEach(GatewayNode::losePower);
+            group.replicas().stream()
+                    .filter(GatewayNode::isLearner)
+                    .findFirst()
+                    .ifPresent(learner -> returningHosts.addAll(promoteLearner(group, learner)));
             paths.countPath("admin", "RESTORE");
         }
         GroupRestores.restoreGroups(cluster, lostGroups, backupsByGroup);
+        returningHosts.forEach(GatewayNode::start);
         rollLaggingGroups();
         runTraffic();
         check.onConfirmation();
@@ -100,6 +111,15 @@ final class RestoreRun {
         cluster.runFor(Duration.ofMillis(50));
         check.startAllocationCheck();
         runTraffic();
+    }
+
+    /** Returns the learner and the lost voters, which start again once the new site has taken over. */
+    private List<GatewayNode> promoteLearner(ReplicaGroup group, GatewayNode learner) {
+        paths.countPath("admin", "PROMOTION");
+        backupsByGroup.put(group.id(), learner.writeLearnerBackup());
+        List<GatewayNode> hosts = new ArrayList<>(SitePromotion.replaceVoters(cluster, group, true));
+        hosts.add(learner);
+        return hosts;
     }
 
     /** A restored group stays on its backup's day unless a venue has reported a later one. */

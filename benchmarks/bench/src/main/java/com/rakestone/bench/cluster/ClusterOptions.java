@@ -25,6 +25,8 @@ import java.util.stream.Stream;
 public record ClusterOptions(
         Layout layout,
         int groupCount,
+        int voterCount,
+        int learnerCount,
         Durability durability,
         List<String> overrides,
         List<String> venueOverrides,
@@ -49,6 +51,8 @@ public record ClusterOptions(
         return new ClusterOptions(
                 layout,
                 groupCount,
+                voterCount,
+                learnerCount,
                 durability,
                 assignments,
                 venueOverrides,
@@ -75,6 +79,7 @@ public record ClusterOptions(
         List<String> venues = selectVenues(workload, trace);
         ClusterBuilder builder = new ClusterBuilder()
                 .layout(layout)
+                .memberCounts(voterCount, learnerCount)
                 .durability(durability)
                 .venueNames(venues)
                 .venueSwitches(createVenueSwitches())

@@ -28,8 +28,8 @@ public final class PeerNetwork implements AutoCloseable {
     private final TimeoutClock clock;
     private final Peers peers;
     private final SiteFence fence;
-private final Credential fenceCredential;
-private final Acceptor acceptor;
+    private final Credential fenceCredential;
+    private final Acceptor acceptor;
     private final List<OutboundLink> outboundLinks = new ArrayList<>();
     private final Map<Principal, Peer> inboundPeers = new HashMap<>();
     private final BiConsumer<Principal, Connection> acceptHandler = this::onAccepted;
@@ -46,9 +46,10 @@ private final Acceptor acceptor;
             Peers peers,
             int maxBatchLength,
             int chunkLength,
-            TransportContext transport, SiteFence fence) {
-this.fence = fence;
-fenceCredential = membership.deriveFenceCredential();
+            TransportContext transport,
+            SiteFence fence) {
+        this.fence = fence;
+        fenceCredential = membership.deriveFenceCredential();
         this.membership = membership;
         this.clock = clock;
         this.peers = peers;
@@ -74,9 +75,9 @@ fenceCredential = membership.deriveFenceCredential();
         foreignHandler = handler;
     }
 
-    public int pollConnections() {
+    public int pollConnections(boolean isPrimary) {
         int workCount = acceptor.poll(acceptHandler);
-fence.poll(clock.getCycleStartNs());
+        fence.poll(clock.getCycleStartNs(), isPrimary);
         for (int index = 0; index < outboundLinks.size(); index++) {
             pollDialer(outboundLinks.get(index));
         }
@@ -92,7 +93,7 @@ fence.poll(clock.getCycleStartNs());
     @Override
     public void close() {
         acceptor.close();
-fence.close();
+        fence.close();
         for (Peer peer : peers.getAll()) {
             peer.disconnect("the replica was closed");
         }
@@ -111,14 +112,19 @@ fence.close();
     }
 
     private @Nullable Credential findCredential(Principal principal) {
-if (principal.equals(fenceCredential.getPrincipal())) { return fenceCredential; }
+        if (principal.equals(fenceCredential.getPrincipal())) {
+            return fenceCredential;
+        }
         Peer peer = inboundPeers.get(principal);
         return peer == null ? foreignCredentials.findCredential(principal) : membership.deriveCredential(peer.id);
     }
 
     private void onAccepted(Principal principal, Connection connection) {
         Peer peer = inboundPeers.get(principal);
-        if (principal.equals(fenceCredential.getPrincipal())) { fence.acceptConnection(connection); } else if (peer == null) { foreignHandler.accept(principal, connection);
+        if (principal.equals(fenceCredential.getPrincipal())) {
+            fence.acceptConnection(connection);
+        } else if (peer == null) {
+            foreignHandler.accept(principal, connection);
         } else if (peer.isResponsive()) {
             // Two processes with one replica ID would otherwise displace each other continually.
             connection.refuse(RefusalReason.NOT_AUTHORIZED, "another process is connected as replica " + peer.id);

@@ -1,6 +1,5 @@
 package com.rakestone.storage.journal;
 
-import java.util.function.Consumer;
 import com.rakestone.storage.FormatVersion;
 import com.rakestone.storage.LogPosition;
 import com.rakestone.storage.ReplicaIdentity;
@@ -11,6 +10,7 @@ import com.rakestone.storage.disk.DiskSpaceMonitor;
 import com.rakestone.storage.snapshot.Snapshot;
 import com.rakestone.storage.snapshot.SnapshotStore;
 import java.util.List;
+import java.util.function.Consumer;
 import org.agrona.CloseHelper;
 import org.agrona.concurrent.Agent;
 
@@ -51,23 +51,31 @@ public final class JournalStore implements AutoCloseable {
         }
         alignWithSnapshot(snapshots);
         syncJournal();
-}
+    }
 
-/**
- * Appends and syncs the batches that {@code source} passes to its visitor. Later entries start a new segment, because a reader
- * takes a segment's journal generation from its first batch. Only for use before the agents run.
- */
-public void appendBatches(Consumer<JournalVisitor> source) {
-source.accept(batch -> {
-if (!journal.hasCapacity(batch.getLength())) { syncJournal(); }
-return journal.append(batch);
-});
-syncJournal();
-journal.restartAt(journal.getLastPosition(), journal.getLastJournalTimeNs(), journal.getLastIndex());
-syncJournal();
-}
+    /**
+     * Appends and syncs the batches that {@code source} passes to its visitor. Later entries start a new segment, because a reader
+     * takes a segment's journal generation from its first batch. Only for use before the agents run.
+     */
+    public void appendBatches(Consumer<JournalVisitor> source) {
+        source.accept(batch -> {
+            if (!journal.hasCapacity(batch.getLength())) {
+                syncJournal();
+            }
+            return journal.append(batch);
+        });
+        syncJournal();
+        journal.restartAt(journal.getLastPosition(), journal.getLastJournalTimeNs(), journal.getLastIndex());
+        syncJournal();
+    }
 
-private void syncJournal() { while (!journal.isSynced()) { if (!writer.writeQueuedRecords()) { preparer.doWork(); } } }
+    private void syncJournal() {
+        while (!journal.isSynced()) {
+            if (!writer.writeQueuedRecords()) {
+                preparer.doWork();
+            }
+        }
+    }
 
     /** Resets a journal that lacks the snapshot's position: after damage, or a crash right after an installation. */
     private void alignWithSnapshot(SnapshotStore snapshots) {

@@ -10,8 +10,8 @@ public enum Exclusion {
     DIVERGED(1),
     /** Another process has joined the group with its replica ID. */
     REPLACED(2),
-/** Its group has been promoted or restored at another site. */
-SUPERSEDED(3);
+    /** Its group has been promoted or restored at another site. */
+    SUPERSEDED(3);
 
     private final byte code;
 

@@ -67,6 +67,8 @@ final class LocalClusterOptions extends CommonClusterOptions {
                 new ClusterOptions(
                         layout,
                         groupCount,
+                        voterCount,
+                        learnerCount,
                         durability,
                         listOverrides(),
                         listVenueOverrides(),

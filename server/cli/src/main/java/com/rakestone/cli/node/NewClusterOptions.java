@@ -57,6 +57,7 @@ final class NewClusterOptions extends CommonClusterOptions {
         ClusterBuilder builder = new ClusterBuilder()
                 .layout(layout)
                 .groupCount(groupCount)
+                .memberCounts(voterCount, learnerCount)
                 .durability(durability)
                 .venueNames(venueNames == null ? ClusterBuilder.DEFAULT_VENUES : venueNames)
                 .venueSwitches(VenueSwitches.DEFAULTS.withOverrides(listVenueOverrides()))

@@ -1,21 +1,21 @@
 package com.rakestone.cli.node;
 
-import java.time.Instant;
-import com.rakestone.config.ClusterConfiguration;
-import com.rakestone.gateway.GatewayIdentity;
-import com.rakestone.gateway.GatewayOptions;
-import com.rakestone.gateway.Backup;
-import com.rakestone.cli.OutputFiles;
-import com.rakestone.config.KeyDirectory;
-import com.rakestone.transport.ClusterSecret;
 import com.rakestone.cli.ConfigurationOption;
 import com.rakestone.cli.GroupOption;
+import com.rakestone.cli.OutputFiles;
 import com.rakestone.cli.Report;
 import com.rakestone.cli.Table;
+import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.config.GroupConfiguration;
+import com.rakestone.config.KeyDirectory;
+import com.rakestone.gateway.Backup;
+import com.rakestone.gateway.GatewayIdentity;
+import com.rakestone.gateway.GatewayOptions;
 import com.rakestone.storage.ReplicaIdentity;
 import com.rakestone.storage.metadata.SyncMarker;
+import com.rakestone.transport.ClusterSecret;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -65,21 +65,29 @@ final class NewReplicaOptions {
         }
     }
 
-/** As {@link #selectTargets}, and refuses a directory that has any file. */
-List<Target> selectEmptyTargets(GroupConfiguration group) {
-List<Target> targets = selectTargets(group);
-targets.forEach(target -> OutputFiles.requireEmptyDirectory(target.dataDirectory()));
-return targets;
-}
+    /** As {@link #selectTargets}, and refuses a directory that has any file. */
+    List<Target> selectEmptyTargets(GroupConfiguration group) {
+        List<Target> targets = selectTargets(group);
+        targets.forEach(target -> OutputFiles.requireEmptyDirectory(target.dataDirectory()));
+        return targets;
+    }
 
-void restoreReplicas(List<Target> targets, Backup backup, Report report) {
-ClusterConfiguration cluster = configuration.get();
-ClusterSecret secret = new KeyDirectory(cluster).loadClusterSecret();
-report.addValue("journal_index", backup.getLastPosition().index());
-report.addValue("next_step", "start the gateways; the group stays halted until 'confirm-restore', and 'status' lists what to check first");
-Instant restoreTime = Instant.now();
-createReplicas(targets, report, identity -> backup.restoreReplica(
-Backup.ReplicaDisks.create(cluster, identity.groupId(), identity.replicaId()), identity,
-GatewayOptions.create(new GatewayIdentity(cluster, secret, identity.groupId(), identity.replicaId())).storage(), restoreTime));
-}
+    void restoreReplicas(List<Target> targets, Backup backup, Report report) {
+        ClusterConfiguration cluster = configuration.get();
+        ClusterSecret secret = new KeyDirectory(cluster).loadClusterSecret();
+        report.addValue("journal_index", backup.getLastPosition().index());
+        report.addValue(
+                "next_step",
+                "start the gateways; the group stays halted until 'confirm-restore', and 'status' lists what to check first");
+        Instant restoreTime = Instant.now();
+        createReplicas(
+                targets,
+                report,
+                identity -> backup.restoreReplica(
+                        Backup.ReplicaDisks.create(cluster, identity.groupId(), identity.replicaId()), identity,
+                        GatewayOptions.create(new GatewayIdentity(
+                                                cluster, secret, identity.groupId(), identity.replicaId()))
+                                        .storage(),
+                                restoreTime));
+    }
 }

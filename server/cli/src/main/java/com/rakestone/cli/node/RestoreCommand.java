@@ -1,19 +1,13 @@
 package com.rakestone.cli.node;
 
 import com.rakestone.cli.ExitCodes;
-import com.rakestone.cli.OutputFiles;
 import com.rakestone.cli.Report;
 import com.rakestone.cli.ReportingCommand;
 import com.rakestone.cli.node.NewReplicaOptions.Target;
 import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.config.GroupConfiguration;
-import com.rakestone.config.KeyDirectory;
 import com.rakestone.gateway.Backup;
-import com.rakestone.gateway.GatewayIdentity;
-import com.rakestone.gateway.GatewayOptions;
-import com.rakestone.transport.ClusterSecret;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -40,7 +34,7 @@ public final class RestoreCommand extends ReportingCommand {
         ClusterConfiguration cluster = replicas.configuration.get();
         GroupConfiguration group = replicas.groupOption.selectGroup(cluster);
         List<Target> targets = replicas.selectEmptyTargets(group);
-replicas.restoreReplicas(targets, Backup.openBackup(backupDirectory, cluster.clusterId(), group.id()), report);
-return ExitCodes.DONE;
+        replicas.restoreReplicas(targets, Backup.openBackup(backupDirectory, cluster.clusterId(), group.id()), report);
+        return ExitCodes.DONE;
     }
 }

@@ -1,6 +1,5 @@
 package com.rakestone.cli.replica;
 
-import com.rakestone.storage.ReplicaIdentity;
 import com.rakestone.admin.AdminException;
 import com.rakestone.admin.AdminRequest;
 import com.rakestone.admin.GroupResult;
@@ -16,6 +15,7 @@ import com.rakestone.config.GroupConfiguration;
 import com.rakestone.engine.api.Command;
 import com.rakestone.eventstore.EventStoreOptions;
 import com.rakestone.gateway.Backup;
+import com.rakestone.storage.ReplicaIdentity;
 import com.rakestone.storage.disk.Disk;
 import com.rakestone.storage.disk.FileSystemDisk;
 import com.rakestone.storage.journal.OfflineJournalReader;
@@ -70,7 +70,9 @@ public final class BackupCommand extends ChangeCommand {
         Backup backup = Backup.writeBackup(
                 FileSystemDisk.create(outputDirectory),
                 Backup.ReplicaDisks.create(configuration.get(), group.id(), replicaId),
-                snapshot, snapshot.position().index(), new ReplicaIdentity(configuration.get().clusterId(), group.id(), replicaId),
+                snapshot,
+                snapshot.position().index(),
+                new ReplicaIdentity(configuration.get().clusterId(), group.id(), replicaId),
                 EventStoreOptions.defaults());
         if (backup.hasJournalGap()) {
             throw new AdminException(

@@ -17,6 +17,7 @@ import com.rakestone.gateway.pipeline.Stage;
 import com.rakestone.protocol.VersionRange;
 import com.rakestone.replication.Replica;
 import com.rakestone.storage.Storage;
+import com.rakestone.storage.journal.ContiguousJournal;
 import com.rakestone.storage.memory.MemoryDisk;
 import com.rakestone.storage.memory.SimulatedCrashException;
 import com.rakestone.storage.metadata.SyncMarker;
@@ -114,18 +115,25 @@ public final class GatewayNode extends Node {
     }
 
     /** Does what {@code backup} does on this host. */
-    Backup writeBackup(Snapshot snapshot) { return writeBackup(snapshot, snapshot.position().index()); }
+    Backup writeBackup(Snapshot snapshot) {
+        return writeBackup(snapshot, snapshot.position().index());
+    }
 
-/** Does what {@code promote} does first, on the host of a stopped learner. */
-public Backup writeLearnerBackup() {
-Snapshot snapshot = Backup.findSnapshot(disk.getFiles(), 0).orElse(null);
-Backup.Tail tail = Backup.Tail.read(new Backup.ReplicaDisks(disk.getFiles(), disk.getFiles()), Backup.getPosition(snapshot));
-return writeBackup(snapshot, tail.last().index());
-}
+    /** Does what {@code promote} does first, on the host of a stopped learner. */
+    public Backup writeLearnerBackup() {
+        Snapshot snapshot = Backup.findSnapshot(disk.getFiles(), 0).orElse(null);
+        ContiguousJournal tail = new ContiguousJournal(disk.getFiles(), disk.getFiles(), Backup.getPosition(snapshot));
+        return writeBackup(snapshot, tail.getLastPosition().index());
+    }
 
-private Backup writeBackup(@Nullable Snapshot snapshot, long lastIndex) {
-return Backup.writeBackup(new MemoryDisk(), new Backup.ReplicaDisks(disk.getFiles(), disk.getFiles()), snapshot, lastIndex, identity.toReplicaIdentity(),
-cluster.getOptions().createGatewayOptions(identity).state().eventStore());
+    private Backup writeBackup(@Nullable Snapshot snapshot, long lastIndex) {
+        return Backup.writeBackup(
+                new MemoryDisk(),
+                new Backup.ReplicaDisks(disk.getFiles(), disk.getFiles()),
+                snapshot,
+                lastIndex,
+                identity.toReplicaIdentity(),
+                cluster.getOptions().createGatewayOptions(identity).state().eventStore());
     }
 
     /** Loses the power and the disk, and then does what {@code restore} does on this host. */
@@ -248,7 +256,9 @@ cluster.getOptions().createGatewayOptions(identity).state().eventStore());
 
     private void handleFailure(Exception failure) {
         boolean isExpected = (isBuildReplaced && failure instanceof UnsupportedJournalException)
-                || (isReplaced && String.valueOf(failure.getMessage()).matches(".*(another process has replaced it|has moved to another site).*"));
+                || (isReplaced
+                        && String.valueOf(failure.getMessage())
+                                .matches(".*(another process has replaced it|has moved to another site).*"));
         Throwable cause = isExpected ? failure : disk.findInjectedCause(failure);
         if (cause == null) {
             throw new AssertionError("UNEXPECTED_EXCEPTION: " + this + " threw " + failure, failure);

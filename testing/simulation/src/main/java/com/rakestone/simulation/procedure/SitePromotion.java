@@ -18,14 +18,25 @@ public final class SitePromotion {
     private SitePromotion() {}
 
     /** Gives each voter's ID to a stopped host at a new address. Returns the former voters, which keep their files. */
-    public static List<GatewayNode> replaceVoters(SimulatedCluster cluster, ReplicaGroup group, boolean fencesAddresses) {
+    public static List<GatewayNode> replaceVoters(
+            SimulatedCluster cluster, ReplicaGroup group, boolean fencesAddresses) {
         GroupConfiguration former = cluster.getConfiguration().getGroup(group.id());
-        List<Address> lostAddresses = former.replicas().stream().flatMap(replica -> replica.getAddresses().stream()).toList();
+        List<Address> lostAddresses = former.replicas().stream()
+                .flatMap(replica -> replica.getAddresses().stream())
+                .toList();
         ClusterConfiguration moved = cluster.getConfiguration()
-                .mapAddresses(address -> lostAddresses.contains(address) ? Address.ofLoopback(address.port() + SITE_PORT_DISTANCE) : address);
-        Stream<Address> fencedAddresses = former.replicas().stream().filter(replica -> fencesAddresses).map(ReplicaConfiguration::replicationAddress);
+                .mapAddresses(address -> lostAddresses.contains(address)
+                        ? Address.ofLoopback(address.port() + SITE_PORT_DISTANCE)
+                        : address);
+        Stream<Address> fencedAddresses = former.replicas().stream()
+                .filter(replica -> fencesAddresses)
+                .map(ReplicaConfiguration::replicationAddress);
         ClusterConfiguration edited = moved.withGroup(new GroupConfiguration(
-                group.id(), moved.getGroup(group.id()).replicas(), former.learners(), Stream.concat(former.fencedAddresses().stream(), fencedAddresses).toList()));
+                group.id(),
+                moved.getGroup(group.id()).replicas(),
+                former.learners(),
+                Stream.concat(former.fencedAddresses().stream(), fencedAddresses)
+                        .toList()));
         List<GatewayNode> formerVoters = group.listVoters();
         formerVoters.forEach(voter -> cluster.replaceGateway(voter, edited).kill());
         return formerVoters;

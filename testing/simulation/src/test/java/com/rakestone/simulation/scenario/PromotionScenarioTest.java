@@ -1,16 +1,16 @@
 package com.rakestone.simulation.scenario;
 
-import com.rakestone.venue.ledger.LedgerRowType;
-import com.rakestone.engine.api.ResultData;
-import com.rakestone.engine.api.HaltTarget;
-import com.rakestone.engine.api.Command;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.rakestone.engine.api.Command;
+import com.rakestone.engine.api.HaltTarget;
+import com.rakestone.engine.api.ResultData;
 import com.rakestone.gateway.Backup;
 import com.rakestone.simulation.cluster.GatewayNode;
 import com.rakestone.simulation.cluster.StrategyNode;
 import com.rakestone.simulation.procedure.GroupRestores;
 import com.rakestone.simulation.procedure.SitePromotion;
+import com.rakestone.venue.ledger.LedgerRowType;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -110,6 +110,10 @@ class PromotionScenarioTest extends ClusterScenario {
     }
 
     private long queryFilledNotional() {
-        return executeCommand(new Command.QueryExposure("ACCOUNT1", false)).getData(ResultData.Exposures.class).accounts().get(0).filledNotional();
+        return executeCommand(new Command.QueryExposure("ACCOUNT1", false))
+                .getData(ResultData.Exposures.class)
+                .accounts()
+                .get(0)
+                .filledNotional();
     }
 }
