@@ -20,6 +20,19 @@ Decided by reasoning; only the chosen options were built.
 | A venue with epochs | A refusal from a later journal generation excludes the replica durably. Only in a group with learners: elsewhere it means old copies of the group's own disks, which must halt as a restore. | Not outbidding, without an exclusion: each restart would elect a primary that acknowledges orders. |
 | A FIX venue, which has no epochs | The new site's standbys keep connecting to `fenced_addresses`, and send their epoch. A process of an earlier generation is excluded. | A lease from the learner: it would delay commits, and safety would depend on clocks. |
 
+## Measurement
+
+One run of the manual's steps: a local cluster with two QuickFIX/J venues, 5,000 requests/s offered, and every process on three CPUs of a busy machine. The learner
+held 115,660 entries.
+
+| Seconds after the voters' SIGKILL | Step |
+|---|---|
+| 3.4 | `promote` has written three replicas, including a wait of 1 s for the learner's stop |
+| 14.3 | Three new gateways have started, replayed, and elected a primary |
+| 15.7 | `confirm-restore` is accepted, and the state is `TRADING` |
+
+`reconcile` then found no break in 1,263 executions. The copy of the backup to other hosts, and a full day's event files, are not in these times.
+
 ## Limits
 
 - A former site that reaches a FIX venue, but is not reached by the new site, is stopped only by that venue: it holds the new site's logon, and later sees sequence numbers
