@@ -104,6 +104,10 @@ final class RestoreRun {
         }
         GroupRestores.restoreGroups(cluster, lostGroups, backupsByGroup);
         returningHosts.forEach(GatewayNode::start);
+        if (!returningHosts.isEmpty()) {
+            lostGroups.forEach(group -> SitePromotion.announceVoters(cluster, group));
+            traders.forEach(ResumingTrader::restartInstance);
+        }
         rollLaggingGroups();
         runTraffic();
         check.onConfirmation();

@@ -1,5 +1,6 @@
 package com.rakestone.simulation.procedure;
 
+import com.rakestone.admin.AdminRequest;
 import com.rakestone.config.Address;
 import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.config.GroupConfiguration;
@@ -7,6 +8,7 @@ import com.rakestone.config.ReplicaConfiguration;
 import com.rakestone.simulation.cluster.GatewayNode;
 import com.rakestone.simulation.cluster.ReplicaGroup;
 import com.rakestone.simulation.cluster.SimulatedCluster;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -14,6 +16,8 @@ import java.util.stream.Stream;
 public final class SitePromotion {
     /** Above every port of the first site, and the distance of a moved replica. */
     private static final int SITE_PORT_DISTANCE = 1000;
+
+    private static final Duration ANNOUNCEMENT_TIMEOUT = Duration.ofMillis(300);
 
     private SitePromotion() {}
 
@@ -40,5 +44,16 @@ public final class SitePromotion {
         List<GatewayNode> formerVoters = group.listVoters();
         formerVoters.forEach(voter -> cluster.replaceGateway(voter, edited).kill());
         return formerVoters;
+    }
+
+    /** Tells the other groups the new addresses, as {@code move-replica} does. */
+    public static void announceVoters(SimulatedCluster cluster, ReplicaGroup group) {
+        for (GatewayNode voter : group.listVoters()) {
+            AdminRequest move = new AdminRequest.AnnounceMove(
+                    group.id(),
+                    voter.getIdentity().replicaId(),
+                    voter.getIdentity().getReplica().getAddresses());
+            cluster.getOperator().getClient().sendToEveryReplica(move, ANNOUNCEMENT_TIMEOUT);
+        }
     }
 }
