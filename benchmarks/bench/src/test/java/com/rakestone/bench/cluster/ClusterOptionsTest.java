@@ -104,6 +104,8 @@ class ClusterOptionsTest {
         return new ClusterOptions(
                         layout,
                         0,
+                        3,
+                        0,
                         Durability.DISK,
                         List.of(),
                         List.of(),
