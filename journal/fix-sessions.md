@@ -17,7 +17,7 @@ venue only consumes each MsgSeqNum once and in order, whichever socket carries i
 A *slot* is an outbound MsgSeqNum with its content. The state machine assigns slots, so every primary writes the same message under a number.
 The adapter journals connects, disconnects, a timer and each inbound message, and writes only the slots of applied entries.
 
-- An order or replace gets one slot, in the entry that admits it if the session is open. Without a slot it can end locally.
+- An order or replace gets one slot, in the entry that admits it if the session is open, or [before a cancel](bugs/fix-cancel-waits-for-recovery.md) in a long recovery. Without a slot it can end locally.
 - With a slot, only a venue message ends it. After a gap fill (A, B), or a timeout after the venue has confirmed the slot (D), the gateway cancels
   the order under a later slot. "Unknown order" without an earlier report then proves it unsent.
 - A report, or the Heartbeat that answers a TestRequest, confirms the slots up to its own. A ResendRequest for a confirmed slot is a break (C).

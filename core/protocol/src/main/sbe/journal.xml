@@ -116,6 +116,10 @@
       <validValue name="NO_RESENDS" description="From version 4. The connection gap-fills every order and replace of a resend">5</validValue>
       <validValue name="PROBE" description="From version 4. No input has followed a written request for one timer interval">6</validValue>
       <validValue name="SILENT_TIMER" description="From version 4. Replaces TIMER while no input has followed a written request for a second">7</validValue>
+      <validValue name="RESEND_DUE" description="The latest ResendRequest is complete or has failed, so an open gap needs another">8</validValue>
+      <validValue name="RESEND_REFUSED" description="The venue has repeatedly not resent the first missing message">9</validValue>
+      <validValue name="ORDER_IDS" description="The connection sends the OrderID of the venue in cancels and replaces">10</validValue>
+      <validValue name="LOGOUT" description="The primary is about to hand over or to stop">11</validValue>
     </enum>
     <!-- The messages of a sequenced session, in no wire encoding. The types from PENDING on name an order. -->
     <enum name="InboundType" encodingType="uint8">
@@ -123,12 +127,12 @@
       <validValue name="LOGOUT" description="argument is the number that the venue expected, if it found ours too low">2</validValue>
       <validValue name="HEARTBEAT" description="argument is the TestReqID">3</validValue>
       <validValue name="TEST_REQUEST">4</validValue>
-      <validValue name="RESEND_REQUEST" description="argument is the BeginSeqNo">5</validValue>
+      <validValue name="RESEND_REQUEST" description="argument is the BeginSeqNo, with the EndSeqNo in its high 32 bits">5</validValue>
       <validValue name="GAP_FILL" description="argument is the NewSeqNo">6</validValue>
       <validValue name="SEQUENCE_RESET" description="In reset mode. argument is the NewSeqNo">7</validValue>
       <validValue name="MESSAGE_REJECT" description="A session or business reject. argument is the RefSeqNum">8</validValue>
       <validValue name="IGNORED" description="Only consumes its number">9</validValue>
-      <validValue name="UNEXPECTED" description="A report that the adapter cannot decode">10</validValue>
+      <validValue name="UNEXPECTED" description="A message that the adapter cannot decode. argument is 1 if it is invalid, and not merely unsupported">10</validValue>
       <validValue name="GARBLED" description="Bytes that are no message of this session. argument is 1 if their MsgType cannot affect an order">11</validValue>
       <validValue name="PENDING" description="The venue has the order, and has not decided on it">12</validValue>
       <validValue name="ACCEPTED">13</validValue>

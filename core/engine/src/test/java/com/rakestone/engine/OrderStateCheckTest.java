@@ -1,5 +1,8 @@
 package com.rakestone.engine;
 
+import com.rakestone.protocol.sbe.EventType;
+import com.rakestone.protocol.Event;
+import java.util.List;
 import static com.rakestone.engine.EngineFixture.FIRST_DAY;
 import static com.rakestone.engine.EventAssertions.assertEvents;
 import static com.rakestone.engine.TestOrder.buy;
@@ -204,10 +207,29 @@ class OrderStateCheckTest {
                     message.requestId.setId(FIRST_DAY, 1, 2);
                     message.originalId.setId(FIRST_DAY, 1, 1);
                 }),
-                "CANCELED 2 VENUE_UNSOLICITED");
+                "CANCELED 2 CANCEL_REQUESTED");
         venue.link.receive(InboundType.RESEND_REQUEST, cancelSlot);
         assertThat(venue.link.queue.getConfirmedSlot()).isLessThan(cancelSlot);
         assertThat(fixture.getActiveAlarms()).isEmpty();
+    }
+
+    @Test
+    void cancelThatIsConfirmedUnderTheOrdersIdIsNotRejectedLater() {
+        fixture.cancelOrder(2, 1);
+        assertEvents(sendCancelUnderOrderId(), "CANCELED 1 CANCEL_REQUESTED");
+
+        venue.passTimeouts(3);
+
+        assertThat(fixture.output.events).noneMatch(event -> event.type == EventType.CANCEL_REJECTED);
+        venue.assertNothingRemains();
+    }
+
+    @Test
+    void cancelThatCrossedTheVenuesOwnStillGetsItsReject() {
+        fixture.cancelOrder(2, 1);
+        sendCancelUnderOrderId();
+
+        assertEvents(venue.rejectCancel(VenueOrderStatus.CANCELED, Reason.TOO_LATE), "CANCEL_REJECTED 2 TOO_LATE");
     }
 
     @Test
@@ -344,5 +366,9 @@ class OrderStateCheckTest {
         venue.confirmCancel();
         venue.link.fireTimer(200);
         assertThat(venue.getWorkingNotional()).isZero();
+    }
+
+    private List<Event> sendCancelUnderOrderId() {
+        return venue.sendReport(CANCELED, 1, VenueOrderStatus.CANCELED, 0, 0, message -> message.reason = Reason.VENUE_UNSOLICITED);
     }
 }

@@ -32,6 +32,7 @@ final class SequencedLink {
     SequenceResetPolicy resetPolicy = SequenceResetPolicy.NEVER;
     int maxRequestsPerSecond;
     int mainSessionId;
+    boolean sendsOrderIds;
     int tradingDay = EngineFixture.FIRST_DAY;
 
     /** The number of the next message of {@link #receive}. */
@@ -66,6 +67,9 @@ final class SequencedLink {
     void connect() {
         cursor = new OutboundCursor(fixture.epoch, ++logonNumber);
         applyControl(SessionControlType.CONNECT);
+        if (sendsOrderIds) {
+            applyControl(SessionControlType.ORDER_IDS);
+        }
     }
 
     /** Connects to a venue that has no gap, and discards the output. */

@@ -201,6 +201,7 @@ class SequencedPropertyTest {
                 deliverMessage(socket);
             }
             link.fireTimer(300);
+            link.applyControl(SessionControlType.RESEND_DUE);
         }
     }
 

@@ -140,15 +140,10 @@ class SequencedSessionTest {
         assertThat(link.takeMessages()).containsExactly("4 LOGON", "5 RESEND_REQUEST 3");
 
         link.fireTimer(1000);
+        link.applyControl(SessionControlType.RESEND_DUE);
         assertThat(link.takeMessages())
-                .containsExactly(
-                        "6 RESEND_REQUEST 3",
-                        "3 GAP_FILL",
-                        "4 GAP_FILL",
-                        "5 GAP_FILL",
-                        "6 GAP_FILL",
-                        "7 TEST_REQUEST",
-                        "8 TEST_REQUEST");
+                .containsExactly("3 GAP_FILL", "4 GAP_FILL", "5 GAP_FILL", "6 TEST_REQUEST", "7 TEST_REQUEST", "8 RESEND_REQUEST 3");
+        link.fireTimer(1000);
         link.receiveResent(3, GAP_FILL, 6);
         assertThat(link.queue.getPhase()).isEqualTo(Phase.RECOVERING);
         link.confirmSlots();
@@ -173,6 +168,22 @@ class SequencedSessionTest {
         link.receive(LOGON, 0);
         IntStream.of(0, 2, 3, 99).forEach(slot -> link.receive(HEARTBEAT, slot));
         assertThat(link.queue.getConfirmedSlot()).isZero();
+    }
+
+    @Test
+    void onlyAnInvalidMessageGetsAReject() {
+        link.logOn();
+        link.receive(InboundType.UNEXPECTED, 0);
+        link.receive(InboundType.UNEXPECTED, 1);
+        assertThat(link.takeMessages()).containsExactly("3 REJECT 4");
+    }
+
+    @Test
+    void plannedLogoutLeavesLaterOrdersToTheNextConnection() {
+        link.logOn();
+        link.applyControl(SessionControlType.LOGOUT);
+        fixture.submitOrder(buy(1, 10, 20));
+        assertThat(link.takeMessages()).containsExactly("3 LOGOUT");
     }
 
     @Test

@@ -33,6 +33,9 @@ public final class InboundMessage {
     /** The one value of a session message; see {@link InboundType}. */
     public long argument;
 
+    /** The EndSeqNo of a {@link InboundType#RESEND_REQUEST}, or 0 for no end. */
+    public long resendEndNumber;
+
     public int tradingDay;
     public int strategyId;
 
@@ -179,6 +182,7 @@ public final class InboundMessage {
         this.isPossibleDuplicate = isPossibleDuplicate;
         isPossibleResend = false;
         argument = 0;
+        resendEndNumber = 0;
         tradingDay = 0;
         strategyId = 0;
         clientOrderId = 0;

@@ -94,7 +94,7 @@ public final class InboundMessageCodec {
             encodeOrderState(message, buffer, offset);
         }
         encoder.wrap(buffer, offset + getPrefixLength(getEntryType(message)))
-                .argument(message.isReport() ? message.clientOrderId : message.argument)
+                .argument(message.isReport() ? message.clientOrderId : message.argument | message.resendEndNumber << Integer.SIZE)
                 .transactTimeNs(message.transactTimeNs)
                 .sequenceNumber(isInRange ? message.sequenceNumber : 0)
                 .tradingDay(message.tradingDay)
@@ -142,6 +142,9 @@ public final class InboundMessageCodec {
                 message.hasOrderState ? stateDecoder.orderStatus() : VenueOrderStatus.ABSENT);
         if (message.isReport()) {
             message.clientOrderId = decoder.argument();
+        } else if (message.type == InboundType.RESEND_REQUEST) {
+            message.argument = Integer.toUnsignedLong((int) decoder.argument());
+            message.resendEndNumber = decoder.argument() >>> Integer.SIZE;
         } else {
             message.argument = decoder.argument();
         }

@@ -2,6 +2,11 @@ package com.rakestone.protocol;
 
 /** A message that the state machine has numbered for a sequenced session, in no wire encoding. Instances are reused. */
 public final class OutboundMessage {
+    /** FIX's OrderID of an order that the venue has not identified. */
+    public static final String UNKNOWN_ORDER_ID = "NONE";
+
+    private static final byte[] NO_BYTES = {};
+
     private final long[] words = RequestRecord.allocateRecords(1);
 
     private Type type = Type.GAP_FILL;
@@ -13,6 +18,10 @@ public final class OutboundMessage {
     private long nextSequenceNumber;
     private long originalSendingTimeNs;
     private boolean isResent;
+    private boolean hasVenueOrderId;
+
+    /** Is allocated for the first ID, because few sessions send any. */
+    private byte[] venueOrderId = NO_BYTES;
 
     /** Starts another message. The record of a request is written separately. */
     public void reset(Type type, long sequenceNumber, long argument, long originalSendingTimeNs, boolean isResent) {
@@ -21,6 +30,7 @@ public final class OutboundMessage {
         this.argument = argument;
         resendEndNumber = 0;
         resetCount = 0;
+        hasVenueOrderId = false;
         this.originalSendingTimeNs = originalSendingTimeNs;
         this.isResent = isResent;
         nextSequenceNumber = type == Type.GAP_FILL ? Math.max(argument, sequenceNumber + 1) : sequenceNumber + 1;
@@ -80,6 +90,26 @@ public final class OutboundMessage {
         resendEndNumber = number;
     }
 
+    /** Returns the array for the venue's OrderID, which the caller pads with zeros. */
+    public byte[] claimVenueOrderId() {
+        if (venueOrderId.length == 0) {
+            venueOrderId = new byte[InboundMessageCodec.MAX_ID_LENGTH];
+        }
+        hasVenueOrderId = true;
+        return venueOrderId;
+    }
+
+    /** Appends the OrderID of the order that the message names, or {@link #UNKNOWN_ORDER_ID}. */
+    public StringBuilder appendVenueOrderId(StringBuilder target) {
+        if (!hasVenueOrderId) {
+            return target.append(UNKNOWN_ORDER_ID);
+        }
+        for (int index = 0; index < venueOrderId.length && venueOrderId[index] != 0; index++) {
+            target.append((char) Byte.toUnsignedInt(venueOrderId[index]));
+        }
+        return target;
+    }
+
     /** Returns whether {@link #getWords} has a {@link RequestRecord}. It still does after {@link #convertToGapFill}. */
     public boolean hasRequest() {
         return hasRequest;
@@ -110,7 +140,7 @@ public final class OutboundMessage {
         HEARTBEAT,
         /** The argument is the TestReqID. */
         TEST_REQUEST,
-        /** The argument is the BeginSeqNo. The range has no end. */
+        /** The argument is the BeginSeqNo. */
         RESEND_REQUEST,
         NEW_ORDER,
         /** The argument is the client order ID of the order's previous version. */
@@ -118,6 +148,8 @@ public final class OutboundMessage {
         /** The argument is that of a {@link #CANCEL}. */
         REPLACE,
         /** An OrderStatusRequest. The argument is the client order ID of the order's version. */
-        STATUS_REQUEST
+        STATUS_REQUEST,
+        /** A session Reject. The argument is the RefSeqNum. */
+        REJECT
     }
 }

@@ -22,6 +22,8 @@ import java.util.stream.Stream;
  * @param maxRequestsPerSecond the throttle of each session; 0 for none
  * @param maxGapFillNumber a higher MsgSeqNum is skipped with a Heartbeat instead of a GapFill, whose cost in QuickFIX/J
  *     is proportional to its number (journal/fix-adapter.md)
+ * @param maxResendMessages the longest range of a ResendRequest; a refusal shortens it
+ * @param sendOrderId whether cancels, replaces and status requests have the venue's OrderID, which the state machine then stores
  * @param reportTimeoutMs how long a request that the venue has received may stay unanswered before its order is canceled
  * @param probeIntervalMs how often a replica without a logon opens and closes a TCP connection; 0 for never
  * @param maxLogonRetryIntervalMs the longest pause between two logons that the venue refuses
@@ -43,6 +45,8 @@ public record FixVenueSettings(
         @Default("'scheduled'") SequenceReset sequenceReset,
         @Default("0") @Range(max = 100_000_000) int maxRequestsPerSecond,
         @Default("10_000") int maxGapFillNumber,
+        @Default("10_000") @Range(min = 1, max = 1_000_000) int maxResendMessages,
+        @Default("false") boolean sendOrderId,
         @Default("2000") @Range(min = 200, max = 600_000) int reportTimeoutMs,
         @Default("1000") @Range(max = 600_000) int probeIntervalMs,
 

@@ -1,5 +1,7 @@
 package com.rakestone.gateway.session;
 
+import java.nio.charset.StandardCharsets;
+import java.nio.ByteBuffer;
 import com.rakestone.config.Address;
 import com.rakestone.config.ClusterBuilder;
 import com.rakestone.config.ClusterConfiguration;
@@ -71,7 +73,7 @@ abstract class FixAdapterFixture {
                 inboundNumber,
                 "getNextSlot",
                 nextSlot,
-                "getNumberingDay",
+                "getLogonSlot", 1L, "getNumberingDay",
                 0);
         channel.outboundStream.fillFrom((OutboundQueue) Proxy.newProxyInstance(
                 getClass().getClassLoader(), new Class<?>[] {OutboundQueue.class}, (proxy, method, arguments) -> {
@@ -91,6 +93,13 @@ abstract class FixAdapterFixture {
                             CodecFixture.frameBody("FIX.4.4", "35=" + body + "|49=ALPHA|56=FIRM1|")));
         }
         runCycles(adapter, 10);
+    }
+
+    /** Returns what the latest connection has delivered since the previous call. */
+    String readOutput() throws IOException {
+        ByteBuffer buffer = ByteBuffer.allocate(4096);
+        venueSockets.get(venueSockets.size() - 1).read(buffer);
+        return StandardCharsets.US_ASCII.decode(buffer.flip()).toString().replace('\1', '|');
     }
 
     List<String> listMessages() {
@@ -123,13 +132,10 @@ abstract class FixAdapterFixture {
         venueSockets.clear();
     }
 
-    /** Returns the latest control entry's type. */
-    SessionControlType getLastControl() {
+    SessionControlEntryDecoder getLastControl() {
         List<PipelineFixture.Message> controls =
                 PipelineFixture.filterByType(entries, SessionControlEntryDecoder.TEMPLATE_ID);
-        return controls.get(controls.size() - 1)
-                .decodeWith(new SessionControlEntryDecoder())
-                .type();
+        return controls.get(controls.size() - 1).decodeWith(new SessionControlEntryDecoder());
     }
 
     List<SessionControlType> listConnectionEvents() {

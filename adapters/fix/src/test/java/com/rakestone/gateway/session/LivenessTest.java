@@ -25,22 +25,44 @@ class LivenessTest extends FixAdapterFixture {
     }
 
     @Test
+    void longerIntervalOfTheLogonReplyExtendsTheTimeouts() throws IOException {
+        openSession("|108=5");
+
+        runCycles(adapter, 5_900);
+        assertThat(listConnectionEvents()).containsExactly(SessionControlType.CONNECT);
+        runCycles(adapter, 5_000);
+        assertThat(listConnectionEvents()).containsExactly(SessionControlType.CONNECT, SessionControlType.PROBE);
+        assertThat(getLastControl().heartbeatIntervalMs()).isEqualTo(1_000);
+    }
+
+    @Test
+    void shorterIntervalOfTheLogonReplyMakesHeartbeatsMoreFrequent() throws IOException {
+        adapter = createAdapter(1, "heartbeat_interval_seconds=30");
+        openSession("|108=5");
+
+        runCycles(adapter, 20_000);
+
+        assertThat(getLastControl().heartbeatIntervalMs()).isEqualTo(5_000);
+        assertThat(listConnectionEvents()).containsExactly(SessionControlType.CONNECT);
+    }
+
+    @Test
     void venueThatOnlyWritesIsDownUntilItAnswers() throws IOException {
         openSession("");
-        fillStream(OutboundQueue.Phase.OPEN, 1, 1, OutboundMessage.Type.TEST_REQUEST, 1);
+        fillStream(OutboundQueue.Phase.OPEN, 1, 2, OutboundMessage.Type.TEST_REQUEST, 1);
 
         writeUnrequestedMessages(1_400);
-        assertThat(getLastControl()).isEqualTo(SessionControlType.SILENT_TIMER);
+        assertThat(getLastControl().type()).isEqualTo(SessionControlType.SILENT_TIMER);
 
         writeMessages("0|34=" + nextNumber + "|112=1");
         runCycles(adapter, 200);
-        assertThat(getLastControl()).isEqualTo(SessionControlType.TIMER);
+        assertThat(getLastControl().type()).isEqualTo(SessionControlType.TIMER);
     }
 
     @Test
     void venueThatOnlyWritesGetsANewConnection() throws IOException {
         openSession("");
-        fillStream(OutboundQueue.Phase.OPEN, 1, 1, OutboundMessage.Type.TEST_REQUEST, 1);
+        fillStream(OutboundQueue.Phase.OPEN, 1, 2, OutboundMessage.Type.TEST_REQUEST, 1);
 
         writeUnrequestedMessages(11_500);
         assertThat(venueSockets).hasSize(1);

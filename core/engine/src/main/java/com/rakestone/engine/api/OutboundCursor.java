@@ -55,6 +55,6 @@ public final class OutboundCursor {
      * includes the confirmed slots as gap fills: a venue that has crashed may wait for a number that it has answered.
      */
     private boolean isResending(OutboundQueue queue) {
-        return resendCount > 0 && nextSlot >= queue.getResendEndSlot() && nextResentSlot < queue.getResendEndSlot();
+        return resendCount > 0 && nextSlot >= queue.getResendEndSlot() && nextResentSlot < queue.getResendLimitSlot();
     }
 }

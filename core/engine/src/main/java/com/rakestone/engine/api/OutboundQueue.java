@@ -49,8 +49,11 @@ public interface OutboundQueue {
     /** Returns the first slot of the latest resend. */
     long getResendBeginSlot();
 
-    /** Returns the slot after the last one of the latest resend. */
+    /** Returns the first slot that was assigned after the latest resend's request. */
     long getResendEndSlot();
+
+    /** Returns the slot after the last one of the latest resend, which is at most {@link #getResendEndSlot}. */
+    long getResendLimitSlot();
 
     /** Copies a slot below {@link #getNextSlot}. A resent session message becomes a gap fill. */
     void copySlot(long slot, boolean isResent, OutboundMessage target);

@@ -58,6 +58,7 @@ final class Connections {
         layers.set(sessionId, SequencedSessionTable.CONNECTION_EPOCH, context.epoch);
         layers.set(sessionId, SequencedSessionTable.LOGON_NUMBER, logonNumber);
         layers.setFlag(sessionId, SequencedSessionTable.HAS_NO_RESENDS, false);
+        layers.setFlag(sessionId, SequencedSessionTable.SENDS_ORDER_IDS, false);
         if (layers.isSet(sessionId, HAS_NUMBERING_BREAK)) {
             return;
         }
@@ -155,6 +156,18 @@ final class Connections {
         clearPendingReset(sessionId);
         slots.skipStaleSlots(sessionId);
         startRetryInterval(sessionId);
+    }
+
+    /** Returns the time since this epoch's first Logon reply of the outage. The session must be recovering. */
+    long getRecoveryDurationNs(int sessionId) {
+        return context.journalTimeNs - layers.get(sessionId, RECOVERY_DEADLINE_NS) + RECOVERY_TIMEOUT_NS;
+    }
+
+    /** The adapter selects the end of each range and times its resend, and may not know that the gap has closed. */
+    void continueResend(int sessionId) {
+        if (layers.isLoggedOn(sessionId) && layers.isSet(sessionId, SequencedSessionTable.GAP_END_NUMBER)) {
+            requestResend(sessionId);
+        }
     }
 
     void requestResend(int sessionId) {

@@ -68,6 +68,7 @@ final class DetachedOrders {
         IntConsumer marker = row -> {
             rows.set(row, DetachedOrderTable.OUTCOME_ID, state.orders.get(order, OrderTable.ORDER_ID));
             rows.copyInstructions(row, state.orders, order);
+            fix.venueOrderIds.recordDetachedVersion(order, row);
             rows.setFlag(row, REQUESTS_STATUS, hasEnded);
             rows.setFlag(row, HAS_END_PROOF, hasEnded);
         };

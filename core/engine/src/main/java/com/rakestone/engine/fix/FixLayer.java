@@ -114,6 +114,7 @@ public final class FixLayer implements SessionLayer {
     @Override
     public void recordDeletedOrder(int order) {
         fix.orderIdentities.recordOrder(order);
+        fix.venueOrderIds.deleteOpenId(order);
     }
 
     @Override
@@ -145,6 +146,7 @@ public final class FixLayer implements SessionLayer {
     @Override
     public void clearTradingDay() {
         fix.sentRequests.deleteAllRows();
+        fix.venueOrderIds.deleteEndedDetachedIds();
     }
 
     @Override
@@ -208,6 +210,7 @@ public final class FixLayer implements SessionLayer {
         detachedOrders.deleteReportedOrders(sessionId);
         sessions.setFlag(sessionId, IS_RESYNC_AUTOMATIC, false);
         new GarbledMessages(fix).applyResync(sessionId);
+        entries.refusedResends.applyResync(sessionId);
         if (sessions.isSet(sessionId, HAS_NUMBERING_BREAK)) {
             sessions.setFlag(sessionId, HAS_NUMBERING_BREAK, false);
             sessions.setFlag(sessionId, SequencedSessionTable.IS_RESET_PENDING, true);

@@ -8,6 +8,9 @@ class FixTables {
     final State state;
     final SequencedSessionTable sequencedSessions = new SequencedSessionTable();
     final OutboundSlotTable outboundSlots = new OutboundSlotTable();
+    final ResendRangeTable resendRanges = new ResendRangeTable();
+    final VenueOrderIdTable openOrderIds = new VenueOrderIdTable();
+    final VenueOrderIdTable detachedOrderIds = new VenueOrderIdTable();
     final SentRequestTable sentRequests;
     final OrderIdentityTable orderIdentities;
     final RecentExecutionTable recentExecutions;
@@ -25,6 +28,9 @@ class FixTables {
         state.tables
                 .addTable("sequenced_sessions", sequencedSessions)
                 .addTable("outbound_slots", outboundSlots)
+                .addTable("resend_ranges", resendRanges)
+.addTable("open_order_ids", openOrderIds)
+.addTable("detached_order_ids", detachedOrderIds)
                 .addTable("sent_requests", sentRequests)
                 .addTable("order_identities", orderIdentities)
                 .addTable("identity_instructions", orderIdentities.instructions)

@@ -38,6 +38,7 @@ final class InboundSequence {
     private final SequencedReports reports;
     private final MissedFills missedFills;
     private final Resends resends;
+    private final RecoveryCancels recoveryCancels;
     private final UnidentifiedReplays unidentifiedReplays;
     private final HeldExecutions heldExecutions;
 
@@ -57,6 +58,7 @@ final class InboundSequence {
         layers = fix.sequencedSessions;
         slots = fix.slots;
         resends = new Resends(fix);
+        recoveryCancels = new RecoveryCancels(fix, connections);
         unidentifiedReplays = new UnidentifiedReplays(fix, message);
         heldExecutions = new HeldExecutions(fix);
         missedFills = new MissedFills(fix, reportEntries, restore);
@@ -136,6 +138,9 @@ final class InboundSequence {
             return;
         }
         if (message.sequenceNumber > expectedNumber) {
+            if (message.type == InboundType.HEARTBEAT && recoveryCancels.needsConfirmation(sessionId)) {
+                tryConfirmTestRequest(sessionId);
+            }
             if (!layers.isSet(sessionId, GAP_END_NUMBER)) {
                 layers.set(sessionId, GAP_END_NUMBER, message.sequenceNumber);
                 connections.requestResend(sessionId);
@@ -161,23 +166,14 @@ final class InboundSequence {
     private void applyInSequence(int sessionId) {
         switch (message.type) {
             case HEARTBEAT -> applyHeartbeat(sessionId);
-            case TEST_REQUEST -> {
-                if (slots.getUnconfirmedCount(sessionId) < 2L * OutboundSlotTable.MAX_UNCONFIRMED_COUNT) {
-                    slots.assignSlot(sessionId, OutboundMessage.Type.HEARTBEAT, message.sequenceNumber);
-                }
-            }
+            case TEST_REQUEST -> sendAnswer(sessionId, OutboundMessage.Type.HEARTBEAT, message.sequenceNumber);
             case MESSAGE_REJECT -> {
-                if (!reports.tryApplyMessageReject(sessionId)) {
+                // The adapter repeats a rejected ResendRequest with a shorter range.
+if (getSlotType(sessionId, message.argument) != OutboundMessage.Type.RESEND_REQUEST && !reports.tryApplyMessageReject(sessionId)) {
                     raiseAlarm(sessionId, "had its message " + message.argument + " rejected");
                 }
             }
-            case UNEXPECTED ->
-                services.alarms()
-                        .raiseBreak(
-                                sessionId,
-                                BreakCause.CONTRADICTORY_REPORT,
-                                message.sequenceNumber,
-                                message.text.toString());
+            case UNEXPECTED -> applyUndecodedMessage(sessionId);
             default -> {
                 if (message.isReport() && !pollRepeatedReport(sessionId)) {
                     missedFills.bookMissedQuantity(sessionId, message);
@@ -190,6 +186,22 @@ final class InboundSequence {
                     }
                 }
             }
+        }
+    }
+
+    /** The message may have been a report. During a reset, the venue may already expect the new numbering. */
+    private void applyUndecodedMessage(int sessionId) {
+        services.alarms()
+                .raiseBreak(sessionId, BreakCause.CONTRADICTORY_REPORT, message.sequenceNumber, message.text.toString());
+        if (message.argument > 0 && layers.isLoggedOn(sessionId)) {
+            sendAnswer(sessionId, OutboundMessage.Type.REJECT, message.sequenceNumber);
+        }
+    }
+
+    /** A venue that confirms nothing cannot cause unbounded output. */
+    private void sendAnswer(int sessionId, OutboundMessage.Type type, long argument) {
+        if (slots.getUnconfirmedCount(sessionId) < 2L * OutboundSlotTable.MAX_UNCONFIRMED_COUNT) {
+            slots.assignSlot(sessionId, type, argument);
         }
     }
 
@@ -223,18 +235,29 @@ final class InboundSequence {
 
     /** The venue has read every slot up to the TestRequest, and all that it sent before is applied. */
     private void applyHeartbeat(int sessionId) {
-        long slot = message.argument;
-        if (slot > layers.get(sessionId, LOGON_SLOT)
-                && fix.outboundSlots.getType(fix.outboundSlots.findRow(sessionId, slot))
-                        == OutboundMessage.Type.TEST_REQUEST) {
-            slots.confirmSlot(sessionId, slot);
+        if (tryConfirmTestRequest(sessionId)) {
             connections.openSession(sessionId);
             if (connections.mayStartReset(sessionId)) {
                 connections.startReset(sessionId);
             }
-        } else if (slot == 0 && resends.pollStall(sessionId)) {
+        } else if (message.argument == 0 && resends.pollStall(sessionId)) {
             connections.endConnection(sessionId);
         }
+    }
+
+    /** Returns whether the Heartbeat answers an unconfirmed TestRequest of this connection. */
+    private boolean tryConfirmTestRequest(int sessionId) {
+        long slot = message.argument;
+        boolean isAnswer = slot > layers.get(sessionId, LOGON_SLOT)
+                && getSlotType(sessionId, slot) == OutboundMessage.Type.TEST_REQUEST;
+        if (isAnswer) {
+            slots.confirmSlot(sessionId, slot);
+        }
+        return isAnswer;
+    }
+
+    private OutboundMessage.Type getSlotType(int sessionId, long slot) {
+        return fix.outboundSlots.getType(fix.outboundSlots.findRow(sessionId, slot));
     }
 
     private void advanceNumber(int sessionId, long nextNumber) {
@@ -262,7 +285,7 @@ final class InboundSequence {
             slots.deferDailyReset(sessionId);
             slots.recordStaleSlots(sessionId, message.argument, layers.get(sessionId, LOGON_SLOT));
         }
-        resends.applyRequest(sessionId, message.argument);
+        resends.applyRequest(sessionId, message.argument, message.resendEndNumber);
         return true;
     }
 

@@ -1,5 +1,6 @@
 package com.rakestone.engine.fix;
 
+import static com.rakestone.engine.fix.ResendRangeTable.LIMIT_SLOT;
 import static com.rakestone.engine.fix.SequencedSessionTable.DEFERRED_RESEND_SLOT;
 import static com.rakestone.engine.fix.SequencedSessionTable.FIRST_RESENDABLE_SLOT;
 import static com.rakestone.engine.fix.SequencedSessionTable.NEXT_SLOT;
@@ -29,8 +30,24 @@ final class Resends {
         slots = fix.slots;
     }
 
-    /** An unread report may show that the venue has a requested order, so that resend follows the inbound gap. */
-    void applyRequest(int sessionId, long beginSlot) {
+    /**
+     * An unread report may show that the venue has a requested order, so that resend follows the inbound gap.
+     *
+     * @param endSlot the last requested slot, or a lower number for all
+     */
+    void applyRequest(int sessionId, long beginSlot, long endSlot) {
+        long previousLimitSlot = fix.resendRanges.getValue(sessionId, LIMIT_SLOT);
+        fix.resendRanges.setValue(sessionId, LIMIT_SLOT, endSlot < beginSlot ? 0 : endSlot + 1);
+        // A venue may request its next range before the previous one is written, so that resend is only extended.
+        boolean isNextRange = previousLimitSlot > layers.get(sessionId, SequencedSessionTable.CONFIRMED_SLOT)
+                && beginSlot >= previousLimitSlot;
+        if (isNextRange && layers.isSet(sessionId, DEFERRED_RESEND_SLOT)) {
+            return;
+        }
+        if (isNextRange && layers.isSet(sessionId, SequencedSessionTable.RESEND_COUNT)) {
+            extendResend(sessionId, previousLimitSlot);
+            return;
+        }
         if (layers.isSet(sessionId, SequencedSessionTable.GAP_END_NUMBER) && hasOrderFrom(sessionId, beginSlot)) {
             layers.set(sessionId, DEFERRED_RESEND_SLOT, beginSlot);
         } else {
@@ -76,13 +93,17 @@ final class Resends {
                 && beginSlot >= layers.get(sessionId, FIRST_RESENDABLE_SLOT)) {
             layers.set(sessionId, FIRST_RESENDABLE_SLOT, Math.min(beginSlot + 1, layers.get(sessionId, NEXT_SLOT)));
         }
+        layers.set(sessionId, DEFERRED_RESEND_SLOT, 0);
+        layers.add(sessionId, SequencedSessionTable.RESEND_COUNT, 1);
+        layers.set(sessionId, SequencedSessionTable.RESEND_BEGIN_SLOT, beginSlot);
+        extendResend(sessionId, beginSlot);
+    }
+
+    private void extendResend(int sessionId, long beginSlot) {
         if (layers.isSet(sessionId, SequencedSessionTable.HAS_NO_RESENDS)) {
             recordGapFills(sessionId, beginSlot);
         }
-        layers.set(sessionId, DEFERRED_RESEND_SLOT, 0);
         recordProgress(sessionId);
-        layers.add(sessionId, SequencedSessionTable.RESEND_COUNT, 1);
-        layers.set(sessionId, SequencedSessionTable.RESEND_BEGIN_SLOT, beginSlot);
         layers.set(sessionId, SequencedSessionTable.RESEND_END_SLOT, layers.get(sessionId, NEXT_SLOT));
         slots.sendTestRequest(sessionId);
     }

@@ -34,7 +34,7 @@ final class SentRequestTable extends KeyedTable {
     private static final RowLayout LAYOUT = createKeyedLayout();
     private static final Column SESSION_ID = LAYOUT.addBits("session_id", Short.SIZE);
 
-    /** The venue has reported the new order or the replace as pending. */
+    /** The venue has reported the new order or the replace as pending, or canceled the order without naming the cancel. */
     static final Column HAS_REPORT = LAYOUT.addFlag("has_report");
     /** The request was gap-filled or has timed out, so the venue probably lacks it. */
     static final Column IS_PRESUMED_LOST = LAYOUT.addFlag("is_presumed_lost");

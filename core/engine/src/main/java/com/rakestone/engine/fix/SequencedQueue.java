@@ -124,6 +124,12 @@ final class SequencedQueue implements OutboundQueue {
     }
 
     @Override
+    public long getResendLimitSlot() {
+        long limitSlot = fix.resendRanges.getValue(sessionId, ResendRangeTable.LIMIT_SLOT);
+        return limitSlot == 0 ? getResendEndSlot() : Math.min(limitSlot, getResendEndSlot());
+    }
+
+    @Override
     public void copySlot(long slot, boolean isResent, OutboundMessage target) {
         int row = slots.findRow(sessionId, slot);
         long number = slots.get(row, OutboundSlotTable.REQUEST_NUMBER);
@@ -144,8 +150,10 @@ final class SequencedQueue implements OutboundQueue {
         if (detachedOrder != NO_ROW && !isSkipped) {
             if (slots.isSet(row, OutboundSlotTable.NAMES_OPEN_ORDER)) {
                 copyStatusRequest(detachedOrder, target.getWords(), target.getOffset());
+fix.venueOrderIds.copyOpenId(detachedOrder, target);
             } else {
                 state.detachedOrders.copyCancel(detachedOrder, target.getWords(), target.getOffset());
+fix.venueOrderIds.copyDetachedId(detachedOrder, target);
             }
         }
         if (request == NO_ROW) {
@@ -155,6 +163,7 @@ final class SequencedQueue implements OutboundQueue {
         if (target.getType() == OutboundMessage.Type.REPLACE || target.getType() == OutboundMessage.Type.CANCEL) {
             int order = state.requests.getInt(request, RequestTable.ORDER);
             copyInstructions(order, target.getWords(), target.getOffset());
+fix.venueOrderIds.copyOpenId(order, target);
             if (state.orders.getFilledQuantity(order) > 0) {
                 putOrderQuantity(order, target);
             }

@@ -115,6 +115,9 @@ final class SequencedReports {
                     bookedOrder, wasOpen, message.isExecution() ? executions.getOrderKey() : OrderKeys.NONE);
             stateChecks.checkOrder(bookedOrder);
         }
+        if (fix.venueOrderIds.isEnabled(sessionId)) {
+            fix.venueOrderIds.observeReport(order == NO_ROW ? NO_ROW : orders.findRow(message.strategyId, orderId), message);
+        }
     }
 
     /** Returns false unless the rejected slot has an unanswered request. */
@@ -259,14 +262,22 @@ final class SequencedReports {
             }
             return;
         }
-        if (!isAnswer) {
-            booking.bookReport(order, 0, EventType.CANCELED, stateChecks.getEndReason(order));
+        Reason endReason = stateChecks.getEndReason(order);
+        if (!isAnswer && (cancel == NO_ROW || endReason != Reason.VENUE_UNSOLICITED)) {
+            booking.bookReport(order, 0, EventType.CANCELED, endReason);
             return;
         }
         Reason reason = orders.getCancelReason(order);
         if (reason == Reason.SEND_DEADLINE || reason == Reason.HALTED || reason == Reason.UNSENT) {
             // These reasons state that the order never reached the venue.
             lifecycle.setCancelReason(order, Reason.UNANSWERED_REQUEST);
+        }
+        if (!isAnswer) {
+            // The venue confirms cancels under the order's ID, or has not read this one and will still reject it.
+            sentRequests.setFlag(cancel, SentRequestTable.HAS_REPORT, true);
+            booking.bookReport(order, 0, EventType.CANCELED, orders.getCancelReason(order));
+            slots.confirmFullWindow(report.sessionId);
+            return;
         }
         lostRequests.rejectReplaces(report.sessionId, cancel);
         // Without its replaces, the order may have no quantity left.

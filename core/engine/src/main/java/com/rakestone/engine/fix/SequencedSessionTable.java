@@ -17,6 +17,7 @@ public final class SequencedSessionTable extends SmallTable {
     public static final Column RESET_POLICY = LAYOUT.addBits("reset_policy", Byte.SIZE);
     public static final Column HEARTBEAT_INTERVAL_MS = LAYOUT.addBits("heartbeat_interval_ms", Integer.SIZE);
     public static final Column REPORT_TIMEOUT_MS = LAYOUT.addBits("report_timeout_ms", Integer.SIZE);
+    static final Column SENDS_ORDER_IDS = LAYOUT.addFlag("sends_order_ids");
 
     // The numbering.
     public static final Column NEXT_SLOT = LAYOUT.addLong("next_slot");

@@ -21,6 +21,7 @@ import org.agrona.DirectBuffer;
 public final class SequencedSessions {
     private final InboundMessageCodec codec = new InboundMessageCodec();
     private final InboundMessage message = new InboundMessage();
+    final RefusedResends refusedResends;
     private final FixServices fix;
     private final State state;
     private final SessionTable sessions;
@@ -45,6 +46,7 @@ public final class SequencedSessions {
         slots = fix.slots;
         lostRequests = new LostRequests(fix);
         connections = new Connections(fix, sessionHandler, restore);
+        refusedResends = new RefusedResends(fix, connections);
         inbound = new InboundSequence(fix, message, reports, restore, connections);
         executions = new SequencedExecutions(fix, message, reports);
         spares = new SpareSessions(fix, connections);
@@ -67,6 +69,14 @@ public final class SequencedSessions {
             case SILENT_TIMER -> timers.applyTimer(sessionId, true);
             case PROBE -> timers.applyProbe(sessionId);
             case NO_RESENDS -> layers.setFlag(sessionId, SequencedSessionTable.HAS_NO_RESENDS, true);
+            case ORDER_IDS -> layers.setFlag(sessionId, SequencedSessionTable.SENDS_ORDER_IDS, true);
+            case RESEND_DUE -> connections.continueResend(sessionId);
+            case RESEND_REFUSED -> refusedResends.applyRefusal(sessionId);
+            case LOGOUT -> {
+                if (layers.isLoggedOn(sessionId)) {
+                    connections.logOut(sessionId);
+                }
+            }
             case REFUSED -> connections.applyRefusedConnection(sessionId);
             default -> connections.applyLostConnection(sessionId);
         }

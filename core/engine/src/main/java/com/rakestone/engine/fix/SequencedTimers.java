@@ -41,6 +41,7 @@ final class SequencedTimers {
     private final DetachedOrders detachedOrders;
     private final SessionOrders sessionOrders;
     private final SessionResets resets;
+    private final RecoveryCancels recoveryCancels;
 
     SequencedTimers(FixServices fix, SessionHandler sessionHandler, JournalRestore restore, Connections connections) {
         this.fix = fix;
@@ -56,6 +57,7 @@ final class SequencedTimers {
         detachedOrders = new DetachedOrders(fix);
         sessionOrders = new SessionOrders(services);
         resets = new SessionResets(services);
+        recoveryCancels = new RecoveryCancels(fix, connections);
     }
 
     /** A venue may be slow to answer a request, so only an unanswered TestRequest shows that it is unreachable. */
@@ -80,6 +82,7 @@ final class SequencedTimers {
             connections.abandonConnection(sessionId);
         }
         if (layers.isLoggedOn(sessionId)) {
+            recoveryCancels.sendCancels(sessionId);
             sendSessionMessages(sessionId);
         }
         if (sessions.isSet(sessionId, SessionTable.IS_DETACHING)) {
@@ -111,10 +114,6 @@ final class SequencedTimers {
     private void sendSessionMessages(int sessionId) {
         if (hasElapsed(sessionId, SequencedSessionTable.RETRY_TIME_NS, RETRY_INTERVAL_MS)) {
             if (layers.isSet(sessionId, GAP_END_NUMBER) && !connections.hasInboundProgress(sessionId)) {
-                // A paused input already has the previous request's messages.
-                if (!new HeldExecutions(fix).isInputPaused(sessionId)) {
-                    connections.requestResend(sessionId);
-                }
                 new Resends(fix).startDeferredResend(sessionId);
             }
             if (layers.getPhase(sessionId) == Phase.RECOVERING

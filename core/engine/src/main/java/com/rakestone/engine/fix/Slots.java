@@ -127,21 +127,26 @@ final class Slots {
 
     /** Gives slots to the waiting requests, in order, while the session is open and the window has room. */
     void assignRequestSlots(int sessionId) {
+        if (layers.getPhase(sessionId) == Phase.OPEN || isRecoveryPaused(sessionId)) {
+            assignRequestSlotsUpTo(sessionId, Long.MAX_VALUE);
+        }
+    }
+
+    /** The session must be logged on. */
+    void assignRequestSlotsUpTo(int sessionId, long lastNumber) {
         // With a spare, a detached session can have requests, which move to the spare.
-        if ((layers.getPhase(sessionId) != Phase.OPEN && !isRecoveryPaused(sessionId))
-                || isDailyResetDue(sessionId)
-                || state.sessions.isSet(sessionId, SessionTable.IS_DETACHED)) {
+        if (isDailyResetDue(sessionId) || state.sessions.isSet(sessionId, SessionTable.IS_DETACHED)) {
             return;
         }
         long endSlot = layers.get(sessionId, CONFIRMED_SLOT) + computeWindow(sessionId);
         for (long number = state.requests.findNextNumber(sessionId, layers.get(sessionId, LAST_ASSIGNED_NUMBER));
-                number != VenueQueue.NO_REQUEST && layers.get(sessionId, NEXT_SLOT) <= endSlot;
+                number != VenueQueue.NO_REQUEST && number <= lastNumber && layers.get(sessionId, NEXT_SLOT) <= endSlot;
                 number = state.requests.findNextNumber(sessionId, number)) {
             int request = state.requests.findRow(sessionId, number);
             int kind = state.requests.getInt(request, RequestTable.KIND);
-            if (kind == RequestTable.REPLACE
-                    && statusRequests.pollPendingStatus(
-                            sessionId, number, state.requests.getInt(request, RequestTable.ORDER))) {
+            int order = state.requests.getInt(request, RequestTable.ORDER);
+            if ((kind != RequestTable.NEW && fix.venueOrderIds.isAwaited(sessionId, order))
+                    || (kind == RequestTable.REPLACE && statusRequests.pollPendingStatus(sessionId, number, order))) {
                 return;
             }
             layers.set(sessionId, LAST_ASSIGNED_NUMBER, number);
@@ -196,7 +201,7 @@ final class Slots {
         return true;
     }
 
-    /** Follows a gap fill, which no report confirms. Without a TestRequest, a full window would wait for the timer's. */
+    /** Follows a request whose slot no report confirms. Without a TestRequest, a full window would wait for the timer's. */
     void confirmFullWindow(int sessionId) {
         int lastRow = rows.findRow(sessionId, layers.get(sessionId, NEXT_SLOT) - 1);
         if (layers.getPhase(sessionId) == Phase.OPEN
@@ -281,6 +286,7 @@ final class Slots {
         layers.set(sessionId, SequencedSessionTable.REFUSAL_COUNT, 0);
         layers.set(sessionId, SequencedSessionTable.REPLAY_END_NUMBER, 0);
         layers.set(sessionId, SequencedSessionTable.GARBLED_NUMBER, 0);
+        fix.resendRanges.setValue(sessionId, ResendRangeTable.REFUSED_FIRST_NUMBER, 0);
         layers.set(sessionId, SequencedSessionTable.FIRST_REPORT_HASH, -1);
         layers.setFlag(sessionId, SequencedSessionTable.AWAITS_FIRST_REPORT, true);
     }

@@ -100,12 +100,21 @@ final class ReorderBuffer {
         return repeatedMessage;
     }
 
-    /** Returns the last number that a resend from {@code beginNumber} must have, or 0 for all that the venue has sent. */
+    /** Returns the number that follows all messages so far; 0 if it is unknown, or a resend has skipped it. */
+    long getResentEndNumber() {
+        return isNumberSkipped ? 0 : expectedNumber;
+    }
+
     long findGapEnd(long beginNumber) {
+        return findGapEnd(beginNumber, beginNumber + MAX_SEARCHED_COUNT);
+    }
+
+    /** Returns the last number that a resend from {@code beginNumber} must have, or 0 if none up to {@code maxNumber} is kept. */
+    long findGapEnd(long beginNumber, long maxNumber) {
         if (beginNumber < expectedNumber) {
             return beginNumber;
         }
-        long lastNumber = Math.min(highestKeptNumber, beginNumber + MAX_SEARCHED_COUNT);
+        long lastNumber = Math.min(highestKeptNumber, maxNumber);
         for (long number = beginNumber + 1; offsetsByNumber != null && number <= lastNumber; number++) {
             if (offsetsByNumber.containsKey(number)) {
                 return number - 1;

@@ -16,17 +16,19 @@ import org.jspecify.annotations.Nullable;
  * The adapter journals each connection event and inbound message here, and writes only the messages that it gets here.
  */
 public final class SequencedSession {
-    private static final int TIMER_INTERVAL_MS = 200;
+    static final int TIMER_INTERVAL_MS = 200;
 
     private final SessionJournal journal;
     private final SequencedSessionSettings settings;
     private final IntervalTimer timer;
     private final Throttle throttle;
     private final ReadMonitor readMonitor;
+    private final ResendRequests resendRequests;
     private final SessionControlEntryEncoder controlEntry = new SessionControlEntryEncoder();
 
     private final ReorderBuffer reorderBuffer = new ReorderBuffer();
     private long servingEpoch;
+    private int heartbeatIntervalMs;
     private boolean hasLogonReply;
     private boolean hasRefusal;
     private boolean hasReadExecution;
@@ -35,9 +37,11 @@ public final class SequencedSession {
     public SequencedSession(SessionContext context, SessionJournal journal, SequencedSessionSettings settings) {
         this.journal = journal;
         this.settings = settings;
+        heartbeatIntervalMs = settings.heartbeatIntervalMs();
         long nowNs = context.transport().clock().nanoTime();
         timer = new IntervalTimer(TimeUnit.MILLISECONDS.toNanos(TIMER_INTERVAL_MS), nowNs);
         readMonitor = new ReadMonitor(settings.heartbeatIntervalMs(), TIMER_INTERVAL_MS);
+        resendRequests = new ResendRequests(settings.maxResendCount());
         throttle = new Throttle(settings.maxRequestsPerSecond(), nowNs);
     }
 
@@ -53,6 +57,11 @@ public final class SequencedSession {
     public void poll(long nowNs) {
         if (isServing() && journal.hasCapacity() && timer.pollTick(nowNs)) {
             updateReadMonitor();
+            // A paused input already has the messages of the latest request.
+            if (stream != null && hasCapacity() && resendRequests.pollTimeout()) {
+                reportRefusal();
+                appendControl(SessionControlType.RESEND_DUE, 0);
+            }
             if (readMonitor.isProbeDue()) {
                 requestTestRequest();
             }
@@ -63,6 +72,12 @@ public final class SequencedSession {
     /** A TestRequest then arrives through {@link #peekMessage}, if the session is open. */
     public void requestTestRequest() {
         appendControl(SessionControlType.PROBE, 0);
+    }
+
+    /** The venue may expect Heartbeats at the interval of its Logon reply, so the shorter one applies. */
+    public void setVenueHeartbeatInterval(int seconds) {
+        long venueIntervalMs = seconds > 0 ? TimeUnit.SECONDS.toMillis(seconds) : Long.MAX_VALUE;
+        heartbeatIntervalMs = (int) Math.min(settings.heartbeatIntervalMs(), venueIntervalMs);
     }
 
     /** Returns whether the venue has answered nothing for so long that only a new connection can reach it. */
@@ -88,10 +103,14 @@ public final class SequencedSession {
         hasReadExecution = false;
         hasRefusal = false;
         reorderBuffer.restartAt(0);
+        resendRequests.startNumbering();
         readMonitor.reset();
         appendControl(SessionControlType.CONNECT, logonNumber);
         if (!settings.resendsOrders()) {
             appendControl(SessionControlType.NO_RESENDS, 0);
+        }
+        if (settings.sendsOrderIds()) {
+            appendControl(SessionControlType.ORDER_IDS, 0);
         }
     }
 
@@ -144,7 +163,7 @@ public final class SequencedSession {
             message.convertToGapFill();
         }
         if (message.getType() == OutboundMessage.Type.RESEND_REQUEST) {
-            message.setResendEndNumber(reorderBuffer.findGapEnd(message.getArgument()));
+            message.setResendEndNumber(resendRequests.selectEndNumber(message.getArgument(), reorderBuffer));
         }
         message.clampOriginalSendingTime(wallClockNs);
         return isSentRequest(message) && throttle.pollAllowance(nowNs) <= 0 ? null : message;
@@ -164,6 +183,7 @@ public final class SequencedSession {
         } else if (message.hasRequest()) {
             journal.appendWithheldRequest(RequestRecord.getNumber(message.getWords(), message.getOffset()));
         }
+        resendRequests.observeOutput(message);
         stream.consumeMessage();
     }
 
@@ -188,6 +208,8 @@ public final class SequencedSession {
                 hasLogonReply = true;
             }
             hasReadExecution |= message.isExecution();
+            resendRequests.observeInput(message);
+            reportRefusal();
             // The buffer reveals a skipped number itself, and only once.
             boolean isDeferred = reorderBuffer.recordMessage(message)
                     && message.isPossibleDuplicate
@@ -203,8 +225,16 @@ public final class SequencedSession {
         InboundMessage message = stream == null ? null : reorderBuffer.pollMessage();
         if (message != null) {
             journal.appendMessage(message);
+        } else if (stream != null && resendRequests.pollCompletion(reorderBuffer.getResentEndNumber())) {
+            appendControl(SessionControlType.RESEND_DUE, 0);
         }
         return message != null;
+    }
+
+    private void reportRefusal() {
+        if (resendRequests.pollRefusal()) {
+            appendControl(SessionControlType.RESEND_REFUSED, 0);
+        }
     }
 
     /** Paused input is no silence. The other phases have their own timeouts. */
@@ -235,7 +265,7 @@ public final class SequencedSession {
     private void appendControl(SessionControlType type, long logonNumber) {
         journal.claimEntry(controlEntry)
                 .logonNumber(logonNumber)
-                .heartbeatIntervalMs(settings.heartbeatIntervalMs())
+                .heartbeatIntervalMs(heartbeatIntervalMs)
                 .reportTimeoutMs(settings.reportTimeoutMs())
                 .maxRequestsPerSecond(settings.maxRequestsPerSecond())
                 .sessionId(journal.getSessionId())

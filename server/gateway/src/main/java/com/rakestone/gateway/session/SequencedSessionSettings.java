@@ -8,6 +8,8 @@ import com.rakestone.protocol.sbe.SequenceResetPolicy;
  * @param reportTimeoutMs how long a request may stay unanswered after the venue has consumed its number
  * @param maxRequestsPerSecond 0 for no throttle
  * @param resendsOrders false for a venue that rejects resent orders and replaces, which are then gap-filled
+ * @param maxResendCount the most messages that one ResendRequest asks for
+ * @param sendsOrderIds whether cancels and replaces need the venue's OrderID
  * @param mainSessionId the session that this one is the spare of, or 0
  */
 public record SequencedSessionSettings(
@@ -16,4 +18,6 @@ public record SequencedSessionSettings(
         int maxRequestsPerSecond,
         SequenceResetPolicy resetPolicy,
         boolean resendsOrders,
+        int maxResendCount,
+        boolean sendsOrderIds,
         int mainSessionId) {}

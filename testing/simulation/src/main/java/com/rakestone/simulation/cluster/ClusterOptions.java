@@ -59,6 +59,12 @@ public final class ClusterOptions {
     /** Whether a FIX venue refuses a Logon with ResetSeqNumFlag that a later connection's logon has overtaken. */
     public boolean refusesDelayedResets;
 
+    /** The most messages that a FIX venue requests at once; 0 for a range without an end. */
+    public int fixRequestChunkSize;
+
+    /** A FIX venue rejects a ResendRequest for more messages than this; 0 for no limit. */
+    public int maxFixResendCount;
+
     /** Whether a FIX venue varies its reports as other venues do. */
     public boolean variesFixReports;
 

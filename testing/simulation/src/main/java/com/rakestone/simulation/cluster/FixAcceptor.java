@@ -1,5 +1,9 @@
 package com.rakestone.simulation.cluster;
 
+import com.rakestone.protocol.OutboundMessage;
+import quickfix.field.EndSeqNo;
+import quickfix.field.BeginSeqNo;
+import quickfix.SessionSettings;
 import com.rakestone.config.VenueConfiguration;
 import com.rakestone.engine.api.EngineSummary;
 import com.rakestone.fixvenue.FixMarket;
@@ -63,6 +67,8 @@ final class FixAcceptor {
     private static final int CANCEL_REFUSAL_INTERVAL = 16;
 
     private final Set<String> refusedOrderIds = new HashSet<>();
+    private final Map<String, String> orderIdsByClientId = new HashMap<>();
+    private final boolean requiresOrderId;
     private final Map<SessionID, Session> sessions = new LinkedHashMap<>();
     private final List<FixConnection> connections = new ArrayList<>();
     private final SimulatedCluster cluster;
@@ -84,6 +90,7 @@ final class FixAcceptor {
             Disk disk,
             Map<SessionID, MessageStore> stores) {
         this.cluster = cluster;
+        requiresOrderId = venue.getFix().sendOrderId();
         options = FixVenueOptions.create(cluster.getConfiguration(), venue.name());
         VenueSizes sizes = cluster.getOptions().getVenueSizes();
         ledger = new Ledger(disk, options.ledgerHeader(), sizes.bufferCapacity());
@@ -166,8 +173,10 @@ final class FixAcceptor {
     }
 
     private Session createSession(SessionFactory factory, SessionID id) {
+        SessionSettings settings = options.createSessionSettings();
+        settings.setLong(Session.SETTING_RESEND_REQUEST_CHUNK_SIZE, cluster.getOptions().fixRequestChunkSize);
         try {
-            Session session = factory.create(id, options.createSessionSettings());
+            Session session = factory.create(id, settings);
             // With a memory store and no log, this only leaves the static registry, which all seeds would share.
             session.close();
             return session;
@@ -196,9 +205,12 @@ final class FixAcceptor {
         }
 
         @Override
-        public void fromAdmin(Message message, SessionID id) throws FieldNotFound, RejectLogon {
+        public void fromAdmin(Message message, SessionID id) throws FieldNotFound, RejectLogon, IncorrectTagValue {
             if (logonResponse == VenueNode.LogonResponse.LOGOUT) {
                 throw new RejectLogon("the venue is closed");
+            }
+            if (message.isSetField(BeginSeqNo.FIELD)) {
+                checkResendRange(message, id);
             }
             if (cluster.getOptions().requiresNumberOneAfterReset
                     && message.getHeader().getString(MsgType.FIELD).equals(MsgType.LOGON)
@@ -211,11 +223,42 @@ final class FixAcceptor {
         @Override
         public void fromApp(Message message, SessionID id)
                 throws FieldNotFound, IncorrectTagValue, UnsupportedMessageType {
+            if (requiresOrderId && message.isSetField(OrigClOrdID.FIELD)) {
+                checkOrderId(message);
+            }
             if (ignoresNextOrder
                     && !message.getHeader().getString(MsgType.FIELD).equals(MsgType.ORDER_CANCEL_REQUEST)) {
                 ignoresNextOrder = false;
             } else if (!tryRefuseCancel(message, id)) {
                 market.fromApp(message, id);
+            }
+        }
+
+        @Override
+        public void toApp(Message report, SessionID id) {
+            if (requiresOrderId) {
+                report.getOptionalString(OrderID.FIELD)
+                        .filter(orderId -> !orderId.equals(OutboundMessage.UNKNOWN_ORDER_ID))
+                        .ifPresent(orderId -> report.getOptionalString(ClOrdID.FIELD)
+                                .ifPresent(clientId -> orderIdsByClientId.putIfAbsent(clientId, orderId)));
+            }
+        }
+
+        private void checkResendRange(Message request, SessionID id) throws FieldNotFound, IncorrectTagValue {
+            int maxCount = cluster.getOptions().maxFixResendCount;
+            int endNumber = request.getInt(EndSeqNo.FIELD);
+            int lastNumber = endNumber == 0 ? getSession(id).getExpectedSenderNum() - 1 : endNumber;
+            if (maxCount > 0 && lastNumber - request.getInt(BeginSeqNo.FIELD) >= maxCount) {
+                throw new IncorrectTagValue(EndSeqNo.FIELD);
+            }
+        }
+
+        /** The gateway may not have read the report with the ID yet. */
+        private void checkOrderId(Message request) throws FieldNotFound {
+            String orderId = request.getOptionalString(OrderID.FIELD).orElse("");
+            String knownId = orderIdsByClientId.getOrDefault(request.getString(OrigClOrdID.FIELD), orderId);
+            if (orderId.isEmpty() || !(orderId.equals(knownId) || orderId.equals(OutboundMessage.UNKNOWN_ORDER_ID))) {
+                throw new AssertionError("WRONG_ORDER_ID: expected " + knownId + " in " + request);
             }
         }
 

@@ -61,9 +61,9 @@ final class FixAdapter implements VenueAdapter {
         logonFailures = new LogonFailures(profile.venue().heartbeatIntervalSeconds(), clock.nanoTime());
         loggedFailure = connector.getLastFailure();
         buffers = new SocketBuffers(context.transport().network());
-        TestRequestIds testRequestIds = new TestRequestIds();
-        encoder = new MessageEncoder(journal.getSessionId(), profile, testRequestIds);
-        decoder = new MessageDecoder(profile, testRequestIds);
+        AnswerTexts answerTexts = new AnswerTexts();
+        encoder = new MessageEncoder(journal.getSessionId(), profile, answerTexts);
+        decoder = new MessageDecoder(profile, answerTexts);
         silence = new SilenceTimeout(heartbeatIntervalSeconds, clock.nanoTime());
     }
 
@@ -207,6 +207,7 @@ final class FixAdapter implements VenueAdapter {
             buffers.clear();
             decoder.reset();
             silence.recordInput();
+            silence.setVenueInterval(0);
             hasLogonReply = false;
             hasOpened = false;
             logoutText = null;
@@ -286,6 +287,8 @@ final class FixAdapter implements VenueAdapter {
         session.appendMessage(message);
         if (message.type == InboundType.LOGON) {
             hasLogonReply = true;
+            silence.setVenueInterval(decoder.getLogonHeartbeatSeconds());
+            session.setVenueHeartbeatInterval(decoder.getLogonHeartbeatSeconds());
         } else if (message.type == InboundType.LOGOUT) {
             if (!hasOpened) {
                 backoff.recordRefusal(true, clock.nanoTime());

@@ -19,6 +19,10 @@ import org.jspecify.annotations.Nullable;
 /** Turns received bytes into {@link InboundMessage}s. It compares no sequence number, and throws for no input. */
 final class MessageDecoder {
     private static final long MAX_SEQUENCE_NUMBER = Integer.MAX_VALUE;
+
+    /** The EndSeqNo that meant "no end" before FIX 4.2, which some venues still send. */
+    private static final long LEGACY_INFINITY = 999_999;
+
     private static final Pattern EXPECTED_NUMBER =
             Pattern.compile("too low.*?expect\\D*(\\d{1,9})\\b", Pattern.CASE_INSENSITIVE);
 
@@ -28,19 +32,20 @@ final class MessageDecoder {
     private final TextView venueCompId;
     private final TextView ownCompId;
     private final Framing framing;
-    private final TestRequestIds testRequestIds;
+    private final AnswerTexts answerTexts;
     private final ReceivedFields fields = new ReceivedFields(DecodedTags.ALL);
     private final BodyFilter filter = new BodyFilter(fields);
     private final InboundMessage message = new InboundMessage();
     private final ReportDecoder reportDecoder;
     private long sequenceNumber;
     private boolean isSkipping;
+    private int logonHeartbeatSeconds;
     private long skippedByteCount;
 
-    MessageDecoder(SessionProfile profile, TestRequestIds testRequestIds) {
+    MessageDecoder(SessionProfile profile, AnswerTexts answerTexts) {
         venueCompId = TextView.copyOf(profile.venue().targetCompId());
         ownCompId = TextView.copyOf(profile.senderCompId());
-        this.testRequestIds = testRequestIds;
+        this.answerTexts = answerTexts;
         framing = new Framing(profile.venue().getBeginString());
         reportDecoder = new ReportDecoder(fields, message, profile);
     }
@@ -108,6 +113,11 @@ final class MessageDecoder {
         filter.parseFields();
         markGarbled("the BodyLength of a message extends beyond its CheckSum");
         return message;
+    }
+
+    /** Returns the HeartBtInt of the latest Logon, which is not positive if it had none. */
+    int getLogonHeartbeatSeconds() {
+        return logonHeartbeatSeconds;
     }
 
     /** Starts another connection's input. */
@@ -184,7 +194,7 @@ final class MessageDecoder {
         if (parseProblem != null) {
             message.reset(InboundType.IGNORED, sequenceNumber, isPossibleDuplicate);
             if (!isIgnoredType()) {
-                markUnexpected(parseProblem);
+                markInvalid(parseProblem);
             }
             return;
         }
@@ -197,7 +207,11 @@ final class MessageDecoder {
         try {
             message.type = decodeFields(messageType, referenceData);
         } catch (InvalidFieldException cause) {
-            markUnexpected(String.valueOf(cause.getMessage()));
+            if (isUnsupportedField(cause.getTag())) {
+                markUnexpected(String.valueOf(cause.getMessage()));
+            } else {
+                markInvalid(String.valueOf(cause.getMessage()));
+            }
         }
     }
 
@@ -205,17 +219,23 @@ final class MessageDecoder {
         return switch (messageType) {
             case FIX42MsgTypes.ExecutionReport -> reportDecoder.decodeExecutionReport(referenceData);
             case FIX42MsgTypes.OrderCancelReject -> reportDecoder.decodeCancelReject(referenceData);
-            case FIX42MsgTypes.Logon ->
-                setArgument(InboundType.LOGON, fields.hasFlag(FIX42Tags.ResetSeqNumFlag) ? 1 : 0);
+            case FIX42MsgTypes.Logon -> {
+                logonHeartbeatSeconds = (int) Math.min(Integer.MAX_VALUE, fields.findCount(FIX42Tags.HeartBtInt));
+                yield setArgument(InboundType.LOGON, fields.hasFlag(FIX42Tags.ResetSeqNumFlag) ? 1 : 0);
+            }
             case FIX42MsgTypes.Logout -> setArgument(InboundType.LOGOUT, findExpectedNumber());
             case FIX42MsgTypes.Heartbeat ->
                 setArgument(InboundType.HEARTBEAT, Math.max(0, fields.findCount(FIX42Tags.TestReqID)));
             case FIX42MsgTypes.TestRequest -> {
-                testRequestIds.putId(message.sequenceNumber, fields.getRequiredText(FIX42Tags.TestReqID));
+                answerTexts.putText(message.sequenceNumber, fields.getRequiredText(FIX42Tags.TestReqID));
                 yield InboundType.TEST_REQUEST;
             }
-            case FIX42MsgTypes.ResendRequest ->
-                setArgument(InboundType.RESEND_REQUEST, getSequenceNumber(FIX42Tags.BeginSeqNo));
+            case FIX42MsgTypes.ResendRequest -> {
+                long endNumber = fields.findCount(FIX42Tags.EndSeqNo);
+                boolean hasEnd = endNumber > 0 && endNumber <= MAX_SEQUENCE_NUMBER && endNumber != LEGACY_INFINITY;
+                message.resendEndNumber = hasEnd ? endNumber : 0;
+                yield setArgument(InboundType.RESEND_REQUEST, getSequenceNumber(FIX42Tags.BeginSeqNo));
+            }
             case FIX42MsgTypes.SequenceReset ->
                 setArgument(
                         fields.hasFlag(FIX42Tags.GapFillFlag) ? InboundType.GAP_FILL : InboundType.SEQUENCE_RESET,
@@ -246,6 +266,21 @@ final class MessageDecoder {
     private long findExpectedNumber() {
         Matcher matcher = EXPECTED_NUMBER.matcher(message.text);
         return matcher.find() ? Long.parseLong(matcher.group(1)) : 0;
+    }
+
+    /** The report of a foreign order, or with a venue's own ExecType, is valid FIX, although it cannot be booked. */
+    private boolean isUnsupportedField(int tag) {
+        return tag == FIX42Tags.ClOrdID
+                || tag == FIX42Tags.OrigClOrdID
+                || tag == FIX42Tags.BusinessRejectRefID
+                || (tag == FIX42Tags.ExecType && fields.hasTag(tag));
+    }
+
+    /** The state machine answers it with a Reject. */
+    private void markInvalid(String problem) {
+        markUnexpected(problem);
+        message.argument = 1;
+        answerTexts.putText(message.sequenceNumber, problem.replaceAll("[^ -~]", "?"));
     }
 
     private void markUnexpected(String problem) {

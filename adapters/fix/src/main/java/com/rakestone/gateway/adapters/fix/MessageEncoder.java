@@ -36,7 +36,7 @@ final class MessageEncoder {
     private final boolean flagsResentRequests;
     private final MessageWriter writer;
     private final RequestEncoder requestEncoder;
-    private final TestRequestIds testRequestIds;
+    private final AnswerTexts answerTexts;
     private final byte[] headerFields;
     private final byte[] logonFields;
     private final byte[] orderFields;
@@ -48,9 +48,9 @@ final class MessageEncoder {
     /** A Heartbeat with PossDupFlag consumes exactly its own number, as a GapFill of one slot does. */
     private boolean skipsWithHeartbeat;
 
-    MessageEncoder(int sessionId, SessionProfile profile, TestRequestIds testRequestIds) {
+    MessageEncoder(int sessionId, SessionProfile profile, AnswerTexts answerTexts) {
         FixVenueSettings venue = profile.venue();
-        this.testRequestIds = testRequestIds;
+        this.answerTexts = answerTexts;
         heartbeatIntervalSeconds = venue.heartbeatIntervalSeconds();
         skipSelector = new SkipSelector(venue.maxGapFillNumber());
         flagsResentRequests = venue.possibleDuplicates() != FixVenueSettings.PossibleDuplicates.RESEND_UNFLAGGED;
@@ -108,7 +108,11 @@ final class MessageEncoder {
         switch (message.getType()) {
             case LOGON -> putLogon(message.getArgument() != 0);
             case LOGOUT -> {}
-            case HEARTBEAT -> putEchoedId(testRequestIds.removeId(message.getArgument()));
+            case HEARTBEAT -> putAnswerText(FIX42Tags.TestReqID, message.getArgument());
+            case REJECT -> {
+                writer.putCount(FIX42Tags.RefSeqNum, message.getArgument());
+                putAnswerText(FIX42Tags.Text, message.getArgument());
+            }
             case TEST_REQUEST -> writer.putCount(FIX42Tags.TestReqID, message.getArgument());
             case RESEND_REQUEST -> {
                 writer.putCount(FIX42Tags.BeginSeqNo, message.getArgument());
@@ -137,9 +141,10 @@ final class MessageEncoder {
         writer.putFields(logonFields);
     }
 
-    private void putEchoedId(@Nullable String testRequestId) {
-        if (testRequestId != null) {
-            writer.putText(FIX42Tags.TestReqID, testRequestId);
+    private void putAnswerText(int tag, long inboundNumber) {
+        String text = answerTexts.removeText(inboundNumber);
+        if (text != null) {
+            writer.putText(tag, text);
         }
     }
 
@@ -155,6 +160,7 @@ final class MessageEncoder {
             case LOGOUT -> FIX42MsgTypes.Logout;
             case HEARTBEAT -> FIX42MsgTypes.Heartbeat;
             case TEST_REQUEST -> FIX42MsgTypes.TestRequest;
+            case REJECT -> FIX42MsgTypes.Reject;
             case RESEND_REQUEST -> FIX42MsgTypes.ResendRequest;
             case GAP_FILL -> skipsWithHeartbeat ? FIX42MsgTypes.Heartbeat : FIX42MsgTypes.SequenceReset;
             case NEW_ORDER -> FIX42MsgTypes.OrderSingle;

@@ -26,6 +26,8 @@ final class RequestEncoder {
     private final PassThroughTags passThroughTags;
     private final boolean hasConstantAccount;
     private final boolean hasConstantHandling;
+    private final boolean sendsOrderId;
+    private final StringBuilder venueOrderId = new StringBuilder();
     private final byte[] instructions = new byte[OrderInstructions.LENGTH];
 
     RequestEncoder(int sessionId, FixVenueSettings settings, MessageWriter writer) {
@@ -33,6 +35,7 @@ final class RequestEncoder {
         this.writer = writer;
         names = new VenueNames(settings.getVenueSymbols());
         passThroughTags = new PassThroughTags(settings);
+        sendsOrderId = settings.sendOrderId();
         hasConstantAccount = settings.hasOrderTag(FIX42Tags.Account);
         hasConstantHandling = settings.hasOrderTag(FIX42Tags.HandlInst);
     }
@@ -68,6 +71,7 @@ final class RequestEncoder {
                 RequestRecord.getTradingDay(words, offset),
                 RequestRecord.getStrategyId(words, offset),
                 message.getArgument());
+        putVenueOrderId(message);
         putOrderKey(words, offset, referenceData);
     }
 
@@ -105,6 +109,14 @@ final class RequestEncoder {
         }
         if (message.getType() != OutboundMessage.Type.NEW_ORDER) {
             putId(FIX42Tags.OrigClOrdID, tradingDay, strategyId, message.getArgument());
+            putVenueOrderId(message);
+        }
+    }
+
+    private void putVenueOrderId(OutboundMessage message) {
+        if (sendsOrderId) {
+            venueOrderId.setLength(0);
+            writer.putText(FIX42Tags.OrderID, message.appendVenueOrderId(venueOrderId));
         }
     }
 

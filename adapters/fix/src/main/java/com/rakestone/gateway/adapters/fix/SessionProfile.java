@@ -55,6 +55,8 @@ record SessionProfile(
                     case NEVER -> SequenceResetPolicy.NEVER;
                 },
                 venue.possibleDuplicates() != FixVenueSettings.PossibleDuplicates.GAP_FILL,
+                venue.maxResendMessages(),
+                venue.sendOrderId(),
                 mainSessionId);
     }
 

@@ -9,8 +9,12 @@ final class SilenceTimeout {
     private static final int TICKS_PER_SECOND = 10;
     private static final int MAX_DOUBLING_COUNT = 4;
 
+    /** A venue with a longer interval must answer TestRequests. */
+    private static final int MAX_VENUE_INTERVAL_SECONDS = 300;
+
     private final IntervalTimer timer;
-    private final int heartbeatIntervalSeconds;
+    private final int configuredSeconds;
+    private int heartbeatIntervalSeconds;
     private int tickCount;
 
     /** The recoveries in a row that the venue's silence has ended. Each doubles the timeout of the next. */
@@ -24,12 +28,19 @@ final class SilenceTimeout {
     }
 
     SilenceTimeout(int heartbeatIntervalSeconds, long nowNs) {
+        configuredSeconds = heartbeatIntervalSeconds;
         this.heartbeatIntervalSeconds = heartbeatIntervalSeconds;
         timer = new IntervalTimer(TICK_NS, nowNs);
     }
 
+
     long getTickDelayNs(long nowNs) {
         return timer.getDelayNs(nowNs);
+    }
+
+    /** The venue sends Heartbeats at the longer of the two intervals, at worst. 0 restores the configured one. */
+    void setVenueInterval(int seconds) {
+        heartbeatIntervalSeconds = Math.max(configuredSeconds, Math.min(MAX_VENUE_INTERVAL_SECONDS, seconds));
     }
 
     void recordInput() {

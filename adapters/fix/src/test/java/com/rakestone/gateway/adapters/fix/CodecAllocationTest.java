@@ -16,8 +16,8 @@ class CodecAllocationTest {
     private static final int ORDER_COUNT = 20_000;
 
     private final SessionProfile profile = CodecFixture.createProfile("symbols=['SYM1=ABC']");
-    private final MessageEncoder encoder = new MessageEncoder(1, profile, new TestRequestIds());
-    private final MessageDecoder decoder = new MessageDecoder(profile, new TestRequestIds());
+    private final MessageEncoder encoder = new MessageEncoder(1, profile, new AnswerTexts());
+    private final MessageDecoder decoder = new MessageDecoder(profile, new AnswerTexts());
     private final ByteBuffer output = ByteBuffer.allocate(MessageEncoder.MAX_MESSAGE_LENGTH);
     private final OutboundMessage order = CodecFixture.createRequest(
             OutboundMessage.Type.NEW_ORDER, 1, OrderTerms.createAttributes(0, 1, Side.BUY, TimeInForce.DAY), false);

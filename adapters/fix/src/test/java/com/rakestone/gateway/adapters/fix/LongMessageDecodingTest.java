@@ -22,7 +22,7 @@ class LongMessageDecodingTest {
     private static final String FILL = "150=F|11=#1|37=V9|17=E42|55=SYM1|54=1|32=30|31=99.25|";
     private static final String LONG_GROUP = "55=SYMBOL|".repeat(40_000);
 
-    private final MessageDecoder decoder = new MessageDecoder(CodecFixture.createProfile(), new TestRequestIds());
+    private final MessageDecoder decoder = new MessageDecoder(CodecFixture.createProfile(), new AnswerTexts());
 
     @ParameterizedTest
     @ValueSource(ints = {1, 7, 4099, 65_536})
@@ -30,7 +30,7 @@ class LongMessageDecodingTest {
         String stream = createInbound("y", LONG_GROUP) + createInbound("8", LONG_GROUP) + createInbound("8", FILL);
 
         assertThat(decodeStream(stream, readLength))
-                .containsExactly("IGNORED 5 0 0", "UNEXPECTED 5 0 0", "FILLED 5 0 30");
+                .containsExactly("IGNORED 5 0 0", "UNEXPECTED 5 1 0", "FILLED 5 0 30");
     }
 
     @Test

@@ -27,9 +27,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 class MessageDecoderTest {
     private static final String FILL = "150=F|11=#1|37=V9|17=42|1=ACCOUNT1|55=ABC|54=5|32=30.0|31=99.25|";
 
-    private final TestRequestIds testRequestIds = new TestRequestIds();
+    private final AnswerTexts answerTexts = new AnswerTexts();
     private final MessageDecoder decoder =
-            new MessageDecoder(CodecFixture.createProfile("symbols=['SYM2=ABC']"), testRequestIds);
+            new MessageDecoder(CodecFixture.createProfile("symbols=['SYM2=ABC']"), answerTexts);
 
     @ParameterizedTest
     @CsvSource(textBlock = """
@@ -66,6 +66,28 @@ class MessageDecoderTest {
         assertThat(message.type).isEqualTo(type);
         assertThat(message.clientOrderId).isEqualTo(clientOrderId);
         assertThat(message.reason).isEqualTo(reason);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"7=3|16=9|, 9", "7=3|16=0|, 0", "7=3|16=999999|, 0", "7=3|, 0"})
+    void resendRequestHasItsEnd(String fields, long endNumber) {
+        assertThat(decodeMessage(createInbound("2", fields)).resendEndNumber).isEqualTo(endNumber);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "1, '', tag 112 is missing",
+        "8, 11=#1|, tag 150 is missing",
+        "8, 150=F|11=#1|17=A|31=1|, tag 32 is missing",
+        "8, 150=0|11=DESK-7|, ",
+        "8, 150=Z|11=#1|, "
+    })
+    void onlyAnInvalidMessageHasARejectsText(String messageType, String fields, String text) {
+        InboundMessage message = decodeMessage(createInbound(messageType, fields));
+
+        assertThat(message.type).isEqualTo(InboundType.UNEXPECTED);
+        assertThat(message.argument).isEqualTo(text == null ? 0 : 1);
+        assertThat(answerTexts.removeText(message.sequenceNumber)).isEqualTo(text);
     }
 
     @Test
@@ -197,7 +219,7 @@ class MessageDecoderTest {
                 Versions.V5);
         String fill = createInbound("8", FILL.replace("ACCOUNT1", account));
 
-        InboundMessage message = new MessageDecoder(CodecFixture.createProfile(), testRequestIds)
+        InboundMessage message = new MessageDecoder(CodecFixture.createProfile(), answerTexts)
                 .decodeMessage(toBuffer(fill), restored);
 
         assertThat(message.unknownAccount).hasToString(expectedAccount);
@@ -205,7 +227,7 @@ class MessageDecoderTest {
 
     @Test
     void bustThatLeavesQuantityHasTheEchoedHeaderTags() {
-        MessageDecoder tagDecoder = new MessageDecoder(CodecFixture.createProfile("trader_tag=50"), testRequestIds);
+        MessageDecoder tagDecoder = new MessageDecoder(CodecFixture.createProfile("trader_tag=50"), answerTexts);
         String bust = createInbound("8", "57=ANA|150=H|11=#1|17=8|19=7|39=0|151=10|");
 
         InboundMessage message = tagDecoder.decodeMessage(toBuffer(bust), REFERENCE_DATA);
@@ -225,7 +247,7 @@ class MessageDecoderTest {
     @Test
     void resentAcceptanceHasTheEchoedHeaderTags() {
         MessageDecoder tagDecoder =
-                new MessageDecoder(CodecFixture.createProfile("trader_tag=50", "user_tag=58"), testRequestIds);
+                new MessageDecoder(CodecFixture.createProfile("trader_tag=50", "user_tag=58"), answerTexts);
         String acceptance = createInbound("8", "43=Y|57=ANA|150=0|11=#1|58=text|");
 
         InboundMessage message = tagDecoder.decodeMessage(toBuffer(acceptance), REFERENCE_DATA);
@@ -238,7 +260,7 @@ class MessageDecoderTest {
     @Test
     void constantAccountNamesNoGatewayAccount() {
         MessageDecoder constantDecoder =
-                new MessageDecoder(CodecFixture.createProfile("order_tags=['1=ACCOUNT1']"), testRequestIds);
+                new MessageDecoder(CodecFixture.createProfile("order_tags=['1=ACCOUNT1']"), answerTexts);
         String fill = createInbound("8", FILL);
 
         assertThat(decodeMessage(fill).accountId).isNotNegative();
@@ -255,7 +277,7 @@ class MessageDecoderTest {
     void fillHasTheNamesThatTheJournalLacks(
             String account, String venueSymbol, String expectedAccount, String expectedSymbol) {
         MessageDecoder mappingDecoder =
-                new MessageDecoder(CodecFixture.createProfile("symbols=['NEW_SYMBOL=XYZ']"), testRequestIds);
+                new MessageDecoder(CodecFixture.createProfile("symbols=['NEW_SYMBOL=XYZ']"), answerTexts);
         String fill = createInbound("8", "150=F|11=#1|17=A|32=1|31=1|1=" + account + "|55=" + venueSymbol + "|");
 
         InboundMessage message = mappingDecoder.decodeMessage(toBuffer(fill), REFERENCE_DATA);

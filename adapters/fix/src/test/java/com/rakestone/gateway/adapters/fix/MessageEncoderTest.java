@@ -27,7 +27,7 @@ class MessageEncoderTest {
             "34=9|52=20270111-14:30:00.250|43=Y|122=20270111-14:29:59.250|49=FIRM|56=VENUE|";
     private static final String ORDER_FIELDS = "1=ACCOUNT1|55=SYM1|54=1|60=20270111-14:30:00.250|38=100|";
 
-    private final TestRequestIds testRequestIds = new TestRequestIds();
+    private final AnswerTexts answerTexts = new AnswerTexts();
 
     @ParameterizedTest
     @CsvSource({
@@ -48,16 +48,30 @@ class MessageEncoderTest {
         "LOGOUT, 0, 5, ''",
         "HEARTBEAT, 0, 0, ''",
         "HEARTBEAT, 4, 0, 112=TEST|",
+        "REJECT, 4, 3, 45=4|58=TEST|",
         "TEST_REQUEST, 9, 1, 112=9|",
         "RESEND_REQUEST, 3, 2, 7=3|16=0|"
     })
     void sessionMessageHasItsArgument(OutboundMessage.Type type, long argument, String messageType, String fields) {
-        testRequestIds.putId(4, "TEST");
+        answerTexts.putText(4, "TEST");
         OutboundMessage message = new OutboundMessage();
         message.reset(type, 9, argument, 0, false);
 
         assertThat(encodeMessage(message, "version='4.2'"))
                 .isEqualTo(frameBody("FIX.4.2", "35=" + messageType + "|" + HEADER + fields));
+    }
+
+    @Test
+    void orderIdIsSentOnlyIfTheVenueRequiresIt() {
+        OutboundMessage cancel = createRequest(OutboundMessage.Type.CANCEL, 2, BUY_DAY, false);
+        assertThat(encodeMessage(cancel, "send_order_id=true")).contains("|37=NONE|");
+
+        cancel.claimVenueOrderId()[0] = 'A';
+
+        assertThat(encodeMessage(cancel, "send_order_id=true")).contains("|37=A|");
+        assertThat(encodeMessage(cancel)).doesNotContain("|37=");
+        assertThat(encodeMessage(createRequest(OutboundMessage.Type.NEW_ORDER, 1, BUY_DAY, false), "send_order_id=true"))
+                .doesNotContain("|37=");
     }
 
     @Test
@@ -167,7 +181,7 @@ class MessageEncoderTest {
 
     private String encodeMessage(OutboundMessage message, String... assignments) {
         ByteBuffer output = ByteBuffer.allocate(MessageEncoder.MAX_MESSAGE_LENGTH);
-        new MessageEncoder(1, createProfile(assignments), testRequestIds)
+        new MessageEncoder(1, createProfile(assignments), answerTexts)
                 .encodeMessage(message, CodecFixture.REFERENCE_DATA, CodecFixture.WALL_CLOCK_NS, output);
         return StandardCharsets.US_ASCII.decode(output.flip()).toString().replace('\1', '|');
     }

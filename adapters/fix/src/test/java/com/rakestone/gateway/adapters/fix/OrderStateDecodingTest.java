@@ -24,7 +24,7 @@ class OrderStateDecodingTest {
     private static final String GATEWAY_CANCEL_ID = FixOrderId.format(TRADING_DAY, FixOrderId.GATEWAY_STRATEGY_ID, 77);
     private static final String BUST = "150=H|11=" + GATEWAY_CANCEL_ID + "|17=B|19=A|";
 
-    private final MessageDecoder decoder = new MessageDecoder(CodecFixture.createProfile(), new TestRequestIds());
+    private final MessageDecoder decoder = new MessageDecoder(CodecFixture.createProfile(), new AnswerTexts());
 
     @Test
     void reportKeepsBothIdsAndTheOrderState() {

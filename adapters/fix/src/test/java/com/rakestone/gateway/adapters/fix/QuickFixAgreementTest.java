@@ -117,7 +117,7 @@ class QuickFixAgreementTest {
             @ForAll @LongRange(min = 0, max = MAX_TIME_NS) long timeNs)
             throws Exception {
         ByteBuffer output = ByteBuffer.allocate(MessageEncoder.MAX_MESSAGE_LENGTH);
-        new MessageEncoder(1, CodecFixture.createProfile("version='" + version + "'"), new TestRequestIds())
+        new MessageEncoder(1, CodecFixture.createProfile("version='" + version + "'"), new AnswerTexts())
                 .encodeMessage(
                         order.createRequest(type, sequenceNumber, originalId),
                         order.createReferenceData(),
@@ -166,7 +166,7 @@ class QuickFixAgreementTest {
         ByteBuffer input = ByteBuffer.wrap(fill.toString().getBytes(StandardCharsets.ISO_8859_1));
 
         InboundMessage message =
-                new MessageDecoder(profile, new TestRequestIds()).decodeMessage(input, order.createReferenceData());
+                new MessageDecoder(profile, new AnswerTexts()).decodeMessage(input, order.createReferenceData());
 
         assertThat(message.type).isEqualTo(InboundType.FILLED);
         assertThat(input.hasRemaining()).isFalse();

@@ -43,8 +43,8 @@ public class FixCodecBenchmark {
     public boolean isShuffled;
 
     private final RandomMessages messages = new RandomMessages();
-    private final MessageEncoder encoder = new MessageEncoder(1, CodecFixture.createProfile(), new TestRequestIds());
-    private final MessageDecoder decoder = new MessageDecoder(CodecFixture.createProfile(), new TestRequestIds());
+    private final MessageEncoder encoder = new MessageEncoder(1, CodecFixture.createProfile(), new AnswerTexts());
+    private final MessageDecoder decoder = new MessageDecoder(CodecFixture.createProfile(), new AnswerTexts());
     private final InboundMessageCodec entryCodec = new InboundMessageCodec();
     private final OutboundMessage[] requests = new OutboundMessage[MESSAGE_COUNT];
     private final ByteBuffer output = ByteBuffer.allocate(2 * MessageEncoder.MAX_MESSAGE_LENGTH);

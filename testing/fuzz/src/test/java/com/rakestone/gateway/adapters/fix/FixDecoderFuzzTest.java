@@ -59,7 +59,7 @@ class FixDecoderFuzzTest {
     }
 
     private static List<String> decodeStream(byte[] data, int readLength) {
-        MessageDecoder decoder = new MessageDecoder(PROFILE, new TestRequestIds());
+        MessageDecoder decoder = new MessageDecoder(PROFILE, new AnswerTexts());
         ByteBuffer input = ByteBuffer.wrap(data).limit(0);
         List<String> entries = new ArrayList<>();
         while (true) {

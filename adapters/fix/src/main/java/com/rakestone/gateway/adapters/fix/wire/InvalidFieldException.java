@@ -6,11 +6,18 @@ import org.jspecify.annotations.Nullable;
 public final class InvalidFieldException extends Exception {
     private static final long serialVersionUID = 1;
 
+    private final int tag;
+
     InvalidFieldException(int tag, @Nullable CharSequence value, String expected) {
         super(
                 value == null ? "tag " + tag + " is missing" : tag + "=" + value + " is not " + expected,
                 null,
                 false,
                 false);
+        this.tag = tag;
+    }
+
+    public int getTag() {
+        return tag;
     }
 }
