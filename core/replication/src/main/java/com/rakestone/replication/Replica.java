@@ -264,6 +264,12 @@ public final class Replica implements AutoCloseable {
         }
     }
 
+    /** Returns whether {@link #transferPrimary} would start a handover now. */
+    public boolean canTransferPrimary(int targetId) {
+        PrimaryRole primary = roles.getPrimaryRole();
+        return primary != null && primary.handover.canStart(targetId);
+    }
+
     /** Starts a handover to {@code targetId}, or to the best standby if it is {@link #NO_REPLICA}. */
     public CommandReply transferPrimary(int targetId, String reason) {
         PrimaryRole primary = roles.getPrimaryRole();

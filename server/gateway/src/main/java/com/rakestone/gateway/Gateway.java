@@ -62,6 +62,9 @@ public final class Gateway implements AutoCloseable {
     /** Gives 16,384 records in production: twice what a standby applies in one duty cycle. */
     private static final int QUEUE_BYTES_PER_EVENT_RECORD = 32;
 
+    /** Outlasts a clean stop, so that no session logs on again during it. */
+    private static final Duration SHUTDOWN_PAUSE = Duration.ofSeconds(10);
+
     private final List<StageAgent> agents = new ArrayList<>();
 
     /** In closing order. */
@@ -118,7 +121,7 @@ public final class Gateway implements AutoCloseable {
                 identity.listFixSessionIds(),
                 identity.countSharingGroups(),
                 environment.hostAlarms());
-        control = new PipelineControl(channels, replica, statusCollector, createRecoveryAgents());
+        control = new PipelineControl(channels, venueStages, replica, statusCollector, createRecoveryAgents());
         adminAgent = createAdminStage();
         createStrategyStages();
         createLookupStages();
@@ -160,6 +163,11 @@ public final class Gateway implements AutoCloseable {
     /** Runs {@code call} on the sequencer's thread. */
     public <T> CompletableFuture<T> callReplica(Function<Replica, T> call) {
         return control.callReplica(call);
+    }
+
+    /** Precedes {@link Replica#beginShutdown}, because a Logout needs a journal entry. The result completes within 0.3 s. */
+    public CompletableFuture<Void> logOutSessions() {
+        return venueStages.logOutSessions(SHUTDOWN_PAUSE);
     }
 
     /** Only the sequencer's thread may use the result. */

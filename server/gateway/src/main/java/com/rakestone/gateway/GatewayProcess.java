@@ -37,6 +37,7 @@ import org.slf4j.LoggerFactory;
 public final class GatewayProcess implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(GatewayProcess.class);
     private static final long SHUTDOWN_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(3);
+    private static final long LOGOUT_TIMEOUT_MS = 500;
     private static final long CATCH_UP_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(30);
     private static final long CATCH_UP_POLL_INTERVAL_MS = 20;
     private static final Duration LIVENESS_TIMEOUT = Duration.ofSeconds(3);
@@ -190,6 +191,10 @@ public final class GatewayProcess implements AutoCloseable {
     private void leaveGroup() {
         long deadlineNs = System.nanoTime() + SHUTDOWN_TIMEOUT_NS;
         try {
+            // A stalled venue stage must not prevent the clean stop.
+            gateway.logOutSessions()
+                    .completeOnTimeout(null, LOGOUT_TIMEOUT_MS, TimeUnit.MILLISECONDS)
+                    .get();
             callReplica(
                     replica -> {
                         replica.beginShutdown();

@@ -1,5 +1,7 @@
 package com.rakestone.gateway;
 
+import com.rakestone.gateway.session.VenueStages;
+import java.time.Duration;
 import com.rakestone.admin.status.ReplicaStatus;
 import com.rakestone.config.Address;
 import com.rakestone.engine.api.CommandResult;
@@ -20,15 +22,20 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves the admin stage through the pipeline's queues, so that it touches no other stage's state. */
 final class PipelineControl implements GatewayControl {
+    /** The sessions log on again after this time if the handover fails. */
+    private static final Duration TRANSFER_PAUSE = Duration.ofMillis(700);
+
     private final StageChannels channels;
+    private final VenueStages venueStages;
     private final Replica replica;
     private final StatusCollector statusCollector;
     private final ComparisonAgent comparisons;
 
     PipelineControl(
-            StageChannels channels, Replica replica, StatusCollector statusCollector, ComparisonAgent comparisons) {
+            StageChannels channels, VenueStages venueStages, Replica replica, StatusCollector statusCollector, ComparisonAgent comparisons) {
         this.comparisons = comparisons;
         this.channels = channels;
+        this.venueStages = venueStages;
         this.replica = replica;
         this.statusCollector = statusCollector;
     }
@@ -83,7 +90,11 @@ final class PipelineControl implements GatewayControl {
 
     @Override
     public CompletableFuture<CommandReply> transferPrimary(int targetReplicaId, String reason) {
-        return callReplica(target -> target.transferPrimary(targetReplicaId, reason));
+        return callReplica(target -> target.canTransferPrimary(targetReplicaId))
+                .thenCompose(canTransfer -> canTransfer
+                        ? venueStages.logOutSessions(TRANSFER_PAUSE)
+                        : CompletableFuture.completedFuture(null))
+                .thenCompose(unused -> callReplica(target -> target.transferPrimary(targetReplicaId, reason)));
     }
 
     @Override

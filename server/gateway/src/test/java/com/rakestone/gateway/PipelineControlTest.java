@@ -23,7 +23,7 @@ class PipelineControlTest {
     @Test
     void adminStageBecomesPrimaryOnlyAfterTheReplayedReferenceDataIsPublished() {
         StageChannels channels = new PipelineFixture().channels;
-        PipelineControl control = new PipelineControl(channels, null, null, null);
+        PipelineControl control = new PipelineControl(channels, null, null, null, null);
         EventAgent eventStage = new EventAgent(channels, 8, (stage, index) -> () -> {});
         OutputQueue queue = eventStage.getQueue();
         queue.appendMessage(new OutputMessage.SnapshotInstalled(EventStore.openEmpty(

@@ -95,6 +95,16 @@ public final class Handover {
         return target != null;
     }
 
+    /** Returns whether {@link #start} would start an attempt now. */
+    public boolean canStart(int targetId) {
+        for (Peer peer : peers.getAll()) {
+            if ((targetId == Replica.NO_REPLICA || targetId == peer.id) && isEligible(peer)) {
+                return target == null;
+            }
+        }
+        return false;
+    }
+
     /** {@code targetId} is a replica ID, or {@link Replica#NO_REPLICA} for the best standby. */
     public CommandReply start(int targetId, String reason) {
         if (target != null) {

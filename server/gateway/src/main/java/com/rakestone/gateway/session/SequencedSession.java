@@ -1,5 +1,6 @@
 package com.rakestone.gateway.session;
 
+import org.agrona.concurrent.NanoClock;
 import com.rakestone.engine.api.OutboundQueue;
 import com.rakestone.protocol.InboundMessage;
 import com.rakestone.protocol.OutboundMessage;
@@ -27,7 +28,10 @@ public final class SequencedSession {
     private final SessionControlEntryEncoder controlEntry = new SessionControlEntryEncoder();
 
     private final ReorderBuffer reorderBuffer = new ReorderBuffer();
+    private final LogoutExchange logouts = new LogoutExchange();
+    private final NanoClock clock;
     private long servingEpoch;
+    private long pauseEndTimeNs;
     private int heartbeatIntervalMs;
     private boolean hasLogonReply;
     private boolean hasRefusal;
@@ -38,7 +42,9 @@ public final class SequencedSession {
         this.journal = journal;
         this.settings = settings;
         heartbeatIntervalMs = settings.heartbeatIntervalMs();
-        long nowNs = context.transport().clock().nanoTime();
+        clock = context.transport().clock();
+        long nowNs = clock.nanoTime();
+        pauseEndTimeNs = nowNs;
         timer = new IntervalTimer(TimeUnit.MILLISECONDS.toNanos(TIMER_INTERVAL_MS), nowNs);
         readMonitor = new ReadMonitor(settings.heartbeatIntervalMs(), TIMER_INTERVAL_MS);
         resendRequests = new ResendRequests(settings.maxResendCount());
@@ -48,6 +54,7 @@ public final class SequencedSession {
     /** The adapter must close its socket too. {@code epoch} is 0 on a standby. */
     public void setServingEpoch(long epoch) {
         servingEpoch = epoch;
+        pauseEndTimeNs = clock.nanoTime();
         hasRefusal = false;
         stream = null;
         journal.closeOutboundStream();
@@ -92,7 +99,24 @@ public final class SequencedSession {
     }
 
     public boolean mayConnect() {
-        return isServing() && journal.mayConnect();
+        return isServing() && journal.mayConnect() && clock.nanoTime() - pauseEndTimeNs >= 0;
+    }
+
+    /** See {@link VenueAdapter#logOut}. The Logout arrives through {@link #peekMessage}. */
+    public void logOut(long pauseNs) {
+        pauseEndTimeNs = clock.nanoTime() + pauseNs;
+        if (stream != null && hasLogonReply) {
+            appendControl(SessionControlType.LOGOUT, 0);
+            logouts.recordRequest(clock.nanoTime());
+        }
+    }
+
+    public boolean isLoggingOut(long nowNs) {
+        return stream != null && logouts.delaysHandover(nowNs);
+    }
+
+    public boolean hasWrittenLogout() {
+        return logouts.isWritten();
     }
 
     /** Starts a connection, whose Logon arrives through {@link #peekMessage}. {@link #mayConnect} must have been true. */
@@ -105,6 +129,7 @@ public final class SequencedSession {
         reorderBuffer.restartAt(0);
         resendRequests.startNumbering();
         readMonitor.reset();
+        logouts.startConnection();
         appendControl(SessionControlType.CONNECT, logonNumber);
         if (!settings.resendsOrders()) {
             appendControl(SessionControlType.NO_RESENDS, 0);
@@ -138,7 +163,7 @@ public final class SequencedSession {
         }
         OutboundQueue.Phase phase = stream.getPhase();
         return phase == OutboundQueue.Phase.DOWN
-                || (phase == OutboundQueue.Phase.LOGOUT_SENT && stream.peekMessage() == null);
+                || (phase == OutboundQueue.Phase.LOGOUT_SENT && stream.peekMessage() == null && !logouts.awaitsReply(clock.nanoTime()));
     }
 
     public VenueAdapter.Phase getPhase() {
@@ -180,6 +205,8 @@ public final class SequencedSession {
             readMonitor.recordRequest();
         } else if (message.getType() == OutboundMessage.Type.TEST_REQUEST) {
             readMonitor.recordRequest();
+        } else if (message.getType() == OutboundMessage.Type.LOGOUT) {
+            logouts.recordWrite(clock.nanoTime());
         } else if (message.hasRequest()) {
             journal.appendWithheldRequest(RequestRecord.getNumber(message.getWords(), message.getOffset()));
         }
@@ -206,6 +233,8 @@ public final class SequencedSession {
                 long restartNumber = message.sequenceNumber == 1 ? 1 : 0;
                 reorderBuffer.restartAt(hasLogonReply ? restartNumber : stream.getFirstInboundNumber());
                 hasLogonReply = true;
+            } else if (message.type == InboundType.LOGOUT) {
+                logouts.recordVenueLogout();
             }
             hasReadExecution |= message.isExecution();
             resendRequests.observeInput(message);

@@ -55,6 +55,14 @@ public interface VenueAdapter extends AutoCloseable {
 
     String getLastFailure();
 
+    /** Announces the end of the logon, if the protocol can, and starts no other in this epoch for {@code pauseNs}. */
+    default void logOut(long pauseNs) {}
+
+    /** Returns whether a handover should still wait for {@link #logOut}. That lasts a fraction of a second at most. */
+    default boolean isLoggingOut(long nowNs) {
+        return false;
+    }
+
     /** Drops the logon, so that the next {@link #pollConnection} starts another. */
     void endLogon();
 

@@ -1,5 +1,7 @@
 package com.rakestone.gateway.session;
 
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
 import com.rakestone.admin.status.SessionStatus;
 import com.rakestone.gateway.pipeline.SignalSet;
 import com.rakestone.gateway.pipeline.StageChannels;
@@ -53,6 +55,10 @@ public final class VenueStage implements Agent, AutoCloseable {
     /** The sessions that {@link #takeover} still waits for. */
     private final Queue<VenueSession> reconcilingSessions = new ArrayDeque<>();
 
+    /** The sessions that {@link #logoutCompletion} still waits for. */
+    private final Queue<VenueSession> loggingOutSessions = new ArrayDeque<>();
+
+    private CompletableFuture<Void> logoutCompletion = CompletableFuture.completedFuture(null);
     private Int2ObjectHashMap<ScheduledSession> sessionsById = new Int2ObjectHashMap<>();
     private TakeoverLog.@Nullable Measurement takeover;
     private long resentCount;
@@ -101,6 +107,7 @@ public final class VenueStage implements Agent, AutoCloseable {
             channel.reachableVenueCount = reachableCount;
         }
         pollTakeover();
+        pollLogouts(nowNs);
         return requestCount + messageCount;
     }
 
@@ -130,6 +137,18 @@ public final class VenueStage implements Agent, AutoCloseable {
         }
         takeover = measurement;
         restartTakeoverCount();
+    }
+
+    CompletableFuture<Void> logOutSessions(Duration pause) {
+        for (ScheduledSession scheduled : sessionsById.values()) {
+            scheduled.session.adapter.logOut(pause.toNanos());
+            scheduled.sendEntry.markReady();
+            loggingOutSessions.add(scheduled.session);
+        }
+        if (logoutCompletion.isDone()) {
+            logoutCompletion = new CompletableFuture<>();
+        }
+        return logoutCompletion;
     }
 
     /** Closes the other sessions, adds the new ones, and updates the endpoints of the rest. */
@@ -186,6 +205,18 @@ public final class VenueStage implements Agent, AutoCloseable {
         if (takeover != null && reconcilingSessions.isEmpty()) {
             takeover.onStageReconciled(resentCount);
             takeover = null;
+        }
+    }
+
+    private void pollLogouts(long nowNs) {
+        if (logoutCompletion.isDone()) {
+            return;
+        }
+        while (!loggingOutSessions.isEmpty() && !loggingOutSessions.element().adapter.isLoggingOut(nowNs)) {
+            loggingOutSessions.remove();
+        }
+        if (loggingOutSessions.isEmpty()) {
+            logoutCompletion.complete(null);
         }
     }
 

@@ -1,5 +1,6 @@
 package com.rakestone.gateway.session;
 
+import java.time.Duration;
 import com.rakestone.admin.status.SessionStatus;
 import com.rakestone.admin.status.TakeoverReport;
 import com.rakestone.gateway.pipeline.SignalSet;
@@ -58,6 +59,14 @@ public final class VenueStages implements AutoCloseable {
                         .flatMap(part -> part.join().stream())
                         .sorted(Comparator.comparingInt(SessionStatus::sessionId))
                         .toList());
+    }
+
+    /** Ends the logons of a primary in an orderly way, and starts no other for {@code pause}. */
+    public CompletableFuture<Void> logOutSessions(Duration pause) {
+        return CompletableFuture.allOf(stages.stream()
+                .map(stage -> CompletableFuture.supplyAsync(() -> stage.logOutSessions(pause), stage.channel.tasks)
+                        .thenCompose(completion -> completion))
+                .toArray(CompletableFuture<?>[]::new));
     }
 
     /** Returns this process's latest takeovers, oldest first. They include one that {@link #collectStatuses} shows complete. */

@@ -106,6 +106,12 @@ public final class GatewayNode extends Node {
         return isRunning() ? getReplica().getPrimaryEpoch() : 0;
     }
 
+    /** Does what SIGTERM does. Requires {@link #isRunning}. */
+    public void beginCleanStop() {
+        Gateway stopping = Objects.requireNonNull(gateway);
+        var unused = stopping.logOutSessions().thenRun(stopping.getReplica()::beginShutdown);
+    }
+
     /** Also loses the sync marker and some unsynced writes. */
     @Override
     public void losePower() {

@@ -68,7 +68,7 @@ enum ProcessFault implements Fault {
         if (!gateway.isRunning()) {
             return null;
         }
-        gateway.getReplica().beginShutdown();
+        gateway.beginCleanStop();
         return NO_REPAIR;
     }
 

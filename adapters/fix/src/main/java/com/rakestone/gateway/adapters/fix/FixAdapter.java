@@ -187,6 +187,16 @@ final class FixAdapter implements VenueAdapter {
     }
 
     @Override
+    public void logOut(long pauseNs) {
+        session.logOut(pauseNs);
+    }
+
+    @Override
+    public boolean isLoggingOut(long nowNs) {
+        return session.isLoggingOut(nowNs);
+    }
+
+    @Override
     public void endLogon() {
         disconnect("the logon did not complete");
     }
@@ -289,7 +299,7 @@ final class FixAdapter implements VenueAdapter {
             hasLogonReply = true;
             silence.setVenueInterval(decoder.getLogonHeartbeatSeconds());
             session.setVenueHeartbeatInterval(decoder.getLogonHeartbeatSeconds());
-        } else if (message.type == InboundType.LOGOUT) {
+        } else if (message.type == InboundType.LOGOUT && !session.hasWrittenLogout()) {
             if (!hasOpened) {
                 backoff.recordRefusal(true, clock.nanoTime());
                 logonFailures.recordOutcome(LogonFailures.Outcome.REFUSED);
