@@ -170,6 +170,7 @@ groups:
           max by (job, group, session, venue) (rakestone_session_trading) == 0
           and on (job, group) rakestone_role{role="PRIMARY"} == 1
           unless on (job, group) (rakestone_day_state{state="CLOSED"} == 1 and on (job, instance) rakestone:current)
+          unless on (job, group, session) (rakestone_session_state{state="CLOSED"} == 1 and on (job, instance) rakestone:current)
         for: 10s
         labels: { severity: critical }
         annotations:

@@ -215,6 +215,25 @@ tests:
         expr: *firing
         exp_samples: [{ labels: '{alertname="RakestoneSessionDown"}', value: 1 }]
 
+  - name: a venue outside its trading hours is not down
+    interval: 5s
+    input_series:
+      - series: rakestone_caught_up{instance="a", group="1", replica="0"}
+        values: 1x30
+      - series: rakestone_role{instance="a", group="1", replica="0", role="PRIMARY"}
+        values: 1x30
+      - series: rakestone_session_trading{instance="a", group="1", replica="0", session="1", venue="ALPHA"}
+        values: 0x30
+      - series: rakestone_session_state{instance="a", group="1", replica="0", session="1", venue="ALPHA", state="CLOSED"}
+        values: 1x14 0x15
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertname="RakestoneSessionDown", alertstate="firing"})
+        eval_time: 60s
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertname="RakestoneSessionDown", alertstate="firing"})
+        eval_time: 150s
+        exp_samples: [{ labels: '{alertname="RakestoneSessionDown"}', value: 1 }]
+
   - name: a burst is not a backlog
     interval: 5s
     input_series:

@@ -79,6 +79,7 @@
       <validValue name="IMPORT_FILLED_NOTIONAL" description="From version 4. targetId and minKeyGeneration are its high and low 32 bits">148</validValue>
       <validValue name="RESYNC_SESSIONS">70</validValue>
       <validValue name="DETACH_SESSIONS">71</validValue>
+      <validValue name="SET_SEQUENCE_NUMBERS" description="targetId is the session, and targetName the outbound and the inbound number in 16 hexadecimal digits">72</validValue>
     </enum>
     <!-- A member sends kinds 1 to 5. The home group answers each of the first three with one of its three grants. -->
     <enum name="AllocationKind" encodingType="uint8">
@@ -120,6 +121,7 @@
       <validValue name="RESEND_REFUSED" description="The venue has repeatedly not resent the first missing message">9</validValue>
       <validValue name="ORDER_IDS" description="The connection sends the OrderID of the venue in cancels and replaces">10</validValue>
       <validValue name="LOGOUT" description="The primary is about to hand over or to stop">11</validValue>
+      <validValue name="CLOSED_TIMER" description="Replaces TIMER while the session is disconnected outside the trading hours of its venue">12</validValue>
     </enum>
     <!-- The messages of a sequenced session, in no wire encoding. The types from PENDING on name an order. -->
     <enum name="InboundType" encodingType="uint8">

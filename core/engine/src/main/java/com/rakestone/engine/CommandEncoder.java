@@ -278,6 +278,11 @@ public final class CommandEncoder {
         } else if (command instanceof Command.DetachSessions detach) {
             entry.targetId(detach.venueId());
             return CommandType.DETACH_SESSIONS;
+        } else if (command instanceof Command.SetSequenceNumbers numbers) {
+            entry.targetId(numbers.sessionId());
+            return encodeName(
+                    CommandType.SET_SEQUENCE_NUMBERS,
+                    HexFormat.of().toHexDigits(numbers.outboundNumber()) + HexFormat.of().toHexDigits(numbers.inboundNumber()));
         } else if (command instanceof Command.ActivateVersion activate) {
             entry.targetId(activate.version());
             return CommandType.ACTIVATE_VERSION;

@@ -12,7 +12,7 @@ public enum WireProtocol {
     VENUE(2, 3),
     REPLICATION(2, 4),
     GROUP(2, 3),
-    ADMIN(1, 4);
+    ADMIN(1, 5);
 
     private final int minVersion;
     private final int maxVersion;

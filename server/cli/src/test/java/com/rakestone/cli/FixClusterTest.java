@@ -49,6 +49,14 @@ class FixClusterTest extends ClusterTestBase {
     }
 
     @Test
+    void sequenceNumbersAreShownAndNotSetWhileTheVenueAgrees() {
+        run("session numbers").expectDone().expectOutput("ALPHA");
+
+        run("session set-numbers --session 1 --inbound 5").expectExitCode(ExitCodes.REFUSED).expectOutput("is logged on");
+        run("session set-numbers --session 2 --inbound 5").expectErrorLine(ExitCodes.BAD_INPUT, "is not a FIX session");
+    }
+
+    @Test
     void commandsThatFixCannotServeAreRefusedWithTheReason() {
         run("venue cancel-all --direct --venue ALPHA")
                 .expectExitCode(ExitCodes.REFUSED)

@@ -1,5 +1,6 @@
 package com.rakestone.config;
 
+import java.util.stream.Collectors;
 import com.rakestone.config.toml.Default;
 import com.rakestone.config.toml.InvalidSettingException;
 import com.rakestone.config.toml.Range;
@@ -28,6 +29,8 @@ import java.util.stream.Stream;
  * @param probeIntervalMs how often a replica without a logon opens and closes a TCP connection; 0 for never
  * @param maxLogonRetryIntervalMs the longest pause between two logons that the venue refuses
  * @param backupAddresses tried in turn if the venue's address fails; they must share its sequence numbers
+ * @param tradingHours the periods in which the venue accepts logons, in {@code timeZone}; empty for always
+ * @param holidays the dates on which no period starts
  * @param headerTags constant {@code TAG=VALUE} fields of every message
  * @param logonTags constant fields of a Logon
  * @param orderTags constant fields of a new order and a replace; a cancel gets those that FIX defines for it
@@ -54,6 +57,9 @@ public record FixVenueSettings(
         int maxLogonRetryIntervalMs,
 
         @Default("[]") List<Address> backupAddresses,
+        @Default("[]") List<String> tradingHours,
+        Optional<String> timeZone,
+        @Default("[]") List<String> holidays,
         @Default("[]") List<String> headerTags,
         @Default("[]") List<String> logonTags,
         @Default("[]") List<String> orderTags,
@@ -77,6 +83,7 @@ public record FixVenueSettings(
         if (!VERSIONS.contains(version)) {
             throw new InvalidSettingException("version", "\"" + version + "\" is not one of " + VERSIONS);
         }
+        checkTradingHours(tradingHours, timeZone, holidays);
         checkFields("header_tags", headerTags);
         checkFields("logon_tags", logonTags);
         checkFields("order_tags", orderTags);
@@ -133,6 +140,24 @@ public record FixVenueSettings(
     /** Returns the venue's name for each symbol that has another one there. */
     public Map<String, String> getVenueSymbols() {
         return parseSymbols(symbols);
+    }
+
+    public TradingHours parseTradingHours() {
+        return new TradingHours(
+                tradingHours.stream().map(TradingHours.Period::parse).toList(),
+                holidays.stream().map(TradingHours::parseDate).collect(Collectors.toUnmodifiableSet()),
+                TradingHours.parseZone(timeZone.orElse("UTC")));
+    }
+
+    private static void checkTradingHours(List<String> periods, Optional<String> zone, List<String> holidays) {
+        InvalidSettingException.checkKey("trading_hours", () -> periods.forEach(TradingHours.Period::parse));
+        InvalidSettingException.checkKey("holidays", () -> holidays.forEach(TradingHours::parseDate));
+        InvalidSettingException.checkKey("time_zone", () -> zone.ifPresent(TradingHours::parseZone));
+        if (!periods.isEmpty()) {
+            InvalidSettingException.requirePresent("time_zone", zone);
+        } else if (!holidays.isEmpty()) {
+            throw new InvalidSettingException("holidays", "this key needs trading_hours");
+        }
     }
 
     private static void checkFields(String key, List<String> fields) {

@@ -25,6 +25,7 @@ class FixConfigurationTest {
             version = "4.2"
             order_tags = ["100=XNAS"]
             trader_tag = 50
+            backup_addresses = ["backup:9876"]
             symbols = ["SYM1=ABC"]
 
             [[sessions]]
@@ -53,6 +54,10 @@ class FixConfigurationTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             "4.2"            | "5.0"           | venues[4].fix.version: "5.0" is not one of
+            trader_tag = 50  | trading_hours = ["MON 8-17"] | trading_hours: "MON 8-17" is not in the format
+            trader_tag = 50  | trading_hours = ["MON 08:00-17:00"] | time_zone: required key is missing
+            trader_tag = 50  | time_zone = "New York" | time_zone: "New York" is not a time zone
+            trader_tag = 50  | holidays = ["2027-01-18"] | holidays: this key needs trading_hours
             100=XNAS         | XNAS            | order_tags[0]: a field must have the format TAG=VALUE
             100=XNAS         | 44=1            | order_tags[0]: tag 44 is set by the gateway
             100=XNAS         | 100=X\\u0001 | the value of tag 100 must have

@@ -274,7 +274,10 @@ public final class Queries {
                 sessions.getInt(sessionId, SessionTable.UNANSWERED_COUNT),
                 sessions.get(sessionId, SessionTable.LAST_REQUEST_NUMBER),
                 sessions.get(sessionId, SessionTable.LAST_REPORT_SEQUENCE),
-                sessions.getInt(sessionId, SessionTable.MAX_REQUESTS_PER_SECOND));
+                sessions.getInt(sessionId, SessionTable.MAX_REQUESTS_PER_SECOND),
+sessions.isSet(sessionId, SessionTable.IS_VENUE_CLOSED),
+state.layers.getSessionLayer(sessionId).getNextOutboundNumber(sessionId),
+state.layers.getSessionLayer(sessionId).getNextInboundNumber(sessionId));
     }
 
     private ResultData.AccountExposure describeAccount(AccountPage.Segment segment) {

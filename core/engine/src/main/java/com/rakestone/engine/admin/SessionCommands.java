@@ -1,5 +1,9 @@
 package com.rakestone.engine.admin;
 
+import com.rakestone.engine.state.SessionTable;
+import com.rakestone.engine.state.SessionLayer;
+import java.util.regex.Pattern;
+import java.util.HexFormat;
 import com.rakestone.engine.allocation.Allocations;
 import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.state.GroupTable;
@@ -10,6 +14,8 @@ import com.rakestone.engine.venue.SessionResets;
 
 /** Resynchronizes or detaches the sessions of one venue, and ends the waits after a cold start or a restore. */
 final class SessionCommands {
+    private static final Pattern NUMBER_PAIR = Pattern.compile("([0-7][0-9a-f]{7}){2}");
+
     private final State state;
     private final SessionResets resets;
     private final SessionRetirement retirement;
@@ -68,6 +74,28 @@ final class SessionCommands {
                     "trading day " + state.group.getTradingDay() + " is open; close it before detaching a venue");
         }
         return resets.detachSessions(requireVenue(venueId));
+    }
+
+    /** {@code numbers} has the outbound and then the inbound number, each in 8 hexadecimal digits. */
+    long setSequenceNumbers(int sessionId, String numbers) {
+        if (!NUMBER_PAIR.matcher(numbers).matches()) {
+            throw new CommandRefusal("'" + numbers + "' is not a pair of sequence numbers");
+        }
+        if (!state.sessions.isConfigured(sessionId)
+                || state.layers.getSessionLayer(sessionId).getNextOutboundNumber(sessionId) == 0) {
+            throw new CommandRefusal("session " + sessionId + " has no sequence numbers");
+        }
+        SessionLayer layer = state.layers.getSessionLayer(sessionId);
+        if (layer.isOpen(sessionId) && !state.sessions.isSet(sessionId, SessionTable.HAS_BREAK)) {
+            throw new CommandRefusal(
+                    state.sessions.describeSession(sessionId) + " is logged on, so the venue agrees with its numbers");
+        }
+        if (state.group.isSet(GroupTable.IS_RESTORE_UNCONFIRMED)) {
+            throw new CommandRefusal("the unconfirmed restore finds the sequence numbers itself");
+        }
+        long pair = HexFormat.fromHexDigitsToLong(numbers);
+        layer.setSequenceNumbers(sessionId, pair >>> Integer.SIZE, (int) pair);
+        return 1;
     }
 
     void closeDetachedSessions() {

@@ -186,6 +186,9 @@ public sealed interface Command {
     /** Ends the closing day without the venue's answer. Its sessions' exposure stays reserved until their reset. */
     record DetachSessions(int venueId) implements Command {}
 
+    /** Sets the next numbers of a FIX session that is not open. A number of 0 stays as it is. */
+    record SetSequenceNumbers(int sessionId, int outboundNumber, int inboundNumber) implements Command {}
+
     /** Ends an upgrade. The primary journals it only if every replica supports {@code version}. */
     record ActivateVersion(int version) implements Command {}
 

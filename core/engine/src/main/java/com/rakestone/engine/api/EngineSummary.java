@@ -49,6 +49,7 @@ public record EngineSummary(
             long fillCount,
             long bustCount) {}
 
+    /** The last two are the MsgSeqNums of a FIX session, and otherwise 0. */
     public record Session(
             int sessionId,
             int venueId,
@@ -58,5 +59,8 @@ public record EngineSummary(
             int unansweredCount,
             long lastRequestNumber,
             long lastReportSequence,
-            int maxRequestsPerSecond) {}
+            int maxRequestsPerSecond,
+            boolean isVenueClosed,
+            long nextOutboundNumber,
+            long nextInboundNumber) {}
 }

@@ -97,7 +97,7 @@ final class Connections {
         layers.setFlag(sessionId, SequencedSessionTable.HAS_ABANDONED_RESET, true);
     }
 
-    private void clearPendingReset(int sessionId) {
+    void clearPendingReset(int sessionId) {
         layers.setFlag(sessionId, SequencedSessionTable.HAS_ABANDONED_RESET, false);
         layers.setFlag(sessionId, IS_RESET_PENDING, false);
         layers.set(sessionId, PRE_RESET_INBOUND_NUMBER, 0);

@@ -123,6 +123,21 @@ public final class FixLayer implements SessionLayer {
     }
 
     @Override
+    public long getNextOutboundNumber(int sessionId) {
+        return sessions.get(sessionId, SequencedSessionTable.NEXT_SLOT);
+    }
+
+    @Override
+    public long getNextInboundNumber(int sessionId) {
+        return sessions.get(sessionId, SequencedSessionTable.NEXT_INBOUND_NUMBER);
+    }
+
+    @Override
+    public void setSequenceNumbers(int sessionId, long outboundNumber, long inboundNumber) {
+        entries.operatorNumbers.setNumbers(sessionId, outboundNumber, inboundNumber);
+    }
+
+    @Override
     public long getHeldExecutionCount(int sessionId) {
         return sessions.get(sessionId, SequencedSessionTable.HELD_EXECUTION_COUNT);
     }

@@ -62,6 +62,7 @@ final class SequencedQueue implements OutboundQueue {
         return fix.isFixSession(sessionId)
                 && state.sessions.isSet(sessionId, SessionTable.IS_DOWN)
                 && !state.sessions.isRetired(sessionId)
+                && !state.sessions.isSet(sessionId, SessionTable.IS_VENUE_CLOSED)
                 && (state.group.isSet(GroupTable.IS_DAY_OPEN)
                         || state.sessions.isSet(sessionId, SessionTable.IS_CLOSING));
     }

@@ -1,5 +1,6 @@
 package com.rakestone.engine.fix;
 
+import com.rakestone.protocol.sbe.SessionControlType;
 import com.rakestone.engine.order.EventPublisher;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.SessionTable;
@@ -22,6 +23,7 @@ public final class SequencedSessions {
     private final InboundMessageCodec codec = new InboundMessageCodec();
     private final InboundMessage message = new InboundMessage();
     final RefusedResends refusedResends;
+    final OperatorNumbers operatorNumbers;
     private final FixServices fix;
     private final State state;
     private final SessionTable sessions;
@@ -47,6 +49,7 @@ public final class SequencedSessions {
         lostRequests = new LostRequests(fix);
         connections = new Connections(fix, sessionHandler, restore);
         refusedResends = new RefusedResends(fix, connections);
+        operatorNumbers = new OperatorNumbers(fix, connections);
         inbound = new InboundSequence(fix, message, reports, restore, connections);
         executions = new SequencedExecutions(fix, message, reports);
         spares = new SpareSessions(fix, connections);
@@ -62,11 +65,12 @@ public final class SequencedSessions {
         layers.set(sessionId, SequencedSessionTable.HEARTBEAT_INTERVAL_MS, Math.max(0, entry.heartbeatIntervalMs()));
         layers.set(sessionId, SequencedSessionTable.REPORT_TIMEOUT_MS, Math.max(0, entry.reportTimeoutMs()));
         sessions.set(sessionId, SessionTable.MAX_REQUESTS_PER_SECOND, Math.max(0, entry.maxRequestsPerSecond()));
+        sessions.setFlag(sessionId, SessionTable.IS_VENUE_CLOSED, entry.type() == SessionControlType.CLOSED_TIMER);
         spares.pairSessions(sessionId, entry.mainSessionId());
         switch (entry.type()) {
             case CONNECT -> connections.startConnection(sessionId, entry.logonNumber());
             case TIMER -> timers.applyTimer(sessionId, false);
-            case SILENT_TIMER -> timers.applyTimer(sessionId, true);
+            case SILENT_TIMER, CLOSED_TIMER -> timers.applyTimer(sessionId, true);
             case PROBE -> timers.applyProbe(sessionId);
             case NO_RESENDS -> layers.setFlag(sessionId, SequencedSessionTable.HAS_NO_RESENDS, true);
             case ORDER_IDS -> layers.setFlag(sessionId, SequencedSessionTable.SENDS_ORDER_IDS, true);

@@ -133,7 +133,9 @@ public final class Alarms {
     }
 
     public void raiseSessionDown(int sessionId) {
-        output.onAlarm(createSessionDownAlarm(sessionId));
+        if (isDownByFault(sessionId)) {
+            output.onAlarm(createSessionDownAlarm(sessionId));
+        }
     }
 
     public void setDiskLow(boolean isLow) {
@@ -157,7 +159,7 @@ public final class Alarms {
         }
         state.sessions
                 .streamIds()
-                .filter(sessionId -> state.sessions.isSet(sessionId, SessionTable.IS_DOWN))
+                .filter(this::isDownByFault)
                 .forEach(sessionId -> alarms.add(createSessionDownAlarm(sessionId)));
         state.sessions
                 .streamIds()
@@ -229,6 +231,11 @@ public final class Alarms {
         return Optional.of(new Alarm(
                 Alarm.Kind.RECONCILIATION_NEEDED,
                 state.sessions.describeSession(sessionId) + SEARCH_CONDITION + "; this alarm ends with the searches"));
+    }
+
+    private boolean isDownByFault(int sessionId) {
+        return state.sessions.isSet(sessionId, SessionTable.IS_DOWN)
+                && !state.sessions.isSet(sessionId, SessionTable.IS_VENUE_CLOSED);
     }
 
     private Alarm createSessionDownAlarm(int sessionId) {

@@ -40,6 +40,18 @@ public interface SessionLayer {
         return false;
     }
 
+    /** Returns the number of the next message to the venue, or 0 if an operator cannot set the layer's numbers. */
+    default long getNextOutboundNumber(int sessionId) {
+        return 0;
+    }
+
+    default long getNextInboundNumber(int sessionId) {
+        return 0;
+    }
+
+    /** Ends the connection, and continues at these numbers. A number of 0 stays as it is. */
+    default void setSequenceNumbers(int sessionId, long outboundNumber, long inboundNumber) {}
+
     /** Returns the session's executions that wait for a search of the event history. */
     default long getHeldExecutionCount(int sessionId) {
         return 0;

@@ -80,6 +80,9 @@ public final class SessionTable extends TopologyTable {
 
     public static final Column IS_ANNOUNCED_UP = LAYOUT.addFlag("is_announced_up");
 
+    /** The session is down because its venue is outside its trading hours, which is no fault. */
+    public static final Column IS_VENUE_CLOSED = LAYOUT.addFlag("is_venue_closed");
+
     public final SessionAddressTable addresses = new SessionAddressTable();
 
     SessionTable() {

@@ -1,5 +1,6 @@
 package com.rakestone.admin.status;
 
+import java.util.Set;
 import static com.rakestone.admin.status.EngineProblems.formatResumeCommand;
 import static com.rakestone.admin.status.EngineProblems.prefixText;
 
@@ -139,9 +140,11 @@ record GroupDiagnosis(int voterCount, List<ReplicaStatus> replicas, Optional<Rep
                 .collect(Collectors.joining(", "));
         boolean hasHalt =
                 venuesByState.containsKey(SessionState.KILLED) || venuesByState.containsKey(SessionState.HALTED);
+        String step = venuesByState.keySet().equals(Set.of(SessionState.CLOSED))
+? "wait for the trading hours of a venue" : "restore one of the sessions";
         return createOutage(
                 "no venue session takes orders" + prefixText(": ", states),
-                hasHalt ? formatResumeCommand(HaltScope.VENUE, "") : "restore one of the sessions");
+                hasHalt ? formatResumeCommand(HaltScope.VENUE, "") : step);
     }
 
     private static Optional<Problem> createOutage(String description, String nextStep) {

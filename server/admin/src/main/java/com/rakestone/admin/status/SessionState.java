@@ -12,6 +12,10 @@ public enum SessionState {
     UNKNOWN,
 
     BREAK,
+
+    /** Disconnected outside the trading hours of its venue. */
+    CLOSED,
+
     DOWN,
 
     /** Connected, under a kill of its venue or of the firm. */
@@ -29,6 +33,9 @@ public enum SessionState {
                 .findFirst();
         if (journaled.filter(EngineSummary.Session::hasBreak).isPresent()) {
             return BREAK;
+        }
+        if (journaled.filter(EngineSummary.Session::isVenueClosed).isPresent()) {
+            return CLOSED;
         }
         boolean isConnected = !source.isPrimary()
                 || source.sessions().stream().anyMatch(link -> link.sessionId() == sessionId && link.isTrading());

@@ -97,7 +97,7 @@ public final class StatusBuilder {
                 EngineSummary.DayState.OPEN,
                 0,
                 new EngineSummary.Counters(0, Map.of(Reason.HALTED, 1L), 0, 0, 0, 0),
-                List.of(new EngineSummary.Session(1, 1, "ALPHA", isSessionDown, hasBreak, 0, 0, 0, 0)),
+                List.of(new EngineSummary.Session(1, 1, "ALPHA", isSessionDown, hasBreak, 0, 0, 0, 0, false, 0, 0)),
                 halts,
                 isEveryOrderHalted,
                 alarms,

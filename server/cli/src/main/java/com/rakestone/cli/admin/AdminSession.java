@@ -60,6 +60,10 @@ public record AdminSession(
         return new GroupResults(results);
     }
 
+    GroupResults executeInGroup(int groupId, CommandOrigin origin, Command command) {
+        return new GroupResults(client.sendToPrimaries(Map.of(groupId, new AdminRequest.Execute(origin, command)), timeout));
+    }
+
     /** Returns the sender of a change's steps, each of which has the author and the reason of {@code origin}. */
     public GroupRequests createRequests(CommandOrigin origin) {
         return new GroupRequests(

@@ -1,5 +1,8 @@
 package com.rakestone.cli.admin;
 
+import java.util.stream.Collectors;
+import java.util.TreeSet;
+import java.util.Set;
 import com.rakestone.admin.AdminException;
 import com.rakestone.admin.CommandOrigin;
 import com.rakestone.admin.Outcome;
@@ -38,6 +41,8 @@ public final class DayCommand {
         @Option(names = "--yes", description = "Do not ask at a terminal before working orders expire.")
         boolean isConfirmed;
 
+        private final Set<String> detachedVenues = new TreeSet<>();
+
         Close() {
             super(AdminRole.OPERATE);
         }
@@ -51,7 +56,10 @@ public final class DayCommand {
             if (results.getExitCode() != ExitCodes.DONE) {
                 return results.reportOutcomes(report);
             }
-            ClusterStatus status = Polling.pollUntil(session::getStatus, ClusterStatus::isDayClosed, timeout);
+            ClusterStatus status = Polling.pollUntil(() -> detachClosedVenues(session), ClusterStatus::isDayClosed, timeout);
+            if (!detachedVenues.isEmpty()) {
+                report.addValue("detached_venues", List.copyOf(detachedVenues));
+            }
             boolean isClosed = status.isDayClosed();
             report.addValue("day_state", isClosed ? EngineSummary.DayState.CLOSED : EngineSummary.DayState.CLOSING);
             if (!isClosed) {
@@ -59,6 +67,31 @@ public final class DayCommand {
             }
             results.reportOutcomes(report);
             return isClosed ? JournalArchiving.archiveJournals(session, status, report) : ExitCodes.UNKNOWN_OUTCOME;
+        }
+
+        /** A closed venue cannot confirm cancels, so its orders stay reserved until it opens. Returns the earlier status. */
+        private ClusterStatus detachClosedVenues(AdminSession session) {
+            ClusterStatus status = session.getStatus();
+            status.streamPrimaryEngines()
+                    .flatMap(engine -> engine.sessions().stream())
+                    .filter(journaled -> journaled.unansweredCount() > 0)
+                    .collect(Collectors.groupingBy(EngineSummary.Session::venueId))
+                    .forEach((venueId, awaited) -> {
+                        // One request is the end of the day itself, which the gateway completes if no order is open.
+                        if (awaited.stream().allMatch(EngineSummary.Session::isVenueClosed)
+                                && awaited.stream().anyMatch(journaled -> journaled.unansweredCount() > 1)
+                                && !detachedVenues.contains(awaited.get(0).venue())
+                                && tryDetachVenue(session, venueId)) {
+                            detachedVenues.add(awaited.get(0).venue());
+                        }
+                    });
+            return status;
+        }
+
+        private boolean tryDetachVenue(AdminSession session, int venueId) {
+            GroupResults results =
+                    session.execute(HaltTarget.ofVenue(venueId), generateOrigin(), new Command.DetachSessions(venueId));
+            return results.getExitCode() == ExitCodes.DONE;
         }
     }
 

@@ -17,8 +17,8 @@ import picocli.CommandLine;
 /** {@code rakestone session}. */
 @CommandLine.Command(
         name = "session",
-        description = "Recover from a venue break or a dead venue.",
-        subcommands = {SessionCommand.Resync.class, SessionCommand.Detach.class})
+        description = "Recover from a venue break or a dead venue, or show and set FIX sequence numbers.",
+        subcommands = {SessionCommand.Resync.class, SessionCommand.Detach.class, SessionNumbersCommand.Show.class, SessionNumbersCommand.Change.class})
 public final class SessionCommand {
     /** Returns the venues that have a session with a break, according to the primaries that answered. */
     static List<String> listBrokenVenues(ClusterStatus status) {

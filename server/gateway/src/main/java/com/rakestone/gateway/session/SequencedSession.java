@@ -61,7 +61,7 @@ public final class SequencedSession {
     }
 
     /** Drives the state machine's heartbeats and timeouts. Called at each visit, connected or not. */
-    public void poll(long nowNs) {
+    public void poll(boolean isVenueClosed, long nowNs) {
         if (isServing() && journal.hasCapacity() && timer.pollTick(nowNs)) {
             updateReadMonitor();
             // A paused input already has the messages of the latest request.
@@ -72,7 +72,11 @@ public final class SequencedSession {
             if (readMonitor.isProbeDue()) {
                 requestTestRequest();
             }
-            appendControl(readMonitor.isSessionDown() ? SessionControlType.SILENT_TIMER : SessionControlType.TIMER, 0);
+            if (isVenueClosed) {
+                appendControl(SessionControlType.CLOSED_TIMER, 0);
+            } else {
+                appendControl(readMonitor.isSessionDown() ? SessionControlType.SILENT_TIMER : SessionControlType.TIMER, 0);
+            }
         }
     }
 

@@ -35,8 +35,10 @@ final class FixAdapter implements VenueAdapter {
     private final SocketBuffers buffers;
     private final SilenceTimeout silence;
     private final LogonBackoff backoff;
+    private final VenueSchedule schedule;
     private @Nullable Socket socket;
     private boolean isServing;
+    private boolean isVenueClosed;
     private boolean isCountedAsReachable;
     private boolean hasUnwrittenOutput;
 
@@ -59,6 +61,7 @@ final class FixAdapter implements VenueAdapter {
                 new LogonBackoff(heartbeatIntervalSeconds, profile.venue().maxLogonRetryIntervalMs(), clock.nanoTime());
         connector = new VenueConnector(context.transport(), profile, endpoint.address(), backoff);
         logonFailures = new LogonFailures(profile.venue().heartbeatIntervalSeconds(), clock.nanoTime());
+        schedule = new VenueSchedule(profile.venue().parseTradingHours(), wallClock);
         loggedFailure = connector.getLastFailure();
         buffers = new SocketBuffers(context.transport().network());
         AnswerTexts answerTexts = new AnswerTexts();
@@ -84,12 +87,16 @@ final class FixAdapter implements VenueAdapter {
 
     @Override
     public void pollConnection(long nowNs) {
-        session.poll(nowNs);
+        // A connection outlasts the trading hours until the venue ends it, because the day's last reports may follow them.
+        isVenueClosed = socket == null && schedule.isClosed();
+        session.poll(isVenueClosed, nowNs);
         if (!journal.isDownDuringDay()) {
             backoff.recordSessionUp(nowNs);
         }
         if (socket != null) {
             superviseConnection(socket, nowNs);
+        } else if (isVenueClosed) {
+            connector.recordClosedVenue(nowNs);
         } else if (session.mayConnect()) {
             connect(nowNs);
         } else {
@@ -99,7 +106,7 @@ final class FixAdapter implements VenueAdapter {
         boolean isLoggingOn =
                 session.mayConnect() && connector.hasLastAttemptSucceeded() && session.getPhase() == Phase.CONNECTING;
         boolean hasLogonFailed = logonFailures.pollFailure(journal.isDownDuringDay(), isLoggingOn, nowNs);
-        isCountedAsReachable = connector.countsAsReachable(isServing, hasLogonFailed, nowNs);
+        isCountedAsReachable = isVenueClosed || connector.countsAsReachable(isServing, hasLogonFailed, nowNs);
     }
 
     /** A request is checked against kills and its deadline when it is encoded, so none is encoded behind a full socket. */
@@ -154,7 +161,7 @@ final class FixAdapter implements VenueAdapter {
     @Override
     public long getPollDelayNs(long nowNs) {
         if (socket == null) {
-            return session.mayConnect() ? CONNECT_POLL_INTERVAL_NS : Long.MAX_VALUE;
+            return session.mayConnect() && !isVenueClosed ? CONNECT_POLL_INTERVAL_NS : Long.MAX_VALUE;
         }
         return hasUnwrittenOutput || socket.isReadable() || !session.hasCapacity() || session.mustDisconnect()
                 ? 0

@@ -123,6 +123,15 @@ final class VenueConnector implements AutoCloseable {
         lastContactTimeNs = nowNs;
     }
 
+    /** Replaces the attempts and probes outside the trading hours. A primary then has the usual time to reach the venue. */
+    void recordClosedVenue(long nowNs) {
+        restartAttempts(nowNs);
+        backoff.reset(nowNs);
+        lastContactTimeNs = nowNs;
+        consecutiveSuccessCount = 0;
+        lastFailure = "the venue is outside its trading hours";
+    }
+
     void recordFailure(String failure) {
         lastFailure = failure;
     }

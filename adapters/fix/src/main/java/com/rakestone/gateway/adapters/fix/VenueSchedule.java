@@ -1,0 +1,31 @@
+package com.rakestone.gateway.adapters.fix;
+
+import com.rakestone.config.TradingHours;
+import java.time.Instant;
+import java.util.concurrent.TimeUnit;
+import org.agrona.concurrent.EpochNanoClock;
+
+/** Tells whether a venue is outside its trading hours. They change only between minutes, so one result serves for a minute. */
+final class VenueSchedule {
+    private final TradingHours hours;
+    private final EpochNanoClock wallClock;
+    private long cachedMinute = -1;
+    private boolean isClosed;
+
+    VenueSchedule(TradingHours hours, EpochNanoClock wallClock) {
+        this.hours = hours;
+        this.wallClock = wallClock;
+    }
+
+    boolean isClosed() {
+        if (hours.periods().isEmpty()) {
+            return false;
+        }
+        long minute = TimeUnit.NANOSECONDS.toMinutes(wallClock.nanoTime());
+        if (minute != cachedMinute) {
+            cachedMinute = minute;
+            isClosed = !hours.isOpenAt(Instant.ofEpochSecond(TimeUnit.MINUTES.toSeconds(minute)));
+        }
+        return isClosed;
+    }
+}
