@@ -19,4 +19,4 @@ that answer, or for the Heartbeat that shows that none has come, and then has `3
 
 **Remaining:** An order that was accepted before the setting, and has had no report since, has no known OrderID.
 
-**Test:** `VenueOrderIdTest`. The simulator's venue checks the tag in a third of the FIX seeds.
+**Test:** `VenueOrderIdTest`. The simulator's venue checks the tag in a sixth of the FIX seeds.

@@ -282,7 +282,8 @@ public final class CommandEncoder {
             entry.targetId(numbers.sessionId());
             return encodeName(
                     CommandType.SET_SEQUENCE_NUMBERS,
-                    HexFormat.of().toHexDigits(numbers.outboundNumber()) + HexFormat.of().toHexDigits(numbers.inboundNumber()));
+                    HexFormat.of().toHexDigits(numbers.outboundNumber())
+                            + HexFormat.of().toHexDigits(numbers.inboundNumber()));
         } else if (command instanceof Command.ActivateVersion activate) {
             entry.targetId(activate.version());
             return CommandType.ACTIVATE_VERSION;

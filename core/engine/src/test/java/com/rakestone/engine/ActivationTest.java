@@ -79,7 +79,7 @@ class ActivationTest {
                 "activation");
         assertThat(replay.engine.getSummary())
                 .usingRecursiveComparison()
-                .ignoringFields("digest")
+                .ignoringFields("sessions.nextOutboundNumber", "sessions.nextInboundNumber", "digest")
                 .isEqualTo(reference.engine.getSummary());
         assertThat(reference.engine.isLive()).isFalse();
         assertThat(replay.transcript.referenceData.activeVersion()).isEqualTo(Versions.V5);

@@ -1,9 +1,13 @@
 package com.rakestone.engine;
 
+import com.rakestone.engine.api.OutboundQueue;
 import com.rakestone.legacy.v4.GoldenJournal.Step;
 import java.util.List;
-import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /** The reviewed differences between the outputs of version 4 and of the live engine. See {@link OracleTest}. */
 final class IntendedChanges {
@@ -13,10 +17,55 @@ final class IntendedChanges {
             line -> line.replace(" .data.activeVersion=4 ", " .data.activeVersion=5 "));
 
     /**
-     * Changes of the state. Each gets an entry with its recorded lines, and the live engine's lines. If it returns true,
-     * those lines are not compared, and the live engine continues from the converted state after that entry.
+     * Changes of the state. If one returns true, the entry's lines are not compared, and the live engine continues from the
+     * converted state after that entry.
      */
-    private static final List<BiPredicate<Step, List<String>>> DIVERGENCES = List.of();
+    private static final List<Predicate<Outcome>> DIVERGENCES = List.of(
+            // The adapter repeats a stalled ResendRequest, with an entry of its own.
+            outcome -> outcome.isFixTimer() && outcome.hasRemovedLine("slot,.*,RESEND_REQUEST,.*"),
+            // A long recovery sends the waiting cancels, and starts a deferred resend for them.
+            outcome -> outcome.isFixTimer() && outcome.isRecoveringWithCancel() && outcome.hasAddedLine("slot,.*"),
+            // A Heartbeat above the gap then confirms their slots.
+            outcome -> outcome.formatEntry().contains("|type=HEARTBEAT|")
+                    && outcome.isRecoveringWithCancel()
+                    && outcome.hasAddedLine("connection,.*,RECOVERING,.*"),
+            // An invalid message gets a Reject.
+            outcome -> outcome.formatEntry().contains("|type=UNEXPECTED|") && outcome.hasAddedLine("slot,.*,REJECT,.*"),
+            // An order that is canceled under its own ClOrdID has the reason of its sent cancel.
+            outcome -> outcome.hasRemovedLine("event,\\d+,CANCELED,VENUE_UNSOLICITED,.*")
+                    && outcome.hasAddedLine("event,\\d+,CANCELED,.*")
+                    && outcome.formatEntry().contains("|type=CANCELED|"));
+
+    /** An entry with its recorded lines, and the live engine after it. */
+    private record Outcome(Step step, List<String> liveLines, Engine engine) {
+        private static final Pattern SESSION_ID = Pattern.compile("\\|sessionId=(\\d+)\\|");
+
+        String formatEntry() {
+            return EntryFormatter.formatEntry(new UnsafeBuffer(step.frame()), 0);
+        }
+
+        boolean isFixTimer() {
+            return formatEntry().matches("SessionControlEntry .*\\|type=(SILENT_)?TIMER\\|.*");
+        }
+
+        boolean isRecoveringWithCancel() {
+            Matcher matcher = SESSION_ID.matcher(formatEntry());
+            if (!matcher.find()) {
+                return false;
+            }
+            OutboundQueue queue = engine.getOutboundQueue(Integer.parseInt(matcher.group(1)));
+            return queue.getPhase() == OutboundQueue.Phase.RECOVERING && queue.hasUnansweredCancel();
+        }
+
+        boolean hasAddedLine(String pattern) {
+            return liveLines.stream()
+                    .anyMatch(line -> line.matches(pattern) && !step.lines().contains(line));
+        }
+
+        boolean hasRemovedLine(String pattern) {
+            return step.lines().stream().anyMatch(line -> line.matches(pattern) && !liveLines.contains(line));
+        }
+    }
 
     private IntendedChanges() {}
 
@@ -28,7 +77,8 @@ final class IntendedChanges {
         return lines;
     }
 
-    static boolean isDivergence(Step step, List<String> liveLines) {
-        return DIVERGENCES.stream().anyMatch(divergence -> divergence.test(step, liveLines));
+    static boolean isDivergence(Step step, List<String> liveLines, Engine engine) {
+        Outcome outcome = new Outcome(step, liveLines, engine);
+        return !liveLines.equals(step.lines()) && DIVERGENCES.stream().anyMatch(divergence -> divergence.test(outcome));
     }
 }

@@ -19,9 +19,11 @@ class OperatorNumbersTest {
 
     @Test
     void onlyADisconnectedFixSessionAcceptsValidNumbers() {
-        assertThat(fixture.sendCommand(new Command.SetSequenceNumbers(1, 9, 9)).detail()).contains("is logged on");
+        assertThat(fixture.sendCommand(new Command.SetSequenceNumbers(1, 9, 9)).detail())
+                .contains("is logged on");
         link.applyControl(SessionControlType.DISCONNECT);
-        assertThat(fixture.sendCommand(new Command.SetSequenceNumbers(2, 9, 9)).detail()).contains("no sequence numbers");
+        assertThat(fixture.sendCommand(new Command.SetSequenceNumbers(2, 9, 9)).detail())
+                .contains("no sequence numbers");
         assertThat(fixture.sendCommand(new Command.SetSequenceNumbers(1, -1, 9)).status())
                 .isEqualTo(CommandResult.Status.REFUSED);
 

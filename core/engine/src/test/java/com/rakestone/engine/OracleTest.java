@@ -87,7 +87,7 @@ class OracleTest {
         long divergedLastIndex = 0;
         for (LiveReplay live : liveReplays) {
             List<String> actual = live.replay().applyStep(step);
-            if (IntendedChanges.isDivergence(step, actual)) {
+            if (IntendedChanges.isDivergence(step, actual, live.replay().engine.getLiveEngine())) {
                 divergedLastIndex = Math.max(divergedLastIndex, live.lastIndex());
                 continue;
             }

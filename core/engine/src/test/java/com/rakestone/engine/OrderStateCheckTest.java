@@ -1,8 +1,5 @@
 package com.rakestone.engine;
 
-import com.rakestone.protocol.sbe.EventType;
-import com.rakestone.protocol.Event;
-import java.util.List;
 import static com.rakestone.engine.EngineFixture.FIRST_DAY;
 import static com.rakestone.engine.EventAssertions.assertEvents;
 import static com.rakestone.engine.TestOrder.buy;
@@ -20,11 +17,14 @@ import com.rakestone.engine.api.Alarm;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.engine.api.ResultData;
+import com.rakestone.protocol.Event;
 import com.rakestone.protocol.InboundMessage;
+import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.protocol.sbe.TimeInForce;
 import com.rakestone.protocol.sbe.VenueOrderStatus;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -369,6 +369,7 @@ class OrderStateCheckTest {
     }
 
     private List<Event> sendCancelUnderOrderId() {
-        return venue.sendReport(CANCELED, 1, VenueOrderStatus.CANCELED, 0, 0, message -> message.reason = Reason.VENUE_UNSOLICITED);
+        return venue.sendReport(
+                CANCELED, 1, VenueOrderStatus.CANCELED, 0, 0, message -> message.reason = Reason.VENUE_UNSOLICITED);
     }
 }

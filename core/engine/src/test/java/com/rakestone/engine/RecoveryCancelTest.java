@@ -8,7 +8,6 @@ import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.engine.api.OutboundQueue.Phase;
 import com.rakestone.protocol.sbe.InboundType;
-import com.rakestone.protocol.sbe.Reason;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -93,7 +92,9 @@ class RecoveryCancelTest {
 
         link.fireTimer(200);
 
-        assertThat(link.takeMessages()).contains(lostSlot + " GAP_FILL").anyMatch(text -> text.endsWith("CANCEL 3 of 1"));
+        assertThat(link.takeMessages())
+                .contains(lostSlot + " GAP_FILL")
+                .anyMatch(text -> text.endsWith("CANCEL 3 of 1"));
     }
 
     /** Returns the first missing number. */

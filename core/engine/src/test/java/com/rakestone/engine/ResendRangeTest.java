@@ -1,6 +1,5 @@
 package com.rakestone.engine;
 
-import static com.rakestone.engine.EventAssertions.assertEvents;
 import static com.rakestone.engine.TestOrder.buy;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -29,7 +28,8 @@ class ResendRangeTest {
         submitOrders();
 
         requestResend(3, 4);
-        assertThat(link.takeMessages()).containsExactly("3 NEW_ORDER 1 resent", "4 NEW_ORDER 2 resent", "7 TEST_REQUEST");
+        assertThat(link.takeMessages())
+                .containsExactly("3 NEW_ORDER 1 resent", "4 NEW_ORDER 2 resent", "7 TEST_REQUEST");
 
         requestResend(5, 5);
         assertThat(link.takeMessages()).containsExactly("5 NEW_ORDER 3 resent", "8 TEST_REQUEST");

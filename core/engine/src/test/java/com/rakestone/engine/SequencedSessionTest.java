@@ -142,7 +142,13 @@ class SequencedSessionTest {
         link.fireTimer(1000);
         link.applyControl(SessionControlType.RESEND_DUE);
         assertThat(link.takeMessages())
-                .containsExactly("3 GAP_FILL", "4 GAP_FILL", "5 GAP_FILL", "6 TEST_REQUEST", "7 TEST_REQUEST", "8 RESEND_REQUEST 3");
+                .containsExactly(
+                        "3 GAP_FILL",
+                        "4 GAP_FILL",
+                        "5 GAP_FILL",
+                        "6 TEST_REQUEST",
+                        "7 TEST_REQUEST",
+                        "8 RESEND_REQUEST 3");
         link.fireTimer(1000);
         link.receiveResent(3, GAP_FILL, 6);
         assertThat(link.queue.getPhase()).isEqualTo(Phase.RECOVERING);

@@ -94,7 +94,10 @@ public final class InboundMessageCodec {
             encodeOrderState(message, buffer, offset);
         }
         encoder.wrap(buffer, offset + getPrefixLength(getEntryType(message)))
-                .argument(message.isReport() ? message.clientOrderId : message.argument | message.resendEndNumber << Integer.SIZE)
+                .argument(
+                        message.isReport()
+                                ? message.clientOrderId
+                                : message.argument | message.resendEndNumber << Integer.SIZE)
                 .transactTimeNs(message.transactTimeNs)
                 .sequenceNumber(isInRange ? message.sequenceNumber : 0)
                 .tradingDay(message.tradingDay)

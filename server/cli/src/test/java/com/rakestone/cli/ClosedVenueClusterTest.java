@@ -23,7 +23,8 @@ class ClosedVenueClusterTest extends ClusterTestBase {
     @Test
     void closedVenueIsNoFaultAndDoesNotBlockTheDayRoll() {
         submitRestingOrder(2, 1).expectDone();
-        String otherDay = LocalDate.now(ZoneOffset.UTC).plusDays(3).getDayOfWeek().name().substring(0, 3);
+        String otherDay =
+                LocalDate.now(ZoneOffset.UTC).plusDays(3).getDayOfWeek().name().substring(0, 3);
 
         restartWithHours("[\"" + otherDay + " 08:00-17:00\"]");
 
@@ -38,9 +39,14 @@ class ClosedVenueClusterTest extends ClusterTestBase {
     private void restartWithHours(String periods) {
         cluster.getGateways().forEach(gateway -> gateway.getChild().terminate());
         cluster.getGateways()
-                .forEach(gateway -> assertThat(gateway.getChild().getProcess().onExit()).succeedsWithin(TIMEOUT));
+                .forEach(gateway ->
+                        assertThat(gateway.getChild().getProcess().onExit()).succeedsWithin(TIMEOUT));
         Path file = cluster.getConfigurationFile();
-        TextFiles.write(file, TextFiles.read(file).replaceAll("(?m)^trading_hours = .*\n", "").replace("time_zone =", "trading_hours = " + periods + "\ntime_zone ="));
+        TextFiles.write(
+                file,
+                TextFiles.read(file)
+                        .replaceAll("(?m)^trading_hours = .*\n", "")
+                        .replace("time_zone =", "trading_hours = " + periods + "\ntime_zone ="));
         startNodes();
     }
 }

@@ -52,7 +52,9 @@ class FixClusterTest extends ClusterTestBase {
     void sequenceNumbersAreShownAndNotSetWhileTheVenueAgrees() {
         run("session numbers").expectDone().expectOutput("ALPHA");
 
-        run("session set-numbers --session 1 --inbound 5").expectExitCode(ExitCodes.REFUSED).expectOutput("is logged on");
+        run("session set-numbers --session 1 --inbound 5")
+                .expectExitCode(ExitCodes.REFUSED)
+                .expectOutput("is logged on");
         run("session set-numbers --session 2 --inbound 5").expectErrorLine(ExitCodes.BAD_INPUT, "is not a FIX session");
     }
 

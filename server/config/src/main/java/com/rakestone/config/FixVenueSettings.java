@@ -1,6 +1,5 @@
 package com.rakestone.config;
 
-import java.util.stream.Collectors;
 import com.rakestone.config.toml.Default;
 import com.rakestone.config.toml.InvalidSettingException;
 import com.rakestone.config.toml.Range;
@@ -14,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**

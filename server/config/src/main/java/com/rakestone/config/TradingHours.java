@@ -54,7 +54,8 @@ public record TradingHours(List<Period> periods, Set<LocalDate> holidays, ZoneId
         try {
             return ZoneId.of(text);
         } catch (DateTimeException cause) {
-            throw new IllegalArgumentException("\"" + text + "\" is not a time zone such as \"America/New_York\"", cause);
+            throw new IllegalArgumentException(
+                    "\"" + text + "\" is not a time zone such as \"America/New_York\"", cause);
         }
     }
 
@@ -75,6 +76,7 @@ public record TradingHours(List<Period> periods, Set<LocalDate> holidays, ZoneId
     }
 
     private boolean hasPeriod(LocalDate startDate, LocalDateTime time) {
-        return !holidays.contains(startDate) && periods.stream().anyMatch(period -> period.containsTime(startDate, time));
+        return !holidays.contains(startDate)
+                && periods.stream().anyMatch(period -> period.containsTime(startDate, time));
     }
 }

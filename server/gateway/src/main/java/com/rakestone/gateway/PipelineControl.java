@@ -1,7 +1,5 @@
 package com.rakestone.gateway;
 
-import com.rakestone.gateway.session.VenueStages;
-import java.time.Duration;
 import com.rakestone.admin.status.ReplicaStatus;
 import com.rakestone.config.Address;
 import com.rakestone.engine.api.CommandResult;
@@ -11,9 +9,11 @@ import com.rakestone.gateway.pipeline.ChunkQueue;
 import com.rakestone.gateway.pipeline.StageChannels;
 import com.rakestone.gateway.recovery.ComparisonAgent;
 import com.rakestone.gateway.recovery.Finding;
+import com.rakestone.gateway.session.VenueStages;
 import com.rakestone.replication.CommandReply;
 import com.rakestone.replication.Replica;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -32,7 +32,11 @@ final class PipelineControl implements GatewayControl {
     private final ComparisonAgent comparisons;
 
     PipelineControl(
-            StageChannels channels, VenueStages venueStages, Replica replica, StatusCollector statusCollector, ComparisonAgent comparisons) {
+            StageChannels channels,
+            VenueStages venueStages,
+            Replica replica,
+            StatusCollector statusCollector,
+            ComparisonAgent comparisons) {
         this.comparisons = comparisons;
         this.channels = channels;
         this.venueStages = venueStages;

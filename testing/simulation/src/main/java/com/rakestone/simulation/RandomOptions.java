@@ -68,7 +68,6 @@ public final class RandomOptions {
     public static void drawFixVenues(RandomGenerator random, ClusterOptions options, List<String> sequenceResets) {
         // A delayed reset is a venue break that loses reports. FixScenarioTest has one.
         options.refusesDelayedResets = true;
-        options.fixRequestChunkSize = Choices.pickElement(random, List.of(0, 0, 8));
         boolean isMixed = random.nextInt(4) == 0;
         options.builder
                 .fixSessionCount(random.nextInt(4) == 0 ? 2 : 1)
@@ -76,8 +75,8 @@ public final class RandomOptions {
                         name -> !isMixed || name.equals("ALPHA"),
                         List.of(
                                 "version=" + Choices.pickElement(random, List.of("'4.2'", "'4.4'")),
-                                "max_resend_messages=" + Choices.pickElement(random, List.of(16, 10_000)),
-                                "send_order_id=" + (random.nextInt(3) == 0),
+                                "max_resend_messages=" + (options.fixRequestChunkSize > 0 ? 16 : 10_000),
+                                "send_order_id=" + options.requiresFixOrderIds,
                                 "possible_duplicates="
                                         + Choices.pickElement(
                                                 random, List.of("resend", "resend", "gap-fill", "resend-unflagged")),

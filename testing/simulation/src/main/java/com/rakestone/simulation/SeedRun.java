@@ -31,6 +31,7 @@ public final class SeedRun implements ClusterListener {
     private static final int SEEDS_PER_RESTORE_RUN = 12;
     private static final int SEEDS_PER_PROCEDURE_RUN = 4;
     private static final int SEEDS_PER_SLOW_PRIMARY_RUN = 12;
+    private static final int SEEDS_PER_STRICT_FIX_RUN = 3;
     private static final int SEEDS_PER_SCHEDULED_RESET_RUN = 4;
 
     private final int phaseCount;
@@ -67,6 +68,10 @@ public final class SeedRun implements ClusterListener {
         }
         RandomOptions.drawValuations(optionsRandom, options);
         if (hasFixVenues) {
+            if (seed % SEEDS_PER_STRICT_FIX_RUN == 0) {
+                options.fixRequestChunkSize = optionsRandom.nextInt(4, 16);
+                options.requiresFixOrderIds = optionsRandom.nextBoolean();
+            }
             RandomOptions.drawFixVenues(
                     optionsRandom, options, hasScheduledResets ? List.of("scheduled") : List.of("logon", "never"));
             options.requiresNumberOneAfterReset = hasScheduledResets && optionsRandom.nextBoolean();

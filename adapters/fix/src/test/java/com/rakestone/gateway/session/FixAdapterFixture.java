@@ -1,7 +1,5 @@
 package com.rakestone.gateway.session;
 
-import java.nio.charset.StandardCharsets;
-import java.nio.ByteBuffer;
 import com.rakestone.config.Address;
 import com.rakestone.config.ClusterBuilder;
 import com.rakestone.config.ClusterConfiguration;
@@ -18,6 +16,8 @@ import com.rakestone.transport.Listener;
 import com.rakestone.transport.Socket;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -73,7 +73,9 @@ abstract class FixAdapterFixture {
                 inboundNumber,
                 "getNextSlot",
                 nextSlot,
-                "getLogonSlot", 1L, "getNumberingDay",
+                "getLogonSlot",
+                1L,
+                "getNumberingDay",
                 0);
         channel.outboundStream.fillFrom((OutboundQueue) Proxy.newProxyInstance(
                 getClass().getClassLoader(), new Class<?>[] {OutboundQueue.class}, (proxy, method, arguments) -> {

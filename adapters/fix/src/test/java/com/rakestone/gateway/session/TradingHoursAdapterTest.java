@@ -26,7 +26,8 @@ class TradingHoursAdapterTest extends FixAdapterFixture {
 
     @Test
     void connectionOutlastsTheHoursUntilTheVenueEndsIt() throws IOException {
-        adapter = createAdapter(1, "time_zone='UTC'", "trading_hours=['MON-SUN 12:00-00:01']", "heartbeat_interval_seconds=90");
+        adapter = createAdapter(
+                1, "time_zone='UTC'", "trading_hours=['MON-SUN 12:00-00:01']", "heartbeat_interval_seconds=90");
         openSession("");
 
         runCycles(adapter, 61_000);

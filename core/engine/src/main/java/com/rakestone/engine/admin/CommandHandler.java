@@ -263,7 +263,8 @@ public final class CommandHandler {
             case UNREGISTER_GROUP -> CommandEffect.ofCount(moves.unregisterGroup(entry.targetId()));
             case RESYNC_SESSIONS -> CommandEffect.ofCount(sessions.resyncSessions(entry.targetId()));
             case DETACH_SESSIONS -> CommandEffect.ofCount(sessions.detachSessions(entry.targetId()));
-            case SET_SEQUENCE_NUMBERS -> CommandEffect.ofCount(sessions.setSequenceNumbers(entry.targetId(), entry.targetName()));
+            case SET_SEQUENCE_NUMBERS ->
+                CommandEffect.ofCount(sessions.setSequenceNumbers(entry.targetId(), entry.targetName()));
             case CLEAR_BREAKS -> {
                 sessions.releaseUnreconciledExposure();
                 new DoubtfulPositions(services).releaseAllPositions();

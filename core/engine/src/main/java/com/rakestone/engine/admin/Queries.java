@@ -275,9 +275,9 @@ public final class Queries {
                 sessions.get(sessionId, SessionTable.LAST_REQUEST_NUMBER),
                 sessions.get(sessionId, SessionTable.LAST_REPORT_SEQUENCE),
                 sessions.getInt(sessionId, SessionTable.MAX_REQUESTS_PER_SECOND),
-sessions.isSet(sessionId, SessionTable.IS_VENUE_CLOSED),
-state.layers.getSessionLayer(sessionId).getNextOutboundNumber(sessionId),
-state.layers.getSessionLayer(sessionId).getNextInboundNumber(sessionId));
+                sessions.isSet(sessionId, SessionTable.IS_VENUE_CLOSED),
+                state.layers.getSessionLayer(sessionId).getNextOutboundNumber(sessionId),
+                state.layers.getSessionLayer(sessionId).getNextInboundNumber(sessionId));
     }
 
     private ResultData.AccountExposure describeAccount(AccountPage.Segment segment) {

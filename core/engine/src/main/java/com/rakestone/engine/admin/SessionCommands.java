@@ -1,16 +1,16 @@
 package com.rakestone.engine.admin;
 
-import com.rakestone.engine.state.SessionTable;
-import com.rakestone.engine.state.SessionLayer;
-import java.util.regex.Pattern;
-import java.util.HexFormat;
 import com.rakestone.engine.allocation.Allocations;
 import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.RestoreStatus;
+import com.rakestone.engine.state.SessionLayer;
+import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.venue.ColdStartCheck;
 import com.rakestone.engine.venue.SessionResets;
+import java.util.HexFormat;
+import java.util.regex.Pattern;
 
 /** Resynchronizes or detaches the sessions of one venue, and ends the waits after a cold start or a restore. */
 final class SessionCommands {
@@ -94,7 +94,7 @@ final class SessionCommands {
             throw new CommandRefusal("the unconfirmed restore finds the sequence numbers itself");
         }
         long pair = HexFormat.fromHexDigitsToLong(numbers);
-        layer.setSequenceNumbers(sessionId, pair >>> Integer.SIZE, (int) pair);
+        layer.setSequenceNumbers(sessionId, pair >>> Integer.SIZE, pair & Integer.MAX_VALUE);
         return 1;
     }
 

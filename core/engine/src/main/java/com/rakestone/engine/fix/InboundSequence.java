@@ -169,7 +169,8 @@ final class InboundSequence {
             case TEST_REQUEST -> sendAnswer(sessionId, OutboundMessage.Type.HEARTBEAT, message.sequenceNumber);
             case MESSAGE_REJECT -> {
                 // The adapter repeats a rejected ResendRequest with a shorter range.
-if (getSlotType(sessionId, message.argument) != OutboundMessage.Type.RESEND_REQUEST && !reports.tryApplyMessageReject(sessionId)) {
+                if (getSlotType(sessionId, message.argument) != OutboundMessage.Type.RESEND_REQUEST
+                        && !reports.tryApplyMessageReject(sessionId)) {
                     raiseAlarm(sessionId, "had its message " + message.argument + " rejected");
                 }
             }
@@ -192,7 +193,8 @@ if (getSlotType(sessionId, message.argument) != OutboundMessage.Type.RESEND_REQU
     /** The message may have been a report. During a reset, the venue may already expect the new numbering. */
     private void applyUndecodedMessage(int sessionId) {
         services.alarms()
-                .raiseBreak(sessionId, BreakCause.CONTRADICTORY_REPORT, message.sequenceNumber, message.text.toString());
+                .raiseBreak(
+                        sessionId, BreakCause.CONTRADICTORY_REPORT, message.sequenceNumber, message.text.toString());
         if (message.argument > 0 && layers.isLoggedOn(sessionId)) {
             sendAnswer(sessionId, OutboundMessage.Type.REJECT, message.sequenceNumber);
         }

@@ -172,8 +172,12 @@ final class LostRequests {
         int order = sentRequests.getOrder(sentRequest);
         int kind = sentRequests.getKind(sentRequest);
         long requestId = state.getRequestId(sentRequests.getRequest(sentRequest));
-        boolean hasSucceeded = kind == RequestTable.CANCEL && sentRequests.isSet(sentRequest, SentRequestTable.HAS_REPORT);
-        if (kind != RequestTable.NEW && requestId != 0 && !hasSucceeded && !orders.isSet(order, OrderTable.IS_ENDED_UNSENT)) {
+        boolean hasSucceeded =
+                kind == RequestTable.CANCEL && sentRequests.isSet(sentRequest, SentRequestTable.HAS_REPORT);
+        if (kind != RequestTable.NEW
+                && requestId != 0
+                && !hasSucceeded
+                && !orders.isSet(order, OrderTable.IS_ENDED_UNSENT)) {
             EventPublisher events = services.events();
             events.publishEvent(
                     orders.getInt(order, OrderTable.STRATEGY_ID),

@@ -42,7 +42,8 @@ final class OperatorNumbers {
 
     /** An earlier connection may still deliver an unconfirmed order, so its cancel must not get a lower number. */
     private void setOutboundNumber(int sessionId, long number) {
-        fix.slots.recordStaleSlots(sessionId, layers.get(sessionId, CONFIRMED_SLOT) + 1, layers.get(sessionId, NEXT_SLOT));
+        fix.slots.recordStaleSlots(
+                sessionId, layers.get(sessionId, CONFIRMED_SLOT) + 1, layers.get(sessionId, NEXT_SLOT));
         fix.slots.continueAt(sessionId, number);
     }
 
@@ -57,6 +58,7 @@ final class OperatorNumbers {
         fix.services
                 .alarms()
                 .raiseReconciliationNeeded(
-                        sessionId, "an operator has changed the expected MsgSeqNum from " + previousNumber + " to " + number);
+                        sessionId,
+                        "an operator has changed the expected MsgSeqNum from " + previousNumber + " to " + number);
     }
 }

@@ -151,10 +151,10 @@ final class SequencedQueue implements OutboundQueue {
         if (detachedOrder != NO_ROW && !isSkipped) {
             if (slots.isSet(row, OutboundSlotTable.NAMES_OPEN_ORDER)) {
                 copyStatusRequest(detachedOrder, target.getWords(), target.getOffset());
-fix.venueOrderIds.copyOpenId(detachedOrder, target);
+                fix.venueOrderIds.copyOpenId(detachedOrder, target);
             } else {
                 state.detachedOrders.copyCancel(detachedOrder, target.getWords(), target.getOffset());
-fix.venueOrderIds.copyDetachedId(detachedOrder, target);
+                fix.venueOrderIds.copyDetachedId(detachedOrder, target);
             }
         }
         if (request == NO_ROW) {
@@ -164,7 +164,7 @@ fix.venueOrderIds.copyDetachedId(detachedOrder, target);
         if (target.getType() == OutboundMessage.Type.REPLACE || target.getType() == OutboundMessage.Type.CANCEL) {
             int order = state.requests.getInt(request, RequestTable.ORDER);
             copyInstructions(order, target.getWords(), target.getOffset());
-fix.venueOrderIds.copyOpenId(order, target);
+            fix.venueOrderIds.copyOpenId(order, target);
             if (state.orders.getFilledQuantity(order) > 0) {
                 putOrderQuantity(order, target);
             }

@@ -116,7 +116,8 @@ final class SequencedReports {
             stateChecks.checkOrder(bookedOrder);
         }
         if (fix.venueOrderIds.isEnabled(sessionId)) {
-            fix.venueOrderIds.observeReport(order == NO_ROW ? NO_ROW : orders.findRow(message.strategyId, orderId), message);
+            fix.venueOrderIds.observeReport(
+                    order == NO_ROW ? NO_ROW : orders.findRow(message.strategyId, orderId), message);
         }
     }
 

@@ -1,6 +1,5 @@
 package com.rakestone.engine.fix;
 
-import com.rakestone.protocol.sbe.SessionControlType;
 import com.rakestone.engine.order.EventPublisher;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.SessionTable;
@@ -13,6 +12,7 @@ import com.rakestone.protocol.InboundMessageCodec;
 import com.rakestone.protocol.sbe.ExecutionLookupEntryDecoder;
 import com.rakestone.protocol.sbe.SequenceResetPolicy;
 import com.rakestone.protocol.sbe.SessionControlEntryDecoder;
+import com.rakestone.protocol.sbe.SessionControlType;
 import org.agrona.DirectBuffer;
 
 /**

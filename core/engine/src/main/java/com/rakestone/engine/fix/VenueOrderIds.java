@@ -37,7 +37,10 @@ final class VenueOrderIds {
         }
         if (orders.isSet(order, OrderTable.IS_OPEN)) {
             if (message.clientOrderId == orders.getCurrentId(order) || findId(order) == NO_ROW) {
-                openIds.putId(orders.getInt(order, OrderTable.STRATEGY_ID), orders.get(order, OrderTable.ORDER_ID), message.venueOrderId);
+                openIds.putId(
+                        orders.getInt(order, OrderTable.STRATEGY_ID),
+                        orders.get(order, OrderTable.ORDER_ID),
+                        message.venueOrderId);
             }
             return;
         }
@@ -60,7 +63,8 @@ final class VenueOrderIds {
     }
 
     void copyDetachedId(int row, OutboundMessage target) {
-        detachedIds.copyId(detachedIds.findRow(detachedOrders.getInt(row, OWNER), detachedOrders.get(row, KEY)), target);
+        detachedIds.copyId(
+                detachedIds.findRow(detachedOrders.getInt(row, OWNER), detachedOrders.get(row, KEY)), target);
     }
 
     /** {@code row} is a version of {@code order} in the {@link DetachedOrderTable}. */
@@ -82,7 +86,8 @@ final class VenueOrderIds {
     void deleteEndedDetachedIds() {
         int[] rows = detachedIds
                 .streamRows()
-                .filter(row -> detachedOrders.findRow(detachedIds.getInt(row, OWNER), detachedIds.get(row, KEY)) == NO_ROW)
+                .filter(row ->
+                        detachedOrders.findRow(detachedIds.getInt(row, OWNER), detachedIds.get(row, KEY)) == NO_ROW)
                 .toArray();
         IntStream.of(rows).forEach(detachedIds::deleteRow);
     }
@@ -98,7 +103,8 @@ final class VenueOrderIds {
         return switch (message.type) {
             case REJECTED, DUPLICATE_ORDER, CANCEL_REJECTED, REPLACE_REJECTED -> false;
             default ->
-                message.venueOrderId.length() > 0 && !OutboundMessage.UNKNOWN_ORDER_ID.contentEquals(message.venueOrderId);
+                message.venueOrderId.length() > 0
+                        && !OutboundMessage.UNKNOWN_ORDER_ID.contentEquals(message.venueOrderId);
         };
     }
 }

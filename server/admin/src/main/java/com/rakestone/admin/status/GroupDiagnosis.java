@@ -1,6 +1,5 @@
 package com.rakestone.admin.status;
 
-import java.util.Set;
 import static com.rakestone.admin.status.EngineProblems.formatResumeCommand;
 import static com.rakestone.admin.status.EngineProblems.prefixText;
 
@@ -13,6 +12,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
@@ -141,7 +141,8 @@ record GroupDiagnosis(int voterCount, List<ReplicaStatus> replicas, Optional<Rep
         boolean hasHalt =
                 venuesByState.containsKey(SessionState.KILLED) || venuesByState.containsKey(SessionState.HALTED);
         String step = venuesByState.keySet().equals(Set.of(SessionState.CLOSED))
-? "wait for the trading hours of a venue" : "restore one of the sessions";
+                ? "wait for the trading hours of a venue"
+                : "restore one of the sessions";
         return createOutage(
                 "no venue session takes orders" + prefixText(": ", states),
                 hasHalt ? formatResumeCommand(HaltScope.VENUE, "") : step);

@@ -61,7 +61,8 @@ public record AdminSession(
     }
 
     GroupResults executeInGroup(int groupId, CommandOrigin origin, Command command) {
-        return new GroupResults(client.sendToPrimaries(Map.of(groupId, new AdminRequest.Execute(origin, command)), timeout));
+        return new GroupResults(
+                client.sendToPrimaries(Map.of(groupId, new AdminRequest.Execute(origin, command)), timeout));
     }
 
     /** Returns the sender of a change's steps, each of which has the author and the reason of {@code origin}. */

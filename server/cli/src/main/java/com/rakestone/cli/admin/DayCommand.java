@@ -1,8 +1,5 @@
 package com.rakestone.cli.admin;
 
-import java.util.stream.Collectors;
-import java.util.TreeSet;
-import java.util.Set;
 import com.rakestone.admin.AdminException;
 import com.rakestone.admin.CommandOrigin;
 import com.rakestone.admin.Outcome;
@@ -22,6 +19,9 @@ import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Option;
@@ -56,7 +56,8 @@ public final class DayCommand {
             if (results.getExitCode() != ExitCodes.DONE) {
                 return results.reportOutcomes(report);
             }
-            ClusterStatus status = Polling.pollUntil(() -> detachClosedVenues(session), ClusterStatus::isDayClosed, timeout);
+            ClusterStatus status =
+                    Polling.pollUntil(() -> detachClosedVenues(session), ClusterStatus::isDayClosed, timeout);
             if (!detachedVenues.isEmpty()) {
                 report.addValue("detached_venues", List.copyOf(detachedVenues));
             }

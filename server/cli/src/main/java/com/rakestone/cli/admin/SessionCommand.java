@@ -18,7 +18,12 @@ import picocli.CommandLine;
 @CommandLine.Command(
         name = "session",
         description = "Recover from a venue break or a dead venue, or show and set FIX sequence numbers.",
-        subcommands = {SessionCommand.Resync.class, SessionCommand.Detach.class, SessionNumbersCommand.Show.class, SessionNumbersCommand.Change.class})
+        subcommands = {
+            SessionCommand.Resync.class,
+            SessionCommand.Detach.class,
+            SessionNumbersCommand.Show.class,
+            SessionNumbersCommand.Change.class
+        })
 public final class SessionCommand {
     /** Returns the venues that have a session with a break, according to the primaries that answered. */
     static List<String> listBrokenVenues(ClusterStatus status) {

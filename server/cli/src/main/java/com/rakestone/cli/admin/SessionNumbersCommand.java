@@ -28,7 +28,8 @@ final class SessionNumbersCommand {
         @Override
         protected int runRequests(AdminSession session, Report report) {
             ClusterStatus status = session.getStatus();
-            Table table = report.addTable("sessions", "group", "session", "venue", "state", "next_outbound", "next_inbound");
+            Table table =
+                    report.addTable("sessions", "group", "session", "venue", "state", "next_outbound", "next_inbound");
             for (GroupStatus group : status.groups()) {
                 group.findCurrentEngine().map(EngineSummary::sessions).orElse(List.of()).stream()
                         .filter(journaled -> journaled.nextOutboundNumber() > 0)
@@ -40,7 +41,8 @@ final class SessionNumbersCommand {
                                 journaled.nextOutboundNumber(),
                                 journaled.nextInboundNumber()));
             }
-            return status.groups().stream().allMatch(group -> group.findCurrentEngine().isPresent())
+            return status.groups().stream()
+                            .allMatch(group -> group.findCurrentEngine().isPresent())
                     ? ExitCodes.DONE
                     : ExitCodes.UNKNOWN_OUTCOME;
         }
@@ -76,10 +78,12 @@ final class SessionNumbersCommand {
             Command command = new Command.SetSequenceNumbers(
                     sessionId, checkNumber("--outbound", outboundNumber), checkNumber("--inbound", inboundNumber));
             SessionConfiguration target = configuration.get().sessions().stream()
-                    .filter(configured -> configured.id() == sessionId && configured.fix().isPresent())
+                    .filter(configured ->
+                            configured.id() == sessionId && configured.fix().isPresent())
                     .findFirst()
                     .orElseThrow(() -> new InvalidInputException("--session " + sessionId + " is not a FIX session"));
-            return session.executeInGroup(target.group(), createOrigin(report), command).reportOutcomes(report);
+            return session.executeInGroup(target.group(), createOrigin(report), command)
+                    .reportOutcomes(report);
         }
 
         private static int checkNumber(String option, @Nullable Integer number) {

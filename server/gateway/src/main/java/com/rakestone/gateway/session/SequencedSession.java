@@ -1,6 +1,5 @@
 package com.rakestone.gateway.session;
 
-import org.agrona.concurrent.NanoClock;
 import com.rakestone.engine.api.OutboundQueue;
 import com.rakestone.protocol.InboundMessage;
 import com.rakestone.protocol.OutboundMessage;
@@ -10,6 +9,7 @@ import com.rakestone.protocol.sbe.SessionControlEntryEncoder;
 import com.rakestone.protocol.sbe.SessionControlType;
 import com.rakestone.transport.IntervalTimer;
 import java.util.concurrent.TimeUnit;
+import org.agrona.concurrent.NanoClock;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,7 +75,8 @@ public final class SequencedSession {
             if (isVenueClosed) {
                 appendControl(SessionControlType.CLOSED_TIMER, 0);
             } else {
-                appendControl(readMonitor.isSessionDown() ? SessionControlType.SILENT_TIMER : SessionControlType.TIMER, 0);
+                appendControl(
+                        readMonitor.isSessionDown() ? SessionControlType.SILENT_TIMER : SessionControlType.TIMER, 0);
             }
         }
     }
@@ -167,7 +168,9 @@ public final class SequencedSession {
         }
         OutboundQueue.Phase phase = stream.getPhase();
         return phase == OutboundQueue.Phase.DOWN
-                || (phase == OutboundQueue.Phase.LOGOUT_SENT && stream.peekMessage() == null && !logouts.awaitsReply(clock.nanoTime()));
+                || (phase == OutboundQueue.Phase.LOGOUT_SENT
+                        && stream.peekMessage() == null
+                        && !logouts.awaitsReply(clock.nanoTime()));
     }
 
     public VenueAdapter.Phase getPhase() {

@@ -1,18 +1,18 @@
 package com.rakestone.gateway.session;
 
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
 import com.rakestone.admin.status.SessionStatus;
 import com.rakestone.gateway.pipeline.SignalSet;
 import com.rakestone.gateway.pipeline.StageChannels;
 import com.rakestone.gateway.pipeline.VenueChannel;
 import com.rakestone.transport.DeadlineQueue;
 import com.rakestone.transport.ReadyQueue;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.agrona.CloseHelper;
@@ -212,7 +212,8 @@ public final class VenueStage implements Agent, AutoCloseable {
         if (logoutCompletion.isDone()) {
             return;
         }
-        while (!loggingOutSessions.isEmpty() && !loggingOutSessions.element().adapter.isLoggingOut(nowNs)) {
+        while (!loggingOutSessions.isEmpty()
+                && !loggingOutSessions.element().adapter.isLoggingOut(nowNs)) {
             loggingOutSessions.remove();
         }
         if (loggingOutSessions.isEmpty()) {

@@ -1,6 +1,5 @@
 package com.rakestone.gateway.session;
 
-import java.time.Duration;
 import com.rakestone.admin.status.SessionStatus;
 import com.rakestone.admin.status.TakeoverReport;
 import com.rakestone.gateway.pipeline.SignalSet;
@@ -9,6 +8,7 @@ import com.rakestone.gateway.pipeline.VenueChannels;
 import com.rakestone.replication.Takeover;
 import com.rakestone.transport.Principal;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -63,9 +63,9 @@ public final class VenueStages implements AutoCloseable {
 
     /** Ends the logons of a primary in an orderly way, and starts no other for {@code pause}. */
     public CompletableFuture<Void> logOutSessions(Duration pause) {
+        CompletableFuture<Void> start = CompletableFuture.completedFuture(null);
         return CompletableFuture.allOf(stages.stream()
-                .map(stage -> CompletableFuture.supplyAsync(() -> stage.logOutSessions(pause), stage.channel.tasks)
-                        .thenCompose(completion -> completion))
+                .map(stage -> start.thenComposeAsync(unused -> stage.logOutSessions(pause), stage.channel.tasks))
                 .toArray(CompletableFuture<?>[]::new));
     }
 

@@ -62,6 +62,9 @@ public final class ClusterOptions {
     /** The most messages that a FIX venue requests at once; 0 for a range without an end. */
     public int fixRequestChunkSize;
 
+    /** Whether the FIX venues of a random run get {@code send_order_id}. */
+    public boolean requiresFixOrderIds;
+
     /** A FIX venue rejects a ResendRequest for more messages than this; 0 for no limit. */
     public int maxFixResendCount;
 

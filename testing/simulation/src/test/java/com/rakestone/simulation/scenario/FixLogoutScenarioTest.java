@@ -23,8 +23,10 @@ class FixLogoutScenarioTest extends ClusterScenario {
         options.builder.fixVenues("ALPHA"::equals, List.of("sequence_reset=never"));
         startCluster();
         awaitEvent(sendOrder(), EventType.ACCEPTED);
-        logoutCount = countFrames(frame -> frame.hasType(WireFrame.Schema.FIX, '5') && frame.source().equals(primary));
-        logonCount = countFrames(frame -> frame.hasType(WireFrame.Schema.FIX, 'A') && !frame.source().equals(venue));
+        logoutCount = countFrames(frame ->
+                frame.hasType(WireFrame.Schema.FIX, '5') && frame.source().equals(primary));
+        logonCount = countFrames(frame ->
+                frame.hasType(WireFrame.Schema.FIX, 'A') && !frame.source().equals(venue));
     }
 
     @Test
@@ -72,6 +74,8 @@ class FixLogoutScenarioTest extends ClusterScenario {
     }
 
     private void transferTo(GatewayNode target) {
-        cluster.getOperator().getClient().transferPrimary(group.id(), target.getIdentity().replicaId(), TIMEOUT);
+        cluster.getOperator()
+                .getClient()
+                .transferPrimary(group.id(), target.getIdentity().replicaId(), TIMEOUT);
     }
 }

@@ -47,7 +47,8 @@ class FixRecoveryScenarioTest extends ClusterScenario {
         options.maxFixResendCount = maxResendCount;
         startCluster();
         cluster.getLink(venue, primary).setBlocked(true);
-        List<TraceRow> orders = Stream.generate(this::sendOrder).limit(ORDER_COUNT).toList();
+        List<TraceRow> orders =
+                Stream.generate(this::sendOrder).limit(ORDER_COUNT).toList();
         cluster.runUntil(() -> venue.listRows(LedgerRowType.NEW).size() == ORDER_COUNT);
         cluster.resetConnections(primary, venue);
         cluster.getLink(venue, primary).setBlocked(false);

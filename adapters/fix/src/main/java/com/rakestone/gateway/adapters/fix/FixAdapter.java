@@ -87,7 +87,8 @@ final class FixAdapter implements VenueAdapter {
 
     @Override
     public void pollConnection(long nowNs) {
-        // A connection outlasts the trading hours until the venue ends it, because the day's last reports may follow them.
+        // A connection outlasts the trading hours until the venue ends it, because the day's last reports may follow
+        // them.
         isVenueClosed = socket == null && schedule.isClosed();
         session.poll(isVenueClosed, nowNs);
         if (!journal.isDownDuringDay()) {

@@ -14,7 +14,6 @@ import java.nio.charset.StandardCharsets;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Writes an {@link OutboundMessage} as FIX. */
 final class MessageEncoder {

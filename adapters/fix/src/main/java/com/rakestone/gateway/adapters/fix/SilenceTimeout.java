@@ -33,7 +33,6 @@ final class SilenceTimeout {
         timer = new IntervalTimer(TICK_NS, nowNs);
     }
 
-
     long getTickDelayNs(long nowNs) {
         return timer.getDelayNs(nowNs);
     }

@@ -56,7 +56,7 @@ class LongMessageDecodingTest {
                 + createInbound("AE", "150=H|58=A|").replace("58=A", "58=B");
 
         assertThat(decodeStream(stream, 4099))
-                .containsExactly("UNEXPECTED 5 0 0", "UNEXPECTED 5 0 0", "IGNORED 5 0 0", "GARBLED 5 0 0");
+                .containsExactly("UNEXPECTED 5 1 0", "UNEXPECTED 5 1 0", "IGNORED 5 0 0", "GARBLED 5 0 0");
     }
 
     @Test

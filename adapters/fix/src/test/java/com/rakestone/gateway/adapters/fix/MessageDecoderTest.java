@@ -219,8 +219,8 @@ class MessageDecoderTest {
                 Versions.V5);
         String fill = createInbound("8", FILL.replace("ACCOUNT1", account));
 
-        InboundMessage message = new MessageDecoder(CodecFixture.createProfile(), answerTexts)
-                .decodeMessage(toBuffer(fill), restored);
+        InboundMessage message =
+                new MessageDecoder(CodecFixture.createProfile(), answerTexts).decodeMessage(toBuffer(fill), restored);
 
         assertThat(message.unknownAccount).hasToString(expectedAccount);
     }

@@ -70,7 +70,8 @@ class MessageEncoderTest {
 
         assertThat(encodeMessage(cancel, "send_order_id=true")).contains("|37=A|");
         assertThat(encodeMessage(cancel)).doesNotContain("|37=");
-        assertThat(encodeMessage(createRequest(OutboundMessage.Type.NEW_ORDER, 1, BUY_DAY, false), "send_order_id=true"))
+        assertThat(encodeMessage(
+                        createRequest(OutboundMessage.Type.NEW_ORDER, 1, BUY_DAY, false), "send_order_id=true"))
                 .doesNotContain("|37=");
     }
 
