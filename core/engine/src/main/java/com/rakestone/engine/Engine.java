@@ -214,9 +214,9 @@ public final class Engine {
         return fix.getHeldExecutionNumber();
     }
 
-    /** An execution must be held. */
-    public ExecutionLookup createExecutionLookup() {
-        return fix.createExecutionLookup();
+    /** Returns the lookups of the first held executions, whose results must be journaled in this order. */
+    public List<ExecutionLookup> listExecutionLookups() {
+        return fix.listExecutionLookups();
     }
 
     public ImageSource getImageSource() {

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * {@link EventReader} and {@link OutcomeLookup}.
  */
 public final class EventStore implements EventHistory, AutoCloseable {
-    private static final int STATE_VERSION = 3;
+    private static final int STATE_VERSION = 4;
+    private static final int SINGLE_INDEX_STATE_VERSION = 3;
     private static final int SINGLE_DAY_STATE_VERSION = 2;
     private static final int STATE_HEADER_LENGTH = 3 * Integer.BYTES + Long.BYTES;
     private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
@@ -107,6 +108,12 @@ public final class EventStore implements EventHistory, AutoCloseable {
         }
     }
 
+    @Override
+    public void indexEvent(int strategyId, long sequence, int orderDay, long orderId) {
+        index.addUnsummarizedEntry(
+                IdHash.computeForOrder(days.getCurrentDay().tradingDay, strategyId, orderDay, orderId), sequence);
+    }
+
     /** Returns a hash of every event so far, of all days, except those with {@link EventRecord#DIGESTED_FLAG}. */
     public long getEventHash() {
         return eventHash;
@@ -120,6 +127,7 @@ public final class EventStore implements EventHistory, AutoCloseable {
     @Override
     public void retainDay() {
         days.retainDay();
+        index.retainEntries();
     }
 
     @Override
@@ -162,6 +170,12 @@ public final class EventStore implements EventHistory, AutoCloseable {
         return new OutcomeLookup(resources, days::getCurrentDay, index, createLoader(PageLoader.Mode.MEMORY_ONLY));
     }
 
+    public OrderLookup createOrderLookup() {
+        PageLoader loader = createLoader(PageLoader.Mode.READ_ONCE);
+        return new OrderLookup(
+                resources, days, index, loader, new OutcomeLookup(resources, days::getCurrentDay, index, loader));
+    }
+
     /**
      * Closes the files without writing, and releases the large buffers. The agent and appends must have stopped; it waits
      * for readers and lookups.
@@ -201,7 +215,7 @@ public final class EventStore implements EventHistory, AutoCloseable {
 
     private void restoreState(ByteBuffer state) {
         int version = state.getInt();
-        if (version != SINGLE_DAY_STATE_VERSION) {
+        if (version != SINGLE_DAY_STATE_VERSION && version != SINGLE_INDEX_STATE_VERSION) {
             requireStoredValue("version", version, STATE_VERSION);
         }
         requireStoredValue("pageLength", state.getInt(), options.pageLength());
@@ -213,7 +227,7 @@ public final class EventStore implements EventHistory, AutoCloseable {
             eventHash = state.getLong();
             days.restoreState(state);
         }
-        index.restoreState(state);
+        index.restoreState(state, version == STATE_VERSION);
     }
 
     private void completeOpen() {

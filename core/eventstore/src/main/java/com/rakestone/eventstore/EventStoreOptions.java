@@ -33,6 +33,7 @@ public record EventStoreOptions(
         requireAtLeast("bufferPageCount", bufferPageCount, 4L * chunkPageCount);
         requireAtLeast("cachePageCount", cachePageCount, 1);
         requireAtLeast("memtableSlotCount", memtableSlotCount, 4);
+        requireAtLeast("Memtable.MAX_SLOT_COUNT", Memtable.MAX_SLOT_COUNT, memtableSlotCount);
         requireAtLeast("summaryWordCount", summaryWordCount, 1);
     }
 

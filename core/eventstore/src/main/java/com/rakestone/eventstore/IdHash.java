@@ -12,6 +12,11 @@ final class IdHash {
         return mixBits(clientOrderId + mixBits(strategyId)) & MAX_VALUE;
     }
 
+    /** The key of the events of {@code eventDay} that are indexed under an order of {@code orderDay}. */
+    static long computeForOrder(int eventDay, int strategyId, int orderDay, long orderId) {
+        return compute(strategyId, orderId + mixBits((long) eventDay << Integer.SIZE | orderDay));
+    }
+
     /** Maps {@code hash} to one of {@code bucketCount} buckets, preserving the order of hashes. */
     static int toBucket(long hash, int bucketCount) {
         return (int) Math.multiplyHigh(hash, (long) bucketCount << (Long.SIZE - BIT_COUNT));

@@ -8,13 +8,22 @@ import org.agrona.collections.LongArrayList;
 /**
  * The newest entries of the secondary index: a linear-probing table with one writer and any number of readers. A client
  * can choose IDs with similar hashes, so a slot depends on a random seed too. No result depends on that seed.
+ *
+ * <p>One order can have thousands of entries, which in adjacent slots would make each insertion probe them all. So only
+ * the first entry of a hash is near its home slot. It starts a list of the others, newest first.
  */
 final class Memtable {
     private static final int SLOTS_PER_CACHE_LINE = 4;
 
+    private static final int SEQUENCE_BIT_COUNT = 40;
+    private static final long SEQUENCE_MASK = (1L << SEQUENCE_BIT_COUNT) - 1;
+
+    /** A link is a slot plus one, in the bits above a sequence. */
+    static final int MAX_SLOT_COUNT = (1 << (Long.SIZE - SEQUENCE_BIT_COUNT)) - 1;
+
     private final long seed = ThreadLocalRandom.current().nextLong();
     private final int slotCount;
-    /** Pairs of (hash, sequence). Sequence 0 marks an empty slot. */
+    /** Pairs of (hash, link and sequence). A second value of 0 marks an empty slot. */
     private final AtomicLongArray slots;
 
     private int entryCount;
@@ -33,23 +42,33 @@ final class Memtable {
         if (entryCount == getMaxEntryCount(slotCount)) {
             return false;
         }
-        int slot = getHomeSlot(hash);
-        while (getSequence(slot) != 0) {
-            slot = BitUtil.next(slot, slotCount);
+        int firstSlot = findFirstSlot(hash);
+        long firstValue = getValue(firstSlot);
+        if (firstValue == 0) {
+            putEntry(firstSlot, hash, sequence);
+        } else {
+            int slot = getHomeSlot(hash + sequence);
+            while (getValue(slot) != 0) {
+                slot = BitUtil.next(slot, slotCount);
+            }
+            putEntry(slot, hash, (firstValue & ~SEQUENCE_MASK) | sequence);
+            slots.setRelease(2 * firstSlot + 1, ((slot + 1L) << SEQUENCE_BIT_COUNT) | (firstValue & SEQUENCE_MASK));
         }
-        slots.setPlain(2 * slot, hash);
-        slots.setRelease(2 * slot + 1, sequence);
         entryCount++;
         return true;
     }
 
     /** Adds the sequences of {@code hash}, in the order of their insertion. */
     void collectSequences(long hash, LongArrayList sequences) {
-        int slot = getHomeSlot(hash);
-        for (long sequence; (sequence = getSequence(slot)) != 0; slot = BitUtil.next(slot, slotCount)) {
-            if (getHash(slot) == hash) {
-                sequences.addLong(sequence);
-            }
+        int startIndex = sequences.size();
+        int slot = findFirstSlot(hash);
+        for (long value;
+                slot >= 0 && (value = getValue(slot)) != 0 && getHash(slot) == hash;
+                slot = (int) (value >>> SEQUENCE_BIT_COUNT) - 1) {
+            sequences.addLong(value & SEQUENCE_MASK);
+        }
+        for (int low = startIndex + 1, high = sequences.size() - 1; low < high; low++, high--) {
+            sequences.setLong(low, sequences.setLong(high, sequences.getLong(low)));
         }
     }
 
@@ -81,11 +100,25 @@ final class Memtable {
     int copyHashes(int startSlot, int endSlot, long[] hashes, int startIndex) {
         int index = startIndex;
         for (int slot = startSlot; slot < endSlot; slot++) {
-            if (getSequence(slot) != 0) {
+            if (getValue(slot) != 0) {
                 hashes[index++] = getHash(slot);
             }
         }
         return index;
+    }
+
+    /** Returns the slot of the first entry of {@code hash}, or the empty slot that it would get. */
+    private int findFirstSlot(long hash) {
+        int slot = getHomeSlot(hash);
+        while (getValue(slot) != 0 && getHash(slot) != hash) {
+            slot = BitUtil.next(slot, slotCount);
+        }
+        return slot;
+    }
+
+    private void putEntry(int slot, long hash, long value) {
+        slots.setPlain(2 * slot, hash);
+        slots.setRelease(2 * slot + 1, value);
     }
 
     private int getHomeSlot(long hash) {
@@ -96,7 +129,7 @@ final class Memtable {
         return slots.getPlain(2 * slot);
     }
 
-    private long getSequence(int slot) {
+    private long getValue(int slot) {
         return slots.getAcquire(2 * slot + 1);
     }
 }

@@ -99,9 +99,14 @@ public final class OutcomeLookup {
         if (!collectCandidates(IdHash.compute(history.strategyId, clientOrderId), mayReadDisk)) {
             return SearchResult.NOT_IN_MEMORY;
         }
-        for (int i = 0; i < candidateSequences.size(); i++) {
-            SearchResult result =
-                    searchTree(history.tree, TreeKey.FIRST_SEQUENCE, candidateSequences.getLong(i), clientOrderId);
+        return searchEvents(history, clientOrderId, candidateSequences, mayReadDisk);
+    }
+
+    /** Searches the pages with {@code sequences}, and then the tree. The caller must be in a readers' section. */
+    SearchResult searchEvents(
+            StrategyHistory history, long clientOrderId, LongArrayList sequences, boolean mayReadDisk) {
+        for (int i = 0; i < sequences.size(); i++) {
+            SearchResult result = searchTree(history.tree, TreeKey.FIRST_SEQUENCE, sequences.getLong(i), clientOrderId);
             if (result != SearchResult.ABSENT) {
                 return result;
             }

@@ -14,6 +14,9 @@ final class RunSet implements AutoCloseable {
     /** The restored runs, and those merged from one. The {@link SummaryFilter} covers every other run. */
     private volatile List<IndexRun> unsummarizedRuns = new ArrayList<>();
 
+    /** The runs of the retained day. They are not merged further. */
+    private volatile List<IndexRun> retainedRuns = new ArrayList<>();
+
     private long nextRunNumber;
 
     RunSet(StoreResources resources) {
@@ -28,6 +31,22 @@ final class RunSet implements AutoCloseable {
         return unsummarizedRuns;
     }
 
+    /** Returns the runs of both days. A run that is being retained can be listed twice, but is never omitted. */
+    List<IndexRun> listStoredRuns() {
+        List<IndexRun> storedRuns = new ArrayList<>(runs);
+        storedRuns.addAll(retainedRuns);
+        return storedRuns;
+    }
+
+    /** Makes the current runs the retained ones, and retires the former ones. */
+    void retainRuns() {
+        List<IndexRun> formerRuns = retainedRuns;
+        retainedRuns = runs;
+        runs = new ArrayList<>();
+        unsummarizedRuns = runs;
+        retireRuns(formerRuns);
+    }
+
     RunLayout allocateLayout(int entryCount) {
         return new RunLayout(nextRunNumber++, entryCount, resources.options.pageLength());
     }
@@ -38,6 +57,10 @@ final class RunSet implements AutoCloseable {
         if (!Collections.disjoint(unsummarizedRuns, removed)) {
             unsummarizedRuns = copyAndReplace(unsummarizedRuns, removed, added);
         }
+        retireRuns(removed);
+    }
+
+    private void retireRuns(List<IndexRun> removed) {
         removed.forEach(run -> resources.retireFile(run.file.name(), run::close));
     }
 
@@ -61,23 +84,34 @@ final class RunSet implements AutoCloseable {
     }
 
     private List<DerivedFile> listFiles() {
-        return runs.stream().map(run -> run.layout.getFile()).toList();
+        return listStoredRuns().stream().map(run -> run.layout.getFile()).toList();
     }
 
     EventStoreCapture.Contents captureState() {
-        ByteBuffer state = ByteBuffer.allocate((runs.size() + 1) * (Long.BYTES + Integer.BYTES));
-        state.putLong(nextRunNumber).putInt(runs.size());
-        runs.forEach(run -> state.putLong(run.layout.runNumber()).putInt(run.layout.entryCount()));
+        ByteBuffer state = ByteBuffer.allocate((runs.size() + retainedRuns.size() + 2) * (Long.BYTES + Integer.BYTES));
+        state.putLong(nextRunNumber);
+        for (List<IndexRun> dayRuns : List.of(runs, retainedRuns)) {
+            state.putInt(dayRuns.size());
+            dayRuns.forEach(run -> state.putLong(run.layout.runNumber()).putInt(run.layout.entryCount()));
+        }
         return new EventStoreCapture.Contents(state.flip(), listFiles());
     }
 
-    void restoreState(ByteBuffer state) {
+    void restoreState(ByteBuffer state, boolean hasRetainedRuns) {
         nextRunNumber = state.getLong();
+        openRuns(state, runs);
+        unsummarizedRuns = runs;
+        if (hasRetainedRuns) {
+            openRuns(state, retainedRuns);
+        }
+    }
+
+    /** Fills {@code target} run by run, so that {@link #close} closes the earlier ones if a file is missing. */
+    private void openRuns(ByteBuffer state, List<IndexRun> target) {
         for (int remaining = state.getInt(); remaining > 0; remaining--) {
             RunLayout layout = new RunLayout(state.getLong(), state.getInt(), resources.options.pageLength());
-            replaceRuns(List.of(), List.of(new IndexRun(resources.disk, layout)));
+            target.add(new IndexRun(resources.disk, layout));
         }
-        unsummarizedRuns = runs;
     }
 
     void removeUnlistedFiles() {
@@ -86,7 +120,8 @@ final class RunSet implements AutoCloseable {
 
     @Override
     public void close() {
-        List<IndexRun> closedRuns = runs;
+        List<IndexRun> closedRuns = listStoredRuns();
+        retainedRuns = List.of();
         runs = List.of();
         unsummarizedRuns = List.of();
         // Deferred, because unmapping a filter under a late reader would crash the process.

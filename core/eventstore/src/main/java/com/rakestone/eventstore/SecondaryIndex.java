@@ -12,7 +12,8 @@ import org.agrona.concurrent.OneToOneConcurrentArrayQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A log-structured merge tree from {@link IdHash} to the sequence of the outcome, for IDs that are not increasing.
+ * A log-structured merge tree from {@link IdHash} to sequences: of the outcome of an ID that is not increasing, and
+ * of the executions of an order.
  *
  * <p>The event stage adds entries and queues tasks. The background agent runs the tasks in order, so a task sees
  * runs that hold exactly the entries added before it was queued. A flush publishes its run before it removes its
@@ -63,8 +64,8 @@ final class SecondaryIndex implements AutoCloseable {
         }
     }
 
-    void restoreState(ByteBuffer state) {
-        runSet.restoreState(state);
+    void restoreState(ByteBuffer state, boolean hasRetainedRuns) {
+        runSet.restoreState(state, hasRetainedRuns);
         remainingRangeEntries = mergePolicy.countRemainingEntries(runSet.getRuns().stream()
                 .mapToLong(run -> run.layout.entryCount())
                 .sum());
@@ -92,6 +93,11 @@ final class SecondaryIndex implements AutoCloseable {
 
     void addEntry(long hash, long sequence) {
         summary.addHash(hash);
+        addUnsummarizedEntry(hash, sequence);
+    }
+
+    /** Adds an entry that no retry searches for, so that it does not fill the {@link SummaryFilter}. */
+    void addUnsummarizedEntry(long hash, long sequence) {
         while (!activeMemtable.tryAddEntry(hash, sequence)) {
             rotateMemtable();
         }
@@ -109,6 +115,14 @@ final class SecondaryIndex implements AutoCloseable {
         tasks.add(() -> {
             action.run();
             return true;
+        });
+    }
+
+    /** Keeps the day's entries in place of the retained ones. {@link #discardEntries} must follow. */
+    void retainEntries() {
+        runAfterFlush(() -> {
+            merger.cancelMerge();
+            runSet.retainRuns();
         });
     }
 

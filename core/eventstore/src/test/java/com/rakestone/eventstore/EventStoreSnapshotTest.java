@@ -89,7 +89,7 @@ class EventStoreSnapshotTest {
         byte[] state = {0, 0, 0, 9};
 
         assertThatThrownBy(() -> EventStore.open(new StoreFixture(1).createContext(), state))
-                .hasMessage("Event store state has version=9, expected 3");
+                .hasMessage("Event store state has version=9, expected 4");
     }
 
     @Test

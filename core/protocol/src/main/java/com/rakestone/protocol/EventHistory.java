@@ -24,6 +24,9 @@ public interface EventHistory {
     /** Keeps the current day's events readable after {@link #startDay}, instead of those of an earlier day. */
     default void retainDay() {}
 
+    /** Makes the strategy's event {@code sequence}, which is appended next, findable by the first ID of its order. */
+    default void indexEvent(int strategyId, long sequence, int orderDay, long orderId) {}
+
     /** Discards the current day's outcomes, and its events unless they are retained. Every strategy's next sequence is 1. */
     void startDay(int tradingDay);
 }

@@ -9,6 +9,12 @@ import java.util.SortedMap;
  *
  * @param currentDay the group's trading day, which may differ from that of {@code message}
  * @param lastSequences for each strategy that may own the order, the sequence of its last event of {@code currentDay}
+ * @param lastUnindexedEntry the events up to this journal index are from version 4, so only a scan finds them
  */
 public record ExecutionLookup(
-        long number, int currentDay, int venueId, InboundMessage message, SortedMap<Integer, Long> lastSequences) {}
+        long number,
+        int currentDay,
+        int venueId,
+        InboundMessage message,
+        SortedMap<Integer, Long> lastSequences,
+        long lastUnindexedEntry) {}

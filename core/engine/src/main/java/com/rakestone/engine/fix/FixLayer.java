@@ -16,6 +16,7 @@ import com.rakestone.engine.venue.ReportEntries;
 import com.rakestone.engine.venue.SessionHandler;
 import com.rakestone.protocol.sbe.BreakCause;
 import java.util.BitSet;
+import java.util.List;
 
 /** All that the rest of the engine sees of FIX. */
 public final class FixLayer implements SessionLayer {
@@ -71,9 +72,8 @@ public final class FixLayer implements SessionLayer {
         sessions.trackChanges(sessionIds);
     }
 
-    /** An execution must be held. */
-    public ExecutionLookup createExecutionLookup() {
-        return new HeldExecutions(fix).createLookup();
+    public List<ExecutionLookup> listExecutionLookups() {
+        return new HeldExecutions(fix).listLookups();
     }
 
     /** Returns the most heap that the layer's tables need for {@code sessionCount} sessions. */

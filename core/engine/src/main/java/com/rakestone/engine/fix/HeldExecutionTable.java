@@ -47,12 +47,12 @@ public final class HeldExecutionTable extends KeyedTable {
         return size() == 0 ? 0 : group.get(GroupTable.LAST_HELD_EXECUTION) - size() + 1;
     }
 
-    /** Returns the session ID of the first message. Its texts are valid until the next call. */
-    int decodeFirstMessage(InboundMessage message) {
-        int row = findRow(0, getFirstNumber());
+    /** Returns the session ID of the message with {@code number}. */
+    int decodeMessage(long number, InboundMessage message) {
+        int row = findRow(0, number);
         byte[] body = new byte[BODY_LENGTH];
         getBytes(row, BODY, body, 0);
-        return codec.decodeBody(getInt(row, ENTRY_TYPE), new UnsafeBuffer(body), 0, message);
+        return new InboundMessageCodec().decodeBody(getInt(row, ENTRY_TYPE), new UnsafeBuffer(body), 0, message);
     }
 
     void removeFirstMessage() {

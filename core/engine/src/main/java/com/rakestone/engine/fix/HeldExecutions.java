@@ -13,12 +13,14 @@ import com.rakestone.protocol.FixOrderId;
 import com.rakestone.protocol.InboundMessage;
 import com.rakestone.protocol.OrderKeys;
 import com.rakestone.protocol.sbe.ExecutionLookupEntryDecoder;
+import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 
 /**
  * Queues the executions whose order or earlier versions have left the bounded tables. The state machine must not wait
- * for the disk, so the primary searches the event history and journals the result, for one execution at a time.
+ * for the disk, so the primary searches the event history and journals the results, in the order of the queue.
  */
 final class HeldExecutions {
     /** The rest of the queue is for the executions that the adapters have read before they learn of the pause. */
@@ -26,6 +28,9 @@ final class HeldExecutions {
 
     /** The adapter refills the queue after each search, so a backlog ends only this far below the pause. */
     private static final int BACKLOG_MARGIN_ROW_COUNT = 64;
+
+    /** The results of this many lookups share one commit. */
+    private static final int MAX_LOOKUP_COUNT = 32;
 
     private final FixServices fix;
     private final State state;
@@ -37,10 +42,20 @@ final class HeldExecutions {
         queue = fix.heldExecutions;
     }
 
-    /** The queue must not be empty. */
-    ExecutionLookup createLookup() {
+    /**
+     * Returns the lookups of the first executions. A result can lack the bookings of the earlier ones, but the tables then
+     * have those, and take precedence.
+     */
+    List<ExecutionLookup> listLookups() {
+        long firstNumber = queue.getFirstNumber();
+        return LongStream.range(firstNumber, firstNumber + Math.min(queue.size(), MAX_LOOKUP_COUNT))
+                .mapToObj(this::createLookup)
+                .toList();
+    }
+
+    private ExecutionLookup createLookup(long number) {
         InboundMessage message = new InboundMessage();
-        int sessionId = queue.decodeFirstMessage(message);
+        int sessionId = queue.decodeMessage(number, message);
         SortedMap<Integer, Long> lastSequences = new TreeMap<>();
         for (int strategyId = 1; strategyId < state.strategies.getRowLimit(); strategyId++) {
             if (state.strategies.isConfigured(strategyId)
@@ -49,11 +64,12 @@ final class HeldExecutions {
             }
         }
         return new ExecutionLookup(
-                queue.getFirstNumber(),
+                number,
                 state.group.getTradingDay(),
                 state.sessions.getInt(sessionId, SessionTable.VENUE_ID),
                 message,
-                lastSequences);
+                lastSequences,
+                state.group.get(GroupTable.LAST_UNINDEXED_ENTRY));
     }
 
     boolean isEmpty() {
@@ -103,7 +119,7 @@ final class HeldExecutions {
         if (isEmpty() || result.number() != queue.getFirstNumber()) {
             return 0;
         }
-        int sessionId = queue.decodeFirstMessage(message);
+        int sessionId = queue.decodeMessage(result.number(), message);
         queue.removeFirstMessage();
         fix.sequencedSessions.add(sessionId, HELD_EXECUTION_COUNT, -1);
         if (result.orderId() != 0 && hasKnownNames(result.orderKey())) {

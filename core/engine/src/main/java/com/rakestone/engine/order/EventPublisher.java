@@ -67,6 +67,11 @@ public final class EventPublisher {
         reportTypeCode = 0;
     }
 
+    /** Lets a search of the event history find the strategy's next event by the first ID of its order. */
+    public void indexNextEvent(int strategyId, int orderDay, long orderId) {
+        history.indexEvent(strategyId, strategies.get(strategyId, StrategyTable.LAST_SEQUENCE) + 1, orderDay, orderId);
+    }
+
     /** Publishes a sequenced event on the order path. The parameters are the words of its {@link EventRecord}. */
     public void publishRecord(
             long header, long clientOrderId, long firstValue, long secondValue, long thirdValue, long fingerprint) {

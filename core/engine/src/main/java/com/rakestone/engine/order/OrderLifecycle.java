@@ -13,6 +13,7 @@ import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.OrderExtensionTable;
 import com.rakestone.engine.state.OrderTable;
 import com.rakestone.engine.state.RequestTable;
+import com.rakestone.engine.state.SessionLayer;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.state.StrategyTable;
@@ -89,6 +90,13 @@ public final class OrderLifecycle {
     public void confirmReplace(int order, long clientOrderId, long quantity, long price) {
         images.preserveOrder(order);
         orders.setVersion(order, clientOrderId, quantity, price);
+        if (orders.getFilledQuantity(order) != 0 && state.layers.getOrderLayer(order) != SessionLayer.FENCED) {
+            // A late bust can reopen the order, whose cancel must then name this version.
+            events.indexNextEvent(
+                    orders.getInt(order, OrderTable.STRATEGY_ID),
+                    state.group.getTradingDay(),
+                    orders.get(order, OrderTable.ORDER_ID));
+        }
         events.publishRecord(
                 EventRecord.createHeader(
                         orders.getInt(order, OrderTable.STRATEGY_ID), EventRecord.REPLACED, Reason.NONE.value()),

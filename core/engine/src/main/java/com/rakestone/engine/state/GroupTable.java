@@ -163,6 +163,9 @@ public final class GroupTable extends ScalarTable {
     /** A row of the {@link LoadChangeTable}. */
     static final Column LAST_EVICTED_LOAD_CHANGE = LAYOUT.addRowNumber("last_evicted_load_change");
 
+    /** The last journal index of version 4, whose events are not in the event history's index of orders. */
+    public static final Column LAST_UNINDEXED_ENTRY = LAYOUT.addLong("last_unindexed_entry");
+
     /** A number of the {@link HeldExecutionTable}. */
     public static final Column LAST_HELD_EXECUTION = LAYOUT.addLong("last_held_execution");
 

@@ -5,7 +5,7 @@ import com.rakestone.engine.state.State;
 import com.rakestone.protocol.Versions;
 import java.util.function.IntToLongFunction;
 
-/** Makes version 5 the active one. */
+/** Makes version 5 the active one, and records where its entries begin. */
 final class ActiveVersionStep implements ConversionStep {
     private final IntToLongFunction oldVersion;
 
@@ -19,5 +19,6 @@ final class ActiveVersionStep implements ConversionStep {
             throw new IllegalStateException("the state has version " + oldVersion.applyAsLong(0) + ", expected 4");
         }
         state.group.set(GroupTable.ACTIVE_VERSION, Versions.V5);
+        state.group.set(GroupTable.LAST_UNINDEXED_ENTRY, state.group.get(GroupTable.APPLIED_INDEX));
     }
 }

@@ -168,6 +168,7 @@ public final class DetachedOutcomes {
             event.orderId = rows.getOrderId(row);
             event.quantity = quantity;
             event.price = price;
+            services.events().indexNextEvent(strategyId, state.group.getTradingDay(), event.orderId);
             services.events().publishEvent(strategyId, event);
         }
     }

@@ -288,6 +288,9 @@ public final class ExecutionHandler {
             event.executionId = report.executionId;
             event.quantity = report.quantity;
             event.price = report.price;
+            if (report.message != null) {
+                services.events().indexNextEvent(report.strategyId, report.tradingDay, report.orderId);
+            }
             services.events().publishEvent(report.strategyId, event);
             if (isNegated) {
                 FormerAccounts.recordExecution(services, report.strategyId, report.accountId);

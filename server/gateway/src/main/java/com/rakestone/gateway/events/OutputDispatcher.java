@@ -52,6 +52,11 @@ final class OutputDispatcher implements OutputQueue.Handler {
     }
 
     @Override
+    public void onIndexEntry(int strategyId, long sequence, int orderDay, long orderId) {
+        getEventStore().indexEvent(strategyId, sequence, orderDay, orderId);
+    }
+
+    @Override
     public void onFrame(long connectionToken, DirectBuffer frame) {
         notifier.sendFrame(connectionToken, frame);
     }

@@ -25,6 +25,9 @@ public final class OutputQueue {
         /** {@code details} belong to the next event, and are valid until it has been received. */
         void onVenueDetails(VenueDetails details);
 
+        /** Has the parameters of {@code EventHistory.indexEvent}. */
+        void onIndexEntry(int strategyId, long sequence, int orderDay, long orderId);
+
         void onFrame(long connectionToken, DirectBuffer frame);
 
         void onMessage(OutputMessage message);
@@ -35,6 +38,7 @@ public final class OutputQueue {
     private static final int FRAGMENT = 0xF1;
     private static final int LAST_FRAGMENT = 0xF2;
     private static final int LAST_DETAILS_FRAGMENT = 0xF3;
+    private static final int INDEX_ENTRY = 0xF4;
 
     // The words of a fragment of a frame or of venue details.
     private static final int TOKEN = 1;
@@ -78,6 +82,16 @@ public final class OutputQueue {
     /** Appends the details of the next event record, without allocating. */
     public void appendVenueDetails(VenueDetails details) {
         appendFragments(0, details.copyTo(paddedFrame.byteArray(), 0), LAST_DETAILS_FRAGMENT);
+    }
+
+    /** Appends the parameters of {@code EventHistory.indexEvent}, without allocating. */
+    public void appendIndexEntry(int strategyId, long sequence, int orderDay, long orderId) {
+        int offset = records.claimRecord();
+        long[] words = records.getWords();
+        words[offset + EventRecord.HEADER] = EventRecord.createHeader(strategyId, INDEX_ENTRY, 0);
+        words[offset + EventRecord.SEQUENCE] = sequence;
+        words[offset + EventRecord.FIRST_VALUE] = orderDay;
+        words[offset + EventRecord.CLIENT_ORDER_ID] = orderId;
     }
 
     private void appendFragments(long connectionToken, int frameLength, int lastTypeCode) {
@@ -161,6 +175,12 @@ public final class OutputQueue {
                     eventsOffset = offset + EventRecord.WORD_COUNT;
                     if (typeCode == MESSAGE) {
                         handler.onMessage(messages.remove());
+                    } else if (typeCode == INDEX_ENTRY) {
+                        handler.onIndexEntry(
+                                EventRecord.getStrategyId(words[offset + EventRecord.HEADER]),
+                                words[offset + EventRecord.SEQUENCE],
+                                (int) words[offset + EventRecord.FIRST_VALUE],
+                                words[offset + EventRecord.CLIENT_ORDER_ID]);
                     } else {
                         addFragment(words, offset);
                     }

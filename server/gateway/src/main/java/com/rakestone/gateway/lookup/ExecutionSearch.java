@@ -2,10 +2,8 @@ package com.rakestone.gateway.lookup;
 
 import com.rakestone.engine.api.ExecutionLookup;
 import com.rakestone.eventstore.EventReader;
-import com.rakestone.eventstore.EventStore;
-import com.rakestone.eventstore.OutcomeLookup;
+import com.rakestone.eventstore.OrderLookup;
 import com.rakestone.protocol.Event;
-import com.rakestone.protocol.EventHistory;
 import com.rakestone.protocol.FixOrderId;
 import com.rakestone.protocol.InboundMessage;
 import com.rakestone.protocol.OrderKeys;
@@ -13,6 +11,10 @@ import com.rakestone.protocol.sbe.EventType;
 import java.util.Iterator;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
+import org.agrona.collections.MutableBoolean;
+import org.agrona.collections.MutableInteger;
+import org.agrona.collections.MutableLong;
 import org.jspecify.annotations.Nullable;
 
 /** Answers an {@link ExecutionLookup} from the event store, one page in each step. A step may block on the disk. */
@@ -20,15 +22,18 @@ public final class ExecutionSearch {
     private final ExecutionLookup lookup;
     private final InboundMessage message;
     private final EventReader reader;
-    private final OutcomeLookup outcomes;
+    private final OrderLookup orders;
     private @Nullable OrderHistory history;
     private @Nullable Runnable nextStep;
 
-    public ExecutionSearch(EventStore store, ExecutionLookup lookup) {
+    /** The ID in the message, if it is that of a replace; otherwise 0. */
+    private long namedReplaceId;
+
+    public ExecutionSearch(EventReader reader, OrderLookup orders, ExecutionLookup lookup) {
         this.lookup = lookup;
         message = lookup.message();
-        reader = store.createReader();
-        outcomes = store.createLookup();
+        this.reader = reader;
+        this.orders = orders;
         nextStep = message.strategyId == FixOrderId.GATEWAY_STRATEGY_ID
                 ? () -> searchNextStrategy(lookup.lastSequences().keySet().iterator())
                 : () -> searchOrder(message.strategyId, message.clientOrderId, () -> {});
@@ -50,6 +55,10 @@ public final class ExecutionSearch {
             step.run();
         }
         return nextStep != null;
+    }
+
+    public ExecutionLookup getLookup() {
+        return lookup;
     }
 
     /** Returns null if the store lacks the order. */
@@ -81,8 +90,10 @@ public final class ExecutionSearch {
 
     private void searchOrder(int strategyId, long clientOrderId, Runnable onAbsent) {
         Event outcome = new Event();
-        if (message.tradingDay != lookup.currentDay()) {
-            // Only the current day has an index.
+        if (orders.tryFindOutcome(message.tradingDay, strategyId, clientOrderId, outcome)) {
+            followOutcome(strategyId, outcome, onAbsent);
+        } else if (message.tradingDay != lookup.currentDay() && hasUnindexedEvents(message.tradingDay, strategyId)) {
+            // Version 4 discarded a day's index of IDs at its end.
             scanEvents(
                     message.tradingDay,
                     strategyId,
@@ -90,12 +101,19 @@ public final class ExecutionSearch {
                     event -> event.isOutcome() && event.clientOrderId == clientOrderId,
                     event -> followOutcome(strategyId, event, onAbsent),
                     onAbsent);
-        } else if (outcomes.findOutcome(message.tradingDay, strategyId, clientOrderId, outcome)
-                != EventHistory.NOT_FOUND) {
-            followOutcome(strategyId, outcome, onAbsent);
         } else {
             nextStep = onAbsent;
         }
+    }
+
+    private boolean hasUnindexedEvents(int tradingDay, int strategyId) {
+        MutableBoolean hasEvents = new MutableBoolean();
+        reader.read(tradingDay, strategyId, 1, 1, event -> hasEvents.set(isUnindexed(event)));
+        return hasEvents.get();
+    }
+
+    private boolean isUnindexed(Event event) {
+        return event.journalIndex <= lookup.lastUnindexedEntry();
     }
 
     private void followOutcome(int strategyId, Event outcome, Runnable onAbsent) {
@@ -103,6 +121,7 @@ public final class ExecutionSearch {
         if (isAck && outcome.getOrderKey() != OrderKeys.NONE && outcome.venueId == lookup.venueId()) {
             readHistory(strategyId, outcome);
         } else if (isAck && outcome.orderId != 0 && outcome.orderId != outcome.clientOrderId) {
+            namedReplaceId = outcome.replaceQuantity == 0 ? 0 : outcome.clientOrderId;
             nextStep = () -> searchOrder(strategyId, outcome.orderId, onAbsent);
         } else {
             nextStep = onAbsent;
@@ -110,25 +129,58 @@ public final class ExecutionSearch {
     }
 
     private void readHistory(int strategyId, Event ack) {
-        OrderHistory order = new OrderHistory(strategyId, ack, message);
+        OrderHistory order = new OrderHistory(strategyId, ack, namedReplaceId, message);
         history = order;
-        readEvents(message.tradingDay, strategyId, ack.sequence, order::applyEventOfOwnDay, () -> {
+        Runnable readCurrentDay = () -> {
             if (message.tradingDay != lookup.currentDay()) {
-                readEvents(lookup.currentDay(), strategyId, 1, order::applyEventOfLaterDay, () -> {});
-            }
-        });
-    }
-
-    private void readEvents(
-            int tradingDay, int strategyId, long firstSequence, Consumer<Event> handler, Runnable onEnd) {
-        nextStep = () -> {
-            int count = reader.read(tradingDay, strategyId, firstSequence, Integer.MAX_VALUE, handler);
-            if (count > 0) {
-                readEvents(tradingDay, strategyId, firstSequence + count, handler, onEnd);
-            } else {
-                nextStep = onEnd;
+                readDay(lookup.currentDay(), order, isUnindexed(ack) ? 1 : 0, () -> {});
             }
         };
+        readDay(message.tradingDay, order, isUnindexed(ack) ? ack.sequence : 0, readCurrentDay);
+    }
+
+    /** Scans the events of version 4 from {@code firstScannedSequence}, unless that is 0, and then reads the indexed ones. */
+    private void readDay(int eventDay, OrderHistory order, long firstScannedSequence, Runnable onEnd) {
+        nextStep = () -> {
+            if (firstScannedSequence == 0) {
+                readIndexedEvents(eventDay, order, listSequences(eventDay, order), 0, onEnd);
+                return;
+            }
+            MutableLong nextSequence = new MutableLong();
+            reader.read(eventDay, order.strategyId, firstScannedSequence, Integer.MAX_VALUE, event -> {
+                nextSequence.set(isUnindexed(event) ? event.sequence + 1 : 0);
+                if (isUnindexed(event)) {
+                    order.applyScannedEvent(eventDay, event);
+                }
+            });
+            readDay(eventDay, order, nextSequence.get(), onEnd);
+        };
+    }
+
+    /** A restore makes no search, so it indexes a forgotten order's execution under the ID that its report has. */
+    private long[] listSequences(int eventDay, OrderHistory order) {
+        return LongStream.of(order.orderId, message.clientOrderId)
+                .distinct()
+                .flatMap(id -> orders.listIndexedSequences(eventDay, order.strategyId, message.tradingDay, id))
+                .sorted()
+                .distinct()
+                .toArray();
+    }
+
+    private void readIndexedEvents(int eventDay, OrderHistory order, long[] sequences, int startIndex, Runnable onEnd) {
+        nextStep = startIndex == sequences.length
+                ? onEnd
+                : () -> {
+                    MutableInteger index = new MutableInteger(startIndex);
+                    reader.read(eventDay, order.strategyId, sequences[startIndex], Integer.MAX_VALUE, event -> {
+                        if (index.get() < sequences.length && event.sequence == sequences[index.get()]) {
+                            index.increment();
+                            order.applyIndexedEvent(event);
+                        }
+                    });
+                    // An index entry precedes its event, which may not be stored yet.
+                    readIndexedEvents(eventDay, order, sequences, Math.max(index.get(), startIndex + 1), onEnd);
+                };
     }
 
     /** Continues with a copy of the first event that matches. */

@@ -13,13 +13,17 @@ import org.agrona.collections.LongHashSet;
 
 /** Collects what a strategy's events say about one order, and about the execution that a held message names. */
 public final class OrderHistory {
+    final int strategyId;
+    final long orderId;
     private final LongHashSet clientOrderIds = new LongHashSet();
     private final Set<String> venueOrderIds = new HashSet<>();
     private final InboundMessage message;
-    private final int strategyId;
-    private final long orderId;
     private final long orderKey;
+    private final long namedReplaceId;
+
+    /** 0 until an event shows it. The replaces before an order's first fill are not indexed. */
     private long currentId;
+
     private long filledQuantity;
     private long recoveredQuantity;
     private boolean isBooked;
@@ -35,12 +39,12 @@ public final class OrderHistory {
     /** The journal index of the bust of {@link #latestExecutionId}; 0 if there is none. */
     private long bustIndex;
 
-    OrderHistory(int strategyId, Event ack, InboundMessage message) {
+    OrderHistory(int strategyId, Event ack, long namedReplaceId, InboundMessage message) {
         this.strategyId = strategyId;
         this.message = message;
         orderId = ack.clientOrderId;
         orderKey = ack.getOrderKey();
-        currentId = orderId;
+        this.namedReplaceId = namedReplaceId;
         latestExecutionId = message.referencedExecutionId;
         clientOrderIds.add(orderId);
         venueOrderIds.add(message.venueOrderId.toString());
@@ -49,7 +53,7 @@ public final class OrderHistory {
     public void encodeResult(ExecutionLookupEntryEncoder entry) {
         entry.strategyId(strategyId)
                 .orderId(orderId)
-                .currentId(currentId)
+                .currentId(getCurrentId())
                 .orderKey(orderKey)
                 .filledQuantity(filledQuantity)
                 .recoveredQuantity(recoveredQuantity)
@@ -60,7 +64,39 @@ public final class OrderHistory {
                 .isBooked((short) (isBooked ? 1 : 0));
     }
 
-    void applyEventOfOwnDay(Event event) {
+    /** Applies an event that the index has under the hash of this order. */
+    void applyIndexedEvent(Event event) {
+        if (event.type == EventType.REPLACED && event.orderId == orderId) {
+            currentId = event.clientOrderId;
+        } else if (event.getOrderKey() == orderKey || isNamedBy(event)) {
+            if (currentId == 0 && event.type == EventType.FILLED && event.reason == Reason.NONE) {
+                currentId = event.clientOrderId;
+            }
+            applyExecution(event);
+        }
+    }
+
+    /** Applies any event of the order's strategy from version 4. */
+    void applyScannedEvent(int eventDay, Event event) {
+        if (eventDay == message.tradingDay) {
+            applyEventOfOwnDay(event);
+        } else {
+            applyEventOfLaterDay(event);
+        }
+    }
+
+    private long getCurrentId() {
+        if (currentId != 0) {
+            return currentId;
+        }
+        return namedReplaceId == 0 ? orderId : namedReplaceId;
+    }
+
+    private boolean isNamedBy(Event event) {
+        return clientOrderIds.contains(Math.abs(event.clientOrderId));
+    }
+
+    private void applyEventOfOwnDay(Event event) {
         if (event.venueDetails != null && clientOrderIds.contains(event.clientOrderId)) {
             venueOrderIds.add(event.venueDetails.getOrderId().toString());
         }
@@ -68,17 +104,20 @@ public final class OrderHistory {
             clientOrderIds.add(event.clientOrderId);
         } else if (event.type == EventType.REPLACED && event.orderId == orderId) {
             currentId = event.clientOrderId;
-        } else if (event.reason != Reason.PREVIOUS_DAY) {
+        } else if (event.reason != Reason.PREVIOUS_DAY && isNamedBy(event)) {
             applyExecution(event);
         }
     }
 
     /** An order of another day can have the same IDs. An event from before version 4 does not state its order's day. */
-    void applyEventOfLaterDay(Event event) {
+    private void applyEventOfLaterDay(Event event) {
         boolean isOfOrdersDay = event.getOrderDayCode() == 0
                 ? event.venueDetails == null || venueOrderIds.contains(event.venueDetails.getOrderId())
                 : event.getOrderDayCode() == EventRecord.computeOrderDayCode(message.tradingDay);
-        if (event.reason == Reason.PREVIOUS_DAY && event.getOrderKey() == orderKey && isOfOrdersDay) {
+        if (event.reason == Reason.PREVIOUS_DAY
+                && event.getOrderKey() == orderKey
+                && isOfOrdersDay
+                && isNamedBy(event)) {
             applyExecution(event);
         }
     }
@@ -86,9 +125,7 @@ public final class OrderHistory {
     /** An execution without an order key changed no position. A correction is a bust and a fill in one entry. */
     private void applyExecution(Event event) {
         boolean isFill = event.type == EventType.FILLED;
-        if ((!isFill && event.type != EventType.BUSTED)
-                || event.getOrderKey() == OrderKeys.NONE
-                || !clientOrderIds.contains(Math.abs(event.clientOrderId))) {
+        if ((!isFill && event.type != EventType.BUSTED) || event.getOrderKey() == OrderKeys.NONE) {
             return;
         }
         boolean isCorrection = isFill && event.journalIndex == bustIndex;

@@ -2,22 +2,25 @@ package com.rakestone.gateway.state;
 
 import com.rakestone.engine.Engine;
 import com.rakestone.engine.api.ExecutionLookup;
+import com.rakestone.eventstore.EventReader;
 import com.rakestone.eventstore.EventStore;
+import com.rakestone.eventstore.OrderLookup;
 import com.rakestone.gateway.lookup.ExecutionSearch;
 import com.rakestone.gateway.lookup.OrderHistory;
 import com.rakestone.gateway.pipeline.ChunkQueue;
 import com.rakestone.gateway.pipeline.StageChannels;
 import com.rakestone.protocol.sbe.ExecutionLookupEntryEncoder;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Has the primary's history stage search for the first held execution, and journals the result. */
+/** Has the primary's history stage search for the first held executions, and journals the results. */
 final class ExecutionLookups {
     private enum Status {
         /** The event store is behind the state machine. */
         WAITING,
         RUNNING,
         COMPLETE,
-        /** The result is journaled, or is no longer needed. */
+        /** The results are journaled, or are no longer needed. */
         ENDED
     }
 
@@ -32,12 +35,15 @@ final class ExecutionLookups {
     /** A new primary, or a new trading day, needs a new search. */
     void poll(Engine engine) {
         long number = engine.getHeldExecutionNumber();
-        if (task != null && (task.lookup.number() != number || task.lookup.currentDay() != engine.getTradingDay())) {
+        if (task != null
+                && (number == 0
+                        || number > task.getLastLookup().number()
+                        || task.getLastLookup().currentDay() != engine.getTradingDay())) {
             cancelSearch();
         }
         EventStore store = channels.engine().eventStore;
         if (task == null && number != 0 && store != null) {
-            task = new Task(store, engine.createExecutionLookup());
+            task = new Task(store, engine.listExecutionLookups());
         }
         ChunkQueue entries = channels.sequencer().engineEntries;
         if (task != null && task.status == Status.WAITING) {
@@ -45,13 +51,7 @@ final class ExecutionLookups {
             channels.history().tasks.execute(task::startSearch);
         } else if (task != null && task.status == Status.COMPLETE && entries.hasCapacity()) {
             task.status = Status.ENDED;
-            ExecutionLookupEntryEncoder entry = entries.claimMessage(encoder);
-            entry.buffer().setMemory(entry.offset(), ExecutionLookupEntryEncoder.BLOCK_LENGTH, (byte) 0);
-            entry.number(number);
-            OrderHistory history = task.search.getHistory();
-            if (history != null) {
-                history.encodeResult(entry);
-            }
+            task.searches.forEach(search -> appendResult(entries, search));
         }
     }
 
@@ -62,19 +62,36 @@ final class ExecutionLookups {
         }
     }
 
-    /** The history stage owns the search while it is {@link Status#RUNNING}. */
-    private final class Task {
-        final ExecutionLookup lookup;
-        final ExecutionSearch search;
-        volatile Status status = Status.WAITING;
+    private void appendResult(ChunkQueue entries, ExecutionSearch search) {
+        ExecutionLookupEntryEncoder entry = entries.claimMessage(encoder);
+        entry.buffer().setMemory(entry.offset(), ExecutionLookupEntryEncoder.BLOCK_LENGTH, (byte) 0);
+        entry.number(search.getLookup().number());
+        OrderHistory history = search.getHistory();
+        if (history != null) {
+            history.encodeResult(entry);
+        }
+    }
 
-        Task(EventStore store, ExecutionLookup lookup) {
-            this.lookup = lookup;
-            search = new ExecutionSearch(store, lookup);
+    /** The history stage owns the searches while the task is {@link Status#RUNNING}. */
+    private final class Task {
+        final List<ExecutionSearch> searches;
+        volatile Status status = Status.WAITING;
+        private int searchIndex;
+
+        Task(EventStore store, List<ExecutionLookup> lookups) {
+            EventReader reader = store.createReader();
+            OrderLookup orders = store.createOrderLookup();
+            searches = lookups.stream()
+                    .map(lookup -> new ExecutionSearch(reader, orders, lookup))
+                    .toList();
+        }
+
+        ExecutionLookup getLastLookup() {
+            return searches.get(searches.size() - 1).getLookup();
         }
 
         void startSearch() {
-            if (search.isStoreCurrent()) {
+            if (searches.stream().allMatch(ExecutionSearch::isStoreCurrent)) {
                 runStep();
             } else {
                 status = Status.WAITING;
@@ -86,7 +103,7 @@ final class ExecutionLookups {
             if (status != Status.RUNNING) {
                 return;
             }
-            if (search.runStep()) {
+            if (searches.get(searchIndex).runStep() || ++searchIndex < searches.size()) {
                 channels.history().tasks.execute(this::runStep);
             } else {
                 status = Status.COMPLETE;

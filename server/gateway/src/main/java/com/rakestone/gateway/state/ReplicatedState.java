@@ -258,6 +258,11 @@ final class ReplicatedState implements AutoCloseable {
         }
 
         @Override
+        public void indexEvent(int strategyId, long sequence, int orderDay, long orderId) {
+            outputQueue.appendIndexEntry(strategyId, sequence, orderDay, orderId);
+        }
+
+        @Override
         public void retainDay() {
             outputQueue.appendMessage(new OutputMessage.DayRetained());
         }

@@ -26,11 +26,16 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Order 1 of strategy 2 fills 40, is replaced as 2, and has its fill corrected to 30. Many pages follow each event. */
+@ParameterizedClass
+@ValueSource(longs = {0, 2007, Long.MAX_VALUE})
 class ExecutionSearchTest {
     private static final int DAY = 2027_01_07;
     private static final int VENUE_ID = 1;
@@ -47,6 +52,11 @@ class ExecutionSearchTest {
     private final InboundMessage message = new InboundMessage().reset(InboundType.FILLED, 1, false);
     private int currentDay = DAY;
     private long journalIndex;
+    private int stepCount;
+
+    /** Version 5 is activated before the order, between its replace and its correction, or never. */
+    @Parameter
+    long lastUnindexedEntry;
 
     @BeforeEach
     void storeEvents() {
@@ -127,6 +137,7 @@ class ExecutionSearchTest {
         bust.price = 20;
         bust.setOrderKey(ORDER_KEY);
         bust.venueDetails = new VenueDetails().setValues("V0", "E9", 0, "");
+        bust.setOrderDayCode(journalIndex < lastUnindexedEntry ? 0 : EventRecord.computeOrderDayCode(DAY - 1));
         appendEvent(STRATEGY_ID, bust);
         message.referencedExecutionId = FILL_ID;
         message.venueOrderId = "V1";
@@ -148,6 +159,20 @@ class ExecutionSearchTest {
         startNextDay();
 
         assertThat(runSearch().orderId()).isZero();
+    }
+
+    @Test
+    void searchReadsNoPageOfVersion5WithoutAnEventOfItsOrder() {
+        startNextDay();
+        message.referencedExecutionId = FILL_ID;
+        runSearch();
+        int initialStepCount = stepCount;
+        lastUnindexedEntry = Math.min(lastUnindexedEntry, journalIndex);
+
+        appendOtherOrdersFills();
+
+        assertThat(runSearch().latestExecutionId()).isEqualTo(CORRECTION_ID);
+        assertThat(stepCount).isLessThanOrEqualTo(initialStepCount + 1);
     }
 
     @Test
@@ -177,6 +202,7 @@ class ExecutionSearchTest {
     }
 
     private void appendNextDaysBust(int orderDayCode) {
+        lastUnindexedEntry = orderDayCode == 0 ? Long.MAX_VALUE : lastUnindexedEntry;
         startNextDay();
         Event bust = new Event().reset(EventType.BUSTED, -2, Reason.PREVIOUS_DAY);
         bust.executionId = CORRECTION_ID;
@@ -197,13 +223,19 @@ class ExecutionSearchTest {
     }
 
     private ExecutionSearch createSearch() {
-        return new ExecutionSearch(store, new ExecutionLookup(1, currentDay, VENUE_ID, message, lastSequences));
+        return new ExecutionSearch(
+                store.createReader(),
+                store.createOrderLookup(),
+                new ExecutionLookup(1, currentDay, VENUE_ID, message, lastSequences, lastUnindexedEntry));
     }
 
     private ExecutionLookupEntryDecoder runSearch() {
         ExecutionSearch search = createSearch();
         assertThat(search.isStoreCurrent()).isTrue();
-        while (search.runStep()) {}
+        stepCount = 1;
+        while (search.runStep()) {
+            stepCount++;
+        }
         UnsafeBuffer body = new UnsafeBuffer(new byte[ExecutionLookupEntryEncoder.BLOCK_LENGTH]);
         if (search.getHistory() != null) {
             search.getHistory().encodeResult(new ExecutionLookupEntryEncoder().wrap(body, 0));
@@ -247,6 +279,10 @@ class ExecutionSearchTest {
     private void appendEvent(int strategyId, Event event) {
         event.sequence = lastSequences.merge(strategyId, 1L, Long::sum);
         event.journalIndex = ++journalIndex;
+        if (journalIndex > lastUnindexedEntry && (event.executionId != 0 || event.type == EventType.REPLACED)) {
+            int orderDay = event.getOrderDayCode() == EventRecord.computeOrderDayCode(DAY - 1) ? DAY - 1 : DAY;
+            store.indexEvent(strategyId, event.sequence, orderDay, event.clientOrderId == 9 ? 9 : 1);
+        }
         long[] words = new long[EventRecord.WORD_COUNT];
         EventRecord.encodeEvent(strategyId, event, event.isOutcome() ? event.sequence : event.getOrderKey(), words, 0);
         if (event.venueDetails == null) {
