@@ -6,7 +6,7 @@ of 40 to 120, and a QuickFIX/J 2.3.1 acceptor on loopback.
 
 ## Codec
 
-Philadelphia's `FIXMessage` and `FIXValue` write and split the fields. Reading its source ruled out three other parts:
+The first codec used Philadelphia's `FIXMessage` and `FIXValue`; [another](fix-codec.md) has replaced it. Reading its source ruled out three other parts:
 
 | Part | Why not | Instead |
 |---|---|---|

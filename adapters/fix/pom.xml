@@ -9,7 +9,7 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>rakestone-fix-adapter</artifactId>
-  <description>The venue adapter for FIX 4.2 and 4.4</description>
+  <description>The venue adapter for FIX 4.2, 4.4 and 5.0 SP2</description>
 
   <dependencies>
     <dependency>

@@ -68,6 +68,14 @@ class FixLogReconciliationTest {
     }
 
     @Test
+    void legsOfASpreadAreSkippedInALogOfFixt() {
+        String spreadFill = formatReport(ORDER_ID, FILL_FIELDS + "|442=3").replace("FIX.4.4", "FIXT.1.1");
+
+        assertThat(reconcileLog(spreadFill, formatReport(ORDER_ID, "17=L1|150=F|32=4|31=101|442=2")))
+                .isEmpty();
+    }
+
+    @Test
     void constantAccountIsNoMismatch() {
         hasConstantAccount = true;
 

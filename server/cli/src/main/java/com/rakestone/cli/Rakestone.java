@@ -22,6 +22,7 @@ import com.rakestone.cli.configuration.KeysCommand;
 import com.rakestone.cli.configuration.MoveReplicaCommand;
 import com.rakestone.cli.configuration.PreflightCommand;
 import com.rakestone.cli.inspect.AuditCommand;
+import com.rakestone.cli.inspect.FixLogCommand;
 import com.rakestone.cli.inspect.JournalCommand;
 import com.rakestone.cli.inspect.ReconcileCommand;
 import com.rakestone.cli.inspect.SnapshotCommand;
@@ -81,6 +82,7 @@ public final class Rakestone {
             ReconcileCommand.class,
             AuditCommand.class,
             JournalCommand.class,
+            FixLogCommand.class,
             SnapshotCommand.class,
             BackupCommand.class,
             RestoreCommand.class,

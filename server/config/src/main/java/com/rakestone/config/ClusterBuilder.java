@@ -221,7 +221,10 @@ public final class ClusterBuilder {
                     if (isFix && hasFixSpares) {
                         sessions.add(new SessionConfiguration(sessionId + 1, venue, groupId, List.of())
                                 .withFix(new FixSessionSettings(
-                                        "FIRM" + (sessionId + 1), Optional.empty(), Optional.of(sessionId))));
+                                        "FIRM" + (sessionId + 1),
+                                        Optional.empty(),
+                                        Optional.empty(),
+                                        Optional.of(sessionId))));
                     }
                 }
             }

@@ -111,21 +111,27 @@ final class ConfigurationRules {
 
     /** A venue permits one logon for each pair of CompIDs, and keeps one pair of sequence numbers for it. */
     static void checkFixSessions(List<SessionConfiguration> sessions, List<VenueConfiguration> venues) {
-        Set<String> fixVenueNames = venues.stream()
+        Map<String, FixVenueSettings> fixVenues = venues.stream()
                 .filter(VenueConfiguration::isFix)
-                .map(VenueConfiguration::name)
-                .collect(Collectors.toSet());
+                .collect(Collectors.toMap(
+                        VenueConfiguration::name, VenueConfiguration::getFix, (first, second) -> first));
         Set<List<String>> identities = new HashSet<>();
         for (int index = 0; index < sessions.size(); index++) {
             SessionConfiguration session = sessions.get(index);
             String keyPath = "sessions[" + index + "].fix";
-            if (fixVenueNames.contains(session.venue())) {
+            FixVenueSettings venue = fixVenues.get(session.venue());
+            if (venue != null) {
                 InvalidSettingException.requirePresent(keyPath, session.fix());
                 String senderCompId = session.getFix().senderCompId();
                 require(
                         identities.add(List.of(session.venue(), senderCompId)),
                         keyPath + ".sender_comp_id",
                         senderCompId + " is used twice at venue " + session.venue());
+                require(
+                        venue.logonSignature().isPresent()
+                                == session.getFix().signingKeyFile().isPresent(),
+                        keyPath + ".signing_key_file",
+                        "must be set if, and only if, venue " + session.venue() + " has a logon_signature");
                 checkSpare(session, keyPath + ".spare_for", sessions.subList(0, index), sessions);
             } else {
                 require(

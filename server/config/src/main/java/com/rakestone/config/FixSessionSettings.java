@@ -10,9 +10,14 @@ import java.util.Optional;
  * The {@code [sessions.fix]} table: the identity of one FIX session.
  *
  * @param credentialsFile has one {@code TAG=VALUE} on each line, such as {@code 554=password}, for the Logon
+ * @param signingKeyFile the key for the venue's {@link FixLogonSignature}
  * @param spareFor the session whose new orders this one takes while that session cannot log on
  */
-public record FixSessionSettings(String senderCompId, Optional<Path> credentialsFile, Optional<Integer> spareFor) {
+public record FixSessionSettings(
+        String senderCompId,
+        Optional<Path> credentialsFile,
+        Optional<Path> signingKeyFile,
+        Optional<Integer> spareFor) {
     private static final int MAX_CREDENTIAL_COUNT = 16;
 
     public FixSessionSettings {
@@ -21,7 +26,7 @@ public record FixSessionSettings(String senderCompId, Optional<Path> credentials
     }
 
     public FixSessionSettings(String senderCompId) {
-        this(senderCompId, Optional.empty(), Optional.empty());
+        this(senderCompId, Optional.empty(), Optional.empty(), Optional.empty());
     }
 
     /** Reads the credentials file, or throws an {@link InvalidInputException} that names the line but not its value. */

@@ -19,6 +19,7 @@ import java.util.stream.Stream;
 /**
  * The {@code [venues.fix]} table: how one venue's FIX dialect differs from the others.
  *
+ * @param version 5.0SP2 runs over FIXT 1.1
  * @param heartbeatIntervalSeconds the venue keeps a frozen primary's logon for about three intervals
  * @param maxRequestsPerSecond the throttle of each session; 0 for none
  * @param maxGapFillNumber a higher MsgSeqNum is skipped with a Heartbeat instead of a GapFill, whose cost in QuickFIX/J
@@ -33,7 +34,8 @@ import java.util.stream.Stream;
  * @param holidays the dates on which no period starts
  * @param headerTags constant {@code TAG=VALUE} fields of every message
  * @param logonTags constant fields of a Logon
- * @param orderTags constant fields of a new order and a replace; a cancel gets those that FIX defines for it
+ * @param orderTags constant fields of a new order and a replace; a cancel gets those that FIX defines for it.
+ *     In a Parties group, a PartyID may be a placeholder for an order's tag: see {@link FixOrderTags}.
  * @param traderTag the FIX tag that carries an order's trader tag; 0 omits it, as for the next two
  * @param symbols {@code NAME=VENUE_NAME} for each symbol that the venue names differently
  * @param tls independent of the cluster's own setting, because the link leaves the firm's network
@@ -67,12 +69,19 @@ public record FixVenueSettings(
         @Default("0") @Range(max = FixField.MAX_TAG) int algorithmTag,
         @Default("0") @Range(max = FixField.MAX_TAG) int userTag,
         @Default("[]") List<String> symbols,
+        @Default("'milliseconds'") TimestampPrecision timestampPrecision,
+        Optional<FixLogonSignature> logonSignature,
         @Default("'auto'") TlsMode tls,
         Optional<Path> tlsCaFile,
         Optional<Path> tlsCertificateFile,
         Optional<Path> tlsKeyFile) {
-    private static final List<String> VERSIONS = List.of("4.2", "4.4");
+    private static final String FIXT_VERSION = "5.0SP2";
+    private static final List<String> VERSIONS = List.of("4.2", "4.4", FIXT_VERSION);
     private static final int MAX_TAG_COUNT = 16;
+    private static final int MAX_ORDER_TAG_COUNT = 32;
+
+    /** DefaultApplVerID, with the code of FIX 5.0 SP2. */
+    private static final FixField APPLICATION_VERSION = new FixField(1137, "9");
 
     /** Account and HandlInst, which only a constant in {@code order_tags} can replace. */
     private static final Set<Integer> DEFAULTED_TAGS = Set.of(1, 21);
@@ -84,15 +93,22 @@ public record FixVenueSettings(
             throw new InvalidSettingException("version", "\"" + version + "\" is not one of " + VERSIONS);
         }
         checkTradingHours(tradingHours, timeZone, holidays);
-        checkFields("header_tags", headerTags);
-        checkFields("logon_tags", logonTags);
-        checkFields("order_tags", orderTags);
+        checkFields("header_tags", headerTags, MAX_TAG_COUNT);
+        checkFields("logon_tags", logonTags, MAX_TAG_COUNT);
+        checkFields("order_tags", orderTags, MAX_ORDER_TAG_COUNT);
+        if (version.equals(FIXT_VERSION) && hasTag(logonTags, APPLICATION_VERSION.tag())) {
+            throw new InvalidSettingException(
+                    "logon_tags", "tag " + APPLICATION_VERSION.tag() + " is set by the gateway");
+        }
+        boolean hasPartiesGroup = !version.equals("4.2") || hasTag(orderTags, FixOrderTags.NO_PARTY_IDS);
         Set<Integer> usedTags = new HashSet<>(DEFAULTED_TAGS);
         Stream.concat(headerTags.stream(), orderTags.stream())
                 .forEach(field -> usedTags.add(FixField.parse(field).tag()));
-        checkPassThroughTag("trader_tag", traderTag, usedTags);
-        checkPassThroughTag("algorithm_tag", algorithmTag, usedTags);
-        checkPassThroughTag("user_tag", userTag, usedTags);
+        checkPassThroughTag("trader_tag", traderTag, usedTags, hasPartiesGroup);
+        checkPassThroughTag("algorithm_tag", algorithmTag, usedTags, hasPartiesGroup);
+        checkPassThroughTag("user_tag", userTag, usedTags, hasPartiesGroup);
+        InvalidSettingException.checkKey(
+                "order_tags", () -> FixOrderTags.parse(orderTags).checkFields(hasPartiesGroup));
         InvalidSettingException.checkKey("symbols", () -> parseSymbols(symbols));
         if (tlsCertificateFile.isPresent() || tlsKeyFile.isPresent()) {
             InvalidSettingException.requirePresent("tls_certificate_file", tlsCertificateFile);
@@ -119,6 +135,12 @@ public record FixVenueSettings(
         NEVER
     }
 
+    /** Of the times that the gateway writes. It reads up to nanoseconds. */
+    public enum TimestampPrecision {
+        MILLISECONDS,
+        MICROSECONDS
+    }
+
     /** Returns the default settings for a venue. */
     public static FixVenueSettings create(String targetCompId) {
         return Toml.createDefaults(FixVenueSettings.class, Map.of("target_comp_id", targetCompId));
@@ -130,11 +152,20 @@ public record FixVenueSettings(
     }
 
     public boolean hasOrderTag(int tag) {
-        return orderTags.stream().map(FixField::parse).anyMatch(field -> field.tag() == tag);
+        return hasTag(orderTags, tag);
+    }
+
+    public FixOrderTags getOrderTags() {
+        return FixOrderTags.parse(orderTags);
     }
 
     public String getBeginString() {
-        return "FIX." + version;
+        return version.equals(FIXT_VERSION) ? "FIXT.1.1" : "FIX." + version;
+    }
+
+    /** Returns the Logon's DefaultApplVerID, which only FIXT has. */
+    public Optional<FixField> findApplicationVersion() {
+        return Optional.of(APPLICATION_VERSION).filter(field -> version.equals(FIXT_VERSION));
     }
 
     /** Returns the venue's name for each symbol that has another one there. */
@@ -160,9 +191,13 @@ public record FixVenueSettings(
         }
     }
 
-    private static void checkFields(String key, List<String> fields) {
-        if (fields.size() > MAX_TAG_COUNT) {
-            throw new InvalidSettingException(key, fields.size() + " fields exceed the maximum of " + MAX_TAG_COUNT);
+    private static boolean hasTag(List<String> fields, int tag) {
+        return fields.stream().map(FixField::parse).anyMatch(field -> field.tag() == tag);
+    }
+
+    private static void checkFields(String key, List<String> fields, int maxCount) {
+        if (fields.size() > maxCount) {
+            throw new InvalidSettingException(key, fields.size() + " fields exceed the maximum of " + maxCount);
         }
         for (int index = 0; index < fields.size(); index++) {
             String field = fields.get(index);
@@ -170,7 +205,14 @@ public record FixVenueSettings(
         }
     }
 
-    private static void checkPassThroughTag(String key, int tag, Set<Integer> usedTags) {
+    private static void checkPassThroughTag(String key, int tag, Set<Integer> usedTags, boolean hasPartiesGroup) {
+        if (hasPartiesGroup && FixOrderTags.isPartyTag(tag)) {
+            throw new InvalidSettingException(
+                    key,
+                    "tag " + tag
+                            + " belongs in a Parties group; remove this key, and write the group in order_tags, such as"
+                            + " [\"453=1\", \"448={" + key + "}\", \"447=D\", \"452=11\"]");
+        }
         InvalidSettingException.checkKey(key, () -> FixField.requireUnreservedTag(tag));
         if (tag != 0 && !usedTags.add(tag)) {
             throw new InvalidSettingException(key, "tag " + tag + " is used twice");

@@ -28,6 +28,10 @@ import java.util.Optional;
  * @param preallocation zeroes segments while idle instead of under load; automatically off with under four cores per
  *     gateway, because it takes 768 MiB. Turn it on for the peak rate (journal/order-path-latency.md)
  * @param archiveDirectory the parent of each replica's archive; by default the archive is in the data directory
+ * @param fixLogDirectory the parent of each replica's raw log of FIX messages, which certification and disputes need. Off
+ *     by default, because it writes about 520 bytes a request, and on the journal's disk that can delay its syncs. Set it if
+ *     the host has another disk, or the rate is low (journal/fix-message-log.md)
+ * @param fixLogMaxMib each replica deletes its oldest files of that log above this size
  * @param lowDiskSpaceMib the free space below which a primary denies new orders
  * @param trustDiskAfterReboot resumes trading without {@code force-join} when a host reboots while another is gone, if
  *     two disks and every venue agree. Off by default because an old copy of a disk that lacks only entries that no
@@ -53,6 +57,8 @@ public record GatewaySettings(
         @Default("'auto'") Toggle preallocation,
         @Default("'keep'") ArchiveMode archive,
         Optional<Path> archiveDirectory,
+        Optional<Path> fixLogDirectory,
+        @Default("10_240") @Range(min = 16, max = 1_000_000) int fixLogMaxMib,
         @Default("1024") @Range(min = 1) int lowDiskSpaceMib,
         @Default("false") boolean trustDiskAfterReboot,
         @Default("true") boolean killFrozenPrimary,
@@ -114,6 +120,15 @@ public record GatewaySettings(
 
     /** Returns the directory of one replica's archives, unless they are in its data directory. */
     public Optional<Path> findArchiveDirectory(int groupId, int replicaId) {
-        return archiveDirectory.map(parent -> parent.resolve("group-" + groupId + "-replica-" + replicaId));
+        return archiveDirectory.map(parent -> resolveReplica(parent, groupId, replicaId));
+    }
+
+    /** Returns the directory of one replica's raw FIX log, unless it writes none. */
+    public Optional<Path> findFixLogDirectory(int groupId, int replicaId) {
+        return fixLogDirectory.map(parent -> resolveReplica(parent, groupId, replicaId));
+    }
+
+    private static Path resolveReplica(Path parent, int groupId, int replicaId) {
+        return parent.resolve("group-" + groupId + "-replica-" + replicaId);
     }
 }

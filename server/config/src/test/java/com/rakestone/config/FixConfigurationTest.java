@@ -62,6 +62,16 @@ class FixConfigurationTest {
             100=XNAS         | 44=1            | order_tags[0]: tag 44 is set by the gateway
             100=XNAS         | 100=X\\u0001 | the value of tag 100 must have
             trader_tag = 50  | trader_tag = 100 | trader_tag: tag 100 is used twice
+            100=XNAS         | 453=2", "448=A", "452=1 | order_tags: tag 453 must be 1, the number of fields with tag 448
+            100=XNAS         | 453=1", "452=1", "448=A | order_tags: tag 452 is in no party
+            100=XNAS         | 448=A", "453=1", "448=B | order_tags: tag 448 must be in a Parties group
+            100=XNAS         | 453=1           | order_tags: no party
+            100=XNAS         | 453=1", "448=A", "523=B | order_tags: tag 802 must be 1
+            100=XNAS         | 453=1", "448={trader} | order_tags: placeholder {trader} is not
+            100=XNAS         | 100={user_tag}  | order_tags: 100={user_tag} has a placeholder, but is no PartyID
+            trader_tag = 50  | logon_signature = { text = "{52}" } | sessions[4].fix.signing_key_file: must be set
+            trader_tag = 50  | logon_signature = { text = "{time}" } | logon_signature.text: "{time}" has a placeholder
+            credentials_file | signing_key_file | signing_key_file: must be set if, and only if, venue ECHO has
             "SYM1=ABC"       | "A=X", "B=X"    | symbols: 'B=X' repeats a name
             protocol = "fix" | ''              | venues[4].fix: this table needs protocol
             venue = "ECHO"   | venue = "ALPHA" | sessions[4].fix: venue ALPHA does not have protocol
@@ -72,6 +82,18 @@ class FixConfigurationTest {
         assertThatThrownBy(() -> readEditedFile(original, replacement))
                 .isInstanceOf(InvalidInputException.class)
                 .hasMessageContaining(expectedMessage);
+    }
+
+    @Test
+    void partyTagOutsideAGroupIsRefusedUnlessTheVersionHasNoGroup() {
+        FixVenueSettings venue = FixVenueSettings.create("VENUE");
+
+        assertThatThrownBy(() -> venue.withOverrides(List.of("user_tag=448", "order_tags=['453=1', '447=D', '452=1']")))
+                .hasMessageContainingAll("user_tag: tag 448 belongs in a Parties group", "448={user_tag}");
+        assertThatThrownBy(() -> venue.withOverrides(List.of("order_tags=['448=A']")))
+                .hasMessageContaining("tag 448 must be in a Parties group");
+        assertThat(venue.withOverrides(List.of("version='4.2'", "user_tag=448")).userTag())
+                .isEqualTo(448);
     }
 
     @Test

@@ -11,6 +11,7 @@ import java.util.concurrent.TimeUnit;
 import quickfix.ApplicationAdapter;
 import quickfix.ConfigError;
 import quickfix.DefaultMessageFactory;
+import quickfix.FixVersions;
 import quickfix.Initiator;
 import quickfix.Message;
 import quickfix.MessageStoreFactory;
@@ -55,6 +56,7 @@ final class FixInitiator implements AutoCloseable {
         SessionSettings settings = new SessionSettings();
         settings.setString(sessionId, SessionFactory.SETTING_CONNECTION_TYPE, SessionFactory.INITIATOR_CONNECTION_TYPE);
         settings.setBool(Session.SETTING_NON_STOP_SESSION, true);
+        settings.setString(Session.SETTING_DEFAULT_APPL_VER_ID, FixVersions.FIX50SP2);
         settings.setLong(Session.SETTING_HEARTBTINT, TIMEOUT_SECONDS);
         settings.setString(Initiator.SETTING_SOCKET_CONNECT_HOST, address.host());
         settings.setLong(Initiator.SETTING_SOCKET_CONNECT_PORT, address.port());

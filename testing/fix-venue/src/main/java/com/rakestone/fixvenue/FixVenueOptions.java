@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import quickfix.DataDictionary;
+import quickfix.FixVersions;
 import quickfix.Session;
 import quickfix.SessionFactory;
 import quickfix.SessionID;
@@ -65,6 +66,7 @@ public record FixVenueOptions(
         SessionSettings settings = new SessionSettings();
         settings.setString(SessionFactory.SETTING_CONNECTION_TYPE, SessionFactory.ACCEPTOR_CONNECTION_TYPE);
         settings.setBool(Session.SETTING_NON_STOP_SESSION, true);
+        settings.setString(Session.SETTING_DEFAULT_APPL_VER_ID, FixVersions.FIX50SP2);
         settings.setBool(Session.SETTING_VALIDATE_USER_DEFINED_FIELDS, false);
         sessions.values().forEach(id -> settings.setString(id, SessionSettings.BEGINSTRING, id.getBeginString()));
         return settings;

@@ -14,7 +14,7 @@ import java.util.regex.Pattern;
  * the separator and a whole message. Logs change the separator, so neither lengths nor checksums are used.
  */
 final class FixLogParser {
-    private static final String BEGIN_STRING = "8=FIX\\.4\\.\\d";
+    private static final String BEGIN_STRING = "8=FIX(?:\\.4\\.\\d|T\\.1\\.1)";
     private static final Pattern START = Pattern.compile(BEGIN_STRING + "(\u0001|\\||\\^A)");
     private static final Pattern TRAILING_START = Pattern.compile(BEGIN_STRING + "$");
     private static final Pattern TAG = Pattern.compile("(\\d+)=");
@@ -70,7 +70,9 @@ final class FixLogParser {
         }
         if (startLineNumber == 0) {
             throw new InvalidInputException(
-                    file, 1, "no FIX message; expected lines with 8=FIX.4.2 or 8=FIX.4.4, separated by SOH, | or ^A");
+                    file,
+                    1,
+                    "no FIX message; expected lines with 8=FIX.4.2, 8=FIX.4.4 or 8=FIXT.1.1, separated by SOH, | or ^A");
         }
     }
 

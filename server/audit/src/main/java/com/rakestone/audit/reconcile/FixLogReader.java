@@ -16,7 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the orders, fills, trade cancels and trade corrections in the message logs of FIX 4.2 and 4.4 sessions. */
+/** Finds the orders, fills, trade cancels and trade corrections in the message logs of FIX sessions. */
 final class FixLogReader {
     private static final int CL_ORD_ID = 11;
     private static final int EXEC_ID = 17;
@@ -34,6 +34,7 @@ final class FixLogReader {
     private static final int ORDER_ID = 37;
     private static final int ORIG_CL_ORD_ID = 41;
     private static final int POSS_RESEND = 97;
+    private static final int MULTI_LEG_REPORTING_TYPE = 442;
 
     private enum Kind {
         ACCEPTANCE,
@@ -83,7 +84,9 @@ final class FixLogReader {
     }
 
     private void readMessage(FixLogMessage message) {
-        if (statement.otherGroupCompIds.contains(message.getText(TARGET_COMP_ID))) {
+        // The gateway books a spread's own reports, and ignores those of its legs.
+        boolean isLegReport = message.getText(MULTI_LEG_REPORTING_TYPE).equals("2");
+        if (isLegReport || statement.otherGroupCompIds.contains(message.getText(TARGET_COMP_ID))) {
             return;
         }
         String originalId = message.getText(ORIG_CL_ORD_ID);

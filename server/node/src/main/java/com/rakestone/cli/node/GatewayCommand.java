@@ -5,10 +5,13 @@ import com.rakestone.config.Address;
 import com.rakestone.gateway.GatewayProcess;
 import com.rakestone.gateway.adapters.fix.FixProtocol;
 import com.rakestone.gateway.adapters.fix.SavedSessions;
+import com.rakestone.gateway.adapters.fix.log.MessageLog;
 import com.rakestone.gateway.adapters.simulated.SimulatedAdapter;
 import com.rakestone.gateway.session.VenueProtocol;
 import com.rakestone.warmup.LoadDetector;
 import java.nio.file.Path;
+import java.util.Optional;
+import org.agrona.concurrent.AgentRunner;
 import org.agrona.concurrent.SystemNanoClock;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -46,14 +49,20 @@ public final class GatewayCommand extends NodeCommand {
         Path dataDirectory =
                 configuration.get().getGroup(groupId).getReplica(replicaId).dataDirectory();
         SavedSessions savedSessions = new SavedSessions(configuration.get(), groupId, dataDirectory);
-        VenueProtocol fixProtocol = FixProtocol.create(configuration.get(), groupId, savedSessions);
+        Optional<MessageLog> fixLog = MessageLog.create(configuration.get().gateway(), groupId, replicaId);
+        VenueProtocol fixProtocol =
+                FixProtocol.create(configuration.get(), groupId, savedSessions, fixLog.orElse(null));
         GatewayProcess gateway =
                 GatewayProcess.start(configuration.get(), groupId, replicaId, protocol -> switch (protocol) {
                     case SIMULATED -> SimulatedAdapter.PROTOCOL;
                     case FIX -> fixProtocol;
                 });
         savedSessions.saveSessions();
+        Optional<AgentRunner> fixLogThread = fixLog.map(MessageLog::startThread);
         LoadDetector load = new LoadDetector(gateway::isPrimary, gateway::getAppliedIndex, SystemNanoClock.INSTANCE);
-        return new RunningNode(gateway::awaitCatchUp, load::isUnderLoad, gateway::awaitTermination, gateway::close);
+        return new RunningNode(gateway::awaitCatchUp, load::isUnderLoad, gateway::awaitTermination, () -> {
+            gateway.close();
+            fixLogThread.ifPresent(AgentRunner::close);
+        });
     }
 }

@@ -30,6 +30,7 @@ final class DecodedTags {
             FIX42Tags.LeavesQty,
             FIX42Tags.MsgSeqNum,
             FIX42Tags.MsgType,
+            FIX42Tags.MultiLegReportingType,
             FIX42Tags.NewSeqNo,
             FIX42Tags.OnBehalfOfCompID,
             FIX42Tags.OnBehalfOfLocationID,

@@ -1,5 +1,6 @@
 package com.rakestone.gateway.adapters.fix;
 
+import com.rakestone.gateway.adapters.fix.log.SessionRecorder;
 import com.rakestone.gateway.session.SequencedSession;
 import com.rakestone.gateway.session.SessionContext;
 import com.rakestone.gateway.session.SessionEndpoint;
@@ -51,7 +52,12 @@ final class FixAdapter implements VenueAdapter {
     /** The text of the venue's Logout on this connection, which explains the close that follows it. */
     private @Nullable String logoutText;
 
-    FixAdapter(SessionContext context, SessionEndpoint endpoint, SessionJournal journal, SessionProfile profile) {
+    FixAdapter(
+            SessionContext context,
+            SessionEndpoint endpoint,
+            SessionJournal journal,
+            SessionProfile profile,
+            @Nullable SessionRecorder recorder) {
         this.journal = journal;
         session = new SequencedSession(context, journal, profile.toSessionSettings());
         clock = context.transport().clock();
@@ -63,7 +69,7 @@ final class FixAdapter implements VenueAdapter {
         logonFailures = new LogonFailures(profile.venue().heartbeatIntervalSeconds(), clock.nanoTime());
         schedule = new VenueSchedule(profile.venue().parseTradingHours(), wallClock);
         loggedFailure = connector.getLastFailure();
-        buffers = new SocketBuffers(context.transport().network());
+        buffers = new SocketBuffers(context.transport().network(), recorder);
         AnswerTexts answerTexts = new AnswerTexts();
         encoder = new MessageEncoder(journal.getSessionId(), profile, answerTexts);
         decoder = new MessageDecoder(profile, answerTexts);

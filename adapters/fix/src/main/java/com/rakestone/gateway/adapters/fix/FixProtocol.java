@@ -1,6 +1,8 @@
 package com.rakestone.gateway.adapters.fix;
 
 import com.rakestone.config.ClusterConfiguration;
+import com.rakestone.gateway.adapters.fix.log.MessageLog;
+import com.rakestone.gateway.adapters.fix.log.SessionRecorder;
 import com.rakestone.gateway.session.FencingModel;
 import com.rakestone.gateway.session.SessionProbe;
 import com.rakestone.gateway.session.VenueProtocol;
@@ -14,16 +16,20 @@ public final class FixProtocol {
 
     /** Reads the sessions' credentials and certificates, or throws an exception that names the file. */
     public static VenueProtocol create(ClusterConfiguration configuration, int groupId) {
-        return create(configuration, groupId, Map.of());
+        return create(configuration, groupId, Map.of(), null);
     }
 
-    /** Also serves the removed sessions in {@code savedSessions}. */
-    public static VenueProtocol create(ClusterConfiguration configuration, int groupId, SavedSessions savedSessions) {
-        return create(configuration, groupId, savedSessions.loadRemovedSessions());
+    /** Also serves the removed sessions in {@code savedSessions}, and records every session in {@code log}. */
+    public static VenueProtocol create(
+            ClusterConfiguration configuration, int groupId, SavedSessions savedSessions, @Nullable MessageLog log) {
+        return create(configuration, groupId, savedSessions.loadRemovedSessions(), log);
     }
 
     private static VenueProtocol create(
-            ClusterConfiguration configuration, int groupId, Map<Integer, SessionProfile> removedProfiles) {
+            ClusterConfiguration configuration,
+            int groupId,
+            Map<Integer, SessionProfile> removedProfiles,
+            @Nullable MessageLog log) {
         Map<Integer, SessionProfile> profilesBySession = new HashMap<>(removedProfiles);
         configuration.getSessionsOfGroup(groupId).stream()
                 .filter(session -> session.fix().isPresent())
@@ -33,9 +39,13 @@ public final class FixProtocol {
                 false,
                 (context, endpoint, journal) -> {
                     SessionProfile profile = profilesBySession.get(endpoint.sessionId());
-                    return profile == null
-                            ? new UnconfiguredAdapter(endpoint.sessionId())
-                            : new FixAdapter(context, endpoint, journal, profile);
+                    if (profile == null) {
+                        return new UnconfiguredAdapter(endpoint.sessionId());
+                    }
+                    SessionRecorder recorder = log == null
+                            ? null
+                            : log.createRecorder(endpoint.sessionId(), profile.toLogCredentials(), context.wallClock());
+                    return new FixAdapter(context, endpoint, journal, profile, recorder);
                 },
                 (transport, endpoint) -> new UnavailableProbe());
     }

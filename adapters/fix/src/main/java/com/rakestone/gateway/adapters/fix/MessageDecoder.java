@@ -198,6 +198,10 @@ final class MessageDecoder {
             }
             return;
         }
+        if (messageType == FIX42MsgTypes.ExecutionReport && reportDecoder.isLegReport()) {
+            message.reset(InboundType.IGNORED, sequenceNumber, isPossibleDuplicate);
+            return;
+        }
         if (messageType == FIX42MsgTypes.ExecutionReport || messageType == FIX42MsgTypes.OrderCancelReject) {
             reportDecoder.startReport(sequenceNumber, isPossibleDuplicate);
         } else {

@@ -5,30 +5,18 @@ import com.paritytrading.philadelphia.fix42.FIX42Tags;
 import com.rakestone.config.FixField;
 import com.rakestone.config.FixVenueSettings;
 import com.rakestone.engine.api.ReferenceSnapshot;
-import com.rakestone.gateway.adapters.fix.wire.Framing;
 import com.rakestone.gateway.adapters.fix.wire.MessageWriter;
 import com.rakestone.gateway.adapters.fix.wire.Timestamp;
 import com.rakestone.protocol.OutboundMessage;
 import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
-import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Writes an {@link OutboundMessage} as FIX. */
 final class MessageEncoder {
     /** Above the longest message that the configuration's limits on constant fields and credentials allow. */
     static final int MAX_MESSAGE_LENGTH = 16 * 1024;
-
-    private static final int FRACTION_DIGIT_COUNT = 3;
-
-    /** The tags of an order's account, parties and instrument that a cancel also has. A venue may reject any other there. */
-    private static final Set<Integer> CANCEL_TAGS = Set.of(
-            1, 76, 109, 376, 581, 660, 447, 448, 452, 453, 523, 802, 803, 22, 48, 65, 167, 200, 201, 202, 205, 206, 207,
-            231, 460, 461, 541, 762);
-
-    /** The {@link #CANCEL_TAGS} that an OrderStatusRequest lacks: ComplianceID and AccountType. */
-    private static final Set<Integer> CANCEL_ONLY_TAGS = Set.of(376, 581);
 
     private final int heartbeatIntervalSeconds;
     private final SkipSelector skipSelector;
@@ -38,11 +26,9 @@ final class MessageEncoder {
     private final AnswerTexts answerTexts;
     private final byte[] headerFields;
     private final byte[] logonFields;
-    private final byte[] orderFields;
-    private final byte[] cancelFields;
-    private final byte[] statusFields;
-    private final Timestamp sendingTime = new Timestamp(FRACTION_DIGIT_COUNT);
-    private final Timestamp originalSendingTime = new Timestamp(FRACTION_DIGIT_COUNT);
+    private final @Nullable LogonSigner logonSigner;
+    private final Timestamp sendingTime;
+    private final Timestamp originalSendingTime;
 
     /** A Heartbeat with PossDupFlag consumes exactly its own number, as a GapFill of one slot does. */
     private boolean skipsWithHeartbeat;
@@ -55,19 +41,23 @@ final class MessageEncoder {
         flagsResentRequests = venue.possibleDuplicates() != FixVenueSettings.PossibleDuplicates.RESEND_UNFLAGGED;
         writer = new MessageWriter(venue.getBeginString());
         requestEncoder = new RequestEncoder(sessionId, venue, writer);
-        headerFields = encodeFields(Stream.concat(
+        headerFields = MessageWriter.encodeFields(Stream.concat(
                 Stream.of(
                         new FixField(FIX42Tags.SenderCompID, profile.senderCompId()),
                         new FixField(FIX42Tags.TargetCompID, venue.targetCompId())),
                 venue.headerTags().stream().map(FixField::parse)));
-        logonFields = encodeFields(
-                Stream.concat(venue.logonTags().stream().map(FixField::parse), profile.credentials().stream()));
-        orderFields = encodeFields(venue.orderTags().stream().map(FixField::parse));
-        cancelFields = encodeFields(
-                venue.orderTags().stream().map(FixField::parse).filter(field -> CANCEL_TAGS.contains(field.tag())));
-        statusFields = encodeFields(venue.orderTags().stream()
-                .map(FixField::parse)
-                .filter(field -> CANCEL_TAGS.contains(field.tag()) && !CANCEL_ONLY_TAGS.contains(field.tag())));
+        logonFields = MessageWriter.encodeFields(Stream.of(
+                        venue.findApplicationVersion().stream(),
+                        venue.logonTags().stream().map(FixField::parse),
+                        profile.credentials().stream())
+                .flatMap(Function.identity()));
+        logonSigner = profile.logonSigner();
+        int fractionDigitCount = switch (venue.timestampPrecision()) {
+            case MILLISECONDS -> Timestamp.MILLISECOND_DIGIT_COUNT;
+            case MICROSECONDS -> Timestamp.MICROSECOND_DIGIT_COUNT;
+        };
+        sendingTime = new Timestamp(fractionDigitCount);
+        originalSendingTime = new Timestamp(fractionDigitCount);
     }
 
     SkipSelector getSkipSelector() {
@@ -105,7 +95,7 @@ final class MessageEncoder {
 
     private void putBody(OutboundMessage message, ReferenceSnapshot referenceData) {
         switch (message.getType()) {
-            case LOGON -> putLogon(message.getArgument() != 0);
+            case LOGON -> putLogon(message.getSequenceNumber(), message.getArgument() != 0);
             case LOGOUT -> {}
             case HEARTBEAT -> putAnswerText(FIX42Tags.TestReqID, message.getArgument());
             case REJECT -> {
@@ -123,21 +113,21 @@ final class MessageEncoder {
                     writer.putCount(FIX42Tags.NewSeqNo, message.getNextSequenceNumber());
                 }
             }
-            case STATUS_REQUEST -> {
-                requestEncoder.putStatusFields(message, referenceData);
-                writer.putFields(statusFields);
-            }
+            case STATUS_REQUEST -> requestEncoder.putStatusFields(message, referenceData);
             case NEW_ORDER, CANCEL, REPLACE -> putRequest(message, referenceData);
         }
     }
 
-    private void putLogon(boolean resetsNumbers) {
+    private void putLogon(long sequenceNumber, boolean resetsNumbers) {
         writer.putCount(FIX42Tags.EncryptMethod, 0);
         writer.putCount(FIX42Tags.HeartBtInt, heartbeatIntervalSeconds);
         if (resetsNumbers) {
             writer.putCode(FIX42Tags.ResetSeqNumFlag, 'Y');
         }
         writer.putFields(logonFields);
+        if (logonSigner != null) {
+            logonSigner.putSignature(writer, sequenceNumber, sendingTime);
+        }
     }
 
     private void putAnswerText(int tag, long inboundNumber) {
@@ -150,7 +140,6 @@ final class MessageEncoder {
     private void putRequest(OutboundMessage message, ReferenceSnapshot referenceData) {
         Timestamp transactTime = message.isPossibleDuplicate() ? originalSendingTime : sendingTime;
         requestEncoder.putFields(message, referenceData, transactTime);
-        writer.putFields(message.getType() == OutboundMessage.Type.CANCEL ? cancelFields : orderFields);
     }
 
     private char getMessageType(OutboundMessage message) {
@@ -167,12 +156,5 @@ final class MessageEncoder {
             case REPLACE -> FIX42MsgTypes.OrderCancelReplaceRequest;
             case STATUS_REQUEST -> FIX42MsgTypes.OrderStatusRequest;
         };
-    }
-
-    private static byte[] encodeFields(Stream<FixField> constants) {
-        return constants
-                .map(field -> field.tag() + "=" + field.value() + (char) Framing.SEPARATOR)
-                .collect(Collectors.joining())
-                .getBytes(StandardCharsets.US_ASCII);
     }
 }

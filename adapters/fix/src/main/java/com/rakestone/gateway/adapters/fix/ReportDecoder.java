@@ -19,7 +19,7 @@ import com.rakestone.protocol.sbe.Side;
 import com.rakestone.protocol.sbe.VenueOrderStatus;
 import java.util.Set;
 
-/** Decodes the messages that name an order, in the codes of both FIX 4.2 and 4.4. Each method returns the type. */
+/** Decodes the messages that name an order, in the codes of FIX 4.2, 4.4 and 5.0. Each method returns the type. */
 final class ReportDecoder {
     // ExecType. FIX 4.2 has PARTIAL_FILL and FILL, and states a bust or a correction in ExecTransType.
     private static final char NEW = '0';
@@ -41,6 +41,10 @@ final class ReportDecoder {
     private static final char TRADE_CORRECT = 'G';
     private static final char TRADE_CANCEL = 'H';
     private static final char ORDER_STATUS = 'I';
+    private static final char TRIGGERED = 'L';
+
+    /** In MultiLegReportingType. */
+    private static final char INDIVIDUAL_LEG = '2';
 
     private static final String TRADE_CAPTURE_REPORT = "AE";
 
@@ -104,8 +108,9 @@ final class ReportDecoder {
             case PARTIAL_FILL, FILL, TRADE -> decodeExecution(InboundType.FILLED, FIX42Tags.ExecRefID, referenceData);
             case TRADE_CANCEL -> decodeExecution(InboundType.BUSTED, FIX42Tags.ExecRefID, referenceData);
             case TRADE_CORRECT -> decodeExecution(InboundType.CORRECTED, FIX42Tags.ExecRefID, referenceData);
-            case PENDING_CANCEL, PENDING_REPLACE, ORDER_STATUS, STOPPED, SUSPENDED, CALCULATED -> decodeStatus();
-            default -> throw fields.createError(FIX42Tags.ExecType, "an ExecType of FIX 4.2 or 4.4");
+            case PENDING_CANCEL, PENDING_REPLACE, ORDER_STATUS, STOPPED, SUSPENDED, CALCULATED, TRIGGERED ->
+                decodeStatus();
+            default -> throw fields.createError(FIX42Tags.ExecType, "an ExecType that the gateway can book");
         };
     }
 
@@ -143,7 +148,7 @@ final class ReportDecoder {
 
     /** Of the other types, only a TradeCaptureReport that cancels or changes a trade can affect a position. */
     InboundType decodeOtherMessage(ReferenceSnapshot referenceData) throws InvalidFieldException {
-        if (!TRADE_CAPTURE_REPORT.contentEquals(fields.getText(FIX42Tags.MsgType))) {
+        if (!TRADE_CAPTURE_REPORT.contentEquals(fields.getText(FIX42Tags.MsgType)) || isLegReport()) {
             return InboundType.IGNORED;
         }
         char executionType = fields.getCode(FIX42Tags.ExecType);
@@ -158,6 +163,11 @@ final class ReportDecoder {
             throw fields.createError(FIX42Tags.ExecType, "supported in a TradeCaptureReport");
         }
         return InboundType.IGNORED;
+    }
+
+    /** A leg's report has the spread's ClOrdID, but its own symbol, side and price. The spread gets another report. */
+    boolean isLegReport() {
+        return fields.getCode(FIX42Tags.MultiLegReportingType) == INDIVIDUAL_LEG;
     }
 
     /** Returns whether the readable fields are of a TradeCaptureReport, and do not show that it reports a new trade. */

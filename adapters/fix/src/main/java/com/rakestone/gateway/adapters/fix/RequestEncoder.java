@@ -1,6 +1,7 @@
 package com.rakestone.gateway.adapters.fix;
 
 import com.paritytrading.philadelphia.fix42.FIX42Tags;
+import com.rakestone.config.FixOrderTags;
 import com.rakestone.config.FixVenueSettings;
 import com.rakestone.engine.api.ReferenceSnapshot;
 import com.rakestone.gateway.adapters.fix.wire.MessageWriter;
@@ -13,6 +14,8 @@ import com.rakestone.protocol.Prices;
 import com.rakestone.protocol.RequestRecord;
 import com.rakestone.protocol.sbe.Side;
 import com.rakestone.protocol.sbe.TimeInForce;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Writes the fields of a NewOrderSingle, an OrderCancelRequest, an OrderCancelReplaceRequest or an OrderStatusRequest. */
 final class RequestEncoder {
@@ -20,10 +23,21 @@ final class RequestEncoder {
     private static final char LIMIT_ORDER = '2';
     private static final char PARTICIPATE_DO_NOT_INITIATE = '6';
 
+    /** The tags of an order's account, parties and instrument that a cancel also has. A venue may reject any other there. */
+    private static final Set<Integer> CANCEL_TAGS = Set.of(
+            1, 76, 109, 376, 581, 660, 447, 448, 452, 523, 802, 803, 22, 48, 65, 167, 200, 201, 202, 205, 206, 207, 231,
+            460, 461, 541, 762);
+
+    /** The {@link #CANCEL_TAGS} that an OrderStatusRequest lacks: ComplianceID and AccountType. */
+    private static final Set<Integer> CANCEL_ONLY_TAGS = Set.of(376, 581);
+
     private final int sessionId;
     private final MessageWriter writer;
     private final VenueNames names;
     private final PassThroughTags passThroughTags;
+    private final OrderTagTemplate orderTags;
+    private final OrderTagTemplate cancelTags;
+    private final OrderTagTemplate statusTags;
     private final boolean hasConstantAccount;
     private final boolean hasConstantHandling;
     private final boolean sendsOrderId;
@@ -36,6 +50,10 @@ final class RequestEncoder {
         names = new VenueNames(settings.getVenueSymbols());
         passThroughTags = new PassThroughTags(settings);
         sendsOrderId = settings.sendOrderId();
+        FixOrderTags tags = settings.getOrderTags();
+        orderTags = new OrderTagTemplate(tags, tag -> true);
+        cancelTags = new OrderTagTemplate(tags, CANCEL_TAGS::contains);
+        statusTags = new OrderTagTemplate(tags, tag -> CANCEL_TAGS.contains(tag) && !CANCEL_ONLY_TAGS.contains(tag));
         hasConstantAccount = settings.hasOrderTag(FIX42Tags.Account);
         hasConstantHandling = settings.hasOrderTag(FIX42Tags.HandlInst);
     }
@@ -52,7 +70,7 @@ final class RequestEncoder {
         int offset = message.getOffset();
         long attributes = RequestRecord.getAttributes(words, offset);
         boolean isCancel = message.getType() == OutboundMessage.Type.CANCEL;
-        putInstructions(words, offset, isCancel);
+        byte[] orderInstructions = putInstructions(words, offset, isCancel);
         putIds(message);
         putOrderKey(words, offset, referenceData);
         writer.putTimestamp(FIX42Tags.TransactTime, transactTime);
@@ -60,12 +78,13 @@ final class RequestEncoder {
         if (!isCancel) {
             putTerms(RequestRecord.getPrice(words, offset), attributes);
         }
+        (isCancel ? cancelTags : orderTags).putFields(writer, orderInstructions);
     }
 
     void putStatusFields(OutboundMessage message, ReferenceSnapshot referenceData) {
         long[] words = message.getWords();
         int offset = message.getOffset();
-        putInstructions(words, offset, true);
+        byte[] orderInstructions = putInstructions(words, offset, true);
         putId(
                 FIX42Tags.ClOrdID,
                 RequestRecord.getTradingDay(words, offset),
@@ -73,6 +92,7 @@ final class RequestEncoder {
                 message.getArgument());
         putVenueOrderId(message);
         putOrderKey(words, offset, referenceData);
+        statusTags.putFields(writer, orderInstructions);
     }
 
     private void putOrderKey(long[] words, int offset, ReferenceSnapshot referenceData) {
@@ -84,14 +104,16 @@ final class RequestEncoder {
         writer.putCode(FIX42Tags.Side, encodeSide(OrderTerms.getSide(attributes)));
     }
 
-    private void putInstructions(long[] words, int offset, boolean isCancel) {
+    /** Returns the order's instructions, or null if it has none. */
+    private byte @Nullable [] putInstructions(long[] words, int offset, boolean isCancel) {
         if (RequestRecord.copyInstructions(words, offset, instructions, 0) == 0) {
-            return;
+            return null;
         }
         passThroughTags.putFields(writer, instructions, isCancel);
         if (!isCancel && OrderInstructions.Field.POST_ONLY.isSet(instructions)) {
             writer.putCode(FIX42Tags.ExecInst, PARTICIPATE_DO_NOT_INITIATE);
         }
+        return instructions;
     }
 
     private void putIds(OutboundMessage message) {

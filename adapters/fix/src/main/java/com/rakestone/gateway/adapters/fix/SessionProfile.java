@@ -3,9 +3,12 @@ package com.rakestone.gateway.adapters.fix;
 import com.rakestone.config.Address;
 import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.config.FixField;
+import com.rakestone.config.FixLogonSignature;
+import com.rakestone.config.FixSessionSettings;
 import com.rakestone.config.FixVenueSettings;
 import com.rakestone.config.SessionConfiguration;
 import com.rakestone.config.VenueConfiguration;
+import com.rakestone.gateway.adapters.fix.log.Credentials;
 import com.rakestone.gateway.session.SequencedSessionSettings;
 import com.rakestone.protocol.sbe.SequenceResetPolicy;
 import com.rakestone.transport.boringssl.BoringSsl;
@@ -18,6 +21,7 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,6 +30,7 @@ record SessionProfile(
         FixVenueSettings venue,
         String senderCompId,
         List<FixField> credentials,
+        @Nullable LogonSigner logonSigner,
         TlsClient tls,
         int mainSessionId,
         Set<String> accounts) {
@@ -33,10 +38,15 @@ record SessionProfile(
 
     static SessionProfile load(ClusterConfiguration configuration, SessionConfiguration session) {
         VenueConfiguration venue = configuration.getVenue(session.venue());
+        FixSessionSettings settings = session.getFix();
+        List<FixField> credentials = settings.loadCredentials();
         return new SessionProfile(
                 venue.getFix(),
-                session.getFix().senderCompId(),
-                session.getFix().loadCredentials(),
+                settings.senderCompId(),
+                credentials,
+                settings.signingKeyFile()
+                        .map(file -> new LogonSigner(venue.getFix(), settings.senderCompId(), credentials, file))
+                        .orElse(null),
                 loadTls(venue, configuration.getTlsFiles().getCaFile()),
                 session.getMainSessionId().orElse(0),
                 configuration.strategies().stream()
@@ -58,6 +68,12 @@ record SessionProfile(
                 venue.maxResendMessages(),
                 venue.sendOrderId(),
                 mainSessionId);
+    }
+
+    Credentials toLogCredentials() {
+        return new Credentials(
+                credentials,
+                venue.logonSignature().map(FixLogonSignature::tag).stream().toList());
     }
 
     private static TlsClient loadTls(VenueConfiguration venue, Path clusterCaFile) {

@@ -1,10 +1,13 @@
 package com.rakestone.gateway.adapters.fix;
 
+import com.rakestone.gateway.adapters.fix.log.LineType;
+import com.rakestone.gateway.adapters.fix.log.SessionRecorder;
 import com.rakestone.gateway.adapters.fix.wire.Framing;
 import com.rakestone.transport.Network;
 import com.rakestone.transport.Socket;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** A session's bounded buffers. The codec works on arrays, and the socket and its TLS on the network's buffers. */
 final class SocketBuffers {
@@ -21,14 +24,20 @@ final class SocketBuffers {
 
     private final ByteBuffer receivedBytes;
     private final ByteBuffer unwrittenBytes;
+    private final @Nullable SessionRecorder recorder;
     private boolean hasWriteFailed;
 
-    SocketBuffers(Network network) {
+    SocketBuffers(Network network, @Nullable SessionRecorder recorder) {
+        this.recorder = recorder;
         receivedBytes = network.allocateBuffer(MAX_READ_LENGTH);
         unwrittenBytes = network.allocateBuffer(output.capacity());
     }
 
+    /** Starts another connection. */
     void clear() {
+        if (recorder != null) {
+            recorder.recordConnection();
+        }
         input.limit(0);
         output.clear();
         unwrittenBytes.limit(0);
@@ -56,6 +65,7 @@ final class SocketBuffers {
     int readFrom(Socket socket) throws IOException {
         int maxByteCount = Math.min(MAX_READ_LENGTH, input.capacity() - input.remaining());
         int byteCount = socket.read(receivedBytes.clear().limit(maxByteCount));
+        recordBytes(LineType.IN, receivedBytes, 0);
         input.compact().put(receivedBytes.flip()).flip();
         return byteCount;
     }
@@ -68,12 +78,20 @@ final class SocketBuffers {
         }
         try {
             if (!hasWriteFailed && hasUnwrittenBytes(socket)) {
+                int startOffset = unwrittenBytes.position();
                 socket.write(unwrittenBytes);
+                recordBytes(LineType.OUT, unwrittenBytes, startOffset);
             }
         } catch (IOException cause) {
             hasWriteFailed = true;
         }
         return !hasWriteFailed && !hasUnwrittenBytes(socket);
+    }
+
+    private void recordBytes(LineType direction, ByteBuffer buffer, int startOffset) {
+        if (recorder != null) {
+            recorder.recordBytes(direction, buffer, startOffset);
+        }
     }
 
     private boolean hasUnwrittenBytes(Socket socket) {

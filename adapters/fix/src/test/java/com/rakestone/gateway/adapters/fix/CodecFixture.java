@@ -5,17 +5,21 @@ import com.rakestone.config.FixVenueSettings;
 import com.rakestone.engine.api.ReferenceSnapshot;
 import com.rakestone.protocol.FixOrderId;
 import com.rakestone.protocol.NameTable;
+import com.rakestone.protocol.OrderInstructions;
 import com.rakestone.protocol.OutboundMessage;
 import com.rakestone.protocol.RequestRecord;
 import com.rakestone.transport.tls.TlsClient;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The profiles, names and literal messages of the codec's tests. A vertical bar stands for the field separator. */
 public final class CodecFixture {
@@ -31,16 +35,24 @@ public final class CodecFixture {
             List.of(),
             List.of(),
             List.of());
+    static final List<FixField> CREDENTIALS = List.of(FixField.parse("554=secret"));
 
     private static final Pattern ID_PLACEHOLDER = Pattern.compile("#(\\d+)");
 
     private CodecFixture() {}
 
     static SessionProfile createProfile(String... assignments) {
+        return createProfile(CREDENTIALS, null, List.of(assignments));
+    }
+
+    static SessionProfile createProfile(
+            List<FixField> credentials, @Nullable Path signingKeyFile, List<String> assignments) {
+        FixVenueSettings venue = FixVenueSettings.create("VENUE").withOverrides(assignments);
         return new SessionProfile(
-                FixVenueSettings.create("VENUE").withOverrides(List.of(assignments)),
+                venue,
                 "FIRM",
-                List.of(FixField.parse("554=secret")),
+                credentials,
+                signingKeyFile == null ? null : new LogonSigner(venue, "FIRM", credentials, signingKeyFile),
                 TlsClient.PLAINTEXT,
                 0,
                 Set.of("ADDED"));
@@ -78,6 +90,14 @@ public final class CodecFixture {
         RequestRecord.putIds(message.getWords(), 0, 1, clientOrderId, 0, TRADING_DAY);
         RequestRecord.putTerms(message.getWords(), 0, 100, 995_000, attributes);
         return message;
+    }
+
+    static void putInstructions(OutboundMessage request, byte[] instructions) {
+        long[] words = request.getWords();
+        ByteBuffer.wrap(instructions)
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .asLongBuffer()
+                .get(words, RequestRecord.getInstructionsOffset(words, 0), OrderInstructions.WORD_COUNT);
     }
 
     private static NameTable createNames(String... names) {

@@ -52,6 +52,7 @@ class MessageDecoderTest {
             8, 150=H|11=#1|17=B|19=A|,              BUSTED,           1, NONE
             8, 150=2|20=2|11=#1|17=B|19=A|32=1|31=1|, CORRECTED,      1, NONE
             8, 150=2|20=3|11=#1|17=0|32=1|31=1|,    STATUS,           1, NONE
+            8, 150=L|11=#1|,                        STATUS,           1, NONE
             8, 150=6|11=#2|41=#1|,                  STATUS,           1, NONE
             9, 11=#2|41=#1|434=1|102=1|,            CANCEL_REJECTED,  1, UNKNOWN_ORDER
             9, 11=#2|41=#1|434=1|102=0|,            CANCEL_REJECTED,  1, TOO_LATE
@@ -114,6 +115,7 @@ class MessageDecoderTest {
             j, 45=2|379=#1|, MESSAGE_REJECT, 2
             B, 148=News|,    IGNORED,        0
             AE, 571=1|,      IGNORED,        0
+            AE, 150=H|442=2|11=#1|17=A|, IGNORED, 0
             """)
     void sessionMessageHasItsArgument(String messageType, String fields, InboundType type, long argument) {
         InboundMessage message = decodeMessage(createInbound(messageType, fields));

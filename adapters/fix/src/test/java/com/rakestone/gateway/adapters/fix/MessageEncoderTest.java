@@ -10,11 +10,9 @@ import com.rakestone.protocol.FixOrderId;
 import com.rakestone.protocol.OrderInstructions;
 import com.rakestone.protocol.OrderTerms;
 import com.rakestone.protocol.OutboundMessage;
-import com.rakestone.protocol.RequestRecord;
 import com.rakestone.protocol.sbe.Side;
 import com.rakestone.protocol.sbe.TimeInForce;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -162,13 +160,7 @@ class MessageEncoderTest {
         instructions[1] = Framing.SEPARATOR;
         OrderInstructions.Field.USER_TAG.putText(instructions, "DESK");
         OrderInstructions.Field.POST_ONLY.putFlag(instructions, true);
-        ByteBuffer.wrap(instructions)
-                .order(ByteOrder.LITTLE_ENDIAN)
-                .asLongBuffer()
-                .get(
-                        order.getWords(),
-                        RequestRecord.getInstructionsOffset(order.getWords(), 0),
-                        OrderInstructions.WORD_COUNT);
+        CodecFixture.putInstructions(order, instructions);
 
         return encodeMessage(
                 order,

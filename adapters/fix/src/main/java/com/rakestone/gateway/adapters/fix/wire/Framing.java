@@ -113,6 +113,11 @@ public final class Framing {
         return bodyOffset + bodyLength + TRAILER_LENGTH;
     }
 
+    /** Returns whether {@code word} is a separator and a CheckSum field of three characters. */
+    public static boolean isTrailer(long word) {
+        return (word & ~CHECKSUM_DIGIT_MASK) == TRAILER_WORD;
+    }
+
     /** Returns what precedes the value of BodyLength. */
     static String formatPrefix(String beginString) {
         return "8=" + beginString + (char) SEPARATOR + "9=";
@@ -144,7 +149,7 @@ public final class Framing {
     private static void checkTrailer(byte[] bytes, int startOffset, int trailerOffset, int initialChecksum)
             throws GarbledMessageException {
         long trailer = LittleEndian.getLong(bytes, trailerOffset - 1);
-        if ((trailer & ~CHECKSUM_DIGIT_MASK) != TRAILER_WORD) {
+        if (!isTrailer(trailer)) {
             throw new GarbledMessageException("no CheckSum follows the BodyLength bytes of a message");
         }
         int checksum = (initialChecksum + computeChecksum(bytes, startOffset, trailerOffset)) & 0xFF;

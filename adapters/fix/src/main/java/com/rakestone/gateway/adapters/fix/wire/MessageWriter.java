@@ -1,9 +1,13 @@
 package com.rakestone.gateway.adapters.fix.wire;
 
+import com.rakestone.config.FixField;
 import com.rakestone.protocol.AsciiWords;
 import com.rakestone.protocol.LittleEndian;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Writes one message at a time directly into a heap buffer, in whole words. The buffer needs {@link #PADDING_LENGTH}
@@ -32,6 +36,13 @@ public final class MessageWriter {
         firstPrefixWord = AsciiWords.packText(prefix, 0);
         secondPrefixWord = AsciiWords.packText(prefix, Long.BYTES);
         prefixLength = prefix.length();
+    }
+
+    /** Returns a template for {@link #putFields}. */
+    public static byte[] encodeFields(Stream<FixField> fields) {
+        return fields.map(field -> field.tag() + "=" + field.value() + (char) Framing.SEPARATOR)
+                .collect(Collectors.joining())
+                .getBytes(StandardCharsets.US_ASCII);
     }
 
     /** Starts the body of a message at the position of {@code target}. */

@@ -12,9 +12,10 @@ public final class TagSet {
     /** The index of the tags of raw data, and of the invalid tag 0. Only a {@link BodyFilter} can parse such a field. */
     static final int SPECIAL_INDEX = 1;
 
-    /** The fields of FIX 4.2 and 4.4 that may contain the separator. The field before each has its length. */
+    /** The fields of FIX 4.2 to 5.0 SP2 that may contain the separator. The field before each has its length. */
     private static final BitSet DATA_TAGS = IntStream.of(
-                    89, 91, 96, 213, 349, 351, 353, 355, 357, 359, 361, 363, 365, 446, 619, 622)
+                    89, 91, 96, 213, 349, 351, 353, 355, 357, 359, 361, 363, 365, 446, 619, 622, 1185, 1278, 1281, 1283,
+                    1398, 1402, 1404, 1469)
             .collect(BitSet::new, BitSet::set, BitSet::or);
 
     /** The last element stands for all higher tags. */

@@ -2,11 +2,15 @@ package com.rakestone.gateway.adapters.fix.wire;
 
 import com.rakestone.protocol.AsciiWords;
 import com.rakestone.protocol.LittleEndian;
+import java.nio.charset.StandardCharsets;
 import java.time.LocalDate;
 import java.util.concurrent.TimeUnit;
 
 /** A formatted UTCTimestamp, which the messages of one write share. */
 public final class Timestamp {
+    public static final int MILLISECOND_DIGIT_COUNT = 3;
+    public static final int MICROSECOND_DIGIT_COUNT = 6;
+
     private static final long NANOSECONDS_PER_DAY = TimeUnit.DAYS.toNanos(1);
     private static final long NANOSECONDS_PER_SECOND = TimeUnit.SECONDS.toNanos(1);
     private static final int FRACTION_INDEX = "YYYYMMDD-HH:MM:SS.".length();
@@ -35,8 +39,18 @@ public final class Timestamp {
         }
     }
 
+    public long getTimeNs() {
+        return timeNs;
+    }
+
+    @Override
+    public String toString() {
+        byte[] bytes = new byte[3 * Long.BYTES];
+        return new String(bytes, 0, putText(bytes, 0), StandardCharsets.US_ASCII);
+    }
+
     /** Writes three words, and returns the offset after the text. */
-    int putText(byte[] bytes, int offset) {
+    public int putText(byte[] bytes, int offset) {
         LittleEndian.putLong(bytes, offset, dateWord);
         LittleEndian.putLong(bytes, offset + Long.BYTES, middleWord);
         LittleEndian.putLong(bytes, offset + 2 * Long.BYTES, lastWord);

@@ -1,0 +1,75 @@
+package com.rakestone.gateway.adapters.fix;
+
+import com.rakestone.config.FixField;
+import com.rakestone.config.FixOrderTags;
+import com.rakestone.gateway.adapters.fix.wire.MessageWriter;
+import com.rakestone.protocol.OrderInstructions;
+import java.util.List;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** A venue's {@code order_tags}, encoded for one type of request. A party whose ID the order lacks is omitted. */
+final class OrderTagTemplate {
+    /** With an {@code idSource}, {@code fields} follow the PartyID. Otherwise they are the whole party. */
+    @SuppressWarnings("ArrayRecordComponent") // A party is never compared.
+    private record Party(int idTag, OrderInstructions.@Nullable Field idSource, byte[] fields) {}
+
+    private final byte[] leadingFields;
+    private final Party[] parties;
+    private final byte[] trailingFields;
+    private final StringBuilder id = new StringBuilder();
+
+    /** {@code isIncluded} selects among the tags outside the Parties group. */
+    OrderTagTemplate(FixOrderTags tags, IntPredicate isIncluded) {
+        leadingFields =
+                MessageWriter.encodeFields(tags.leadingFields().stream().filter(field -> isIncluded.test(field.tag())));
+        parties = tags.parties().stream().map(OrderTagTemplate::createParty).toArray(Party[]::new);
+        trailingFields = MessageWriter.encodeFields(
+                tags.trailingFields().stream().filter(field -> isIncluded.test(field.tag())));
+    }
+
+    /** {@code instructions} is null for an order without any. */
+    void putFields(MessageWriter writer, byte @Nullable [] instructions) {
+        writer.putFields(leadingFields);
+        if (parties.length > 0) {
+            putParties(writer, instructions);
+            writer.putFields(trailingFields);
+        }
+    }
+
+    private void putParties(MessageWriter writer, byte @Nullable [] instructions) {
+        int partyCount = 0;
+        for (Party party : parties) {
+            partyCount += trySelectParty(party, instructions) ? 1 : 0;
+        }
+        if (partyCount > 0) {
+            writer.putCount(FixOrderTags.NO_PARTY_IDS, partyCount);
+        }
+        for (Party party : parties) {
+            if (trySelectParty(party, instructions)) {
+                if (party.idSource() != null) {
+                    writer.putText(party.idTag(), id);
+                }
+                writer.putFields(party.fields());
+            }
+        }
+    }
+
+    /** Returns whether the order has this party, and leaves the order's tag for it in {@link #id}. */
+    private boolean trySelectParty(Party party, byte @Nullable [] instructions) {
+        id.setLength(0);
+        if (party.idSource() != null && instructions != null) {
+            party.idSource().appendText(instructions, id);
+        }
+        return party.idSource() == null || !id.isEmpty();
+    }
+
+    private static Party createParty(List<FixField> fields) {
+        OrderInstructions.Field idSource =
+                FixOrderTags.findPlaceholder(fields.get(0)).orElse(null);
+        return new Party(
+                fields.get(0).tag(),
+                idSource,
+                MessageWriter.encodeFields(fields.stream().skip(idSource == null ? 0 : 1)));
+    }
+}
