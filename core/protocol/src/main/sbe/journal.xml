@@ -359,6 +359,13 @@
     <field name="hasOrderedAnswers" id="5" type="uint8" description="1: an answer that is repeated or out of request order is a break"/>
   </sbe:message>
 
+  <!-- Consecutive plain reports of one FIX session. Their records follow these fields; see AnswerRunFormat. -->
+  <sbe:message name="AnswerRunEntry" id="201">
+    <field name="firstSequenceNumber" id="1" type="uint32"/>
+    <field name="tradingDay" id="2" type="int32"/>
+    <field name="sessionId" id="3" type="uint16"/>
+  </sbe:message>
+
   <!-- Ignored unless epoch is that of the batch and (epoch, logonNumber) is above the session's last. -->
   <sbe:message name="SessionReconciledEntry" id="12">
     <field name="epoch" id="1" type="int64"/>

@@ -83,7 +83,7 @@ public final class Engine {
         context.maxVersion = maxVersion;
         dispatcher = new EntryDispatcher(services);
         fix = dispatcher.getFixLayer();
-        prefetcher = new EntryPrefetcher(state, fix);
+        prefetcher = new EntryPrefetcher(state);
         queries = new Queries(services);
         images = services.images();
         allocations = services.allocations();

@@ -8,6 +8,7 @@ import com.rakestone.protocol.InboundMessageCodec;
 import com.rakestone.protocol.OrderInstructions;
 import com.rakestone.protocol.sbe.AllocationConfirmationEntryDecoder;
 import com.rakestone.protocol.sbe.AllocationEntryDecoder;
+import com.rakestone.protocol.sbe.AnswerRunEntryDecoder;
 import com.rakestone.protocol.sbe.AuthenticatedCommandEntryDecoder;
 import com.rakestone.protocol.sbe.CancelAllEntryDecoder;
 import com.rakestone.protocol.sbe.CancelEntryDecoder;
@@ -128,6 +129,7 @@ final class EntryDecoders {
                         new OvertakenShedRunEntryDecoder(),
                         new OrderReportEntryDecoder(),
                         new ReportRunEntryDecoder(),
+                        new AnswerRunEntryDecoder(),
                         new InboundMessageEntryDecoder(),
                         new InboundReportEntryDecoder(),
                         new TickEntryDecoder(),
@@ -178,7 +180,7 @@ final class EntryDecoders {
     }
 
     boolean isValidLength(int type, int length) {
-        return type == ReportRunEntryDecoder.TEMPLATE_ID
+        return (type == ReportRunEntryDecoder.TEMPLATE_ID || type == AnswerRunEntryDecoder.TEMPLATE_ID)
                 ? length >= blockLengthsByType[type]
                 : length == blockLengthsByType[type]
                         || (length == blockLengthsByType[type] + OrderInstructions.LENGTH && isNewOrder(type));

@@ -28,6 +28,7 @@ import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.VenueReport;
 import com.rakestone.protocol.sbe.AllocationConfirmationEntryDecoder;
 import com.rakestone.protocol.sbe.AllocationEntryDecoder;
+import com.rakestone.protocol.sbe.AnswerRunEntryDecoder;
 import com.rakestone.protocol.sbe.AuthenticatedCommandEntryDecoder;
 import com.rakestone.protocol.sbe.CancelAllEntryDecoder;
 import com.rakestone.protocol.sbe.CancelEntryDecoder;
@@ -214,6 +215,12 @@ final class EntryDispatcher implements RequestProcessor {
         }
     }
 
+    private void applyAnswerRun(byte[] bytes, int bodyOffset, int bodyLength) {
+        if (!sequencedSessions.tryApplyRun(bytes, bodyOffset, bodyLength)) {
+            refuseEntry("invalid record in an AnswerRunEntry with body length " + bodyLength);
+        }
+    }
+
     private void refuseEntry(String problem) {
         throw new UnsupportedJournalException(group.get(GroupTable.APPLIED_INDEX), problem);
     }
@@ -268,6 +275,7 @@ final class EntryDispatcher implements RequestProcessor {
                 requests.applyOvertakenRequest(
                         request.decodeCancel(bytes, offset),
                         bytes[offset + OvertakenRequestEntryDecoder.isCancelAllEncodingOffset()] != 0);
+            case AnswerRunEntryDecoder.TEMPLATE_ID -> applyAnswerRun(bytes, offset, length);
             case OrderReportEntryDecoder.TEMPLATE_ID -> reports.applyOrderReport(bytes, offset);
             default -> {
                 return false;

@@ -1,7 +1,9 @@
 package com.rakestone.engine;
 
+import com.rakestone.protocol.AnswerRunReader;
 import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.ReportRunReader;
+import com.rakestone.protocol.sbe.AnswerRunEntryDecoder;
 import com.rakestone.protocol.sbe.InboundMessageEntryDecoder;
 import com.rakestone.protocol.sbe.InboundReportEntryDecoder;
 import com.rakestone.protocol.sbe.ReportRunEntryDecoder;
@@ -40,6 +42,9 @@ public final class EntryFormatter {
                         .orElse("")
                 + (type == ReportRunEntryDecoder.TEMPLATE_ID
                         ? "|reports=" + ReportRunReader.describeReports(buffer, frameOffset)
+                        : "")
+                + (type == AnswerRunEntryDecoder.TEMPLATE_ID
+                        ? "|reports=" + AnswerRunReader.describeMessages(buffer, frameOffset)
                         : "");
         return CONTROL_CHARACTER.matcher(text).replaceAll("?").strip();
     }

@@ -5,8 +5,6 @@ import static com.rakestone.protocol.LittleEndian.getInt;
 import static com.rakestone.protocol.LittleEndian.getLong;
 import static com.rakestone.protocol.LittleEndian.getUnsignedShort;
 
-import com.rakestone.engine.fix.FixLayer;
-import com.rakestone.engine.fix.SequencedPrefetcher;
 import com.rakestone.engine.state.OrderTable;
 import com.rakestone.engine.state.OwnBookPrefetcher;
 import com.rakestone.engine.state.ReplaceChainTable;
@@ -15,10 +13,12 @@ import com.rakestone.engine.state.State;
 import com.rakestone.engine.state.StrategyTable;
 import com.rakestone.engine.table.LookupBatch;
 import com.rakestone.engine.table.RowBatch;
+import com.rakestone.protocol.AnswerRunReader;
 import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.InboundMessageCodec;
 import com.rakestone.protocol.ReportRunReader;
 import com.rakestone.protocol.VenueReport;
+import com.rakestone.protocol.sbe.AnswerRunEntryDecoder;
 import com.rakestone.protocol.sbe.CancelEntryDecoder;
 import com.rakestone.protocol.sbe.DeadlineOrderEntryDecoder;
 import com.rakestone.protocol.sbe.ExecutionReportEntryDecoder;
@@ -59,6 +59,7 @@ public final class EntryPrefetcher {
     private final boolean[] needsOnlyOwnRow = new boolean[WINDOW_ENTRY_COUNT];
 
     private final ReportRunReader runReader = new ReportRunReader();
+    private final AnswerRunReader answerReader = new AnswerRunReader();
     private final RowBatch answeredRequests = new RowBatch(WINDOW_ENTRY_COUNT);
     private final RowBatch answeredOrders = new RowBatch(WINDOW_ENTRY_COUNT);
     private final OrderPrefetcher changedOrders;
@@ -70,7 +71,6 @@ public final class EntryPrefetcher {
     private final LookupBatch orderBuckets;
 
     private final LookupBatch aliasBuckets;
-    private final SequencedPrefetcher sequencedRows;
 
     private final int[] symbolIds = new int[WINDOW_ENTRY_COUNT];
     private int symbolCount;
@@ -80,7 +80,7 @@ public final class EntryPrefetcher {
     @SuppressWarnings("UnusedVariable")
     private long loadedSum;
 
-    EntryPrefetcher(State state, FixLayer fix) {
+    EntryPrefetcher(State state) {
         this.state = state;
         orders = state.orders;
         replaceChains = state.replaceChains;
@@ -89,7 +89,7 @@ public final class EntryPrefetcher {
         positions = new LookupBatch(state.positions, WINDOW_ENTRY_COUNT);
         orderBuckets = new LookupBatch(orders, WINDOW_ENTRY_COUNT);
         aliasBuckets = new LookupBatch(replaceChains, WINDOW_ENTRY_COUNT);
-        sequencedRows = fix.createPrefetcher(WINDOW_ENTRY_COUNT);
+
         targets = new LookupBatch(orders, WINDOW_ENTRY_COUNT);
         targetAliases = new LookupBatch(replaceChains, WINDOW_ENTRY_COUNT);
     }
@@ -113,7 +113,7 @@ public final class EntryPrefetcher {
         targets.loadBuckets();
         positions.loadBuckets();
         orderBuckets.loadBuckets();
-        loadedSum += targets.loadFirstRows() + positions.loadFirstRows() + sequencedRows.loadRows();
+        loadedSum += targets.loadFirstRows() + positions.loadFirstRows();
         loadedSum += targets.loadSecondRows() + positions.loadSecondRows();
         classifyTargets();
         loadedSum += loadAnsweredOrders() + loadAliases() + loadSymbols() + changedOrders.loadReferences();
@@ -194,6 +194,8 @@ public final class EntryPrefetcher {
             addRequest(type, bytes, offset, length);
         } else if (type == ReportRunEntryDecoder.TEMPLATE_ID && length >= ReportRunEntryDecoder.BLOCK_LENGTH) {
             addReports(bytes, offset, length);
+        } else if (type == AnswerRunEntryDecoder.TEMPLATE_ID && length >= AnswerRunEntryDecoder.BLOCK_LENGTH) {
+            addAnswers(bytes, offset, length);
         } else if (type == ExecutionReportEntryDecoder.TEMPLATE_ID
                 && length >= ExecutionReportEntryDecoder.BLOCK_LENGTH) {
             addTarget(
@@ -212,10 +214,17 @@ public final class EntryPrefetcher {
         long orderId = getLong(bytes, offset + InboundMessageEntryDecoder.argumentEncodingOffset());
         byte type = bytes[offset + InboundMessageEntryDecoder.typeEncodingOffset()];
         addTarget(strategyId, orderId, type == InboundType.ACCEPTED.value());
-        int kind = type == InboundType.CANCELED.value()
-                ? RequestTable.CANCEL
-                : type == InboundType.REPLACED.value() ? RequestTable.REPLACE : RequestTable.NEW;
-        sequencedRows.addReport(kind, strategyId, orderId);
+    }
+
+    /** An accepted order's row is still cached from its admission. */
+    private void addAnswers(byte[] bytes, int offset, int length) {
+        answerReader.startRun(bytes, offset, length);
+        while (answerReader.nextRecord()) {
+            if (!answerReader.isAcceptance()) {
+                addTarget(answerReader.getStrategyId(), answerReader.getClientOrderId(), false);
+                countEntry();
+            }
+        }
     }
 
     private void addReports(byte[] bytes, int offset, int length) {
@@ -246,23 +255,13 @@ public final class EntryPrefetcher {
         if (isSearched || type == ReplaceEntryDecoder.TEMPLATE_ID) {
             aliasBuckets.addKey(strategyId, clientOrderId);
         }
-        boolean hasSequencedSessions = sequencedRows.hasSessions();
+
         if (type > DeadlineOrderEntryDecoder.TEMPLATE_ID) {
             long targetId = getLong(bytes, offset + CancelEntryDecoder.origClientOrderIdEncodingOffset());
-            boolean isCancel = type == CancelEntryDecoder.TEMPLATE_ID;
-            // A cancel for a sequenced session also writes the order's extension.
-            addTarget(strategyId, targetId, isCancel && !hasSequencedSessions);
-            if (hasSequencedSessions) {
-                sequencedRows.addRequest(
-                        isCancel ? RequestTable.CANCEL : RequestTable.REPLACE,
-                        strategyId,
-                        isCancel ? targetId : clientOrderId,
-                        clientOrderId);
-            }
+            // A cancel that the venue can refuse also writes the order's extension.
+            addTarget(strategyId, targetId, type == CancelEntryDecoder.TEMPLATE_ID && !state.layers.isAnyInUse());
         } else if (length >= NewOrderEntryDecoder.BLOCK_LENGTH) {
-            if (hasSequencedSessions) {
-                sequencedRows.addRequest(RequestTable.NEW, strategyId, clientOrderId, clientOrderId);
-            }
+
             int symbolId = getInt(bytes, offset + NewOrderEntryDecoder.symbolIdEncodingOffset());
             int accountId = getInt(bytes, offset + NewOrderEntryDecoder.accountIdEncodingOffset());
             if (accountId >= 0 && accountId < state.accounts.size() && state.ownBooks.isEnabled(accountId)) {

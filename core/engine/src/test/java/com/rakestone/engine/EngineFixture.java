@@ -11,9 +11,8 @@ import com.rakestone.engine.api.LimitValues;
 import com.rakestone.engine.api.ResultData;
 import com.rakestone.engine.api.Topology;
 import com.rakestone.engine.state.State;
-import com.rakestone.engine.table.KeyedTable;
+import com.rakestone.engine.table.RingTable;
 import com.rakestone.engine.table.RowTable;
-import com.rakestone.engine.table.SnapshotValues;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.Versions;
@@ -99,12 +98,13 @@ final class EngineFixture {
 
     /** Gives the state of an order that has ended before the latest 131,072 IDs, without that many requests. */
     void forgetOrderIdentities() {
-        ((KeyedTable) getTable("order_identities")).deleteAllRows();
+        RingTable identities = (RingTable) getTable("identity_ring");
+        identities.streamRows().forEach(identities::clearRow);
     }
 
     /** For states that only the conversion from an earlier release produces. */
     RowTable getTable(String name) {
-        return SnapshotValues.getTable(getState(), name);
+        return getState().tables.getTable(name);
     }
 
     State getState() {

@@ -2,12 +2,14 @@ package com.rakestone.engine;
 
 import com.rakestone.engine.api.OutboundCursor;
 import com.rakestone.engine.api.OutboundQueue;
+import com.rakestone.protocol.AnswerRunWriter;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.InboundMessage;
 import com.rakestone.protocol.InboundMessageCodec;
 import com.rakestone.protocol.OutboundMessage;
 import com.rakestone.protocol.RequestRecord;
+import com.rakestone.protocol.sbe.AnswerRunEntryEncoder;
 import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.OrderWithheldEntryEncoder;
 import com.rakestone.protocol.sbe.Reason;
@@ -126,6 +128,16 @@ final class SequencedLink {
     }
 
     List<Event> applyMessage(InboundMessage message) {
+        AnswerRunWriter run = new AnswerRunWriter(sessionId);
+        if (AnswerRunWriter.isEncodable(message) && run.tryAppendMessage(message)) {
+            UnsafeBuffer frame = new UnsafeBuffer(new byte[Frame.HEADER_LENGTH + run.getLength()]);
+            frame.putBytes(
+                    Frame.putHeader(frame, 0, AnswerRunEntryEncoder.TEMPLATE_ID, run.getLength()),
+                    run.getBytes(),
+                    0,
+                    run.getLength());
+            return fixture.applyFrame(frame.byteArray());
+        }
         int bodyLength = InboundMessageCodec.computeBodyLength(message);
         UnsafeBuffer frame = new UnsafeBuffer(new byte[Frame.HEADER_LENGTH + bodyLength]);
         int bodyOffset = Frame.putHeader(frame, 0, InboundMessageCodec.getEntryType(message), bodyLength);

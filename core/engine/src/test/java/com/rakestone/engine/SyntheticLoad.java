@@ -6,6 +6,7 @@ import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.engine.api.LimitValues;
 import com.rakestone.engine.api.Topology;
 import com.rakestone.engine.api.VenueQueue;
+import com.rakestone.protocol.AnswerRunWriter;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.InboundMessage;
@@ -15,6 +16,7 @@ import com.rakestone.protocol.RequestRecord;
 import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.reference.ScopeLimitType;
 import com.rakestone.protocol.reference.SymbolDefinition;
+import com.rakestone.protocol.sbe.AnswerRunEntryEncoder;
 import com.rakestone.protocol.sbe.CancelEntryEncoder;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.ExecutionReportEntryEncoder;
@@ -73,6 +75,9 @@ final class SyntheticLoad extends DiscardingOutput {
     /** Empty unless the sessions speak FIX. */
     private final List<SyntheticFixVenue> fixVenues = new ArrayList<>();
 
+    private final AnswerRunWriter[] answerRuns = IntStream.rangeClosed(0, SESSION_COUNT)
+            .mapToObj(AnswerRunWriter::new)
+            .toArray(AnswerRunWriter[]::new);
     private final InboundMessageCodec messageCodec = new InboundMessageCodec();
     private final long[] workingOrderIds;
     private final byte[] workingStrategyIds;
@@ -260,16 +265,34 @@ final class SyntheticLoad extends DiscardingOutput {
                 appendAnswers(sessionId, queues[sessionId - 1]);
             } else {
                 fixVenues.get(sessionId - 1).answerRequests();
+                flushAnswers(sessionId);
             }
         }
     }
 
     private void appendMessage(int sessionId, InboundMessage message) {
+        entryCount++;
+        if (AnswerRunWriter.isEncodable(message)) {
+            while (!answerRuns[sessionId].tryAppendMessage(message)) {
+                flushAnswers(sessionId);
+            }
+            return;
+        }
+        flushAnswers(sessionId);
         int bodyLength = InboundMessageCodec.computeBodyLength(message);
         int offset = Frame.putHeader(batch, batchLength, InboundMessageCodec.getEntryType(message), bodyLength);
         messageCodec.encodeBody(sessionId, message, batch, offset);
         batchLength = offset + bodyLength;
-        entryCount++;
+    }
+
+    private void flushAnswers(int sessionId) {
+        AnswerRunWriter run = answerRuns[sessionId];
+        if (!run.isEmpty()) {
+            int offset = Frame.putHeader(batch, batchLength, AnswerRunEntryEncoder.TEMPLATE_ID, run.getLength());
+            batch.putBytes(offset, run.getBytes(), 0, run.getLength());
+            batchLength = offset + run.getLength();
+            run.clear();
+        }
     }
 
     private void appendAnswers(int sessionId, VenueQueue queue) {

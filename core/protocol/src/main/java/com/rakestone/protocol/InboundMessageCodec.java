@@ -20,7 +20,7 @@ public final class InboundMessageCodec {
 
     public static final int MAX_TEXT_LENGTH = 200;
 
-    private static final long MAX_SEQUENCE_NUMBER = 0xFFFF_FFFFL;
+    static final long MAX_SEQUENCE_NUMBER = 0xFFFF_FFFFL;
     private static final int TEXT_COUNT = 5;
     private static final int TERMS_OFFSET = InboundMessageEntryDecoder.BLOCK_LENGTH + TermsDecoder.sbeHeaderSize();
 

@@ -29,7 +29,6 @@ final class ReportRunFormat {
     /** Also the code of an invalid reason or side, so no Reason may have it. */
     static final int DETAIL_MASK = 127;
 
-    static final int LENGTH_BIT_COUNT = 3;
     static final int EXECUTION_VALUE_COUNT = 6;
     static final int MAX_RECORD_LENGTH = 2 * Integer.BYTES + (1 + EXECUTION_VALUE_COUNT) * Long.BYTES;
 

@@ -7,10 +7,10 @@ import static com.rakestone.protocol.ReportRunFormat.ANSWER_FLAG;
 import static com.rakestone.protocol.ReportRunFormat.DETAIL_MASK;
 import static com.rakestone.protocol.ReportRunFormat.DETAIL_SHIFT;
 import static com.rakestone.protocol.ReportRunFormat.ID_LENGTH_SHIFT;
-import static com.rakestone.protocol.ReportRunFormat.LENGTH_BIT_COUNT;
 import static com.rakestone.protocol.ReportRunFormat.MAX_REPORT_COUNT;
 import static com.rakestone.protocol.ReportRunFormat.TYPE_MASK;
 import static com.rakestone.protocol.ReportRunFormat.TYPE_SHIFT;
+import static com.rakestone.protocol.TrimmedValues.LENGTH_BIT_COUNT;
 
 import com.rakestone.protocol.sbe.ReportRunEntryDecoder;
 import java.util.ArrayList;
@@ -20,7 +20,6 @@ import org.agrona.DirectBuffer;
 
 /** Iterates over the reports of a ReportRunEntry. It reads no byte outside the body, whatever the body contains. */
 public final class ReportRunReader {
-    private static final int LENGTH_MASK = (1 << LENGTH_BIT_COUNT) - 1;
 
     /** Overwritten by each {@link #readReport}. */
     public final VenueReport report = new VenueReport();
@@ -96,8 +95,8 @@ public final class ReportRunReader {
 
     /** Loads the eight bytes that end with the value. The entry's fields precede every value, so they are in the body. */
     private long readValue(byte[] bytes, int lengthCode) {
-        int length = (lengthCode & LENGTH_MASK) + 1;
+        int length = TrimmedValues.getLength(lengthCode);
         offset += length;
-        return getLong(bytes, Math.min(offset, endOffset) - Long.BYTES) >>> (Long.SIZE - length * Byte.SIZE);
+        return TrimmedValues.getValue(bytes, Math.min(offset, endOffset), length);
     }
 }

@@ -1,16 +1,15 @@
 package com.rakestone.protocol;
 
 import static com.rakestone.protocol.LittleEndian.putInt;
-import static com.rakestone.protocol.LittleEndian.putLong;
 import static com.rakestone.protocol.ReportRunFormat.ANSWER_FLAG;
 import static com.rakestone.protocol.ReportRunFormat.DETAIL_MASK;
 import static com.rakestone.protocol.ReportRunFormat.DETAIL_SHIFT;
 import static com.rakestone.protocol.ReportRunFormat.ID_LENGTH_SHIFT;
-import static com.rakestone.protocol.ReportRunFormat.LENGTH_BIT_COUNT;
 import static com.rakestone.protocol.ReportRunFormat.MAX_RECORD_LENGTH;
 import static com.rakestone.protocol.ReportRunFormat.MAX_REPORT_COUNT;
 import static com.rakestone.protocol.ReportRunFormat.TYPE_MASK;
 import static com.rakestone.protocol.ReportRunFormat.TYPE_SHIFT;
+import static com.rakestone.protocol.TrimmedValues.LENGTH_BIT_COUNT;
 
 import com.rakestone.protocol.sbe.ReportRunEntryEncoder;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -133,8 +132,7 @@ public final class ReportRunWriter {
 
     /** Returns the value's length - 1. */
     private int appendValue(long value) {
-        int lengthCode = (Long.SIZE - 1 - Long.numberOfLeadingZeros(value | 1)) / Byte.SIZE;
-        putLong(bytes, length, value);
+        int lengthCode = TrimmedValues.putValue(bytes, length, value);
         length += lengthCode + 1;
         return lengthCode;
     }

@@ -22,11 +22,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class VenueDetails {
     private static final int LENGTHS_OFFSET = Long.BYTES;
-    private static final int ORDER_ID_INDEX = 0;
+    static final int ORDER_ID_INDEX = 0;
     private static final int EXECUTION_ID_INDEX = 1;
-    private static final int TEXT_INDEX = 2;
+    static final int TEXT_INDEX = 2;
     private static final int STRING_COUNT = 3;
-    private static final int HEADER_LENGTH = LENGTHS_OFFSET + STRING_COUNT;
+    static final int HEADER_LENGTH = LENGTHS_OFFSET + STRING_COUNT;
 
     public static final int MAX_LENGTH = HEADER_LENGTH + 2 * MAX_ID_LENGTH + MAX_TEXT_LENGTH;
 
@@ -84,7 +84,24 @@ public final class VenueDetails {
     }
 
     public int getEncodedLength() {
-        return getStringOffset(STRING_COUNT) - offset;
+        return getEncodedLength(bytes, offset);
+    }
+
+    static int getEncodedLength(byte[] bytes, int offset) {
+        return HEADER_LENGTH
+                + getStringLength(bytes, offset, ORDER_ID_INDEX)
+                + getStringLength(bytes, offset, EXECUTION_ID_INDEX)
+                + getStringLength(bytes, offset, TEXT_INDEX);
+    }
+
+    /** Events and the audit trail have only printable ASCII. */
+    void replaceUnprintableCharacters() {
+        int endOffset = offset + getEncodedLength();
+        for (int index = offset + HEADER_LENGTH; index < endOffset; index++) {
+            if (bytes[index] < ' ' || bytes[index] > '~') {
+                bytes[index] = '?';
+            }
+        }
     }
 
     /** Writes the encoding at {@code targetOffset}, and returns its length. */
@@ -160,6 +177,10 @@ public final class VenueDetails {
     }
 
     private int getStringLength(int stringIndex) {
+        return getStringLength(bytes, offset, stringIndex);
+    }
+
+    static int getStringLength(byte[] bytes, int offset, int stringIndex) {
         return Byte.toUnsignedInt(bytes[offset + LENGTHS_OFFSET + stringIndex]);
     }
 }

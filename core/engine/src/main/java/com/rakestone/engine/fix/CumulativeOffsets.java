@@ -1,10 +1,10 @@
 package com.rakestone.engine.fix;
 
-import static com.rakestone.engine.fix.SentRequestTable.CUMULATIVE_OFFSET;
-import static com.rakestone.engine.fix.SentRequestTable.IS_OFFSET_UNKNOWN;
-import static com.rakestone.engine.fix.SentRequestTable.IS_STATUS_REQUEST_STALE;
-import static com.rakestone.engine.fix.SentRequestTable.OUTDATED_STATUS_COUNT;
-import static com.rakestone.engine.fix.SentRequestTable.PENDING_STATUS_COUNT;
+import static com.rakestone.engine.fix.FillAdjustmentTable.CUMULATIVE_OFFSET;
+import static com.rakestone.engine.fix.FillAdjustmentTable.IS_OFFSET_UNKNOWN;
+import static com.rakestone.engine.fix.FillAdjustmentTable.IS_STATUS_REQUEST_STALE;
+import static com.rakestone.engine.fix.FillAdjustmentTable.OUTDATED_STATUS_COUNT;
+import static com.rakestone.engine.fix.FillAdjustmentTable.PENDING_STATUS_COUNT;
 import static com.rakestone.engine.table.SlotTable.NO_ROW;
 import static com.rakestone.protocol.InboundMessage.ABSENT;
 
@@ -22,19 +22,21 @@ import com.rakestone.protocol.sbe.VenueOrderStatus;
  */
 final class CumulativeOffsets {
     private final OrderTable orders;
-    private final SentRequestTable rows;
+    private final FillAdjustmentTable rows;
+    private final SentRequestTable sentRequests;
     private final InboundMessage message;
 
     CumulativeOffsets(FixServices fix, InboundMessage message) {
         this.message = message;
         orders = fix.state.orders;
-        rows = fix.sentRequests;
+        rows = fix.fillAdjustments;
+        sentRequests = fix.sentRequests;
     }
 
     /**
      * Follows the booking of the message, and any restatement that it causes.
      *
-     * @param row the order's {@link SentRequestTable#findAdjustment}
+     * @param row the order's {@link FillAdjustmentTable#findAdjustment}
      * @param adjustment what the message has added to the order's fills by a bust or a correction
      */
     void applyReport(int order, int row, long adjustment) {
@@ -45,7 +47,7 @@ final class CumulativeOffsets {
             rows.set(row, OUTDATED_STATUS_COUNT, rows.get(row, PENDING_STATUS_COUNT));
             markUnknown(row);
         }
-        boolean isAnswer = pollCurrentAnswer(row) && rows.findLatestId(order) == orders.getCurrentId(order);
+        boolean isAnswer = pollCurrentAnswer(row) && sentRequests.findLatestId(order) == orders.getCurrentId(order);
         if (message.changesEarlierFill()
                 && message.hasFinishedStatus()
                 && message.orderStatus != VenueOrderStatus.FILLED) {
@@ -62,7 +64,7 @@ final class CumulativeOffsets {
                     || (isLowerBound && (isAnswer || offset == rows.getFillAdjustment(row)))) {
                 putOffset(row, offset);
                 if (hasBookedFills) {
-                    rows.set(row, SentRequestTable.COUNTED_ADJUSTMENT, offset);
+                    rows.set(row, FillAdjustmentTable.COUNTED_ADJUSTMENT, offset);
                 }
             } else if (wasKnown && !isLowerBound && changesTerms()) {
                 markUnknown(row);
@@ -97,7 +99,7 @@ final class CumulativeOffsets {
             return false;
         }
         return message.changesEarlierFill()
-                ? rows.findReplace(order, message.clientOrderId) == NO_ROW
+                ? sentRequests.findReplace(order, message.clientOrderId) == NO_ROW
                 : namesCurrentId(order)
                         && (message.type == InboundType.FILLED || message.type == InboundType.STATUS || changesTerms());
     }

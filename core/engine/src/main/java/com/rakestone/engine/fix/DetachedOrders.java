@@ -81,7 +81,7 @@ final class DetachedOrders {
                     int row = recordVersion(order, replaceId);
                     marker.accept(row);
                     if (!hasEnded) {
-                        rows.set(row, REPLACE_NUMBER, fix.sentRequests.get(replace, SentRequestTable.REQUEST_NUMBER));
+                        rows.set(row, REPLACE_NUMBER, fix.sentRequests.getNumber(replace));
                         rows.set(row, REPLACE_QUANTITY, state.replaceChains.get(alias, ReplaceChainTable.QUANTITY));
                         rows.set(row, REPLACE_PRICE, state.replaceChains.get(alias, ReplaceChainTable.PRICE));
                     }
@@ -92,7 +92,7 @@ final class DetachedOrders {
 
     private int recordVersion(int order, long clientOrderId) {
         int row = rows.addOrder(state.orders, order, state.group.getTradingDay(), clientOrderId);
-        rows.set(row, DetachedOrderTable.QUANTITY, fix.sentRequests.getVenueQuantity(order));
+        rows.set(row, DetachedOrderTable.QUANTITY, fix.fillAdjustments.getVenueQuantity(order));
         rows.set(row, DetachedOrderTable.LEAVES_QUANTITY, state.orders.get(order, OrderTable.RESERVED_QUANTITY));
         if (state.orders.getPendingReplaceCount(order) > 0) {
             rows.set(row, DetachedOrderTable.ORDER_ID, state.orders.get(order, OrderTable.ORDER_ID));

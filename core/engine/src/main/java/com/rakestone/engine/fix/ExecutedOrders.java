@@ -50,8 +50,10 @@ final class ExecutedOrders {
 
     /** Makes {@code message} name its order, if it has the ID of a cancel, or a replace ID that a live order has lost. */
     void resolveOrderId(int sessionId, InboundMessage message) {
-        int idRow = identities.findId(message.strategyId, message.tradingDay, message.clientOrderId);
-        if (idRow == NO_ROW || findLiveOrder(sessionId, message) != NO_ROW) {
+        int idRow = findLiveOrder(sessionId, message) == NO_ROW
+                ? identities.findId(message.strategyId, message.tradingDay, message.clientOrderId)
+                : NO_ROW;
+        if (idRow == NO_ROW) {
             return;
         }
         long reportedId = message.clientOrderId;
@@ -110,7 +112,7 @@ final class ExecutedOrders {
     /** Returns what busts and corrections have added to {@link #filledQuantity}; 0 for an ended order of an earlier day. */
     long getFillAdjustment(InboundMessage message) {
         return message.tradingDay == state.group.getTradingDay()
-                ? fix.sentRequests.getFillAdjustment(message.strategyId, orderId)
+                ? fix.fillAdjustments.getFillAdjustment(message.strategyId, orderId)
                 : state.detachedOutcomes.get(outcomeRow, DetachedOutcomeTable.FILL_ADJUSTMENT);
     }
 
@@ -118,7 +120,7 @@ final class ExecutedOrders {
     long getCountedAdjustment(InboundMessage message, int order) {
         return order == NO_ROW
                 ? state.detachedOutcomes.get(outcomeRow, DetachedOutcomeTable.COUNTED_ADJUSTMENT)
-                : fix.sentRequests.getCountedAdjustment(message.strategyId, orderId);
+                : fix.fillAdjustments.getCountedAdjustment(message.strategyId, orderId);
     }
 
     boolean isKnown() {

@@ -50,10 +50,6 @@ public final class FixLayer implements SessionLayer {
         return entries;
     }
 
-    public SequencedPrefetcher createPrefetcher(int capacity) {
-        return new SequencedPrefetcher(fix, capacity);
-    }
-
     public OutboundQueue createOutboundQueue(int sessionId) {
         return new SequencedQueue(fix, sessionId);
     }
@@ -108,7 +104,12 @@ public final class FixLayer implements SessionLayer {
 
     @Override
     public boolean canReplaceOrder(int order, long quantity) {
-        return fix.sentRequests.computeOrderQuantity(order, quantity) != 0;
+        return fix.fillAdjustments.computeOrderQuantity(order, quantity) != 0;
+    }
+
+    @Override
+    public void forgetRequest(int layerRow) {
+        fix.sentRequests.removeRequest(layerRow);
     }
 
     @Override
@@ -160,23 +161,26 @@ public final class FixLayer implements SessionLayer {
 
     @Override
     public void clearTradingDay() {
-        fix.sentRequests.deleteAllRows();
+
         fix.venueOrderIds.deleteEndedDetachedIds();
+        fix.fillAdjustments.deleteAllRows();
+        fix.absentOrders.deleteAllRows();
+        fix.deferredEnds.deleteAllRows();
     }
 
     @Override
     public void addFillAdjustment(int strategyId, long orderId, long quantity) {
-        fix.sentRequests.addFillAdjustment(strategyId, orderId, quantity);
+        fix.fillAdjustments.addFillAdjustment(strategyId, orderId, quantity);
     }
 
     @Override
     public long getFillAdjustment(int strategyId, long orderId) {
-        return fix.sentRequests.getFillAdjustment(strategyId, orderId);
+        return fix.fillAdjustments.getFillAdjustment(strategyId, orderId);
     }
 
     @Override
     public long getCountedAdjustment(int strategyId, long orderId) {
-        return fix.sentRequests.getCountedAdjustment(strategyId, orderId);
+        return fix.fillAdjustments.getCountedAdjustment(strategyId, orderId);
     }
 
     @Override

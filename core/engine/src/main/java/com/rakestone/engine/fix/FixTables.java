@@ -5,6 +5,9 @@ import com.rakestone.engine.state.State;
 
 /** The tables of the FIX layer. */
 class FixTables {
+    /** For the fill adjustments, the absent orders and the deferred ends together. */
+    private static final int MAX_RARE_ROW_COUNT = 1 << 17;
+
     final State state;
     final SequencedSessionTable sequencedSessions = new SequencedSessionTable();
     final OutboundSlotTable outboundSlots = new OutboundSlotTable();
@@ -12,6 +15,9 @@ class FixTables {
     final VenueOrderIdTable openOrderIds = new VenueOrderIdTable();
     final VenueOrderIdTable detachedOrderIds = new VenueOrderIdTable();
     final SentRequestTable sentRequests;
+    final FillAdjustmentTable fillAdjustments;
+    final AbsentOrderTable absentOrders;
+    final DeferredEndTable deferredEnds;
     final OrderIdentityTable orderIdentities;
     final RecentExecutionTable recentExecutions;
     final HeldExecutionTable heldExecutions;
@@ -21,19 +27,27 @@ class FixTables {
     FixTables(State state) {
         this.state = state;
         sentRequests = new SentRequestTable(state.orders, state.requests, state.replaceChains);
+        fillAdjustments = new FillAdjustmentTable(state.orders, this::hasRoomForRareRow);
+        absentOrders = new AbsentOrderTable(state.orders, this::hasRoomForRareRow);
+        deferredEnds = new DeferredEndTable(state.orders, this::hasRoomForRareRow);
         orderIdentities = new OrderIdentityTable(this);
         recentExecutions = new RecentExecutionTable(state.group);
         heldExecutions = new HeldExecutionTable(state.group);
         sessionAccounts = new SessionAccountTable(state.group);
         state.tables
                 .addTable("sequenced_sessions", sequencedSessions)
-                .addTable("outbound_slots", outboundSlots)
                 .addTable("resend_ranges", resendRanges)
                 .addTable("open_order_ids", openOrderIds)
                 .addTable("detached_order_ids", detachedOrderIds)
-                .addTable("sent_requests", sentRequests)
-                .addTable("order_identities", orderIdentities)
-                .addTable("identity_instructions", orderIdentities.instructions)
+                .addTable("slots", outboundSlots)
+                .addTable("slot_pages", outboundSlots.pages)
+                .addTable("slotted_requests", sentRequests)
+                .addTable("latest_replaces", sentRequests.latestReplaces)
+                .addTable("fill_adjustments", fillAdjustments)
+                .addTable("absent_orders", absentOrders)
+                .addTable("deferred_ends", deferredEnds)
+                .addTable("identity_ring", orderIdentities)
+                .addTable("identity_ring_instructions", orderIdentities.instructions)
                 .addTable("recent_executions", recentExecutions)
                 .addTable("held_executions", heldExecutions)
                 .addTable("session_accounts", sessionAccounts);
@@ -53,7 +67,12 @@ class FixTables {
                 + SessionAccountTable.MAX_ROW_COUNT * sessionAccounts.getBytesPerRow();
         long growingSize = HeldExecutionTable.MAX_ROW_COUNT * heldExecutions.getBytesPerRow()
                 + slotCount * outboundSlots.getBytesPerRow()
-                + (slotCount + SentRequestTable.MAX_SIZE_FOR_ABSENT_ORDERS) * sentRequests.getBytesPerRow();
+                + slotCount * (sentRequests.getBytesPerRow() + sentRequests.latestReplaces.getBytesPerRow())
+                + MAX_RARE_ROW_COUNT * fillAdjustments.getBytesPerRow();
         return sessionCount == 0 ? 0 : evictingSize + growingSize * 3 / 2;
+    }
+
+    private boolean hasRoomForRareRow() {
+        return fillAdjustments.size() + absentOrders.size() + deferredEnds.size() < MAX_RARE_ROW_COUNT;
     }
 }

@@ -36,6 +36,7 @@ final class InboundSequence {
     private final Connections connections;
     private final NumberingResets resets;
     private final SequencedReports reports;
+    private final PlainAnswers plainAnswers;
     private final MissedFills missedFills;
     private final Resends resends;
     private final RecoveryCancels recoveryCancels;
@@ -61,6 +62,7 @@ final class InboundSequence {
         recoveryCancels = new RecoveryCancels(fix, connections);
         unidentifiedReplays = new UnidentifiedReplays(fix, message);
         heldExecutions = new HeldExecutions(fix);
+        plainAnswers = new PlainAnswers(fix, message, reportEntries);
         missedFills = new MissedFills(fix, reportEntries, restore);
         resets = new NumberingResets(fix, message, connections);
         reports = new SequencedReports(fix, message, reportEntries, restore);
@@ -178,7 +180,9 @@ final class InboundSequence {
             default -> {
                 if (message.isReport() && !pollRepeatedReport(sessionId)) {
                     missedFills.bookMissedQuantity(sessionId, message);
-                    reports.applyReport(sessionId);
+                    if (!plainAnswers.tryApplyReport(sessionId)) {
+                        reports.applyReport(sessionId);
+                    }
                     // A venue with other traffic sends no Heartbeat.
                     if (!message.isPossibleDuplicate
                             && resends.pollStall(sessionId)

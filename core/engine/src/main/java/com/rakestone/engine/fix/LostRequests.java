@@ -129,7 +129,7 @@ final class LostRequests {
      */
     void rejectReplaces(int sessionId, int cancel) {
         int order = sentRequests.getOrder(cancel);
-        long cancelNumber = sentRequests.get(cancel, SentRequestTable.REQUEST_NUMBER);
+        long cancelNumber = sentRequests.getNumber(cancel);
         for (long number = state.requests.findNextNumber(sessionId, 0);
                 number < cancelNumber && orders.getPendingReplaceCount(order) > 0;
                 number = state.requests.findNextNumber(sessionId, number)) {

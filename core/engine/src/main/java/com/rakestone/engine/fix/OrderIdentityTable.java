@@ -1,29 +1,36 @@
 package com.rakestone.engine.fix;
 
+import static com.rakestone.engine.table.SlotTable.NO_ROW;
+
 import com.rakestone.engine.state.DetachedOrderTable;
-import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.OrderInstructionTable;
 import com.rakestone.engine.state.OrderTable;
 import com.rakestone.engine.state.RequestTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.table.Column;
-import com.rakestone.engine.table.EvictingTable;
 import com.rakestone.engine.table.Hashes;
-import com.rakestone.engine.table.LookupBatch;
+import com.rakestone.engine.table.LazyRingIndex;
+import com.rakestone.engine.table.RingTable;
 import com.rakestone.engine.table.RowLayout;
 import com.rakestone.protocol.FixOrderId;
 import com.rakestone.protocol.OrderKeys;
 import com.rakestone.protocol.OrderTerms;
 
 /**
- * The orders behind the latest ClOrdIDs of sequenced sessions, keyed by strategy, day and client order ID. The ID of a
- * replace or a cancel only refers to its order. The row of a deleted order's own ID also has its terms.
+ * The orders behind the latest ClOrdIDs of sequenced sessions, found by strategy, day and client order ID. The ID of a
+ * replace or a cancel only refers to its order. The row of a deleted order's own ID also has its terms. Most rows
+ * are never read, so they are only appended. A newer row hides an older one with the same key.
  */
-public final class OrderIdentityTable extends EvictingTable {
+public final class OrderIdentityTable extends RingTable {
     /** The full table takes about 8 MiB. */
     public static final int MAX_ROW_COUNT = 1 << 17;
 
-    private static final RowLayout LAYOUT = createKeyedLayout();
+    private static final RowLayout LAYOUT = new RowLayout();
+
+    /** It is first because the ring's header replaces the first word of {@code NO_ROW}, whose other columns read as 0. */
+    private static final Column KEY = LAYOUT.addLong("key");
+
+    private static final Column OWNER = LAYOUT.addBits("owner", Short.SIZE);
 
     /** Differs from the owner in the row of a gateway's cancel. */
     public static final Column STRATEGY_ID = LAYOUT.addBits("strategy_id", Short.SIZE);
@@ -48,21 +55,17 @@ public final class OrderIdentityTable extends EvictingTable {
 
     private final FixTables fix;
     private final State state;
+    private final LazyRingIndex index = new LazyRingIndex(this, OWNER, KEY);
 
     OrderIdentityTable(FixTables fix) {
-        super(LAYOUT, MAX_ROW_COUNT, fix.state.group, GroupTable.LAST_EVICTED_IDENTITY);
+        super(LAYOUT, MAX_ROW_COUNT);
         this.fix = fix;
         state = fix.state;
         instructions.limitGrowth(MAX_ROW_COUNT);
     }
 
     int findId(int strategyId, int tradingDay, long clientOrderId) {
-        return findRow(strategyId, computeKey(tradingDay, clientOrderId));
-    }
-
-    /** Adds the key of a client order ID of the current day to {@code batch}. */
-    void addKeyOfId(LookupBatch batch, int strategyId, long clientOrderId) {
-        batch.addKey(strategyId, computeKey(state.group.getTradingDay(), clientOrderId));
+        return index.findRow(strategyId, computeKey(tradingDay, clientOrderId));
     }
 
     /** Returns the row with the terms of a deleted order, or {@code NO_ROW}. */
@@ -70,6 +73,21 @@ public final class OrderIdentityTable extends EvictingTable {
         int idRow = findId(strategyId, tradingDay, clientOrderId);
         int row = idRow == NO_ROW ? NO_ROW : findId(getInt(idRow, STRATEGY_ID), tradingDay, get(idRow, ORDER_ID));
         return isSet(row, ORDER_KEY) ? row : NO_ROW;
+    }
+
+    /** Records the ClOrdID in the slot of a row of {@link DetachedOrderTable}. It refers to that row's version. */
+    void recordDetachedCancel(int detachedRow) {
+        DetachedOrderTable rows = state.detachedOrders;
+        putId(
+                FixOrderId.GATEWAY_STRATEGY_ID,
+                computeKey(
+                        rows.getInt(detachedRow, DetachedOrderTable.TRADING_DAY),
+                        fix.sequencedSessions.computeCancelId(
+                                rows.getInt(detachedRow, DetachedOrderTable.SESSION_ID),
+                                rows.get(detachedRow, DetachedOrderTable.SLOT))),
+                rows.getInt(detachedRow, DetachedOrderTable.OWNER),
+                rows.getClientOrderId(detachedRow),
+                true);
     }
 
     /** Records the ClOrdID in the last slot of a replace or a cancel. A repeated cancel has an ID of the gateway. */
@@ -81,44 +99,31 @@ public final class OrderIdentityTable extends EvictingTable {
                 ? state.getRequestId(sentRequests.getRequest(sentRequest))
                 : 0;
         int strategyId = state.orders.getInt(order, OrderTable.STRATEGY_ID);
-        int row = putId(
+        putId(
                 requestId == 0 ? FixOrderId.GATEWAY_STRATEGY_ID : strategyId,
-                state.group.getTradingDay(),
-                requestId == 0 ? fix.sequencedSessions.computeCancelId(sessionId, slot) : requestId,
+                computeKey(
+                        state.group.getTradingDay(),
+                        requestId == 0 ? fix.sequencedSessions.computeCancelId(sessionId, slot) : requestId),
                 strategyId,
-                state.orders.get(order, OrderTable.ORDER_ID));
-        setFlag(row, IS_CANCEL, sentRequests.getKind(sentRequest) == RequestTable.CANCEL);
-    }
-
-    /** Records the ClOrdID in the slot of a row of {@link DetachedOrderTable}. It refers to that row's version. */
-    void recordDetachedCancel(int detachedRow) {
-        DetachedOrderTable rows = state.detachedOrders;
-        int row = putId(
-                FixOrderId.GATEWAY_STRATEGY_ID,
-                rows.getInt(detachedRow, DetachedOrderTable.TRADING_DAY),
-                fix.sequencedSessions.computeCancelId(
-                        rows.getInt(detachedRow, DetachedOrderTable.SESSION_ID),
-                        rows.get(detachedRow, DetachedOrderTable.SLOT)),
-                rows.getInt(detachedRow, DetachedOrderTable.OWNER),
-                rows.getClientOrderId(detachedRow));
-        setFlag(row, IS_CANCEL, true);
+                state.orders.get(order, OrderTable.ORDER_ID),
+                sentRequests.getKind(sentRequest) == RequestTable.CANCEL);
     }
 
     /** Must precede the deletion of {@code order}. */
     void recordOrder(int order) {
         OrderTable orders = state.orders;
-
         int row = putOrder(
                 orders.getInt(order, OrderTable.STRATEGY_ID),
                 state.group.getTradingDay(),
                 orders.get(order, OrderTable.ORDER_ID),
                 orders.getCurrentId(order));
-        set(
+        long orderKey = OrderKeys.packKey(
+                orders.getInt(order, OrderTable.ACCOUNT_ID), state.getSymbolId(order), orders.getSide(order));
+        long offset = beginWrite(row);
+        endWrite(
                 row,
-                ORDER_KEY,
-                OrderKeys.packKey(
-                        orders.getInt(order, OrderTable.ACCOUNT_ID), state.getSymbolId(order), orders.getSide(order)));
-        set(row, FILLED_QUANTITY, orders.getFilledQuantity(order));
+                ORDER_KEY.add(getWords(), offset, orderKey)
+                        + FILLED_QUANTITY.add(getWords(), offset, orders.getFilledQuantity(order)));
         if (OrderTerms.hasInstructions(orders.getAttributes(order))) {
             instructions.copyRowFrom(orders.instructions, order, row);
             setFlag(row, HAS_INSTRUCTIONS, true);
@@ -128,14 +133,14 @@ public final class OrderIdentityTable extends EvictingTable {
     /** Returns the row of a deleted order, whose {@link #ORDER_KEY} the caller sets. */
     int putOrder(int strategyId, int tradingDay, long orderId, long currentId) {
         if (currentId != orderId) {
-            putId(strategyId, tradingDay, currentId, strategyId, orderId);
+            putId(strategyId, computeKey(tradingDay, currentId), strategyId, orderId, false);
         }
-        int row = putId(strategyId, tradingDay, orderId, strategyId, orderId);
+        int row = putId(strategyId, computeKey(tradingDay, orderId), strategyId, orderId, false);
         set(row, CURRENT_ID, currentId);
         return row;
     }
 
-    /** Restores the reference from the current ID of the order in {@code row}, which may evict that row. Returns its new one. */
+    /** Appends the order in {@code row} again, with the reference from its current ID. Returns its new row. */
     int renewOrder(int row, int tradingDay) {
         long filledQuantity = get(row, FILLED_QUANTITY);
         boolean isFromSearch = isSet(row, IS_FROM_SEARCH);
@@ -157,19 +162,31 @@ public final class OrderIdentityTable extends EvictingTable {
     }
 
     @Override
-    protected long clearCommonColumns(long[] words, long offset) {
-        return STRATEGY_ID.set(words, offset, 0)
-                + IS_CANCEL.set(words, offset, 0)
-                + ORDER_ID.set(words, offset, 0)
-                + CURRENT_ID.set(words, offset, 0)
-                + ORDER_KEY.set(words, offset, 0)
-                + FILLED_QUANTITY.set(words, offset, 0);
+    public long getBytesPerRow() {
+        return super.getBytesPerRow() + LazyRingIndex.getBytesPerRow();
     }
 
-    private int putId(int owner, int tradingDay, long clientOrderId, int strategyId, long orderId) {
-        int row = putRow(owner, computeKey(tradingDay, clientOrderId));
-        set(row, STRATEGY_ID, strategyId);
-        set(row, ORDER_ID, orderId);
+    @Override
+    protected void rebuildIndexes() {
+        index.clear();
+    }
+
+    private int putId(int owner, long key, int strategyId, long orderId, boolean isCancel) {
+        int row = claimRow();
+        long offset = beginWrite(row);
+        long[] words = getWords();
+        endWrite(
+                row,
+                OWNER.set(words, offset, owner)
+                        + STRATEGY_ID.set(words, offset, strategyId)
+                        + IS_CANCEL.set(words, offset, isCancel ? 1 : 0)
+                        + HAS_INSTRUCTIONS.set(words, offset, 0)
+                        + IS_FROM_SEARCH.set(words, offset, 0)
+                        + KEY.set(words, offset, key)
+                        + ORDER_ID.set(words, offset, orderId)
+                        + CURRENT_ID.set(words, offset, 0)
+                        + ORDER_KEY.set(words, offset, 0)
+                        + FILLED_QUANTITY.set(words, offset, 0));
         return row;
     }
 

@@ -23,6 +23,8 @@ import com.rakestone.protocol.sbe.VenueOrderStatus;
 final class OrderStateChecks {
     private final OrderTable orders;
     private final SentRequestTable sentRequests;
+    private final DeferredEndTable deferredEnds;
+    private final FillAdjustmentTable fillAdjustments;
     private final HeldExecutionTable heldExecutions;
     private final OrderLifecycle lifecycle;
     private final InboundMessage message;
@@ -35,6 +37,8 @@ final class OrderStateChecks {
         this.booking = booking;
         orders = fix.state.orders;
         sentRequests = fix.sentRequests;
+        deferredEnds = fix.deferredEnds;
+        fillAdjustments = fix.fillAdjustments;
         heldExecutions = fix.heldExecutions;
         lifecycle = fix.services.lifecycle();
         statusRequests = new OrderStatusRequests(fix, fix.slots);
@@ -43,12 +47,13 @@ final class OrderStateChecks {
 
     /** Follows the booking of a report that is no repetition. {@code order} may have ended, or be {@code NO_ROW}. */
     void checkOrder(int order) {
-        int row = order != NO_ROW && orders.getFilledQuantity(order) > 0 ? sentRequests.findAdjustment(order) : NO_ROW;
+        int row =
+                order != NO_ROW && orders.getFilledQuantity(order) > 0 ? fillAdjustments.findAdjustment(order) : NO_ROW;
         if (row == NO_ROW) {
             compareOrder(order);
             return;
         }
-        long adjustment = sentRequests.recordCumulativeQuantity(order, row, message.cumulativeQuantity);
+        long adjustment = fillAdjustments.recordCumulativeQuantity(order, row, message.cumulativeQuantity);
         recordVenueQuantity(order);
         compareOrder(order);
         if (orders.isSet(order, OrderTable.IS_OPEN) || orders.isSet(order, OrderTable.UNANSWERED_COUNT)) {
@@ -92,15 +97,15 @@ final class OrderStateChecks {
     private void recordVenueQuantity(int order) {
         if (message.changesEarlierFill()) {
             boolean hasOrderQuantity = message.orderQuantity > 0 && namesCurrentVersion(order);
-            sentRequests.recordVenueQuantity(
-                    order, hasOrderQuantity ? message.orderQuantity : sentRequests.getVenueQuantity(order));
+            fillAdjustments.recordVenueQuantity(
+                    order, hasOrderQuantity ? message.orderQuantity : fillAdjustments.getVenueQuantity(order));
         } else if ((message.type == InboundType.REPLACED
                         || message.type == InboundType.RESTATED
                         || message.type == InboundType.CANCELED)
                 && namesCurrentVersion(order)) {
-            sentRequests.recordVenueQuantity(
+            fillAdjustments.recordVenueQuantity(
                     order,
-                    message.orderQuantity > 0 ? message.orderQuantity : sentRequests.estimateVenueQuantity(order));
+                    message.orderQuantity > 0 ? message.orderQuantity : fillAdjustments.estimateVenueQuantity(order));
             if (message.type == InboundType.REPLACED) {
                 statusRequests.recordReplace(order);
             }
@@ -118,7 +123,7 @@ final class OrderStateChecks {
 
     /** As {@link #checkCancel}, for a reject. One with an open status refuses a second copy of the order. */
     boolean checkReject(int order) {
-        if (sentRequests.hasStatusRequest(order)) {
+        if (fillAdjustments.hasStatusRequest(order)) {
             // It may refuse only the status request.
             return false;
         }
@@ -190,12 +195,12 @@ final class OrderStateChecks {
     }
 
     private boolean tryApplyDeferredEnd(int order) {
-        int row = orders.isCancelable(order) ? NO_ROW : sentRequests.findDeferredEnd(order);
-        if (row == NO_ROW || !isBookedQuantity(order, sentRequests.get(row, SentRequestTable.PREVIOUS_ID))) {
+        int row = orders.isCancelable(order) ? NO_ROW : deferredEnds.findDeferredEnd(order);
+        if (row == NO_ROW || !isBookedQuantity(order, deferredEnds.get(row, DeferredEndTable.CUMULATIVE_QUANTITY))) {
             return false;
         }
-        int cancel = sentRequests.isSet(row, SentRequestTable.HAS_REPORT) ? sentRequests.findCancel(order) : NO_ROW;
-        sentRequests.deleteRow(row);
+        int cancel = deferredEnds.isSet(row, DeferredEndTable.ANSWERS_CANCEL) ? sentRequests.findCancel(order) : NO_ROW;
+        deferredEnds.deleteRow(row);
         if (cancel == NO_ROW) {
             booking.bookReport(order, 0, EventType.CANCELED, getEndReason(order));
         } else {
@@ -216,7 +221,7 @@ final class OrderStateChecks {
     private long computeRestatedQuantity(int order) {
         if (message.leavesQuantity > 0 || (message.leavesQuantity == 0 && message.hasFinishedStatus())) {
             boolean mayOmitBusts = message.precedesFills(orders.getFilledQuantity(order))
-                    && sentRequests.isCumulativeOffsetUnknown(order);
+                    && fillAdjustments.isCumulativeOffsetUnknown(order);
             long filledQuantity = hasBookedFills(order) || mayOmitBusts
                     ? orders.getFilledQuantity(order)
                     : message.cumulativeQuantity;
@@ -230,7 +235,7 @@ final class OrderStateChecks {
         if (hasBookedFills(order) || precedesFill(order) || hasUntrackedFills(order)) {
             return true;
         }
-        if (heldExecutions.size() > 0 && sentRequests.tryDeferEnd(order, message.cumulativeQuantity, answersCancel)) {
+        if (heldExecutions.size() > 0 && deferredEnds.tryDeferEnd(order, message.cumulativeQuantity, answersCancel)) {
             // If no held execution explains the difference, the rejects of this cancel raise the break.
             lifecycle.tryCancelOrder(order, Reason.UNANSWERED_REQUEST);
             return false;
@@ -275,7 +280,7 @@ final class OrderStateChecks {
     /** Returns whether busts and corrections may have changed the order's CumQty by an unknown amount. */
     private boolean hasUntrackedFills(int order) {
         return orders.extensions.isSet(orders.getExtension(order), OrderExtensionTable.HAS_UNTRACKED_FILLS)
-                || (orders.getFilledQuantity(order) > 0 && sentRequests.mayLackAdjustments());
+                || (orders.getFilledQuantity(order) > 0 && fillAdjustments.mayLackAdjustments());
     }
 
     private boolean provesQuantity(int order) {
@@ -290,7 +295,7 @@ final class OrderStateChecks {
     private boolean isBookedQuantity(int order, long cumulativeQuantity) {
         return cumulativeQuantity == orders.getFilledQuantity(order)
                 || cumulativeQuantity == getNetFilledQuantity(order)
-                || cumulativeQuantity == sentRequests.getExpectedCumulativeQuantity(order);
+                || cumulativeQuantity == fillAdjustments.getExpectedCumulativeQuantity(order);
     }
 
     private boolean precedesFill(int order) {
@@ -300,7 +305,7 @@ final class OrderStateChecks {
 
     private long getNetFilledQuantity(int order) {
         return orders.getFilledQuantity(order)
-                + sentRequests.getFillAdjustment(message.strategyId, orders.get(order, OrderTable.ORDER_ID));
+                + fillAdjustments.getFillAdjustment(message.strategyId, orders.get(order, OrderTable.ORDER_ID));
     }
 
     /** A pending replace counts, because it may have taken effect. */

@@ -61,7 +61,7 @@ final class OrderStatusRequests {
             if (state.requests.getInt(request, RequestTable.KIND) == RequestTable.REPLACE
                     && needsStatus(order)
                     && requestedOrders.add(order)) {
-                fix.sentRequests.markStatusRequestStale(order);
+                fix.fillAdjustments.markStatusRequestStale(order);
                 hasNewSlot |= tryAssignSlot(sessionId, order);
             }
         }
@@ -71,20 +71,20 @@ final class OrderStatusRequests {
     }
 
     private boolean needsStatus(int order) {
-        fix.sentRequests.trackEarlierFills(order);
-        return fix.sentRequests.isCumulativeOffsetUnknown(order);
+        fix.fillAdjustments.trackEarlierFills(order);
+        return fix.fillAdjustments.isCumulativeOffsetUnknown(order);
     }
 
     private boolean tryAssignSlot(int sessionId, int order) {
-        if (!fix.sentRequests.isCumulativeOffsetUnknown(order)
-                || fix.sentRequests.hasCurrentStatusRequest(order)
+        if (!fix.fillAdjustments.isCumulativeOffsetUnknown(order)
+                || fix.fillAdjustments.hasCurrentStatusRequest(order)
                 || !state.orders.isCancelable(order)
                 || layers.getPhase(sessionId) != Phase.OPEN
                 || layers.get(sessionId, SequencedSessionTable.STATUS_FAILURE_DAY) == state.group.getTradingDay()
                 || !slots.hasSlotForRepeat(sessionId)) {
             return false;
         }
-        fix.sentRequests.recordStatusRequest(order);
+        fix.fillAdjustments.recordStatusRequest(order);
         int row = slots.assignSlot(sessionId, OutboundMessage.Type.STATUS_REQUEST, state.orders.getCurrentId(order));
         fix.outboundSlots.set(row, OutboundSlotTable.DETACHED_ORDER, order);
         fix.outboundSlots.setFlag(row, OutboundSlotTable.NAMES_OPEN_ORDER, true);
@@ -101,9 +101,9 @@ final class OrderStatusRequests {
 
     /** A request that has crossed a replace names the superseded ID, so the order's next replace needs another. */
     void recordReplace(int order) {
-        if (fix.sentRequests.isCumulativeOffsetUnknown(order)
+        if (fix.fillAdjustments.isCumulativeOffsetUnknown(order)
                 && hasUnconfirmedRequest(state.orders.getInt(order, OrderTable.SESSION_ID))) {
-            fix.sentRequests.markStatusRequestStale(order);
+            fix.fillAdjustments.markStatusRequestStale(order);
         }
     }
 

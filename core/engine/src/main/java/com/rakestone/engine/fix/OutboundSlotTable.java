@@ -1,17 +1,20 @@
 package com.rakestone.engine.fix;
 
+import static com.rakestone.engine.table.SlotTable.NO_ROW;
+
 import com.rakestone.engine.table.Column;
-import com.rakestone.engine.table.KeyedTable;
+import com.rakestone.engine.table.PagedTable;
 import com.rakestone.engine.table.RowLayout;
 import com.rakestone.protocol.OutboundMessage;
 
-/** The unconfirmed slots of the sequenced sessions, keyed by (session ID, slot). A slot without a row is a gap fill. */
-final class OutboundSlotTable extends KeyedTable {
+/** The unconfirmed slots of the sequenced sessions, by session ID and slot. A slot without a row is a gap fill. */
+final class OutboundSlotTable extends PagedTable {
     /** Bounds a resend, and the orders that only the venue can end. */
     static final int MAX_UNCONFIRMED_COUNT = 8192;
 
     private static final OutboundMessage.Type[] TYPES = OutboundMessage.Type.values();
-    private static final RowLayout LAYOUT = createKeyedLayout();
+    private static final RowLayout LAYOUT = new RowLayout();
+    private static final Column IS_USED = LAYOUT.addFlag("is_used");
     private static final Column TYPE = LAYOUT.addBits("type", Byte.SIZE);
 
     /** A further slot of a cancel, which must not repeat the cancel's ID. */
@@ -33,32 +36,62 @@ final class OutboundSlotTable extends KeyedTable {
         super(LAYOUT, 0);
     }
 
+    /** Returns {@code NO_ROW} for a slot without a row. */
+    int findRow(int sessionId, long slot) {
+        int row = locateRow(sessionId, slot);
+        return isSet(row, IS_USED) ? row : NO_ROW;
+    }
+
     @SuppressWarnings("EnumOrdinal") // The enum states that its order is stored.
-    int addSlot(int sessionId, long slot, OutboundMessage.Type type, long argument, long wallClockNs) {
-        int row = insertRow(sessionId, slot);
-        set(row, TYPE, type.ordinal());
-        set(row, ARGUMENT, argument);
-        set(row, WALL_CLOCK_NS, wallClockNs);
+    int addSlot(
+            int sessionId, long slot, OutboundMessage.Type type, long argument, long requestNumber, long wallClockNs) {
+        int row = claimRow(sessionId, slot);
+        long offset = beginWrite(row);
+        long[] words = getWords();
+        endWrite(
+                row,
+                IS_USED.set(words, offset, 1)
+                        + TYPE.set(words, offset, type.ordinal())
+                        + ARGUMENT.set(words, offset, argument)
+                        + REQUEST_NUMBER.set(words, offset, requestNumber)
+                        + WALL_CLOCK_NS.set(words, offset, wallClockNs));
         return row;
     }
 
     /** Does nothing if the slot has no row. */
     void removeSlot(int sessionId, long slot) {
         int row = findRow(sessionId, slot);
-        if (row != NO_ROW) {
-            deleteRow(row);
+        if (row == NO_ROW) {
+            return;
         }
-    }
-
-    @Override
-    protected long clearCommonColumns(long[] words, long offset) {
-        return TYPE.set(words, offset, 0)
-                + ARGUMENT.set(words, offset, 0)
-                + REQUEST_NUMBER.set(words, offset, 0)
-                + WALL_CLOCK_NS.set(words, offset, 0);
+        long offset = beginWrite(row);
+        long[] words = getWords();
+        endWrite(
+                row,
+                IS_USED.set(words, offset, 0)
+                        + TYPE.set(words, offset, 0)
+                        + IS_RETRY.set(words, offset, 0)
+                        + DETACHED_ORDER.set(words, offset, 0)
+                        + NAMES_OPEN_ORDER.set(words, offset, 0)
+                        + ARGUMENT.set(words, offset, 0)
+                        + REQUEST_NUMBER.set(words, offset, 0)
+                        + WALL_CLOCK_NS.set(words, offset, 0));
+        if (isPageEmpty(row)) {
+            deletePage(sessionId, slot, row >>> PAGE_SHIFT);
+        }
     }
 
     OutboundMessage.Type getType(int row) {
         return TYPES[getInt(row, TYPE)];
+    }
+
+    /** Slots are confirmed in order, so the search starts after the removed one. */
+    private boolean isPageEmpty(int removedRow) {
+        for (int distance = 1; distance <= ROW_MASK; distance++) {
+            if (isSet(toRow(removedRow >>> PAGE_SHIFT, removedRow + distance), IS_USED)) {
+                return false;
+            }
+        }
+        return true;
     }
 }

@@ -95,7 +95,7 @@ final class ReopenedOrders {
         long adjustment = identity.getFillAdjustment(message);
         return message.precedesFills(identity.filledQuantity + Math.min(0, adjustment))
                 && !(message.changesEarlierFill()
-                        && (fix.sentRequests.mayLackAdjustments()
+                        && (fix.fillAdjustments.mayLackAdjustments()
                                 || message.tradingDay != state.group.getTradingDay()));
     }
 
@@ -110,9 +110,9 @@ final class ReopenedOrders {
     private boolean contradictsEnd(boolean wasOpen) {
         return switch (message.type) {
             case BUSTED, CORRECTED, REPLACED -> true;
-            case FILLED -> wasOpen || fix.sentRequests.isAbsentOrder(message.strategyId, identity.orderId);
+            case FILLED -> wasOpen || fix.absentOrders.isAbsentOrder(message.strategyId, identity.orderId);
             case PENDING, ACCEPTED, RESTATED, STATUS ->
-                fix.sentRequests.isAbsentOrder(message.strategyId, identity.orderId);
+                fix.absentOrders.isAbsentOrder(message.strategyId, identity.orderId);
             default -> false;
         };
     }

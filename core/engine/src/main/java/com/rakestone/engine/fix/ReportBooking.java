@@ -22,6 +22,7 @@ final class ReportBooking {
     private final State state;
     private final OrderTable orders;
     private final SentRequestTable sentRequests;
+    private final AbsentOrderTable absentOrders;
     private final OrderLifecycle lifecycle;
     private final InboundMessage message;
     private final VenueReport report;
@@ -40,6 +41,7 @@ final class ReportBooking {
         state = fix.state;
         orders = state.orders;
         sentRequests = fix.sentRequests;
+        absentOrders = fix.absentOrders;
         lifecycle = services.lifecycle();
         lostRequests = new LostRequests(fix);
     }
@@ -50,10 +52,9 @@ final class ReportBooking {
 
     /** Records that the venue has processed {@code sentRequest}, and so has read every number up to its first slot. */
     void confirmRequest(int sentRequest) {
-        slots.confirmSlot(report.sessionId, sentRequests.get(sentRequest, SentRequestTable.FIRST_SLOT));
-        fix.sequencedSessions.set(
+        slots.confirmAnswer(
                 report.sessionId,
-                SequencedSessionTable.LAST_ANSWERED_SLOT,
+                sentRequests.get(sentRequest, SentRequestTable.FIRST_SLOT),
                 sentRequests.get(sentRequest, SentRequestTable.LAST_SLOT));
     }
 
@@ -63,7 +64,7 @@ final class ReportBooking {
             return;
         }
         int order = sentRequests.getOrder(sentRequest);
-        long number = sentRequests.get(sentRequest, SentRequestTable.REQUEST_NUMBER);
+        long number = sentRequests.getNumber(sentRequest);
         confirmRequest(sentRequest);
         sentRequests.removeRequest(sentRequest);
         bookReport(order, number, type, reason);
@@ -78,7 +79,7 @@ final class ReportBooking {
     void endAbsentOrder(int order, int cancel, boolean isUnsent) {
         confirmRequest(cancel);
         if (sentRequests.findNewOrder(order) != NO_ROW) {
-            sentRequests.recordAbsentOrder(order);
+            absentOrders.recordAbsentOrder(order);
         }
         prepareReport(order, 0, EventType.CANCELED, message.reason);
         reports.observeReport(report);
@@ -86,7 +87,7 @@ final class ReportBooking {
             lifecycle.endOrder(order, EventType.CANCELED, Reason.VENUE_BREAK);
         } else if (isUnsent) {
             Reason reason = orders.getCancelReason(order);
-            sentRequests.recordAbsentOrder(order);
+            absentOrders.recordAbsentOrder(order);
             lifecycle.endUnsentOrder(order, reason == Reason.UNANSWERED_REQUEST ? Reason.UNSENT : reason);
         } else {
             lifecycle.endOrder(

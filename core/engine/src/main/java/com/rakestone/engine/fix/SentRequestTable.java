@@ -1,7 +1,5 @@
 package com.rakestone.engine.fix;
 
-import com.rakestone.engine.risk.Amounts;
-import com.rakestone.engine.state.OrderExtensionTable;
 import com.rakestone.engine.state.OrderTable;
 import com.rakestone.engine.state.ReplaceChainTable;
 import com.rakestone.engine.state.RequestTable;
@@ -10,29 +8,18 @@ import com.rakestone.engine.table.KeyedTable;
 import com.rakestone.engine.table.RowLayout;
 
 /**
- * Finds the unanswered requests that have a slot by what their answers name: a replace by its own ID, and a new order or
- * a cancel by the order ID. A request that a reset or a detach removes leaves its row until the next day.
+ * The unanswered requests that have a slot. A request's row in the {@link RequestTable} refers to its row here. For a
+ * report, which names only an order, a row is also keyed by its kind and the row of its order or, if it is a replace,
+ * of its alias.
  */
 final class SentRequestTable extends KeyedTable {
-    /** The kind of the row that has, as its PREVIOUS_ID, the ID of the order's latest replace with a slot. */
-    private static final int LATEST_REPLACE = 1;
-
-    /** The kind of the row of an order that has ended because the venue did not know it. It stays until the next day. */
-    private static final int ABSENT_ORDER = 5;
-
-    /** The kind of the row that has, as its PREVIOUS_ID, the net change of an order's fills by busts and corrections. */
-    private static final int FILL_ADJUSTMENT = 6;
-
-    /** The kind of the row that has, as its PREVIOUS_ID, the CumQty of a final report that awaits a held execution. */
-    private static final int DEFERRED_END = 7;
-
-    /** The kind of the row that has, as its PREVIOUS_ID, the OrderQty at the venue of an order with a bust or a correction. */
-    private static final int VENUE_QUANTITY = 8;
-
-    static final int MAX_SIZE_FOR_ABSENT_ORDERS = 1 << 17;
+    /** A numbering starts below 2^32, and a row number fits beside a slot. */
+    private static final int SLOT_BIT_COUNT = 38;
 
     private static final RowLayout LAYOUT = createKeyedLayout();
-    private static final Column SESSION_ID = LAYOUT.addBits("session_id", Short.SIZE);
+
+    private static final Column REQUEST = LAYOUT.addRowNumber("request");
+    private static final Column ORDER = LAYOUT.addRowNumber("order");
 
     /** The venue has reported the new order or the replace as pending, or canceled the order without naming the cancel. */
     static final Column HAS_REPORT = LAYOUT.addFlag("has_report");
@@ -52,33 +39,18 @@ final class SentRequestTable extends KeyedTable {
     /** The report timeouts that the cancel's next repetition skips, up to 127. */
     static final Column BACKOFF_COUNT = LAYOUT.addBits("backoff_count", 7);
 
-    static final Column REQUEST_NUMBER = LAYOUT.addLong("request_number");
     /** 0 if the request has no slot in the current numbering, and yet may have been sent. */
-    static final Column FIRST_SLOT = LAYOUT.addLong("first_slot");
+    static final Column FIRST_SLOT = LAYOUT.addBits("first_slot", SLOT_BIT_COUNT);
     /** Only a cancel can have more than one slot. */
-    static final Column LAST_SLOT = LAYOUT.addLong("last_slot");
+    static final Column LAST_SLOT = LAYOUT.addBits("last_slot", SLOT_BIT_COUNT);
     /** The version of the order that a replace, or the last slot of a cancel, names. A replace skips answered ones once it has its slot. */
     static final Column PREVIOUS_ID = LAYOUT.addLong("previous_id");
 
-    /** In a {@link #FILL_ADJUSTMENT} row: the part of the net change that the venue has applied to CumQty. */
-    static final Column COUNTED_ADJUSTMENT = FIRST_SLOT;
-    /** In a {@link #FILL_ADJUSTMENT} row: the net change at the latest {@link #recordCumulativeQuantity}. */
-    private static final Column COMPARED_ADJUSTMENT = LAST_SLOT;
+    private static final RowLayout LATEST_LAYOUT = createKeyedLayout();
+    private static final Column LATEST_REPLACE = LATEST_LAYOUT.addRowNumber("sent_request");
 
-    /** In a {@link #FILL_ADJUSTMENT} row: the venue's CumQty minus the order's fills, or a lower bound while that is unknown. */
-    static final Column CUMULATIVE_OFFSET = REQUEST_NUMBER;
-    /** In a {@link #FILL_ADJUSTMENT} row: no report has proven the offset since the latest bust or correction. */
-    static final Column IS_OFFSET_UNKNOWN = HAS_REPORT;
-    /** In a {@link #FILL_ADJUSTMENT} row: the order has had an OrderStatusRequest. */
-    private static final Column HAS_STATUS_REQUEST = IS_REFUSED;
-    /** In a {@link #FILL_ADJUSTMENT} row: a further request may prove more than the latest one. */
-    static final Column IS_STATUS_REQUEST_STALE = HAS_END_CLAIM;
-    /** In a {@link #FILL_ADJUSTMENT} row: the unanswered requests, up to {@link #MAX_PENDING_STATUS_COUNT}. */
-    static final Column PENDING_STATUS_COUNT = REPEAT_COUNT;
-    /** In a {@link #FILL_ADJUSTMENT} row: how many of those precede the latest bust or correction. */
-    static final Column OUTDATED_STATUS_COUNT = BACKOFF_COUNT;
-
-    private static final int MAX_PENDING_STATUS_COUNT = 7;
+    /** The row of each order's latest replace with a slot, keyed by the order's row. */
+    final KeyedTable latestReplaces = new KeyedTable(LATEST_LAYOUT, 0);
 
     private final OrderTable orders;
     private final RequestTable requests;
@@ -91,41 +63,55 @@ final class SentRequestTable extends KeyedTable {
         this.aliases = aliases;
     }
 
-    static int packOwner(int kind, int strategyId) {
-        return kind << Short.SIZE | strategyId;
-    }
-
-    /** Adds the row of an unanswered request of an order, and returns it. */
-    int addRequest(int sessionId, long number) {
-        int request = requests.findRow(sessionId, number);
+    /** Adds the row of an unanswered request of an order, which is about to get {@code slot}, and returns it. */
+    int addRequest(int request, long slot) {
         int order = requests.getInt(request, RequestTable.ORDER);
         int kind = requests.getInt(request, RequestTable.KIND);
-        int row = replaceRow(getOwner(order, kind), getKey(request));
-        set(row, SESSION_ID, sessionId);
-        set(row, REQUEST_NUMBER, number);
-        set(row, PREVIOUS_ID, findLatestId(order));
+        long previousId = findLatestId(order);
+        long key = kind == RequestTable.REPLACE ? requests.get(request, RequestTable.ARGUMENT) : order;
+        int row = reserveIndexedRow(kind, key);
+        long offset = beginWrite(row);
+        long[] words = getWords();
+        endWrite(
+                row,
+                IS_ALLOCATED.add(words, offset, 1)
+                        + OWNER.add(words, offset, kind)
+                        + KEY.add(words, offset, key)
+                        + REQUEST.add(words, offset, request)
+                        + ORDER.add(words, offset, order)
+                        + FIRST_SLOT.add(words, offset, slot)
+                        + LAST_SLOT.add(words, offset, slot)
+                        + PREVIOUS_ID.add(words, offset, previousId));
+        requests.setLayerRow(request, row);
         if (kind == RequestTable.REPLACE) {
-            set(replaceRow(getOwner(order, LATEST_REPLACE), getOrderId(order)), PREVIOUS_ID, getKey(request));
+            latestReplaces.set(latestReplaces.findOrInsertRow(0, order), LATEST_REPLACE, row);
+        } else if (kind == RequestTable.CANCEL && previousId != orders.getCurrentId(order)) {
+            setFlag(row, FOLLOWS_REPLACE, true);
         }
         return row;
     }
 
     /** The request must still be unanswered. */
     void removeRequest(int row) {
-        int order = getOrder(row);
         if (getKind(row) == RequestTable.REPLACE) {
-            int latestRow = findRow(getOwner(order, LATEST_REPLACE), getOrderId(order));
-            if (latestRow != NO_ROW && get(latestRow, PREVIOUS_ID) == get(row, KEY)) {
-                if (findReplace(order, get(row, PREVIOUS_ID)) != NO_ROW) {
-                    set(latestRow, PREVIOUS_ID, get(row, PREVIOUS_ID));
-                } else {
-                    deleteRow(latestRow);
-                }
-            } else if (latestRow != NO_ROW) {
-                unlinkReplace(order, row);
-            }
+            removeReplace(getOrder(row), row);
         }
+        requests.setLayerRow(getRequest(row), NO_ROW);
         deleteRow(row);
+    }
+
+    private void removeReplace(int order, int row) {
+        int latestRow = latestReplaces.findRow(0, order);
+        if (latestReplaces.get(latestRow, LATEST_REPLACE) == row) {
+            int previousRow = findReplace(order, get(row, PREVIOUS_ID));
+            if (previousRow == NO_ROW) {
+                latestReplaces.deleteRow(latestRow);
+            } else {
+                latestReplaces.set(latestRow, LATEST_REPLACE, previousRow);
+            }
+        } else if (latestRow != NO_ROW) {
+            unlinkReplace(order, row);
+        }
     }
 
     /** Keeps an earlier unanswered replace reachable from the later ones. Answers in request order need no search. */
@@ -134,7 +120,7 @@ final class SentRequestTable extends KeyedTable {
             return;
         }
         int nextRow = findLatestReplace(order);
-        while (nextRow != NO_ROW && get(nextRow, PREVIOUS_ID) != get(row, KEY)) {
+        while (nextRow != NO_ROW && get(nextRow, PREVIOUS_ID) != getReplaceId(row)) {
             nextRow = findReplace(order, get(nextRow, PREVIOUS_ID));
         }
         if (nextRow != NO_ROW) {
@@ -144,191 +130,30 @@ final class SentRequestTable extends KeyedTable {
 
     /** Returns {@code NO_ROW} unless the request is unanswered and has a row. */
     int findByNumber(int sessionId, long number) {
-        int request = requests.findRow(sessionId, number);
-        int order = requests.getInt(request, RequestTable.ORDER);
-        int row = findByKey(order, requests.getInt(request, RequestTable.KIND), getKey(request));
-        return get(row, REQUEST_NUMBER) == number ? row : NO_ROW;
-    }
-
-    void recordAbsentOrder(int order) {
-        if (size() < MAX_SIZE_FOR_ABSENT_ORDERS) {
-            findOrInsertRow(getOwner(order, ABSENT_ORDER), getOrderId(order));
-        }
-    }
-
-    boolean isAbsentOrder(int strategyId, long orderId) {
-        return findRow(packOwner(ABSENT_ORDER, strategyId), orderId) != NO_ROW;
-    }
-
-    void addFillAdjustment(int strategyId, long orderId, long quantity) {
-        int extension = orders.getExtension(orders.findRow(strategyId, orderId));
-        if (size() < MAX_SIZE_FOR_ABSENT_ORDERS) {
-            int row = findRow(packOwner(FILL_ADJUSTMENT, strategyId), orderId);
-            if (row == NO_ROW) {
-                row = insertRow(packOwner(FILL_ADJUSTMENT, strategyId), orderId);
-                setFlag(
-                        row,
-                        IS_OFFSET_UNKNOWN,
-                        orders.extensions.isSet(extension, OrderExtensionTable.HAS_UNTRACKED_FILLS));
-            }
-            add(row, PREVIOUS_ID, quantity);
-        } else {
-            if (extension != NO_ROW) {
-                orders.extensions.setFlag(extension, OrderExtensionTable.LACKS_ADJUSTMENT, true);
-            }
-            // No order has this key.
-            findOrInsertRow(packOwner(FILL_ADJUSTMENT, 0), 0);
-        }
-    }
-
-    /** Must precede a replace. An order with fills from before version 4 may have had a bust, so its offset starts unknown. */
-    void trackEarlierFills(int order) {
-        if (orders.extensions.isSet(orders.getExtension(order), OrderExtensionTable.HAS_UNTRACKED_FILLS)
-                && findAdjustment(order) == NO_ROW) {
-            addFillAdjustment(orders.getInt(order, OrderTable.STRATEGY_ID), getOrderId(order), 0);
-        }
-    }
-
-    /** Returns whether {@link #addFillAdjustment} has dropped one today, because the table was full. */
-    boolean mayLackAdjustments() {
-        return findRow(packOwner(FILL_ADJUSTMENT, 0), 0) != NO_ROW;
-    }
-
-    /** Returns what busts and corrections have added to the sum of an order's fills. */
-    long getFillAdjustment(int strategyId, long orderId) {
-        return get(findRow(packOwner(FILL_ADJUSTMENT, strategyId), orderId), PREVIOUS_ID);
-    }
-
-    /** {@code row} is from {@link #findAdjustment}. */
-    long getFillAdjustment(int row) {
-        return get(row, PREVIOUS_ID);
-    }
-
-    /**
-     * Returns the net change by the busts and corrections since the previous call, and records whether it has changed CumQty.
-     *
-     * @param row the order's {@link #findAdjustment}
-     */
-    long recordCumulativeQuantity(int order, int row, long cumulativeQuantity) {
-        long latestAdjustment = get(row, PREVIOUS_ID) - get(row, COMPARED_ADJUSTMENT);
-        if (latestAdjustment == 0) {
-            return 0;
-        }
-        if (cumulativeQuantity >= 0 && cumulativeQuantity == getExpectedCumulativeQuantity(order) + latestAdjustment) {
-            add(row, COUNTED_ADJUSTMENT, latestAdjustment);
-        }
-        set(row, COMPARED_ADJUSTMENT, get(row, PREVIOUS_ID));
-        return latestAdjustment;
-    }
-
-    /** Returns the part of {@link #getFillAdjustment} that the venue has applied to CumQty, as its own reports have shown. */
-    long getCountedAdjustment(int strategyId, long orderId) {
-        return get(findRow(packOwner(FILL_ADJUSTMENT, strategyId), orderId), COUNTED_ADJUSTMENT);
-    }
-
-    boolean isCumulativeOffsetUnknown(int order) {
-        return orders.getFilledQuantity(order) > 0 && isSet(findAdjustment(order), IS_OFFSET_UNKNOWN);
-    }
-
-    boolean hasStatusRequest(int order) {
-        return isSet(findAdjustment(order), HAS_STATUS_REQUEST);
-    }
-
-    boolean hasCurrentStatusRequest(int order) {
-        int row = findAdjustment(order);
-        return isSet(row, HAS_STATUS_REQUEST) && !isSet(row, IS_STATUS_REQUEST_STALE);
-    }
-
-    /** {@link #isCumulativeOffsetUnknown} must be true. */
-    void markStatusRequestStale(int order) {
-        setFlag(findAdjustment(order), IS_STATUS_REQUEST_STALE, true);
-    }
-
-    /** {@link #isCumulativeOffsetUnknown} must be true. */
-    void recordStatusRequest(int order) {
-        int row = findAdjustment(order);
-        setFlag(row, HAS_STATUS_REQUEST, true);
-        set(row, PENDING_STATUS_COUNT, Math.min(MAX_PENDING_STATUS_COUNT, get(row, PENDING_STATUS_COUNT) + 1));
-        setFlag(row, IS_STATUS_REQUEST_STALE, false);
-    }
-
-    /** Does nothing for an order without a bust or a correction, whose quantity is its OrderQty. */
-    void recordVenueQuantity(int order, long orderQuantity) {
-        if (findAdjustment(order) != NO_ROW && size() < MAX_SIZE_FOR_ABSENT_ORDERS) {
-            set(findOrInsertRow(getOwner(order, VENUE_QUANTITY), getOrderId(order)), PREVIOUS_ID, orderQuantity);
-        }
-    }
-
-    /** Returns the OrderQty of the order's confirmed version. */
-    long getVenueQuantity(int order) {
-        int row = orders.getFilledQuantity(order) == 0
-                ? NO_ROW
-                : findRow(getOwner(order, VENUE_QUANTITY), getOrderId(order));
-        return row == NO_ROW ? orders.get(order, OrderTable.QUANTITY) : get(row, PREVIOUS_ID);
-    }
-
-    /** Returns the OrderQty of the order's confirmed version, for a report that omits it. */
-    long estimateVenueQuantity(int order) {
-        long offset = get(findAdjustment(order), CUMULATIVE_OFFSET);
-        return Math.max(1, Amounts.addSaturated(orders.get(order, OrderTable.QUANTITY), offset));
-    }
-
-    /** Returns the sum of the order's fills, changed by only those busts and corrections that have changed its CumQty. */
-    long getExpectedCumulativeQuantity(int order) {
-        return orders.getFilledQuantity(order) + get(findAdjustment(order), COUNTED_ADJUSTMENT);
-    }
-
-    /**
-     * Returns the OrderQty of a replace to {@code quantity}, or 0 if none is known to leave exactly its open quantity. An
-     * order's quantity counts its fills as they were first reported, but the venue works OrderQty minus its CumQty.
-     */
-    long computeOrderQuantity(int order, long quantity) {
-        if (orders.getFilledQuantity(order) == 0) {
-            return quantity;
-        }
-        int row = findAdjustment(order);
-        boolean isUnknown = isSet(row, IS_OFFSET_UNKNOWN)
-                || get(row, PREVIOUS_ID) != get(row, COMPARED_ADJUSTMENT)
-                || orders.extensions.isSet(orders.getExtension(order), OrderExtensionTable.LACKS_ADJUSTMENT);
-        return isUnknown ? 0 : Math.max(0, Amounts.addSaturated(quantity, get(row, CUMULATIVE_OFFSET)));
-    }
-
-    /** Returns false if the table is full. The row has {@link #HAS_REPORT} if the report answers the order's cancel. */
-    boolean tryDeferEnd(int order, long cumulativeQuantity, boolean answersCancel) {
-        if (size() >= MAX_SIZE_FOR_ABSENT_ORDERS) {
-            return false;
-        }
-        int row = findOrInsertRow(getOwner(order, DEFERRED_END), getOrderId(order));
-        set(row, PREVIOUS_ID, cumulativeQuantity);
-        setFlag(row, HAS_REPORT, answersCancel);
-        return true;
-    }
-
-    int findDeferredEnd(int order) {
-        return findRow(getOwner(order, DEFERRED_END), getOrderId(order));
-    }
-
-    /** Returns {@code NO_ROW} for an order without a bust or a correction. */
-    int findAdjustment(int order) {
-        return findRow(getOwner(order, FILL_ADJUSTMENT), getOrderId(order));
+        return requests.getInt(requests.locateRow(sessionId, number), RequestTable.LAYER_ROW);
     }
 
     int findNewOrder(int order) {
-        return findByKey(order, RequestTable.NEW, getOrderId(order));
+        return findRow(RequestTable.NEW, order);
     }
 
     int findCancel(int order) {
-        return findByKey(order, RequestTable.CANCEL, getOrderId(order));
+        return findRow(RequestTable.CANCEL, order);
     }
 
     int findReplace(int order, long clientOrderId) {
-        return findByKey(order, RequestTable.REPLACE, clientOrderId);
+        if (orders.getPendingReplaceCount(order) == 0) {
+            return NO_ROW;
+        }
+        int row = findRow(
+                RequestTable.REPLACE, aliases.findRow(orders.getInt(order, OrderTable.STRATEGY_ID), clientOrderId));
+        return getOrder(row) == order ? row : NO_ROW;
     }
 
     private int findLatestReplace(int order) {
         return orders.getPendingReplaceCount(order) == 0
                 ? NO_ROW
-                : findReplace(order, get(findRow(getOwner(order, LATEST_REPLACE), getOrderId(order)), PREVIOUS_ID));
+                : latestReplaces.getInt(latestReplaces.findRow(0, order), LATEST_REPLACE);
     }
 
     /** Returns the ID that the order has at the venue if every replace that the venue has received succeeds. */
@@ -337,7 +162,7 @@ final class SentRequestTable extends KeyedTable {
         while (isSet(row, IS_PRESUMED_LOST)) {
             row = findReplace(order, get(row, PREVIOUS_ID));
         }
-        return row == NO_ROW ? orders.getCurrentId(order) : get(row, KEY);
+        return row == NO_ROW ? orders.getCurrentId(order) : getReplaceId(row);
     }
 
     /**
@@ -350,60 +175,36 @@ final class SentRequestTable extends KeyedTable {
         while (isSet(row, IS_REFUSED)) {
             row = findReplace(order, get(row, PREVIOUS_ID));
         }
-        return row == NO_ROW ? orders.getCurrentId(order) : get(row, KEY);
+        return row == NO_ROW ? orders.getCurrentId(order) : getReplaceId(row);
     }
 
     /** Returns the row in the {@link RequestTable}. */
     int getRequest(int row) {
-        return requests.findRow(getInt(row, SESSION_ID), get(row, REQUEST_NUMBER));
+        return getInt(row, REQUEST);
+    }
+
+    long getNumber(int row) {
+        return requests.getNumber(getRequest(row));
     }
 
     int getOrder(int row) {
-        return requests.getInt(getRequest(row), RequestTable.ORDER);
-    }
-
-    /** Returns 0 unless the row is that of a request. */
-    int getSessionId(int row) {
-        return getInt(row, SESSION_ID);
+        return getInt(row, ORDER);
     }
 
     int getKind(int row) {
-        return getInt(row, OWNER) >>> Short.SIZE;
+        return getInt(row, OWNER);
     }
 
     @Override
     protected long clearCommonColumns(long[] words, long offset) {
-        return SESSION_ID.set(words, offset, 0)
-                + REQUEST_NUMBER.set(words, offset, 0)
+        return REQUEST.set(words, offset, 0)
+                + ORDER.set(words, offset, 0)
                 + FIRST_SLOT.set(words, offset, 0)
                 + LAST_SLOT.set(words, offset, 0)
                 + PREVIOUS_ID.set(words, offset, 0);
     }
 
-    private int findByKey(int order, int kind, long key) {
-        int row = findRow(getOwner(order, kind), key);
-        return order != NO_ROW && row != NO_ROW && getOrder(row) == order ? row : NO_ROW;
-    }
-
-    private int replaceRow(int owner, long key) {
-        int staleRow = findRow(owner, key);
-        if (staleRow != NO_ROW) {
-            deleteRow(staleRow);
-        }
-        return insertRow(owner, key);
-    }
-
-    private int getOwner(int order, int kind) {
-        return packOwner(kind, orders.getInt(order, OrderTable.STRATEGY_ID));
-    }
-
-    private long getKey(int request) {
-        return requests.getInt(request, RequestTable.KIND) == RequestTable.REPLACE
-                ? aliases.get(requests.getInt(request, RequestTable.ARGUMENT), ReplaceChainTable.CLIENT_ORDER_ID)
-                : getOrderId(requests.getInt(request, RequestTable.ORDER));
-    }
-
-    private long getOrderId(int order) {
-        return orders.get(order, OrderTable.ORDER_ID);
+    private long getReplaceId(int row) {
+        return aliases.get(getInt(row, KEY), ReplaceChainTable.CLIENT_ORDER_ID);
     }
 }

@@ -190,8 +190,8 @@ final class SequencedQueue implements OutboundQueue {
         long[] words = target.getWords();
         int offset = target.getOffset();
         long quantity = target.getType() == OutboundMessage.Type.CANCEL
-                ? fix.sentRequests.getVenueQuantity(order)
-                : fix.sentRequests.computeOrderQuantity(order, RequestRecord.getQuantity(words, offset));
+                ? fix.fillAdjustments.getVenueQuantity(order)
+                : fix.fillAdjustments.computeOrderQuantity(order, RequestRecord.getQuantity(words, offset));
         if (quantity == 0 && target.getType() == OutboundMessage.Type.REPLACE) {
             // A bust or a correction has followed the assignment of its slot.
             RequestRecord.markWithheld(words, offset);
@@ -217,7 +217,7 @@ final class SequencedQueue implements OutboundQueue {
         return state.orders.isSet(order, OrderTable.IS_OPEN)
                 && state.orders.getInt(order, OrderTable.SESSION_ID) == sessionId
                 && state.orders.getCurrentId(order) == slots.get(row, OutboundSlotTable.ARGUMENT)
-                && fix.sentRequests.hasStatusRequest(order);
+                && fix.fillAdjustments.hasStatusRequest(order);
     }
 
     private void copyStatusRequest(int order, long[] words, int offset) {

@@ -33,6 +33,7 @@ final class SequencedReports {
     private final State state;
     private final OrderTable orders;
     private final SentRequestTable sentRequests;
+    private final AbsentOrderTable absentOrders;
     private final OrderLifecycle lifecycle;
     private final InboundMessage message;
     private final JournalRestore restore;
@@ -50,6 +51,7 @@ final class SequencedReports {
         state = fix.state;
         orders = state.orders;
         sentRequests = fix.sentRequests;
+        absentOrders = fix.absentOrders;
         lifecycle = fix.services.lifecycle();
         lostRequests = new LostRequests(fix);
         detachedOrders = new DetachedOrders(fix);
@@ -268,9 +270,7 @@ final class SequencedReports {
             booking.bookReport(order, 0, EventType.CANCELED, endReason);
             return;
         }
-        Reason reason = orders.getCancelReason(order);
-        if (reason == Reason.SEND_DEADLINE || reason == Reason.HALTED || reason == Reason.UNSENT) {
-            // These reasons state that the order never reached the venue.
+        if (statesUnsentOrder(orders.getCancelReason(order))) {
             lifecycle.setCancelReason(order, Reason.UNANSWERED_REQUEST);
         }
         if (!isAnswer) {
@@ -287,6 +287,11 @@ final class SequencedReports {
                 cancel,
                 isOpen ? EventType.CANCELED : EventType.CANCEL_REJECTED,
                 isOpen ? Reason.NONE : Reason.TOO_LATE);
+    }
+
+    /** Returns whether {@code reason} states that its order never reached the venue. */
+    static boolean statesUnsentOrder(Reason reason) {
+        return reason == Reason.SEND_DEADLINE || reason == Reason.HALTED || reason == Reason.UNSENT;
     }
 
     private boolean mayNameOnlyCancel() {
@@ -325,7 +330,7 @@ final class SequencedReports {
     private boolean isReportOfAbsentOrder() {
         return (message.type == InboundType.PENDING || impliesAcceptance(message.type))
                 && message.tradingDay == state.group.getTradingDay()
-                && sentRequests.isAbsentOrder(message.strategyId, message.clientOrderId);
+                && absentOrders.isAbsentOrder(message.strategyId, message.clientOrderId);
     }
 
     /** A foreign ClOrdID of 19 digits can be decoded as an order of a day on which this group never traded. */

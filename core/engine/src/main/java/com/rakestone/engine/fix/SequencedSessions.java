@@ -7,6 +7,7 @@ import com.rakestone.engine.state.State;
 import com.rakestone.engine.venue.JournalRestore;
 import com.rakestone.engine.venue.ReportEntries;
 import com.rakestone.engine.venue.SessionHandler;
+import com.rakestone.protocol.AnswerRunReader;
 import com.rakestone.protocol.InboundMessage;
 import com.rakestone.protocol.InboundMessageCodec;
 import com.rakestone.protocol.sbe.ExecutionLookupEntryDecoder;
@@ -21,6 +22,7 @@ import org.agrona.DirectBuffer;
  */
 public final class SequencedSessions {
     private final InboundMessageCodec codec = new InboundMessageCodec();
+    private final AnswerRunReader runReader = new AnswerRunReader();
     private final InboundMessage message = new InboundMessage();
     final RefusedResends refusedResends;
     final OperatorNumbers operatorNumbers;
@@ -90,7 +92,20 @@ public final class SequencedSessions {
 
     /** The entry's body must be valid. */
     public void applyMessage(int entryType, DirectBuffer buffer, int bodyOffset) {
-        int sessionId = codec.decodeBody(entryType, buffer, bodyOffset, message);
+        applyMessage(codec.decodeBody(entryType, buffer, bodyOffset, message));
+    }
+
+    /** Returns false if the run is malformed. The messages before the first malformed one are applied. */
+    public boolean tryApplyRun(byte[] bytes, int bodyOffset, int bodyLength) {
+        int sessionId = runReader.startRun(bytes, bodyOffset, bodyLength);
+        while (runReader.nextRecord()) {
+            runReader.decodeMessage(message);
+            applyMessage(sessionId);
+        }
+        return runReader.isAtEnd();
+    }
+
+    private void applyMessage(int sessionId) {
         if (sessionHandler.checkConnectionEntry(sessionId) && fix.isFixSession(sessionId)) {
             inbound.applyMessage(sessionId);
             spares.observeMessage(sessionId, message);
@@ -123,6 +138,10 @@ public final class SequencedSessions {
     }
 
     void sendWaitingRequests(int sessionId) {
+        if (!spares.isPaired(sessionId)) {
+            slots.assignRequestSlots(sessionId);
+            return;
+        }
         if (layers.isSet(sessionId, SequencedSessionTable.HAS_SEARCH_BACKLOG)
                 || sessions.isSet(sessionId, SessionTable.IS_DOWN)) {
             // The session still assigns slots, so its spare must take the new orders first.

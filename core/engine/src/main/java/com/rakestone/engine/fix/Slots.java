@@ -60,12 +60,16 @@ final class Slots {
 
     /** Returns the slot's row. */
     int assignSlot(int sessionId, OutboundMessage.Type type, long argument) {
+        return assignSlot(sessionId, type, argument, 0);
+    }
+
+    private int assignSlot(int sessionId, OutboundMessage.Type type, long argument, long requestNumber) {
         layers.set(sessionId, SequencedSessionTable.LAST_SLOT_TIME_NS, context.journalTimeNs);
         long slot = layers.add(sessionId, NEXT_SLOT, 1) - 1;
         if (slot - SESSION_MESSAGE_WINDOW > layers.get(sessionId, CONFIRMED_SLOT)) {
             removeSessionMessage(sessionId, slot - SESSION_MESSAGE_WINDOW);
         }
-        int row = rows.addSlot(sessionId, slot, type, argument, context.wallClockNs);
+        int row = rows.addSlot(sessionId, slot, type, argument, requestNumber, context.wallClockNs);
         if (type != OutboundMessage.Type.LOGOUT) {
             skipStaleSlots(sessionId);
         }
@@ -80,7 +84,7 @@ final class Slots {
                 && nextSlot >= layers.get(sessionId, STALE_FIRST_SLOT) - 1
                 && context.journalTimeNs < layers.get(sessionId, STALE_DEADLINE_NS)
                 && layers.isLoggedOn(sessionId)) {
-            rows.addSlot(sessionId, nextSlot, OutboundMessage.Type.GAP_FILL, endSlot, context.wallClockNs);
+            rows.addSlot(sessionId, nextSlot, OutboundMessage.Type.GAP_FILL, endSlot, 0, context.wallClockNs);
             layers.set(sessionId, NEXT_SLOT, endSlot);
             sendTestRequest(sessionId);
         }
@@ -127,13 +131,16 @@ final class Slots {
 
     /** Gives slots to the waiting requests, in order, while the session is open and the window has room. */
     void assignRequestSlots(int sessionId) {
-        if (layers.getPhase(sessionId) == Phase.OPEN || isRecoveryPaused(sessionId)) {
+        if (layers.get(sessionId, LAST_ASSIGNED_NUMBER)
+                        != state.sessions.get(sessionId, SessionTable.LAST_REQUEST_NUMBER)
+                && (layers.getPhase(sessionId) == Phase.OPEN || isRecoveryPaused(sessionId))) {
             assignRequestSlotsUpTo(sessionId, Long.MAX_VALUE);
         }
     }
 
     /** The session must be logged on. */
     void assignRequestSlotsUpTo(int sessionId, long lastNumber) {
+
         // With a spare, a detached session can have requests, which move to the spare.
         if (isDailyResetDue(sessionId) || state.sessions.isSet(sessionId, SessionTable.IS_DETACHED)) {
             return;
@@ -150,7 +157,7 @@ final class Slots {
                 return;
             }
             layers.set(sessionId, LAST_ASSIGNED_NUMBER, number);
-            assignRequestSlot(sessionId, number, kind);
+            assignRequestSlot(sessionId, request, kind);
         }
     }
 
@@ -163,6 +170,14 @@ final class Slots {
 
     /** Gives a sent cancel a further slot, which names the order's latest ID. */
     void repeatCancel(int sessionId, int sentRequest) {
+        int order = sentRequests.getOrder(sentRequest);
+        long previousId = mayLackReports(sessionId) && sentRequests.isSet(sentRequest, SentRequestTable.LAST_SLOT)
+                ? sentRequests.findNextPossibleId(order, sentRequests.get(sentRequest, SentRequestTable.PREVIOUS_ID))
+                : sentRequests.findLatestId(order);
+        sentRequests.set(sentRequest, SentRequestTable.PREVIOUS_ID, previousId);
+        sentRequests.setFlag(
+                sentRequest, SentRequestTable.FOLLOWS_REPLACE, previousId != state.orders.getCurrentId(order));
+        sentRequests.set(sentRequest, SentRequestTable.LAST_SLOT, layers.get(sessionId, NEXT_SLOT));
         rows.setFlag(
                 sendRequest(sessionId, sentRequest, OutboundMessage.Type.CANCEL), OutboundSlotTable.IS_RETRY, true);
     }
@@ -209,6 +224,12 @@ final class Slots {
                 && rows.getType(lastRow) != OutboundMessage.Type.TEST_REQUEST) {
             sendTestRequest(sessionId);
         }
+    }
+
+    /** Records that the venue has processed the request in these slots. */
+    void confirmAnswer(int sessionId, long firstSlot, long lastSlot) {
+        confirmSlot(sessionId, firstSlot);
+        layers.set(sessionId, SequencedSessionTable.LAST_ANSWERED_SLOT, lastSlot);
     }
 
     /** Records that the venue has consumed every number up to {@code slot}. */
@@ -319,17 +340,17 @@ final class Slots {
         }
     }
 
-    private void assignRequestSlot(int sessionId, long number, int kind) {
+    private void assignRequestSlot(int sessionId, int request, int kind) {
         if (kind == RequestTable.END_OF_DAY
-                || (isSlotHistoryComplete(sessionId) && unsentRequests.tryDropRequest(sessionId, number))) {
+                || (isSlotHistoryComplete(sessionId) && unsentRequests.tryDropRequest(request))) {
             return;
         }
-        int sentRequest = sentRequests.addRequest(sessionId, number);
+        int sentRequest = sentRequests.addRequest(request, layers.get(sessionId, NEXT_SLOT));
         if (kind == RequestTable.NEW) {
             recordAccount(sessionId, sentRequests.getOrder(sentRequest));
         }
         layers.set(sessionId, LAST_REQUEST_DAY, state.group.getTradingDay());
-        sentRequests.set(sentRequest, SentRequestTable.FIRST_SLOT, layers.get(sessionId, NEXT_SLOT));
+
         sendRequest(
                 sessionId,
                 sentRequest,
@@ -351,24 +372,15 @@ final class Slots {
     }
 
     private int sendRequest(int sessionId, int sentRequest, OutboundMessage.Type type) {
-        long previousId = sentRequests.get(sentRequest, SentRequestTable.PREVIOUS_ID);
-        if (type == OutboundMessage.Type.CANCEL) {
-            int order = sentRequests.getOrder(sentRequest);
-            previousId = (mayLackReports(sessionId) && sentRequests.isSet(sentRequest, SentRequestTable.LAST_SLOT))
-                    ? sentRequests.findNextPossibleId(order, previousId)
-                    : sentRequests.findLatestId(order);
-            sentRequests.set(sentRequest, SentRequestTable.PREVIOUS_ID, previousId);
-            sentRequests.setFlag(
-                    sentRequest, SentRequestTable.FOLLOWS_REPLACE, previousId != state.orders.getCurrentId(order));
-        }
-        sentRequests.set(sentRequest, SentRequestTable.LAST_SLOT, layers.get(sessionId, NEXT_SLOT));
         if (type != OutboundMessage.Type.NEW_ORDER) {
             fix.orderIdentities.recordRequest(sentRequest, sessionId);
         }
         layers.set(sessionId, SequencedSessionTable.LAST_REQUEST_SLOT, layers.get(sessionId, NEXT_SLOT));
-        int row = assignSlot(sessionId, type, previousId);
-        rows.set(row, OutboundSlotTable.REQUEST_NUMBER, sentRequests.get(sentRequest, SentRequestTable.REQUEST_NUMBER));
-        return row;
+        return assignSlot(
+                sessionId,
+                type,
+                sentRequests.get(sentRequest, SentRequestTable.PREVIOUS_ID),
+                sentRequests.getNumber(sentRequest));
     }
 
     /** After a cold start or a break, a lost part of the journal may have given a waiting request a slot. */

@@ -150,6 +150,10 @@ final class SpareSessions {
         }
     }
 
+    boolean isPaired(int sessionId) {
+        return getSpareId(sessionId) != 0;
+    }
+
     private int getSpareId(int sessionId) {
         return sessions.isSet(sessionId, SessionTable.MAIN_SESSION_ID)
                 ? sessionId

@@ -336,6 +336,9 @@ public final class OrderLifecycle {
     public void retireRequest(int request) {
         int order = RequestTable.ORDER.getInt(requests.getWords(), REQUESTS.getOffset(request));
         int kind = RequestTable.KIND.getInt(requests.getWords(), REQUESTS.getOffset(request));
+        if (RequestTable.LAYER_ROW.isSet(requests.getWords(), REQUESTS.getOffset(request))) {
+            state.layers.getOrderLayer(order).forgetRequest(requests.getInt(request, RequestTable.LAYER_ROW));
+        }
         if (kind == RequestTable.REPLACE) {
             state.replaceChainIndex.settleAlias(requests.getInt(request, RequestTable.ARGUMENT));
             if (orders.isSet(order, OrderTable.IS_OPEN)) {

@@ -147,8 +147,6 @@ public final class GroupTable extends ScalarTable {
     public static final Column LAST_EVICTED_EXECUTION = LAYOUT.addRowNumber("last_evicted_execution");
 
     /** A row of the {@link OrderIdentityTable}. */
-    public static final Column LAST_EVICTED_IDENTITY = LAYOUT.addRowNumber("last_evicted_identity");
-
     public static final Column LAST_EVICTED_SESSION_ACCOUNT = LAYOUT.addRowNumber("last_evicted_session_account");
 
     /** The last trading day whose executions a loaded position may include; 0 for none, and before version 4. */

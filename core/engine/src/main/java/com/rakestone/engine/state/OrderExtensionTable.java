@@ -34,7 +34,7 @@ public final class OrderExtensionTable extends RowTable {
     /** The order had fills before version 4, which first recorded how busts and corrections change their sum. */
     public static final Column HAS_UNTRACKED_FILLS = LAYOUT.addFlag("has_untracked_fills");
 
-    /** The {@link SentRequestTable} had no room for a bust or a correction of the order. */
+    /** The session's layer had no room for a bust or a correction of the order. */
     public static final Column LACKS_ADJUSTMENT = LAYOUT.addFlag("lacks_adjustment");
 
     /** The highest band top since a sell's admission; 0 while that equals its valuation price. A larger top saturates. */

@@ -9,21 +9,16 @@ import static com.rakestone.engine.table.SlotTable.NO_ROW;
 import com.rakestone.engine.api.VenueQueue;
 import com.rakestone.engine.table.Column;
 import com.rakestone.engine.table.KeyedTable;
+import com.rakestone.engine.table.PagedTable;
 import com.rakestone.engine.table.RowLayout;
-import com.rakestone.engine.table.RowTable;
 import com.rakestone.protocol.RequestRecord;
-import java.util.Arrays;
 import org.agrona.collections.IntArrayList;
 
 /**
  * The unanswered venue requests of all sessions. The sessions share one table because any one of them may have to hold
- * a cancel for every open order. Consecutive request numbers share a page of rows, so that only a page is allocated
- * and indexed. Page 0 is never allocated, so a request in an absent page reads as an empty row.
+ * a cancel for every open order. A row is addressed by its session ID and request number.
  */
-public final class RequestTable extends RowTable {
-    private static final int PAGE_SHIFT = 4;
-    private static final int RECENT_PAGE_COUNT = 256;
-    private static final int SLOT_MASK = (1 << PAGE_SHIFT) - 1;
+public final class RequestTable extends PagedTable {
 
     /** The first and the last page of a session may be partly used. */
     private static final int PARTIAL_PAGE_COUNT = 2 * State.PREALLOCATED_SESSION_COUNT;
@@ -45,31 +40,18 @@ public final class RequestTable extends RowTable {
     /** NEW: the send deadline. CANCEL: the client order ID. REPLACE: the row in the {@link ReplaceChainTable}. */
     public static final Column ARGUMENT = LAYOUT.addLong("argument");
 
-    /** The pages that have a request, keyed by (session ID, request number without its slot bits). */
-    final KeyedTable pages;
+    /** The row that the session's layer keeps for a request that it has sent; otherwise {@code NO_ROW}. */
+    public static final Column LAYER_ROW = LAYOUT.addRowNumber("layer_row");
 
     private final SessionTable sessions;
     private final RequestPageOrder pageOrder;
     private final IntArrayList enqueuedSessions = new IntArrayList();
 
-    /** A direct-mapped cache of pages: each has its key, and then its session ID above its row. */
-    private final long[] recentPages = new long[2 * RECENT_PAGE_COUNT];
-
     RequestTable(int initialCapacity, SessionTable sessions) {
-        super(LAYOUT, (countPages(initialCapacity) + 1) << PAGE_SHIFT);
+        super(LAYOUT, countPages(initialCapacity));
         this.sessions = sessions;
-        pages = new KeyedTable(KeyedTable.createKeyedLayout(), countPages(initialCapacity));
+
         pageOrder = new RequestPageOrder(pages, countPages(initialCapacity) + 1);
-        ensureRow(toRow(NO_ROW, SLOT_MASK));
-    }
-
-    public boolean isEmpty() {
-        return pages.size() == 0;
-    }
-
-    @Override
-    public long getBytesPerRow() {
-        return super.getBytesPerRow() + (pages.getBytesPerRow() >>> PAGE_SHIFT) + 1;
     }
 
     /** Returns {@code NO_ROW} unless the request is unanswered. */
@@ -78,19 +60,11 @@ public final class RequestTable extends RowTable {
         return KIND.isSet(getWords(), REQUESTS.getOffset(request)) ? request : NO_ROW;
     }
 
-    /** As {@link #findRow}, but reads no row: the result is an empty row unless the request is unanswered. */
-    public int locateRow(int sessionId, long number) {
-        return toRow(findPage(sessionId, number), number);
-    }
-
     public void enqueueRequest(int sessionId, int kind, int order, long argument) {
         long[] sessionWords = sessions.getWords();
         long session = sessions.getOffset(sessionId);
         long number = SessionTable.LAST_REQUEST_NUMBER.get(sessionWords, session) + 1;
-        int page = findPage(sessionId, number);
-        if (page == NO_ROW) {
-            page = addPage(sessionId, number);
-        }
+        int request = claimRow(sessionId, number);
         SessionTable.LAST_REQUEST_NUMBER.set(sessionWords, session, number);
         sessions.markChanged(sessionId);
         LAST_UNANSWERED_NUMBER.set(sessionWords, session, number);
@@ -98,7 +72,7 @@ public final class RequestTable extends RowTable {
             FIRST_UNANSWERED_NUMBER.set(sessionWords, session, number);
         }
         UNANSWERED_COUNT.add(sessionWords, session, 1);
-        writeRequest(toRow(page, number), kind, order, argument);
+        writeRequest(request, kind, order, argument);
         if (SessionTable.LAYER_ID.isSet(sessionWords, session)) {
             enqueuedSessions.addInt(sessionId);
         }
@@ -109,17 +83,23 @@ public final class RequestTable extends RowTable {
         return enqueuedSessions;
     }
 
+    public void setLayerRow(int request, int row) {
+        preserveRow(request);
+        endWrite(request, LAYER_ROW.set(getWords(), REQUESTS.getOffset(request), row));
+    }
+
+    /** The request must have no {@link #LAYER_ROW}. */
     public void removeRequest(int request) {
         int page = request >>> PAGE_SHIFT;
         int sessionId = pages.getInt(page, KeyedTable.OWNER);
-        long number = (pages.get(page, KeyedTable.KEY) << PAGE_SHIFT) | (request & SLOT_MASK);
+        long number = getNumber(request);
 
         long[] sessionWords = sessions.getWords();
         long session = sessions.getOffset(sessionId);
         writeRequest(request, 0, NO_ROW, 0);
         // Answers come in order, so the request is usually the first, and its successor is in the same page.
         if (number == FIRST_UNANSWERED_NUMBER.get(sessionWords, session)
-                && (request & SLOT_MASK) != SLOT_MASK
+                && (request & ROW_MASK) != ROW_MASK
                 && KIND.isSet(getWords(), REQUESTS.getOffset(request + 1))) {
             FIRST_UNANSWERED_NUMBER.add(sessionWords, session, 1);
         } else {
@@ -155,41 +135,17 @@ public final class RequestTable extends RowTable {
         pageOrder.rebuildLinks();
     }
 
-    @Override
-    protected void rebuildIndexes() {
-        Arrays.fill(recentPages, 0);
-    }
-
-    private int findPage(int sessionId, long number) {
-        int index = getCacheIndex(sessionId, number);
-        long sessionAndPage = recentPages[index + 1];
-        return recentPages[index] == number >>> PAGE_SHIFT && sessionAndPage >>> Integer.SIZE == sessionId
-                ? (int) sessionAndPage
-                : cachePage(sessionId, number, pages.findRow(sessionId, number >>> PAGE_SHIFT));
-    }
-
-    private int cachePage(int sessionId, long number, int page) {
-        int index = getCacheIndex(sessionId, number);
-        recentPages[index] = number >>> PAGE_SHIFT;
-        recentPages[index + 1] = (long) sessionId << Integer.SIZE | page;
-        return page;
-    }
-
-    private static int getCacheIndex(int sessionId, long number) {
-        return 2 * (((sessionId << PAGE_SHIFT) + (int) (number >>> PAGE_SHIFT)) & (RECENT_PAGE_COUNT - 1));
-    }
-
     private int findLastPage(int sessionId) {
         return sessions.isSet(sessionId, UNANSWERED_COUNT)
                 ? findPage(sessionId, sessions.get(sessionId, LAST_UNANSWERED_NUMBER))
                 : NO_ROW;
     }
 
-    private int addPage(int sessionId, long number) {
-        int page = pages.insertRow(sessionId, number >>> PAGE_SHIFT);
+    @Override
+    protected int addPage(int sessionId, long number) {
+        int page = super.addPage(sessionId, number);
         pageOrder.appendPage(findLastPage(sessionId), page);
-        ensureRow(toRow(page, SLOT_MASK));
-        return cachePage(sessionId, number, page);
+        return page;
     }
 
     /** Deletes the page of a removed request if it is empty, and moves the end of the queue that was at the request. */
@@ -201,10 +157,9 @@ public final class RequestTable extends RowTable {
         } else if (!isOnlyRequest && number == sessions.get(sessionId, LAST_UNANSWERED_NUMBER)) {
             sessions.set(sessionId, LAST_UNANSWERED_NUMBER, skipGap(page, number, -1));
         }
-        if (isOnlyRequest || (isFirst && (number & SLOT_MASK) == SLOT_MASK) || isPageEmpty(page)) {
+        if (isOnlyRequest || (isFirst && (number & ROW_MASK) == ROW_MASK) || isPageEmpty(page)) {
             pageOrder.removePage(page);
-            pages.deleteRow(page);
-            cachePage(sessionId, number, NO_ROW);
+            deletePage(sessionId, number, page);
         }
     }
 
@@ -223,26 +178,22 @@ public final class RequestTable extends RowTable {
         return findUnansweredNumber(page, 0, 1) == VenueQueue.NO_REQUEST;
     }
 
-    private static int toRow(int page, long number) {
-        return (page << PAGE_SHIFT) | ((int) number & SLOT_MASK);
-    }
-
     private static int countPages(int requestCount) {
         return (requestCount >>> PAGE_SHIFT) + PARTIAL_PAGE_COUNT;
     }
 
     /** An unanswered request must exist in the direction of {@code step}. */
     private long skipGap(int page, long number, int step) {
-        long next = findUnansweredNumber(page, ((int) number & SLOT_MASK) + step, step);
+        long next = findUnansweredNumber(page, ((int) number & ROW_MASK) + step, step);
         return next != VenueQueue.NO_REQUEST
                 ? next
-                : findUnansweredNumber(pageOrder.getAdjacentPage(page, step), step > 0 ? 0 : SLOT_MASK, step);
+                : findUnansweredNumber(pageOrder.getAdjacentPage(page, step), step > 0 ? 0 : ROW_MASK, step);
     }
 
     private long findUnansweredNumber(int page, int firstSlot, int step) {
-        for (int slot = firstSlot; slot >= 0 && slot <= SLOT_MASK; slot += step) {
+        for (int slot = firstSlot; slot >= 0 && slot <= ROW_MASK; slot += step) {
             if (isSet(toRow(page, slot), KIND)) {
-                return (pages.get(page, KeyedTable.KEY) << PAGE_SHIFT) | slot;
+                return getNumber(toRow(page, slot));
             }
         }
         return VenueQueue.NO_REQUEST;

@@ -30,6 +30,9 @@ public interface SessionLayer {
         return true;
     }
 
+    /** Precedes the removal of a request with this {@link RequestTable#LAYER_ROW}, which it must clear. */
+    default void forgetRequest(int layerRow) {}
+
     /** Precedes the deletion of an order's row. */
     default void recordDeletedOrder(int order) {}
 

@@ -8,6 +8,7 @@ public final class SessionLayers {
     private final SessionLayer[] layersById = new SessionLayer[(int) SessionTable.LAYER_ID.mask() + 1];
     private final SessionTable sessions;
     private final OrderTable orders;
+    private boolean isAnyInUse;
 
     SessionLayers(SessionTable sessions, OrderTable orders) {
         this.sessions = sessions;
@@ -21,11 +22,18 @@ public final class SessionLayers {
 
     /** Returns {@link SessionLayer#FENCED} for a session that is not configured, or has journaled no entry of a layer. */
     public SessionLayer getSessionLayer(int sessionId) {
-        return layersById[sessions.isConfigured(sessionId) ? sessions.getInt(sessionId, SessionTable.LAYER_ID) : 0];
+        int layerId = sessions.isConfigured(sessionId) ? sessions.getInt(sessionId, SessionTable.LAYER_ID) : 0;
+        isAnyInUse |= layerId != 0;
+        return layersById[layerId];
     }
 
     public SessionLayer getOrderLayer(int order) {
         return getSessionLayer(orders.getInt(order, OrderTable.SESSION_ID));
+    }
+
+    /** Returns whether a session may have another layer than {@link SessionLayer#FENCED}. No result may depend on it. */
+    public boolean isAnyInUse() {
+        return isAnyInUse;
     }
 
     public void forEachLayer(Consumer<SessionLayer> action) {

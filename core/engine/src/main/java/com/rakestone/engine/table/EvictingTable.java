@@ -19,15 +19,6 @@ public class EvictingTable extends KeyedTable {
         return cursorTable.isSet(lastEvictedRow);
     }
 
-    /** Adds to {@code batch} the keys that the next {@code rowCount} new rows evict. */
-    public final void addKeysOfOldestRows(LookupBatch batch, int rowCount) {
-        int row = cursorTable.getInt(lastEvictedRow);
-        for (int index = 0; index < rowCount && size() == maxRowCount; index++) {
-            row = getNextRow(row);
-            batch.addKeyOfRow(row);
-        }
-    }
-
     /** Returns an empty row, which replaces the one with this key, or else the oldest of a full table. */
     protected final int putRow(int owner, long key) {
         int row = findRow(owner, key);

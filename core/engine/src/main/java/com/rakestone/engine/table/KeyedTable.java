@@ -49,6 +49,10 @@ public class KeyedTable extends SlotTable {
         processSeed = seed;
     }
 
+    static long getHashSeed() {
+        return processSeed;
+    }
+
     public static RowLayout createKeyedLayout() {
         return HEADER.copy();
     }

@@ -21,12 +21,29 @@ public class RingTable extends RowTable {
 
     /** Returns an empty row, which replaces the oldest one if the table is full. */
     public final int appendRow() {
-        long sequence = get(HEADER_ROW, APPENDED_COUNT);
-        set(HEADER_ROW, APPENDED_COUNT, sequence + 1);
-        int row = toRow(sequence);
-        ensureRow(row);
+        int row = claimRow();
         clearRow(row);
         return row;
+    }
+
+    /** As {@link #appendRow}, but the caller must overwrite every column. */
+    protected final int claimRow() {
+        int row = toRow(add(HEADER_ROW, APPENDED_COUNT, 1) - 1);
+        ensureRow(row);
+        return row;
+    }
+
+    final long getAppendedCount() {
+        return get(HEADER_ROW, APPENDED_COUNT);
+    }
+
+    /** Returns the number of rows that have been replaced. */
+    final long getFirstPosition() {
+        return Math.max(0, getAppendedCount() - capacity);
+    }
+
+    final int getMaxRowCount() {
+        return capacity;
     }
 
     /** Returns the row that the next {@link #appendRow} replaces, if the table is full. */
@@ -37,11 +54,10 @@ public class RingTable extends RowTable {
 
     /** Returns the retained rows, oldest first. */
     public final IntStream streamRows() {
-        long count = get(HEADER_ROW, APPENDED_COUNT);
-        return LongStream.range(Math.max(0, count - capacity), count).mapToInt(this::toRow);
+        return LongStream.range(getFirstPosition(), getAppendedCount()).mapToInt(this::toRow);
     }
 
-    private int toRow(long sequence) {
-        return (int) (sequence % capacity) + 1;
+    final int toRow(long position) {
+        return (int) (position % capacity) + 1;
     }
 }

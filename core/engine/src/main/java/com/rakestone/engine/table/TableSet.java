@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
@@ -94,6 +95,10 @@ public final class TableSet {
 
     public void rebuildIndexes() {
         tables.forEach(RowTable::rebuildIndexes);
+    }
+
+    public RowTable getTable(String name) {
+        return Objects.requireNonNull(tablesByName.get(name), name);
     }
 
     public Map<String, RowTable> getTablesByName() {

@@ -43,6 +43,12 @@ final class OldTables {
         return getColumn(tableName, columnName);
     }
 
+    /** As {@link #consumeColumn}, for every column. */
+    OldRows consumeTable(String tableName) {
+        getTable(tableName).listColumnNames().forEach(name -> consumedColumns.add(new ColumnName(tableName, name)));
+        return new OldRows(getTable(tableName));
+    }
+
     /**
      * Copies each column that no step consumes into the same row of the live column with its name.
      *

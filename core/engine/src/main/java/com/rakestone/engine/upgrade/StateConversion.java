@@ -12,8 +12,12 @@ import java.util.function.Function;
  */
 final class StateConversion {
     /** In the order in which they run. */
-    static final List<Function<OldTables, ConversionStep>> STEPS =
-            List.of(ActiveVersionStep::new, ObsoleteColumnStep::new);
+    static final List<Function<OldTables, ConversionStep>> STEPS = List.of(
+            ActiveVersionStep::new,
+            ObsoleteColumnStep::new,
+            OutboundSlotStep::new,
+            SentRequestStep::new,
+            OrderIdentityStep::new);
 
     private final OldTables oldTables;
     private final List<ConversionStep> steps;

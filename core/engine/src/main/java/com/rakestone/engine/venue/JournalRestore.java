@@ -125,7 +125,7 @@ public final class JournalRestore {
         }
     }
 
-    private boolean mayReportLostHistory(int sessionId) {
+    boolean mayReportLostHistory(int sessionId) {
         return group.isSet(GroupTable.HISTORY_CHECK_EPOCH)
                 && sessions.isConfigured(sessionId)
                 && (group.isSet(IS_RESTORE_UNCONFIRMED)

@@ -127,30 +127,37 @@ public final class OrderReportHandler {
                 || getAnsweredKind(type) != requests.getInt(request, RequestTable.KIND)) {
             return false;
         }
-        long[] sessionWords = state.sessions.getWords();
-        long lastAnsweredNumber = SessionTable.LAST_ANSWERED_NUMBER.get(sessionWords, SESSIONS.getOffset(sessionId));
+        long lastAnsweredNumber =
+                SessionTable.LAST_ANSWERED_NUMBER.get(state.sessions.getWords(), SESSIONS.getOffset(sessionId));
         boolean isInRequestOrder = !report.hasOrderedAnswers
                 || number == lastAnsweredNumber + 1
                 || number == requests.findNextNumber(sessionId, lastAnsweredNumber);
+        Reason reason = report.reasonCode == NO_REASON ? Reason.NONE : report.getReason();
+        return applyAnswer(sessionId, number, request, type, reason) && isInRequestOrder;
+    }
+
+    /** Accepts or rejects a new order, or confirms or rejects a cancel or a replace. {@code type} must answer the request. */
+    boolean applyAnswer(int sessionId, long number, int request, EventType type, Reason reason) {
+        int order = requests.getInt(request, RequestTable.ORDER);
         boolean isConsistent = switch (type) {
-            case ACCEPTED, REPLACE_REJECTED -> publishAnswer(report, request);
-            case REJECTED -> endOrder(order, EventType.REJECTED, report.getReason());
+            case ACCEPTED, REPLACE_REJECTED -> publishAnswer(request, order, type, reason);
+            case REJECTED -> endOrder(order, EventType.REJECTED, reason);
             case CANCELED -> endOrder(order, EventType.CANCELED, orders.getCancelReason(order));
-            case CANCEL_REJECTED -> rejectCancel(report, request, order);
+            case CANCEL_REJECTED -> rejectCancel(request, order, reason);
             case REPLACED -> confirmReplace(requests.getInt(request, RequestTable.ARGUMENT), order);
             default -> confirmEndOfDay(sessionId, number);
         };
+        long[] sessionWords = state.sessions.getWords();
+        long session = SESSIONS.getOffset(sessionId);
         SessionTable.LAST_ANSWERED_NUMBER.set(
-                sessionWords, SESSIONS.getOffset(sessionId), Math.max(number, lastAnsweredNumber));
+                sessionWords, session, Math.max(number, SessionTable.LAST_ANSWERED_NUMBER.get(sessionWords, session)));
         lifecycle.retireRequest(request);
-        return isConsistent && isInRequestOrder;
+        return isConsistent;
     }
 
-    private boolean publishAnswer(VenueReport report, int request) {
-        int reasonCode =
-                report.reasonCode == NO_REASON ? NO_REASON : report.getReason().value();
+    private boolean publishAnswer(int request, int order, EventType type, Reason reason) {
         events.publishRecord(
-                EventRecord.createHeader(report.strategyId, report.typeCode, reasonCode),
+                EventRecord.createHeader(orders.getInt(order, OrderTable.STRATEGY_ID), type.value(), reason.value()),
                 state.getRequestId(request),
                 0,
                 0,
@@ -168,11 +175,11 @@ public final class OrderReportHandler {
     }
 
     /** The strategy is not told about a cancel that the gateway made itself. */
-    private boolean rejectCancel(VenueReport report, int request, int order) {
+    private boolean rejectCancel(int request, int order, Reason reason) {
         if (orders.isSet(order, IS_OPEN)) {
             lifecycle.clearPendingCancel(order);
         }
-        return state.getRequestId(request) == 0 || publishAnswer(report, request);
+        return state.getRequestId(request) == 0 || publishAnswer(request, order, EventType.CANCEL_REJECTED, reason);
     }
 
     private boolean confirmReplace(int alias, int order) {

@@ -7,8 +7,10 @@ import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.protocol.ReportRunReader;
 import com.rakestone.protocol.VenueReport;
+import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.ExecutionReportEntryDecoder;
 import com.rakestone.protocol.sbe.OrderReportEntryDecoder;
+import com.rakestone.protocol.sbe.Reason;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -70,6 +72,17 @@ public final class ReportEntries {
     public void applyNextReport(VenueReport report) {
         report.sequence = state.sessions.get(report.sessionId, SessionTable.LAST_REPORT_SEQUENCE) + 1;
         applyReport(report);
+    }
+
+    /** Returns whether nothing needs to inspect the session's reports, so that {@link #applyPlainAnswer} may book them. */
+    public boolean isPlainSession(int sessionId) {
+        return observer == null && !restore.mayReportLostHistory(sessionId);
+    }
+
+    /** Books the confirmation of an unanswered request of an open order. */
+    public void applyPlainAnswer(int sessionId, long number, int request, EventType type) {
+        sessionHandler.countReport(sessionId);
+        orderReports.applyAnswer(sessionId, number, request, type, Reason.NONE);
     }
 
     public void observeReport(VenueReport report) {

@@ -157,12 +157,16 @@ public final class SessionHandler {
         }
         long expectedSequence = LAST_REPORT_SEQUENCE.get(sessions.getWords(), SESSIONS.getOffset(sessionId)) + 1;
         if (sequence == expectedSequence) {
-            LAST_REPORT_SEQUENCE.set(sessions.getWords(), SESSIONS.getOffset(sessionId), sequence);
-            sessions.markChanged(sessionId);
+            countReport(sessionId);
         } else if (sequence > expectedSequence) {
             alarms.raiseBreak(sessionId, BreakCause.REPORT_GAP, expectedSequence);
         }
         return sequence == expectedSequence;
+    }
+
+    void countReport(int sessionId) {
+        LAST_REPORT_SEQUENCE.add(sessions.getWords(), SESSIONS.getOffset(sessionId), 1);
+        sessions.markChanged(sessionId);
     }
 
     /** The primary can journal a change of a connection before it has applied the removal of its session. */

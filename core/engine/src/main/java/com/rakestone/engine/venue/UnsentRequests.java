@@ -75,8 +75,7 @@ public final class UnsentRequests {
     }
 
     /** Returns whether a request that is proven unsent has ended, because it must not be sent any more. */
-    public boolean tryDropRequest(int sessionId, long number) {
-        int request = requests.findRow(sessionId, number);
+    public boolean tryDropRequest(int request) {
         endRequest(request, findRefusalReason(request));
         return !requests.isSet(request, RequestTable.KIND);
     }

@@ -26,10 +26,6 @@ public final class SnapshotValues {
                 .toList();
     }
 
-    public static RowTable getTable(State state, String name) {
-        return state.tables.getTablesByName().get(name);
-    }
-
     private static Map<String, Long> readNonZeroValues(byte[] snapshot) throws IOException {
         State state = FixLayer.addTables(new State(Capacities.MINIMAL));
         state.loadSnapshot(new ByteArrayInputStream(snapshot));

@@ -11,6 +11,7 @@ import com.rakestone.protocol.Event;
 import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.InboundMessageCodec;
 import com.rakestone.protocol.VenueReport;
+import com.rakestone.protocol.sbe.AnswerRunEntryDecoder;
 import com.rakestone.protocol.sbe.ExecutionReportEntryDecoder;
 import com.rakestone.protocol.sbe.InboundMessageEntryDecoder;
 import com.rakestone.protocol.sbe.InboundReportEntryDecoder;
@@ -129,6 +130,7 @@ final class TrailBuilder implements ReplayListener {
 
     private static boolean isRecordedByItsOutput(int entryType) {
         return entryType == ReportRunEntryDecoder.TEMPLATE_ID
+                || entryType == AnswerRunEntryDecoder.TEMPLATE_ID
                 || entryType == OrderReportEntryDecoder.TEMPLATE_ID
                 || entryType == ExecutionReportEntryDecoder.TEMPLATE_ID
                 || CommandFrames.isCommand(entryType)

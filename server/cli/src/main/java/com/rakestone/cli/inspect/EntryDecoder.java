@@ -2,8 +2,10 @@ package com.rakestone.cli.inspect;
 
 import com.rakestone.admin.AdminJson;
 import com.rakestone.engine.CommandFrames;
+import com.rakestone.protocol.AnswerRunReader;
 import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.ReportRunReader;
+import com.rakestone.protocol.sbe.AnswerRunEntryDecoder;
 import com.rakestone.protocol.sbe.CommandEntryDecoder;
 import com.rakestone.protocol.sbe.InboundMessageEntryDecoder;
 import com.rakestone.protocol.sbe.InboundReportEntryDecoder;
@@ -67,6 +69,8 @@ final class EntryDecoder {
         CommandFrames.decodeKey(buffer, frameOffset).ifPresent(key -> fields.put("key", key.toString()));
         if (type == ReportRunEntryDecoder.TEMPLATE_ID) {
             fields.set("reports", AdminJson.MAPPER.valueToTree(ReportRunReader.describeReports(buffer, frameOffset)));
+        } else if (type == AnswerRunEntryDecoder.TEMPLATE_ID) {
+            fields.set("reports", AdminJson.MAPPER.valueToTree(AnswerRunReader.describeMessages(buffer, frameOffset)));
         }
         return fields;
     }

@@ -2,10 +2,12 @@ package com.rakestone.gateway.session;
 
 import com.rakestone.engine.api.ReferenceSnapshot;
 import com.rakestone.gateway.pipeline.ChunkQueue;
+import com.rakestone.protocol.AnswerRunWriter;
 import com.rakestone.protocol.InboundMessage;
 import com.rakestone.protocol.InboundMessageCodec;
 import com.rakestone.protocol.ReportRunWriter;
 import com.rakestone.protocol.VenueReport;
+import com.rakestone.protocol.sbe.AnswerRunEntryEncoder;
 import com.rakestone.protocol.sbe.ExecutionReportEntryEncoder;
 import com.rakestone.protocol.sbe.OrderWithheldEntryEncoder;
 import com.rakestone.protocol.sbe.ReportRunEntryEncoder;
@@ -25,6 +27,7 @@ public final class SessionJournal {
     private final SessionChannel channel;
     private final LongSupplier logonNumbers;
     private final ReportRunWriter run;
+    private final AnswerRunWriter answerRun;
     private final OrderWithheldEntryEncoder withheldEntry = new OrderWithheldEntryEncoder();
     private final InboundMessageCodec messageCodec = new InboundMessageCodec();
     private ReplicatedSessionState state = ReplicatedSessionState.INITIAL;
@@ -43,6 +46,7 @@ public final class SessionJournal {
         entries = context.entries();
         maxUnappliedReports = context.maxUnappliedReports();
         fencingModel = protocol.fencingModel();
+        answerRun = new AnswerRunWriter(sessionId);
         run = new ReportRunWriter(sessionId, protocol.hasOrderedAnswers());
     }
 
@@ -154,6 +158,13 @@ public final class SessionJournal {
     }
 
     void appendMessage(InboundMessage message) {
+        if (AnswerRunWriter.isEncodable(message)) {
+            while (!answerRun.tryAppendMessage(message)) {
+                flushReports();
+            }
+            return;
+        }
+        flushReports();
         int offset = entries.claimFrame(
                 InboundMessageCodec.getEntryType(message), InboundMessageCodec.computeBodyLength(message));
         messageCodec.encodeBody(sessionId, message, entries.getBuffer(), offset);
@@ -188,14 +199,22 @@ public final class SessionJournal {
     /** Ends the open run of reports. */
     void flushReports() {
         if (!run.isEmpty()) {
-            int offset = entries.claimFrame(ReportRunEntryEncoder.TEMPLATE_ID, run.getLength());
-            System.arraycopy(run.getBytes(), 0, entries.getBytes(), offset, run.getLength());
+            appendEntry(ReportRunEntryEncoder.TEMPLATE_ID, run.getBytes(), run.getLength());
             run.clear();
+        }
+        if (!answerRun.isEmpty()) {
+            appendEntry(AnswerRunEntryEncoder.TEMPLATE_ID, answerRun.getBytes(), answerRun.getLength());
+            answerRun.clear();
         }
     }
 
     void setState(ReplicatedSessionState newState) {
         state = newState;
+    }
+
+    private void appendEntry(int type, byte[] body, int length) {
+        int offset = entries.claimFrame(type, length);
+        System.arraycopy(body, 0, entries.getBytes(), offset, length);
     }
 
     private void appendToRun(VenueReport report) {

@@ -1,0 +1,33 @@
+package com.rakestone.engine.upgrade;
+
+import com.rakestone.engine.state.State;
+import com.rakestone.engine.table.PagedTable;
+
+/** Moves the unconfirmed FIX slots from a hash table to their sessions' rings. */
+final class OutboundSlotStep implements ConversionStep {
+    private final OldRows slots;
+
+    OutboundSlotStep(OldTables oldTables) {
+        slots = oldTables.consumeTable("outbound_slots");
+    }
+
+    @Override
+    public void fillTables(State state) {
+        PagedTable target = (PagedTable) state.tables.getTable("slots");
+        slots.streamAllocatedRows().forEach(row -> {
+            int targetRow = target.claimRow((int) slots.get(row, "owner"), slots.get(row, "key"));
+            OldRows.set(target, targetRow, "is_used", 1);
+            slots.copyColumns(
+                    row,
+                    target,
+                    targetRow,
+                    "type",
+                    "is_retry",
+                    "detached_order",
+                    "names_open_order",
+                    "argument",
+                    "request_number",
+                    "wall_clock_ns");
+        });
+    }
+}

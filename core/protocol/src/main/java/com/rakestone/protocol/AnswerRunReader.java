@@ -1,0 +1,199 @@
+package com.rakestone.protocol;
+
+import static com.rakestone.protocol.AnswerRunFormat.GATEWAY_ID_FLAG;
+import static com.rakestone.protocol.AnswerRunFormat.HAS_ORIGINAL_FLAG;
+import static com.rakestone.protocol.AnswerRunFormat.NAMES_ORIGINAL_FLAG;
+import static com.rakestone.protocol.InboundMessage.ABSENT;
+import static com.rakestone.protocol.TrimmedValues.LENGTH_BIT_COUNT;
+
+import com.rakestone.protocol.sbe.AnswerRunEntryDecoder;
+import com.rakestone.protocol.sbe.InboundType;
+import com.rakestone.protocol.sbe.Reason;
+import com.rakestone.protocol.sbe.Side;
+import com.rakestone.protocol.sbe.VenueOrderStatus;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.agrona.AsciiSequenceView;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** Iterates over the messages of an AnswerRunEntry. It reads no byte outside the body, whatever the body contains. */
+public final class AnswerRunReader {
+    private final UnsafeBuffer buffer = new UnsafeBuffer();
+    private final AsciiSequenceView venueOrderId = new AsciiSequenceView();
+    private final AsciiSequenceView venueExecutionId = new AsciiSequenceView();
+
+    private byte[] bytes = {};
+    private int tradingDay;
+    private long sequenceNumber;
+    private long header;
+    private int recordOffset;
+    private int valueOffset;
+    private int detailsOffset;
+    private int nextOffset;
+    private int endOffset;
+
+    /** Returns the fields of each well-formed message in the entry at {@code frameOffset}, for people. */
+    public static List<Map<String, Object>> describeMessages(DirectBuffer frames, int frameOffset) {
+        int bodyLength = Frame.getBodyLength(frames, frameOffset);
+        byte[] body = new byte[Math.max(bodyLength, AnswerRunEntryDecoder.BLOCK_LENGTH)];
+        frames.getBytes(frameOffset + Frame.HEADER_LENGTH, body, 0, bodyLength);
+        AnswerRunReader reader = new AnswerRunReader();
+        InboundMessage message = new InboundMessage();
+        List<Map<String, Object>> messages = new ArrayList<>();
+        reader.startRun(body, 0, body.length);
+        while (reader.nextRecord()) {
+            reader.decodeMessage(message);
+            messages.add(describeMessage(message));
+        }
+        return messages;
+    }
+
+    /** Returns the session ID. {@code bodyLength} must be at least the block length of the entry. */
+    @SuppressWarnings("ReferenceEquality") // G1's write barrier puts a memory fence after each store of a reference.
+    public int startRun(byte[] body, int bodyOffset, int bodyLength) {
+        if (bytes != body) {
+            bytes = body;
+            buffer.wrap(body);
+        }
+        sequenceNumber = Integer.toUnsignedLong(LittleEndian.getInt(
+                        body, bodyOffset + AnswerRunEntryDecoder.firstSequenceNumberEncodingOffset()))
+                - 1;
+        tradingDay = LittleEndian.getInt(body, bodyOffset + AnswerRunEntryDecoder.tradingDayEncodingOffset());
+        nextOffset = bodyOffset + AnswerRunEntryDecoder.BLOCK_LENGTH;
+        // The limit bounds the work of one entry.
+        endOffset = bodyLength > ReportRunWriter.MAX_BODY_LENGTH ? bodyOffset : bodyOffset + bodyLength;
+        return LittleEndian.getUnsignedShort(body, bodyOffset + AnswerRunEntryDecoder.sessionIdEncodingOffset());
+    }
+
+    /** Moves to the next record. Returns false if there is no complete one. */
+    public boolean nextRecord() {
+        if (nextOffset + AnswerRunFormat.MIN_RECORD_LENGTH > endOffset) {
+            return false;
+        }
+        header = LittleEndian.getLong(bytes, nextOffset);
+        int offset = nextOffset + Long.BYTES + AnswerRunFormat.VALUE_COUNT + sumLengthCodes();
+        int length = offset + VenueDetails.HEADER_LENGTH > endOffset
+                ? endOffset
+                : VenueDetails.getEncodedLength(bytes, offset);
+        if (length > endOffset - offset || getTextLength(offset) != 0) {
+            return false;
+        }
+        recordOffset = nextOffset;
+        detailsOffset = offset;
+        nextOffset = offset + length;
+        sequenceNumber++;
+        return true;
+    }
+
+    /** After {@link #nextRecord} has returned false, returns whether the run was well-formed. */
+    public boolean isAtEnd() {
+        return nextOffset == endOffset;
+    }
+
+    public int getStrategyId() {
+        return (char) header;
+    }
+
+    public boolean isAcceptance() {
+        return getCode(AnswerRunFormat.TYPE_SHIFT) == InboundType.ACCEPTED.value();
+    }
+
+    /** Returns the record's {@link InboundMessage#clientOrderId}. */
+    public long getClientOrderId() {
+        valueOffset = recordOffset + Long.BYTES;
+        long requestId = readValue(0);
+        return (header & NAMES_ORIGINAL_FLAG) == 0 ? requestId : readOriginalId(requestId);
+    }
+
+    /** The texts of {@code message} are views of the body. */
+    public void decodeMessage(InboundMessage message) {
+        message.resetNumbers(sequenceNumber, false);
+        InboundType type = InboundType.get(getCode(AnswerRunFormat.TYPE_SHIFT));
+        message.setEnums(
+                AnswerRunFormat.isEncodable(type) ? type : InboundType.IGNORED,
+                Reason.get(getCode(AnswerRunFormat.REASON_SHIFT)),
+                Side.NULL_VAL,
+                VenueOrderStatus.get(getCode(AnswerRunFormat.STATUS_SHIFT)));
+        message.hasOrderState = true;
+        message.tradingDay = tradingDay;
+        message.strategyId = getStrategyId();
+        valueOffset = recordOffset + Long.BYTES;
+        long requestId = readValue(0);
+        long originalId = readOriginalId(requestId);
+        message.clientOrderId = (header & NAMES_ORIGINAL_FLAG) == 0 ? requestId : originalId;
+        message.requestId.setId(
+                tradingDay,
+                (header & GATEWAY_ID_FLAG) == 0 ? getStrategyId() : FixOrderId.GATEWAY_STRATEGY_ID,
+                requestId);
+        if ((header & HAS_ORIGINAL_FLAG) != 0) {
+            message.originalId.setId(tradingDay, getStrategyId(), originalId);
+        }
+        message.orderQuantity = readAmount(2);
+        message.orderPrice = readAmount(3);
+        message.cumulativeQuantity = readAmount(4);
+        message.leavesQuantity = readAmount(5);
+        message.averagePrice = readAmount(6);
+        message.transactTimeNs = LittleEndian.getLong(bytes, detailsOffset);
+        int orderIdOffset = detailsOffset + VenueDetails.HEADER_LENGTH;
+        int orderIdLength = VenueDetails.getStringLength(bytes, detailsOffset, VenueDetails.ORDER_ID_INDEX);
+        venueOrderId.wrap(buffer, orderIdOffset, orderIdLength);
+        venueExecutionId.wrap(buffer, orderIdOffset + orderIdLength, nextOffset - orderIdOffset - orderIdLength);
+        message.setTexts(venueOrderId, venueExecutionId, "", "", "");
+    }
+
+    private static Map<String, Object> describeMessage(InboundMessage message) {
+        Map<String, Object> fields = new LinkedHashMap<>();
+        fields.put("sequenceNumber", message.sequenceNumber);
+        fields.put("type", message.type);
+        fields.put("reason", message.reason);
+        fields.put("strategyId", message.strategyId);
+        fields.put("requestClientOrderId", message.requestId.getClientOrderId());
+        fields.put("originalClientOrderId", message.originalId.getClientOrderId());
+        fields.put("orderStatus", message.orderStatus);
+        fields.put("orderQuantity", message.orderQuantity);
+        fields.put("orderPrice", message.orderPrice);
+        fields.put("cumulativeQuantity", message.cumulativeQuantity);
+        fields.put("leavesQuantity", message.leavesQuantity);
+        fields.put("averagePrice", message.averagePrice);
+        fields.put("transactTimeNs", message.transactTimeNs);
+        fields.put("venueOrderId", message.venueOrderId.toString());
+        fields.put("venueExecutionId", message.venueExecutionId.toString());
+        return fields;
+    }
+
+    /** Adds the seven codes of three bits, without a loop. */
+    private int sumLengthCodes() {
+        int codes = (int) (header >>> AnswerRunFormat.LENGTHS_SHIFT);
+        return Integer.bitCount(codes & 01111111)
+                + 2 * Integer.bitCount(codes & 02222222)
+                + 4 * Integer.bitCount(codes & 04444444);
+    }
+
+    private int getTextLength(int offset) {
+        return VenueDetails.getStringLength(bytes, offset, VenueDetails.TEXT_INDEX);
+    }
+
+    private short getCode(int shift) {
+        return (short) ((header >>> shift) & 0xFF);
+    }
+
+    private long readOriginalId(long requestId) {
+        long difference = readValue(1);
+        return (header & HAS_ORIGINAL_FLAG) == 0 ? 0 : difference ^ requestId;
+    }
+
+    private long readAmount(int valueIndex) {
+        return Math.max(ABSENT, readValue(valueIndex) + ABSENT);
+    }
+
+    /** The values must be read in order. */
+    private long readValue(int valueIndex) {
+        int length = TrimmedValues.getLength(
+                (int) (header >>> (AnswerRunFormat.LENGTHS_SHIFT + valueIndex * LENGTH_BIT_COUNT)));
+        valueOffset += length;
+        return TrimmedValues.getValue(bytes, valueOffset, length);
+    }
+}
