@@ -49,13 +49,14 @@ public final class Acceptor implements AutoCloseable {
     public int poll(BiConsumer<Principal, Connection> handler) {
         acceptSocket();
         int connectionCount = 0;
+        long nowNs = handshakes.isEmpty() ? 0 : context.clock().nanoTime();
         for (int remainingCount = handshakes.size(); remainingCount > 0; remainingCount--) {
             AcceptorHandshake handshake = handshakes.remove();
             handshake.hasReceivedBytes = handshake.hasReceivedBytes || handshake.socket.isReadable();
             if (handshake.advance()) {
                 dispatchConnection(handshake, handler);
                 connectionCount++;
-            } else if (context.clock().nanoTime() - handshake.startTimeNs > HANDSHAKE_TIMEOUT_NS) {
+            } else if (nowNs - handshake.startTimeNs > HANDSHAKE_TIMEOUT_NS) {
                 handshake.connection.close();
             } else if (handshake.connection.isOpen()) {
                 handshakes.add(handshake);

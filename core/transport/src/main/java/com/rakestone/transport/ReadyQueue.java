@@ -25,6 +25,13 @@ public final class ReadyQueue<T> {
         return entries.size();
     }
 
+    /** Makes the first item the last, so that items that stay ready take turns at being served first. */
+    public void rotateItems() {
+        if (!entries.isEmpty()) {
+            entries.add(entries.remove());
+        }
+    }
+
     /** Removes the item that has been ready for longest. */
     public T takeItem() {
         Entry entry = entries.remove();

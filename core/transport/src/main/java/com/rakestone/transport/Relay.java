@@ -2,10 +2,10 @@ package com.rakestone.transport;
 
 import com.rakestone.protocol.WireProtocol;
 import java.net.InetSocketAddress;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.concurrent.TimeUnit;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import org.agrona.CloseHelper;
+import org.agrona.collections.Int2IntCounterMap;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.OneToOneConcurrentArrayQueue;
 import org.jspecify.annotations.Nullable;
@@ -17,33 +17,41 @@ import org.jspecify.annotations.Nullable;
 public final class Relay implements Agent, AutoCloseable {
     static final int MAX_TUNNELS_PER_STRATEGY = 16;
     private static final int MAX_TUNNELS_PER_ROLE = 2048;
-    static final long TARGET_CHECK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(5);
+    private static final int ALL_IDS = -1;
 
     /** Selects the target of a principal, without a call to another thread. */
     public interface TargetSource {
         /** Returns null while the principal has no target or may not use the relay. */
         @Nullable
         InetSocketAddress findTarget(Principal principal);
+
+        /** Returns false only if no result of {@link #findTarget} has changed since the previous call. */
+        default boolean pollChange() {
+            return true;
+        }
     }
 
     private record Arrival(Principal principal, Socket socket) {}
 
     private final OneToOneConcurrentArrayQueue<Arrival> arrivals =
             new OneToOneConcurrentArrayQueue<>(Acceptor.MAX_HANDSHAKE_COUNT);
-    private final List<Tunnel> tunnels = new ArrayList<>();
+    private final Set<Tunnel> tunnels = new LinkedHashSet<>();
+    private final ReadyQueue<Tunnel> readyTunnels = new ReadyQueue<>();
+    private final DeadlineQueue deadlines = new DeadlineQueue();
+
+    /** By {@link #getCountKey}. */
+    private final Int2IntCounterMap tunnelCounts = new Int2IntCounterMap(0);
+
     private final TransportContext context;
     private final TargetSource targets;
     private final BufferPool bufferPool;
     private final Runnable wakeup;
-    private final IntervalTimer targetTimer;
 
     /** {@code bufferCapacity} is that of each direction of a tunnel. {@code wakeup} wakes this agent's thread. */
     public Relay(TransportContext context, TargetSource targets, int bufferCapacity, Runnable wakeup) {
         this.context = context;
         this.targets = targets;
         this.wakeup = wakeup;
-        targetTimer =
-                new IntervalTimer(TARGET_CHECK_INTERVAL_NS, context.clock().nanoTime());
         bufferPool = new BufferPool(context.network(), new BufferSizes(bufferCapacity, bufferCapacity));
     }
 
@@ -58,17 +66,19 @@ public final class Relay implements Agent, AutoCloseable {
 
     @Override
     public int doWork() {
-        int workCount = openTunnel();
         long nowNs = context.clock().nanoTime();
-        boolean isTargetCheckDue = targetTimer.pollTick(nowNs);
-        for (int index = tunnels.size() - 1; index >= 0; index--) {
-            Tunnel tunnel = tunnels.get(index);
-            if (isTargetCheckDue) {
-                tunnel.updateTarget(targets.findTarget(tunnel.principal));
-            }
+        if (targets.pollChange()) {
+            tunnels.forEach(tunnel -> tunnel.updateTarget(targets.findTarget(tunnel.principal)));
+        }
+        int workCount = openTunnel();
+        deadlines.fireTimers(nowNs);
+        for (int remainingCount = readyTunnels.beginPass(); remainingCount > 0; remainingCount--) {
+            Tunnel tunnel = readyTunnels.takeItem();
             workCount += tunnel.forwardBytes(nowNs);
             if (!tunnel.isOpen()) {
-                tunnels.remove(index).close();
+                tunnels.remove(tunnel);
+                addToCounts(tunnel.principal, -1);
+                tunnel.close();
             }
         }
         return workCount;
@@ -92,9 +102,10 @@ public final class Relay implements Agent, AutoCloseable {
         }
         Principal principal = arrival.principal();
         if (hasCapacity(principal)) {
-            Tunnel tunnel = new Tunnel(context, principal, arrival.socket(), bufferPool);
+            Tunnel tunnel = new Tunnel(context, principal, arrival.socket(), bufferPool, readyTunnels, deadlines);
             tunnel.updateTarget(targets.findTarget(principal));
             tunnels.add(tunnel);
+            addToCounts(principal, 1);
         } else {
             arrival.socket().close();
         }
@@ -102,16 +113,17 @@ public final class Relay implements Agent, AutoCloseable {
     }
 
     private boolean hasCapacity(Principal principal) {
-        int roleCount = 0;
-        int ownCount = 0;
-        for (Tunnel tunnel : tunnels) {
-            if (tunnel.principal.role() == principal.role()) {
-                roleCount++;
-                ownCount += tunnel.principal.id() == principal.id() ? 1 : 0;
-            }
-        }
-        return roleCount < MAX_TUNNELS_PER_ROLE
+        return tunnelCounts.get(getCountKey(principal, ALL_IDS)) < MAX_TUNNELS_PER_ROLE
                 && (WireProtocol.ofRole(principal.role()) != WireProtocol.STRATEGY
-                        || ownCount < MAX_TUNNELS_PER_STRATEGY);
+                        || tunnelCounts.get(getCountKey(principal, principal.id())) < MAX_TUNNELS_PER_STRATEGY);
+    }
+
+    private void addToCounts(Principal principal, int increment) {
+        tunnelCounts.addAndGet(getCountKey(principal, ALL_IDS), increment);
+        tunnelCounts.addAndGet(getCountKey(principal, principal.id()), increment);
+    }
+
+    private static int getCountKey(Principal principal, int id) {
+        return (id << Byte.SIZE) | principal.role().value();
     }
 }

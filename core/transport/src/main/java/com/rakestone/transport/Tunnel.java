@@ -12,24 +12,38 @@ final class Tunnel implements AutoCloseable {
     /** Longer than the silence timeouts of both ends, so it only releases a tunnel whose ends are both gone. */
     static final long IDLE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(10);
 
+    /** An attempt starts a host's next address after a delay, which no socket reports. */
+    private static final long CONNECT_POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(5);
+
     final Principal principal;
 
     private final TransportContext context;
     private final Socket initiator;
     private final BufferPool bufferPool;
+    private final ReadyQueue<Tunnel>.Entry readyEntry;
+    private final DeadlineQueue.Timer timer;
     private BufferPool.@Nullable Buffers buffers;
     private @Nullable InetSocketAddress targetAddress;
     private @Nullable Socket target;
     private long deadlineNs;
     private boolean isOpen = true;
 
-    Tunnel(TransportContext context, Principal principal, Socket initiator, BufferPool bufferPool) {
-        this.context = context;
+    Tunnel(
+            TransportContext context,
+            Principal principal,
+            Socket initiator,
+            BufferPool bufferPool,
+            ReadyQueue<Tunnel> readyTunnels,
+            DeadlineQueue deadlines) {
+        readyEntry = readyTunnels.createEntry(this);
+        timer = deadlines.createTimer(readyEntry::markReady);
+        this.context = context.withPoller(readyEntry.createPoller(context.poller()));
         this.principal = principal;
         this.initiator = initiator;
         this.bufferPool = bufferPool;
         deadlineNs = context.clock().nanoTime() + Dialer.CONNECT_TIMEOUT_NS;
-        initiator.attach(context.poller());
+        initiator.attach(this.context.poller());
+        readyEntry.markReady();
     }
 
     boolean isOpen() {
@@ -45,6 +59,9 @@ final class Tunnel implements AutoCloseable {
             targetAddress = address;
         } else if (address != null && !address.equals(targetAddress)) {
             isOpen = false;
+        }
+        if (!isOpen || target == null) {
+            readyEntry.markReady();
         }
     }
 
@@ -68,17 +85,34 @@ final class Tunnel implements AutoCloseable {
         if (byteCount > 0) {
             deadlineNs = nowNs + IDLE_TIMEOUT_NS;
         }
-        isOpen &= nowNs - deadlineNs <= 0;
+        isOpen &= nowNs - deadlineNs < 0;
+        scheduleVisit(nowNs);
         return byteCount;
     }
 
     @Override
     public void close() {
-        CloseHelper.closeAll(initiator, target);
+        CloseHelper.closeAll(readyEntry, initiator, target);
         if (buffers != null) {
             bufferPool.release(buffers);
             buffers = null;
         }
+    }
+
+    private void scheduleVisit(long nowNs) {
+        if (target == null) {
+            timer.scheduleNoLaterThan(deadlineNs);
+        } else if (buffers == null) {
+            timer.scheduleNoLaterThan(nowNs + CONNECT_POLL_INTERVAL_NS);
+        } else if (hasBytes(target, buffers.send(), initiator) || hasBytes(initiator, buffers.receive(), target)) {
+            readyEntry.markReady();
+        } else {
+            timer.scheduleNoLaterThan(deadlineNs);
+        }
+    }
+
+    private static boolean hasBytes(Socket source, ByteBuffer buffer, Socket destination) {
+        return source.isReadable() || buffer.position() > 0 || destination.getUnsentByteCount() > 0;
     }
 
     private boolean tryConnect() throws IOException {

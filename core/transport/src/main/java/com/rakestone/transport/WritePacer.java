@@ -52,6 +52,11 @@ public final class WritePacer {
         return inFlightCount > 0 && nowNs - nextWriteTimeNs < 0 && unsentByteCount < MAX_DEFERRED_BYTE_COUNT;
     }
 
+    /** Returns the time until a deferred write is due. */
+    public long getWriteDelayNs(long nowNs) {
+        return nextWriteTimeNs - nowNs;
+    }
+
     public void onWrite(long nowNs) {
         nextWriteTimeNs = nowNs + getExcessLatencyNs() / WRITES_PER_ROUND_TRIP;
     }

@@ -26,12 +26,13 @@ class RelayTest {
     private final Acceptor relayAcceptor = createAcceptor(RELAY_ADDRESS);
     private final Acceptor targetAcceptor = createAcceptor(TARGET_ADDRESS);
     private final List<Connection> accepted = new ArrayList<>();
+    private final TransportContext relayContext = createContext("relay");
     private final Relay relay;
     private InetSocketAddress targetAddress = TARGET_ADDRESS;
     private Dialer dialer;
 
     RelayTest() {
-        relay = new Relay(createContext("relay"), principal -> targetAddress, CAPACITY, () -> {});
+        relay = new Relay(relayContext, principal -> targetAddress, CAPACITY, () -> {});
         relayAcceptor.setRelay(relay, SECRET::deriveCredential);
     }
 
@@ -42,13 +43,13 @@ class RelayTest {
         do {
             int offset = initiated.claim(1, Integer.BYTES);
             initiated.getSendBuffer().putInt(offset, sentCount);
-            relay.doWork();
+            runRelay();
         } while (initiated.flush() > 0 && ++sentCount < 10_000);
         initiated.close();
 
         List<Integer> received = new ArrayList<>();
         for (int cycle = 0; cycle < 10; cycle++) {
-            relay.doWork();
+            runRelay();
             accepted.get(0).poll((type, buffer, offset, length) -> received.add(buffer.getInt(offset)));
         }
 
@@ -127,7 +128,11 @@ class RelayTest {
 
     private void changeTarget(InetSocketAddress address) {
         targetAddress = address;
-        clock.advance(Relay.TARGET_CHECK_INTERVAL_NS);
+        runRelay();
+    }
+
+    private void runRelay() {
+        relayContext.poller().poll();
         relay.doWork();
     }
 
@@ -135,7 +140,7 @@ class RelayTest {
         for (int cycle = 0; cycle < 10; cycle++) {
             dialer.poll(clock.nanoTime());
             relayAcceptor.poll((principal, connection) -> connection.close());
-            relay.doWork();
+            runRelay();
             targetAcceptor.poll((principal, connection) -> accepted.add(connection));
         }
         return dialer.poll(clock.nanoTime());

@@ -19,7 +19,6 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.agrona.CloseHelper;
 import org.agrona.collections.IntArrayList;
-import org.jspecify.annotations.Nullable;
 
 /** All venue stages of a gateway, as other threads see them. The package-private methods are for {@link VenueFeed}. */
 public final class VenueStages implements AutoCloseable {
@@ -74,9 +73,9 @@ public final class VenueStages implements AutoCloseable {
         return takeoverLog.getReports();
     }
 
-    /** Returns the address of the venue whose current trading key is that of {@code principal}. */
-    public @Nullable InetSocketAddress findVenueAddress(Principal principal) {
-        return addressesByPrincipal.get(principal);
+    /** Returns the venues' addresses by the principals of their current trading keys. A change replaces the map. */
+    public Map<Principal, InetSocketAddress> getVenueAddresses() {
+        return addressesByPrincipal;
     }
 
     @Override

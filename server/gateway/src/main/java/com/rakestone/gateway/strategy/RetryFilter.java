@@ -74,6 +74,10 @@ final class RetryFilter {
         return queuedCount == queueCapacity || orderedRequests.size() >= stage.inFlightLimit.getLimit();
     }
 
+    boolean hasQueuedRequests() {
+        return queuedCount > 0;
+    }
+
     /** Returns whether a request that may be new is not journaled yet. */
     boolean hasUnjournaledRequest() {
         return !orderedRequests.isEmpty() || !deferredRequests.isEmpty() || !overtakenRequests.isEmpty();

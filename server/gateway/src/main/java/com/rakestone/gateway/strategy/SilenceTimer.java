@@ -31,10 +31,10 @@ final class SilenceTimer {
         silentTickCount = 0;
     }
 
-    /** Returns whether the disconnect timeout has expired. */
-    boolean countTick() {
+    /** Returns whether the disconnect timeout has expired. A session whose socket is drained is not polled. */
+    boolean countTick(boolean isDrained) {
         // While the pipeline is full the stage reads no socket, and that is not the strategy's silence.
-        boolean isExpired = hasPolledSinceTick && ++silentTickCount > DISCONNECT_TICK_COUNT;
+        boolean isExpired = (hasPolledSinceTick || isDrained) && ++silentTickCount > DISCONNECT_TICK_COUNT;
         hasPolledSinceTick = false;
         return isExpired;
     }

@@ -4,6 +4,8 @@ import com.rakestone.gateway.pipeline.Notification;
 import com.rakestone.gateway.pipeline.RoleChange;
 import com.rakestone.gateway.pipeline.StrategyChannel;
 import com.rakestone.protocol.sbe.RoleAnnouncementEncoder;
+import com.rakestone.transport.DeadlineQueue;
+import com.rakestone.transport.ReadyQueue;
 import org.agrona.concurrent.NanoClock;
 import org.jspecify.annotations.Nullable;
 
@@ -24,8 +26,20 @@ final class StageState {
 
     final ObserverPermits observerPermits = new ObserverPermits();
 
+    /** The sessions with input or with queued requests. */
+    final ReadyQueue<StrategySession> receiveQueue = new ReadyQueue<>();
+
+    /** The sessions that may have something to write. */
+    final ReadyQueue<StrategySession> sendQueue = new ReadyQueue<>();
+
+    /** For the sessions whose next write waits. */
+    final DeadlineQueue sendDeadlines = new DeadlineQueue();
+
     /** The start of the current duty cycle. */
     long cycleTimeNs;
+
+    /** The start of the last duty cycle that has read every session in {@link #receiveQueue}. */
+    long completeReceiveTimeNs;
 
     /** The epoch in which logons are accepted, or 0. */
     long servingEpoch;
@@ -55,6 +69,7 @@ final class StageState {
         this.clock = clock;
         this.context = context;
         this.channel = channel;
+        completeReceiveTimeNs = clock.nanoTime();
         inFlightLimit = new InFlightLimit(options.maxInFlightRequests(), clock.nanoTime());
         backlogPool = new BlockPool(options.getBacklogBytes());
         spareQueueCapacity = options.getMaxQueuedLookups();

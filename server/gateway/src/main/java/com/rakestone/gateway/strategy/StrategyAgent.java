@@ -6,7 +6,6 @@ import com.rakestone.gateway.pipeline.Notification;
 import com.rakestone.gateway.pipeline.RoleChange;
 import com.rakestone.gateway.pipeline.StrategyChannel;
 import com.rakestone.protocol.Frame;
-import com.rakestone.transport.IntervalTimer;
 import com.rakestone.transport.TransportContext;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -19,7 +18,7 @@ import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.concurrent.Agent;
 
-/** Serves the connections of a share of the strategies. */
+/** Serves the connections of a share of the strategies. A duty cycle visits only those that have work. */
 public final class StrategyAgent implements Agent, AutoCloseable {
     static final long TICK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(25);
     private static final int CHUNK_LIMIT = 16;
@@ -30,17 +29,21 @@ public final class StrategyAgent implements Agent, AutoCloseable {
     private static final long BACKLOG_CHECK_INTERVAL_BYTES = 1 << 20;
     private static final long SOCKET_WRITE_DURATION_NS = TimeUnit.MICROSECONDS.toNanos(15);
 
+    /**
+     * A duty cycle reads at most this many sessions. More would delay the first one's requests and, on a shared thread,
+     * admit more than the engine stage applies. See journal/idle-connections.md.
+     */
+    static final int MAX_READS_PER_CYCLE = 64;
+
     private final StageState stage;
     private final ConnectionLimits connectionLimits;
     private final StrategyChannel channel;
     private final TransportContext transport;
-    private final IntervalTimer timer;
+    private final SessionTicker ticker;
     private final List<StrategySession> sessions = new ArrayList<>();
     private final Int2ObjectHashMap<List<StrategySession>> sessionsByStrategy = new Int2ObjectHashMap<>();
     private final ChunkQueue.Handler notificationHandler = this::onNotifications;
     private ReferenceSnapshot referenceData = ReferenceSnapshot.EMPTY;
-    private int nextReceiveIndex;
-    private int nextSendIndex;
     private long lastSendTimeNs;
     private long uncheckedNotificationBytes;
 
@@ -51,7 +54,7 @@ public final class StrategyAgent implements Agent, AutoCloseable {
         lastSendTimeNs = transport.clock().nanoTime();
         stage = new StageState(context, channel, transport.clock(), options);
         connectionLimits = new ConnectionLimits(stage);
-        timer = new IntervalTimer(TICK_INTERVAL_NS, transport.clock().nanoTime());
+        ticker = new SessionTicker(sessions, transport.clock().nanoTime());
     }
 
     @Override
@@ -64,7 +67,7 @@ public final class StrategyAgent implements Agent, AutoCloseable {
         workCount += channel.notifications.poll(notificationHandler, CHUNK_LIMIT);
         channel.lookups.publish();
         stage.inFlightLimit.adjustLimit(stage.context.backlogStartTimeNs().getAsLong(), stage.cycleTimeNs);
-        if (timer.pollTick(stage.cycleTimeNs)) {
+        if (ticker.pollRound(stage.cycleTimeNs)) {
             onTick();
         }
         workCount += sendToSessions();
@@ -88,11 +91,13 @@ public final class StrategyAgent implements Agent, AutoCloseable {
         if (arrival == null) {
             return 0;
         }
-        removeClosedSessions();
         List<StrategySession> ownSessions =
                 sessionsByStrategy.computeIfAbsent(arrival.principal().id(), strategyId -> new ArrayList<>());
-        arrival.connection().attach(transport.poller());
-        StrategySession session = new StrategySession(stage, arrival.principal(), arrival.connection());
+        List.copyOf(ownSessions).stream()
+                .filter(StrategySession::isFinished)
+                .forEach(finished -> removeSession(sessions.indexOf(finished)));
+        StrategySession session =
+                new StrategySession(stage, arrival.principal(), arrival.connection(), transport.poller());
         session.checkAccess(referenceData);
         if (session.isOpen() && connectionLimits.tryAdmitSession(session, ownSessions, sessions.size())) {
             ownSessions.add(session);
@@ -119,15 +124,26 @@ public final class StrategyAgent implements Agent, AutoCloseable {
         uncheckedNotificationBytes = 0;
     }
 
-    /** Starts one session after the point where the previous pass ended, so that none starves under overload. */
+    /** The sessions that are left stay first in the queue, so none starves under overload. */
     private int receiveRequests() {
         int workCount = 0;
-        nextReceiveIndex = nextReceiveIndex < sessions.size() ? nextReceiveIndex + 1 : 1;
-        for (int remainingCount = sessions.size();
-                remainingCount > 0 && channel.entries.hasCapacity();
+        int readCount = 0;
+        int remainingCount = stage.receiveQueue.beginPass();
+        for (;
+                remainingCount > 0 && readCount < MAX_READS_PER_CYCLE && channel.entries.hasCapacity();
                 remainingCount--) {
-            nextReceiveIndex = nextReceiveIndex < sessions.size() ? nextReceiveIndex : 0;
-            workCount += sessions.get(nextReceiveIndex++).receive();
+            StrategySession session = stage.receiveQueue.takeItem();
+            long position = session.getConsumedPosition();
+            int requestCount = session.receive();
+            readCount += requestCount > 0 || session.getConsumedPosition() != position ? 1 : 0;
+            workCount += requestCount;
+        }
+        if (remainingCount == 0) {
+            stage.completeReceiveTimeNs = stage.cycleTimeNs;
+            stage.receiveQueue.rotateItems();
+        } else if (readCount == MAX_READS_PER_CYCLE) {
+            // Heartbeats do not count as work, and the poller does not report the other sockets again.
+            channel.wakeup.run();
         }
         channel.entries.publish();
         return workCount;
@@ -142,12 +158,20 @@ public final class StrategyAgent implements Agent, AutoCloseable {
         long nowNs = transport.clock().nanoTime();
         long writeLimit = 1 + (nowNs - lastSendTimeNs) / SOCKET_WRITE_DURATION_NS;
         int writeCount = 0;
-        for (int remainingCount = sessions.size(); remainingCount > 0 && writeCount < writeLimit; remainingCount--) {
-            nextSendIndex = nextSendIndex < sessions.size() ? nextSendIndex : 0;
-            writeCount += sessions.get(nextSendIndex++).send(nowNs) ? 1 : 0;
+        int workCount = 0;
+        stage.sendDeadlines.fireTimers(nowNs);
+        int remainingCount = stage.sendQueue.beginPass();
+        for (; remainingCount > 0 && writeCount < writeLimit; remainingCount--) {
+            int byteCount = stage.sendQueue.takeItem().send(nowNs);
+            writeCount += byteCount > 0 ? 1 : 0;
+            workCount += byteCount > StrategySession.MAX_HEARTBEAT_LENGTH ? 1 : 0;
+        }
+        if (remainingCount > 0 && workCount == 0) {
+            // Heartbeats do not count as work, so the thread would block before the others.
+            channel.wakeup.run();
         }
         lastSendTimeNs = transport.clock().nanoTime();
-        return writeCount;
+        return workCount;
     }
 
     private int onNotifications(long epoch, DirectBuffer buffer, int startOffset, int endOffset) {
@@ -184,20 +208,20 @@ public final class StrategyAgent implements Agent, AutoCloseable {
     private void onTick() {
         boolean hasResponsiveStrategy = false;
         boolean hasRecentFrame = false;
-        long lookupWaitNs = 0;
-        for (int index = 0; index < sessions.size(); index++) {
-            sessions.get(index).onTick();
-            hasResponsiveStrategy |= sessions.get(index).isResponsive();
-            hasRecentFrame |= sessions.get(index).hasRecentFrame();
-            lookupWaitNs = Math.max(lookupWaitNs, sessions.get(index).getLookupWaitNs());
+        for (int index = sessions.size() - 1; index >= 0; index--) {
+            StrategySession session = sessions.get(index);
+            hasResponsiveStrategy = hasResponsiveStrategy || session.isResponsive();
+            hasRecentFrame = hasRecentFrame || session.hasRecentFrame();
+            if (session.isFinished()) {
+                removeSession(index);
+            }
         }
         channel.hasResponsiveStrategy = hasResponsiveStrategy;
         channel.hasRecentFrame = hasRecentFrame;
-        channel.lookupWaitNs = lookupWaitNs;
+        channel.lookupWaitNs = ticker.pollLookupWaitNs();
         channel.requestAgeNs = stage.maxAdmittedAgeNs;
         stage.maxAdmittedAgeNs = 0;
         channel.excessLatencyNs = stage.inFlightLimit.pollExcessLatencyNs();
-        removeClosedSessions();
     }
 
     /** Runs before events are delivered, so that no observer sees an event from after its access ended. */
@@ -209,15 +233,10 @@ public final class StrategyAgent implements Agent, AutoCloseable {
         }
     }
 
-    private void removeClosedSessions() {
-        for (int index = sessions.size() - 1; index >= 0; index--) {
-            StrategySession session = sessions.get(index);
-            if (session.isFinished()) {
-                session.close();
-                sessions.remove(index);
-                Objects.requireNonNull(sessionsByStrategy.get(session.getStrategyId()))
-                        .remove(session);
-            }
-        }
+    private void removeSession(int index) {
+        StrategySession session = sessions.remove(index);
+        ticker.onSessionRemoved(index);
+        session.close();
+        Objects.requireNonNull(sessionsByStrategy.get(session.getStrategyId())).remove(session);
     }
 }

@@ -108,6 +108,11 @@ final class StrategyLogon implements RetryFilter.Journal {
         return requestCount + (mayPollBacklog() ? backlog.pollRequests(backlogConsumer) : 0);
     }
 
+    /** Returns whether {@link #pollRequests} may have work without further input. */
+    boolean hasQueuedRequests() {
+        return !backlog.isEmpty() || retryFilter.hasQueuedRequests();
+    }
+
     /** The answers to retries would enlarge the outbox without a bound. */
     private boolean mayPollBacklog() {
         return !backlog.isEmpty() && !outbox.hasBacklog();
@@ -191,15 +196,23 @@ final class StrategyLogon implements RetryFilter.Journal {
             // Without a write the duty cycle counts as idle, and the thread would block before each further read.
             stage.channel.wakeup.run();
         }
-        int byteCount = writePacer.isWriteDeferred(nowNs, outbox.getUnsentByteCount())
-                        && !events.isBehind()
-                        && !outbox.hasBacklog()
-                ? 0
-                : outbox.flush();
+        int byteCount = getWriteDelayNs(nowNs) > 0 ? 0 : outbox.flush();
         if (byteCount > 0) {
             writePacer.onWrite(nowNs);
         }
         return byteCount;
+    }
+
+    /** Returns 0 unless the next write is deferred. */
+    long getWriteDelayNs(long nowNs) {
+        boolean isDeferred = writePacer.isWriteDeferred(nowNs, outbox.getUnsentByteCount())
+                && !events.isBehind()
+                && !outbox.hasBacklog();
+        return isDeferred ? writePacer.getWriteDelayNs(nowNs) : 0;
+    }
+
+    boolean hasUnsentEvents() {
+        return events.isBehind();
     }
 
     void journalDisconnect() {

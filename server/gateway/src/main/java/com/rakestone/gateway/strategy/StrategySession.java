@@ -26,15 +26,21 @@ import com.rakestone.protocol.sbe.ScopeLimitNoticeDecoder;
 import com.rakestone.protocol.sbe.SendWindowDecoder;
 import com.rakestone.protocol.sbe.WallClockOffsetDecoder;
 import com.rakestone.transport.Connection;
+import com.rakestone.transport.DeadlineQueue;
 import com.rakestone.transport.FrameHandler;
+import com.rakestone.transport.Poller;
 import com.rakestone.transport.Principal;
+import com.rakestone.transport.ReadyQueue;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
+import org.agrona.CloseHelper;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** One authenticated strategy connection: its heartbeats, and at most one logon per epoch. */
 final class StrategySession implements FrameHandler, AutoCloseable {
+    static final int MAX_HEARTBEAT_LENGTH = 2 * Frame.HEADER_LENGTH + RoleAnnouncementEncoder.BLOCK_LENGTH + ClockProbeEncoder.BLOCK_LENGTH;
+
     /** Bounds how long one busy strategy delays the others in a duty cycle. */
     private static final int FRAME_LIMIT = 256;
 
@@ -42,6 +48,9 @@ final class StrategySession implements FrameHandler, AutoCloseable {
     private static final long READ_AHEAD_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(10);
 
     private static final int MAX_READ_AHEAD_POLLS = 32;
+
+    /** The poller does not report that a full socket has space again. */
+    private static final long FULL_SOCKET_RETRY_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(1);
 
     private static final long NO_TOKEN = 0;
 
@@ -53,6 +62,9 @@ final class StrategySession implements FrameHandler, AutoCloseable {
     private final ImageTransfer image;
     private final CreationTimes creationTimes;
     private final SilenceTimer silenceTimer = new SilenceTimer();
+    private final ReadyQueue<StrategySession>.Entry receiveEntry;
+    private final ReadyQueue<StrategySession>.Entry sendEntry;
+    private final DeadlineQueue.Timer sendTimer;
     private @Nullable PermissionNotifier permissionNotifier;
 
     /** Set from a Logon until it ends. */
@@ -71,9 +83,10 @@ final class StrategySession implements FrameHandler, AutoCloseable {
     private boolean hasSentSinceTick;
     private int receivedCount;
     private long lastDrainTimeNs;
+    private boolean wasDrained;
     private boolean isReadingAhead;
 
-    StrategySession(StageState stage, Principal principal, Connection connection) {
+    StrategySession(StageState stage, Principal principal, Connection connection, Poller poller) {
         this.stage = stage;
         this.principal = principal;
         this.connection = connection;
@@ -82,6 +95,12 @@ final class StrategySession implements FrameHandler, AutoCloseable {
         outbox = new FrameOutbox(connection);
         creationTimes = new CreationTimes(connection, stage.clock);
         image = new ImageTransfer(stage.channel.imageRequests, outbox);
+        receiveEntry = stage.receiveQueue.createEntry(this);
+        sendEntry = stage.sendQueue.createEntry(this);
+        sendTimer = stage.sendDeadlines.createTimer(sendEntry::markReady);
+        connection.attach(receiveEntry.createPoller(poller));
+        receiveEntry.markReady();
+        sendEntry.markReady();
     }
 
     int getStrategyId() {
@@ -138,23 +157,39 @@ final class StrategySession implements FrameHandler, AutoCloseable {
         return connection.isOpen() && !connection.isRelayed() && silenceTimer.hasRecentFrame();
     }
 
+    /** Returns a value that changes with each frame that {@link #receive} consumes. */
+    long getConsumedPosition() {
+        return connection.getConsumedPosition();
+    }
+
     /** Returns the number of frames received, heartbeats excluded, and of queued requests processed. */
     int receive() {
+        if (wasDrained) {
+            // Until its socket became readable, the session was not polled.
+            lastDrainTimeNs = Math.max(lastDrainTimeNs, stage.completeReceiveTimeNs);
+        }
         receivedCount = logon == null ? 0 : logon.pollRequests();
         silenceTimer.recordPoll();
         connection.poll(this, FRAME_LIMIT);
         if (logon != null && stage.cycleTimeNs - lastDrainTimeNs > READ_AHEAD_DELAY_NS) {
             readAhead();
         }
-        if (connection.isDrained()) {
+        wasDrained = connection.isDrained();
+        if (wasDrained) {
             lastDrainTimeNs = stage.cycleTimeNs;
             creationTimes.onDrained();
+        }
+        if ((!wasDrained && connection.isOpen()) || (logon != null && logon.hasQueuedRequests())) {
+            receiveEntry.markReady();
+        }
+        if (receivedCount > 0 && hasOutput()) {
+            sendEntry.markReady();
         }
         return receivedCount;
     }
 
-    /** Returns whether it wrote more than a heartbeat to the socket. */
-    boolean send(long nowNs) {
+    /** Returns the number of bytes written to the socket. */
+    int send(long nowNs) {
         if (isAnnouncementDue) {
             announceRole();
         }
@@ -168,12 +203,14 @@ final class StrategySession implements FrameHandler, AutoCloseable {
         }
         int byteCount = logon == null ? connection.flush() : logon.sendEvents(nowNs);
         hasSentSinceTick |= byteCount > 0;
+        if (hasOutput()) {
+            scheduleSend(byteCount > 0, nowNs);
+        }
         if (byteCount > 0 && isBlockedByUnreadFrames()) {
             // The strategy is reading, although its heartbeats may be waiting behind a request.
             silenceTimer.restart();
         }
-        return byteCount
-                > 2 * Frame.HEADER_LENGTH + RoleAnnouncementEncoder.BLOCK_LENGTH + ClockProbeEncoder.BLOCK_LENGTH;
+        return byteCount;
     }
 
     @Override
@@ -209,8 +246,10 @@ final class StrategySession implements FrameHandler, AutoCloseable {
     void onNotification(long token, int logonNumber, DirectBuffer buffer, int frameOffset) {
         if (token == logonToken) {
             onLogonFrame(logonNumber, buffer, frameOffset);
+            sendEntry.markReady();
         } else if (logon != null && token == Notification.createToken(getStrategyId(), 0)) {
             logon.onEvent(buffer, frameOffset);
+            sendEntry.markReady();
         }
     }
 
@@ -219,16 +258,18 @@ final class StrategySession implements FrameHandler, AutoCloseable {
         clearLogon();
         outbox.discardBacklog();
         isAnnouncementDue = true;
+        sendEntry.markReady();
     }
 
     void onTick() {
         isAnnouncementDue |= !hasSentSinceTick;
         hasSentSinceTick = false;
         creationTimes.onTick();
+        sendEntry.markReady();
         if (logon != null) {
             logon.onTick(connection.isDrained());
         }
-        if (silenceTimer.countTick()) {
+        if (silenceTimer.countTick(connection.isDrained())) {
             connection.close("the strategy sends no heartbeat");
         } else if (image.countTick()) {
             disconnectClient("the strategy does not read its state image");
@@ -239,6 +280,9 @@ final class StrategySession implements FrameHandler, AutoCloseable {
     void checkAccess(ReferenceSnapshot referenceData) {
         if (!StrategyAcceptor.isRevoked(principal, referenceData)) {
             checkObserverAccess(referenceData);
+            if (hasOutput()) {
+                sendEntry.markReady();
+            }
             return;
         }
         outbox.discardBacklog();
@@ -274,12 +318,32 @@ final class StrategySession implements FrameHandler, AutoCloseable {
 
     @Override
     public void close() {
-        connection.close();
+        CloseHelper.closeAll(receiveEntry, sendEntry, connection);
 
         if (logon != null) {
             logon.journalDisconnect();
         }
         clearLogon();
+    }
+
+    private boolean hasOutput() {
+        return connection.isOpen()
+                && (isAnnouncementDue
+                        || connection.getUnsentByteCount() > 0
+                        || outbox.hasBacklog()
+                        || (logon != null && logon.hasUnsentEvents()));
+    }
+
+    private void scheduleSend(boolean hasWritten, long nowNs) {
+        long delayNs = logon == null ? 0 : logon.getWriteDelayNs(nowNs);
+        if (delayNs == 0 && !hasWritten && connection.getUnsentByteCount() > 0) {
+            delayNs = FULL_SOCKET_RETRY_INTERVAL_NS;
+        }
+        if (delayNs > 0) {
+            sendTimer.scheduleNoLaterThan(nowNs + delayNs);
+        } else {
+            sendEntry.markReady();
+        }
     }
 
     private void readAhead() {

@@ -144,7 +144,11 @@ final class StrategyFixture {
 
     /** Completes a handshake without running the strategy stage. */
     void connectClient() {
-        Credential credential = SECRET.deriveCredential(new Principal(role, STRATEGY_ID, keyGeneration));
+        connectClient(STRATEGY_ID);
+    }
+
+    void connectClient(int strategyId) {
+        Credential credential = SECRET.deriveCredential(new Principal(role, strategyId, keyGeneration));
         Dialer dialer = new Dialer(environment.transport, ADDRESS, credential, BUFFER_SIZES, 0);
         environment.runCycles(5, () -> {
             client = dialer.poll(environment.getTimeNs());

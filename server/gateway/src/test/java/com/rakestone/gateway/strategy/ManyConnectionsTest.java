@@ -1,0 +1,82 @@
+package com.rakestone.gateway.strategy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.rakestone.protocol.sbe.LogonEncoder;
+import com.rakestone.transport.Connection;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class ManyConnectionsTest {
+    private static final int CONNECTION_COUNT = 160;
+
+    private final StrategyFixture fixture = new StrategyFixture();
+    private final List<Connection> clients = new ArrayList<>();
+
+    @BeforeEach
+    void connectClients() {
+        fixture.isClientFrozen = true;
+        clients.add(fixture.client);
+        for (int strategyId = 2; strategyId <= CONNECTION_COUNT; strategyId++) {
+            fixture.connectClient(strategyId);
+            fixture.runCycles(1);
+            clients.add(fixture.client);
+        }
+        fixture.runCycles(100);
+        clients.forEach(ManyConnectionsTest::readFrames);
+    }
+
+    @Test
+    void heartbeatsReachEveryConnectionInGroups() {
+        List<Connection> servedClients = new ArrayList<>();
+
+        for (int elapsedMs = 0; elapsedMs < 50; elapsedMs++) {
+            fixture.runCycles(1);
+            List<Connection> group =
+                    clients.stream().filter(ManyConnectionsTest::readFrames).toList();
+            assertThat(group).hasSizeLessThanOrEqualTo(SessionTicker.GROUP_SIZE);
+            servedClients.addAll(group);
+        }
+
+        assertThat(servedClients).containsAll(clients);
+    }
+
+    /** A Logon without a body is refused as soon as it is read. */
+    @Test
+    void simultaneousInputIsReadInBoundedCycles() {
+        for (Connection client : clients) {
+            client.claim(LogonEncoder.TEMPLATE_ID, 0);
+            client.flush();
+        }
+        List<Integer> openCounts = new ArrayList<>();
+
+        for (int cycle = 0; cycle < 3; cycle++) {
+            fixture.runCycles(1);
+            clients.forEach(ManyConnectionsTest::readFrames);
+            openCounts.add((int) clients.stream().filter(Connection::isOpen).count());
+        }
+
+        int limit = StrategyAgent.MAX_READS_PER_CYCLE;
+        assertThat(openCounts).containsExactly(CONNECTION_COUNT - limit, CONNECTION_COUNT - 2 * limit, 0);
+    }
+
+    /** Nothing makes such a connection ready. */
+    @Test
+    void silentConnectionsAreClosed() {
+        fixture.runCycles(5100);
+
+        clients.forEach(ManyConnectionsTest::readFrames);
+        assertThat(clients).noneMatch(Connection::isOpen);
+    }
+
+    /** Returns whether there was any. */
+    private static boolean readFrames(Connection client) {
+        int frameCount = 0;
+        while (client.isOpen() && !client.isDrained()) {
+            frameCount += client.poll((type, buffer, offset, length) -> true);
+        }
+        return frameCount > 0;
+    }
+}
