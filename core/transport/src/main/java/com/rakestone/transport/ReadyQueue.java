@@ -25,6 +25,10 @@ public final class ReadyQueue<T> {
         return entries.size();
     }
 
+    public boolean isEmpty() {
+        return entries.isEmpty();
+    }
+
     /** Makes the first item the last, so that items that stay ready take turns at being served first. */
     public void rotateItems() {
         if (!entries.isEmpty()) {

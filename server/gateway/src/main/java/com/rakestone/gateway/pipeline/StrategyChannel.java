@@ -4,6 +4,7 @@ import com.rakestone.gateway.lookup.MemoryLookups;
 import com.rakestone.protocol.Frame;
 import com.rakestone.transport.Connection;
 import com.rakestone.transport.Principal;
+import java.util.BitSet;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.agrona.MutableDirectBuffer;
@@ -46,6 +47,9 @@ public final class StrategyChannel {
 
     /** By how much the stage's smoothed answer latency exceeds that at which writes are paced. */
     public volatile long excessLatencyNs;
+
+    /** The keys whose relayed connections the acceptor closes. A published set is never changed. */
+    public volatile BitSet keysWithoutRelay = new BitSet();
 
     /** Set before the first entry. */
     public volatile long maxOrderAgeNs = Long.MAX_VALUE;

@@ -13,7 +13,7 @@ final class ConnectionLimits {
     private static final int RESERVED_CONNECTIONS_PER_KEY = 2;
 
     /** From this count on, a stage adopts only reserved connections. */
-    private static final int MAX_CONNECTIONS_PER_STAGE = 1024;
+    static final int MAX_CONNECTIONS_PER_STAGE = 1024;
 
     private final StageState stage;
 

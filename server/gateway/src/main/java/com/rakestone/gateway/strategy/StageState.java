@@ -26,8 +26,11 @@ final class StageState {
 
     final ObserverPermits observerPermits = new ObserverPermits();
 
-    /** The sessions with input or with queued requests. */
-    final ReadyQueue<StrategySession> receiveQueue = new ReadyQueue<>();
+    /** The sessions whose socket has become readable. */
+    final ReadyQueue<StrategySession> inputQueue = new ReadyQueue<>();
+
+    /** The sessions with input or requests left after a visit. One visit for each round of all others would starve a busy one. */
+    final ReadyQueue<StrategySession> backlogQueue = new ReadyQueue<>();
 
     /** The sessions that may have something to write. */
     final ReadyQueue<StrategySession> sendQueue = new ReadyQueue<>();
@@ -38,7 +41,7 @@ final class StageState {
     /** The start of the current duty cycle. */
     long cycleTimeNs;
 
-    /** The start of the last duty cycle that has read every session in {@link #receiveQueue}. */
+    /** The start of the last duty cycle that has read every session in {@link #inputQueue}. */
     long completeReceiveTimeNs;
 
     /** The epoch in which logons are accepted, or 0. */

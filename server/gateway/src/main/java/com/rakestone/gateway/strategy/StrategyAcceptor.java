@@ -49,6 +49,10 @@ public final class StrategyAcceptor implements Agent, AutoCloseable {
         acceptor = new Acceptor(transport, address, secret.getClusterId(), strategyKeys, bufferSizes);
         dispatcher = (principal, connection) -> {
             StrategyChannel channel = channels.strategies().getChannel(principal.id());
+            if (connection.isRelayed() && RelayLimit.isRefused(channel, principal)) {
+                connection.close("the stage is full, and hears this key directly");
+                return;
+            }
             connection.detach();
             if (!channel.arrivals.offer(new StrategyChannel.Arrival(principal, connection))) {
                 connection.close("the arrival queue of the strategy stage is full");

@@ -6,6 +6,7 @@ import com.rakestone.gateway.pipeline.Notification;
 import com.rakestone.gateway.pipeline.RoleChange;
 import com.rakestone.gateway.pipeline.StrategyChannel;
 import com.rakestone.protocol.Frame;
+import com.rakestone.transport.ReadyQueue;
 import com.rakestone.transport.TransportContext;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -13,6 +14,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.agrona.CloseHelper;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -22,6 +24,7 @@ import org.agrona.concurrent.Agent;
 public final class StrategyAgent implements Agent, AutoCloseable {
     static final long TICK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(25);
     private static final int CHUNK_LIMIT = 16;
+    private static final int MAX_ARRIVALS_PER_CYCLE = 16;
 
     /** A backlog grows without flow control by the orders and positions that change during its state image. */
     static final long MAX_BACKLOG_BYTES_PER_STAGE = 16 << 20;
@@ -29,11 +32,11 @@ public final class StrategyAgent implements Agent, AutoCloseable {
     private static final long BACKLOG_CHECK_INTERVAL_BYTES = 1 << 20;
     private static final long SOCKET_WRITE_DURATION_NS = TimeUnit.MICROSECONDS.toNanos(15);
 
-    /**
-     * A duty cycle reads at most this many sessions. More would delay the first one's requests and, on a shared thread,
-     * admit more than the engine stage applies. See journal/idle-connections.md.
-     */
-    static final int MAX_READS_PER_CYCLE = 64;
+    /** A duty cycle reads at most this many sessions of each queue. More would delay the first one's requests. */
+    static final int MAX_READS_PER_QUEUE = 64;
+
+    /** It also leaves a queue after this many requests, or it would admit more than a shared thread's engine stage applies. */
+    private static final int MAX_REQUESTS_PER_QUEUE = 512;
 
     private final StageState stage;
     private final ConnectionLimits connectionLimits;
@@ -43,7 +46,9 @@ public final class StrategyAgent implements Agent, AutoCloseable {
     private final List<StrategySession> sessions = new ArrayList<>();
     private final Int2ObjectHashMap<List<StrategySession>> sessionsByStrategy = new Int2ObjectHashMap<>();
     private final ChunkQueue.Handler notificationHandler = this::onNotifications;
+    private final Consumer<StrategyChannel.Arrival> arrivalHandler = this::adoptConnection;
     private ReferenceSnapshot referenceData = ReferenceSnapshot.EMPTY;
+    private boolean isBacklogFirst;
     private long lastSendTimeNs;
     private long uncheckedNotificationBytes;
 
@@ -62,7 +67,7 @@ public final class StrategyAgent implements Agent, AutoCloseable {
         channel.progress.recordProgress();
         stage.cycleTimeNs = transport.clock().nanoTime();
         checkReferenceData();
-        int workCount = adoptConnection();
+        int workCount = channel.arrivals.drain(arrivalHandler, MAX_ARRIVALS_PER_CYCLE);
         workCount += receiveRequests();
         workCount += channel.notifications.poll(notificationHandler, CHUNK_LIMIT);
         channel.lookups.publish();
@@ -86,11 +91,7 @@ public final class StrategyAgent implements Agent, AutoCloseable {
         channel.arrivals.drain(arrival -> arrival.connection().close());
     }
 
-    private int adoptConnection() {
-        StrategyChannel.Arrival arrival = channel.arrivals.poll();
-        if (arrival == null) {
-            return 0;
-        }
+    private void adoptConnection(StrategyChannel.Arrival arrival) {
         List<StrategySession> ownSessions =
                 sessionsByStrategy.computeIfAbsent(arrival.principal().id(), strategyId -> new ArrayList<>());
         List.copyOf(ownSessions).stream()
@@ -106,7 +107,6 @@ public final class StrategyAgent implements Agent, AutoCloseable {
             // A client takes a Refusal as final, but the limit is temporary.
             session.close();
         }
-        return 1;
     }
 
     /** Disconnects the sessions with the largest backlogs until the sum is within its limit. */
@@ -124,28 +124,41 @@ public final class StrategyAgent implements Agent, AutoCloseable {
         uncheckedNotificationBytes = 0;
     }
 
-    /** The sessions that are left stay first in the queue, so none starves under overload. */
+    /** The queues take turns at being first, so that neither starves while the pipeline is full. */
     private int receiveRequests() {
+        isBacklogFirst = !isBacklogFirst;
+        int workCount = receiveFrom(isBacklogFirst ? stage.backlogQueue : stage.inputQueue);
+        workCount += receiveFrom(isBacklogFirst ? stage.inputQueue : stage.backlogQueue);
+        if (stage.inputQueue.isEmpty()) {
+            stage.completeReceiveTimeNs = stage.cycleTimeNs;
+        }
+        channel.entries.publish();
+        return workCount;
+    }
+
+    /** The sessions that are left stay first in the queue, so none starves under overload. */
+    private int receiveFrom(ReadyQueue<StrategySession> queue) {
         int workCount = 0;
         int readCount = 0;
-        int remainingCount = stage.receiveQueue.beginPass();
+        int remainingCount = queue.beginPass();
         for (;
-                remainingCount > 0 && readCount < MAX_READS_PER_CYCLE && channel.entries.hasCapacity();
+                remainingCount > 0
+                        && readCount < MAX_READS_PER_QUEUE
+                        && workCount < MAX_REQUESTS_PER_QUEUE
+                        && channel.entries.hasCapacity();
                 remainingCount--) {
-            StrategySession session = stage.receiveQueue.takeItem();
+            StrategySession session = queue.takeItem();
             long position = session.getConsumedPosition();
             int requestCount = session.receive();
             readCount += requestCount > 0 || session.getConsumedPosition() != position ? 1 : 0;
             workCount += requestCount;
         }
         if (remainingCount == 0) {
-            stage.completeReceiveTimeNs = stage.cycleTimeNs;
-            stage.receiveQueue.rotateItems();
-        } else if (readCount == MAX_READS_PER_CYCLE) {
+            queue.rotateItems();
+        } else if (readCount == MAX_READS_PER_QUEUE) {
             // Heartbeats do not count as work, and the poller does not report the other sockets again.
             channel.wakeup.run();
         }
-        channel.entries.publish();
         return workCount;
     }
 
@@ -206,6 +219,7 @@ public final class StrategyAgent implements Agent, AutoCloseable {
     }
 
     private void onTick() {
+        RelayLimit.enforceLimit(channel, sessions);
         boolean hasResponsiveStrategy = false;
         boolean hasRecentFrame = false;
         for (int index = sessions.size() - 1; index >= 0; index--) {

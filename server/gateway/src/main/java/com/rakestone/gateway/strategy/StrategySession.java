@@ -39,7 +39,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One authenticated strategy connection: its heartbeats, and at most one logon per epoch. */
 final class StrategySession implements FrameHandler, AutoCloseable {
-    static final int MAX_HEARTBEAT_LENGTH = 2 * Frame.HEADER_LENGTH + RoleAnnouncementEncoder.BLOCK_LENGTH + ClockProbeEncoder.BLOCK_LENGTH;
+    static final int MAX_HEARTBEAT_LENGTH =
+            2 * Frame.HEADER_LENGTH + RoleAnnouncementEncoder.BLOCK_LENGTH + ClockProbeEncoder.BLOCK_LENGTH;
 
     /** Bounds how long one busy strategy delays the others in a duty cycle. */
     private static final int FRAME_LIMIT = 256;
@@ -62,7 +63,8 @@ final class StrategySession implements FrameHandler, AutoCloseable {
     private final ImageTransfer image;
     private final CreationTimes creationTimes;
     private final SilenceTimer silenceTimer = new SilenceTimer();
-    private final ReadyQueue<StrategySession>.Entry receiveEntry;
+    private final ReadyQueue<StrategySession>.Entry inputEntry;
+    private final ReadyQueue<StrategySession>.Entry backlogEntry;
     private final ReadyQueue<StrategySession>.Entry sendEntry;
     private final DeadlineQueue.Timer sendTimer;
     private @Nullable PermissionNotifier permissionNotifier;
@@ -95,11 +97,12 @@ final class StrategySession implements FrameHandler, AutoCloseable {
         outbox = new FrameOutbox(connection);
         creationTimes = new CreationTimes(connection, stage.clock);
         image = new ImageTransfer(stage.channel.imageRequests, outbox);
-        receiveEntry = stage.receiveQueue.createEntry(this);
+        inputEntry = stage.inputQueue.createEntry(this);
+        backlogEntry = stage.backlogQueue.createEntry(this);
         sendEntry = stage.sendQueue.createEntry(this);
         sendTimer = stage.sendDeadlines.createTimer(sendEntry::markReady);
-        connection.attach(receiveEntry.createPoller(poller));
-        receiveEntry.markReady();
+        connection.attach(inputEntry.createPoller(poller));
+        inputEntry.markReady();
         sendEntry.markReady();
     }
 
@@ -125,6 +128,10 @@ final class StrategySession implements FrameHandler, AutoCloseable {
 
     boolean isOpen() {
         return connection.isOpen();
+    }
+
+    boolean isRelayed() {
+        return connection.isRelayed();
     }
 
     boolean isObserving() {
@@ -180,7 +187,7 @@ final class StrategySession implements FrameHandler, AutoCloseable {
             creationTimes.onDrained();
         }
         if ((!wasDrained && connection.isOpen()) || (logon != null && logon.hasQueuedRequests())) {
-            receiveEntry.markReady();
+            backlogEntry.markReady();
         }
         if (receivedCount > 0 && hasOutput()) {
             sendEntry.markReady();
@@ -318,7 +325,7 @@ final class StrategySession implements FrameHandler, AutoCloseable {
 
     @Override
     public void close() {
-        CloseHelper.closeAll(receiveEntry, sendEntry, connection);
+        CloseHelper.closeAll(inputEntry, backlogEntry, sendEntry, connection);
 
         if (logon != null) {
             logon.journalDisconnect();

@@ -2,7 +2,10 @@ package com.rakestone.gateway.strategy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.rakestone.gateway.pipeline.PipelineFixture;
+import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.sbe.LogonEncoder;
+import com.rakestone.protocol.sbe.StrategyHeartbeatEncoder;
 import com.rakestone.transport.Connection;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,7 +15,8 @@ import org.junit.jupiter.api.Test;
 class ManyConnectionsTest {
     private static final int CONNECTION_COUNT = 160;
 
-    private final StrategyFixture fixture = new StrategyFixture();
+    private final StrategyFixture fixture =
+            new StrategyFixture(new PipelineFixture(4 * PipelineFixture.BUFFER_CAPACITY));
     private final List<Connection> clients = new ArrayList<>();
 
     @BeforeEach
@@ -58,8 +62,27 @@ class ManyConnectionsTest {
             openCounts.add((int) clients.stream().filter(Connection::isOpen).count());
         }
 
-        int limit = StrategyAgent.MAX_READS_PER_CYCLE;
+        int limit = StrategyAgent.MAX_READS_PER_QUEUE;
         assertThat(openCounts).containsExactly(CONNECTION_COUNT - limit, CONNECTION_COUNT - 2 * limit, 0);
+    }
+
+    /** The heartbeats need three reads, and the frame after them is refused. */
+    @Test
+    void busyConnectionDoesNotWaitForARoundOfTheOthers() {
+        Connection busyClient = clients.get(0);
+        for (int count = 0; count < 2 * PipelineFixture.BUFFER_CAPACITY / Frame.HEADER_LENGTH; count++) {
+            busyClient.claim(StrategyHeartbeatEncoder.TEMPLATE_ID, 0);
+            busyClient.flush();
+        }
+        for (Connection client : clients) {
+            client.claim(LogonEncoder.TEMPLATE_ID, 0);
+            client.flush();
+        }
+
+        fixture.runCycles(3);
+
+        readFrames(busyClient);
+        assertThat(busyClient.isOpen()).isFalse();
     }
 
     /** Nothing makes such a connection ready. */

@@ -1,0 +1,53 @@
+/* Generated SBE (Simple Binary Encoding) message codec. */
+package com.rakestone.protocol.sbe;
+
+@SuppressWarnings("all")
+public enum RequestStatus
+{
+    NOT_RECEIVED((short)1),
+
+    RECEIVED((short)2),
+
+    MISMATCH((short)3),
+
+    /**
+     * To be used to represent not present or null.
+     */
+    NULL_VAL((short)255);
+
+    private final short value;
+
+    RequestStatus(final short value)
+    {
+        this.value = value;
+    }
+
+    /**
+     * The raw encoded value in the Java type representation.
+     *
+     * @return the raw value encoded.
+     */
+    public short value()
+    {
+        return value;
+    }
+
+    /**
+     * Lookup the enum value representing the value.
+     *
+     * @param value encoded to be looked up.
+     * @return the enum value representing the value.
+     */
+    public static RequestStatus get(final short value)
+    {
+        switch (value)
+        {
+            case 1: return NOT_RECEIVED;
+            case 2: return RECEIVED;
+            case 3: return MISMATCH;
+            case 255: return NULL_VAL;
+        }
+
+        throw new IllegalArgumentException("Unknown value: " + value);
+    }
+}

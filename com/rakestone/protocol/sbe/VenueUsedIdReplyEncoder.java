@@ -1,0 +1,274 @@
+/* Generated SBE (Simple Binary Encoding) message codec. */
+package com.rakestone.protocol.sbe;
+
+import org.agrona.MutableDirectBuffer;
+
+@SuppressWarnings("all")
+public final class VenueUsedIdReplyEncoder
+{
+    public static final int BLOCK_LENGTH = 14;
+    public static final int TEMPLATE_ID = 173;
+    public static final int SCHEMA_ID = 3;
+    public static final int SCHEMA_VERSION = 0;
+    public static final String SEMANTIC_VERSION = "";
+    public static final java.nio.ByteOrder BYTE_ORDER = java.nio.ByteOrder.LITTLE_ENDIAN;
+
+    private final VenueUsedIdReplyEncoder parentMessage = this;
+    private MutableDirectBuffer buffer;
+    private int offset;
+    private int limit;
+
+    public int sbeBlockLength()
+    {
+        return BLOCK_LENGTH;
+    }
+
+    public int sbeTemplateId()
+    {
+        return TEMPLATE_ID;
+    }
+
+    public int sbeSchemaId()
+    {
+        return SCHEMA_ID;
+    }
+
+    public int sbeSchemaVersion()
+    {
+        return SCHEMA_VERSION;
+    }
+
+    public String sbeSemanticType()
+    {
+        return "";
+    }
+
+    public MutableDirectBuffer buffer()
+    {
+        return buffer;
+    }
+
+    public int offset()
+    {
+        return offset;
+    }
+
+    public VenueUsedIdReplyEncoder wrap(final MutableDirectBuffer buffer, final int offset)
+    {
+        if (buffer != this.buffer)
+        {
+            this.buffer = buffer;
+        }
+        this.offset = offset;
+        limit(offset + BLOCK_LENGTH);
+
+        return this;
+    }
+
+    public VenueUsedIdReplyEncoder wrapAndApplyHeader(
+        final MutableDirectBuffer buffer, final int offset, final MessageHeaderEncoder headerEncoder)
+    {
+        headerEncoder
+            .wrap(buffer, offset)
+            .blockLength(BLOCK_LENGTH)
+            .templateId(TEMPLATE_ID)
+            .schemaId(SCHEMA_ID)
+            .version(SCHEMA_VERSION);
+
+        return wrap(buffer, offset + MessageHeaderEncoder.ENCODED_LENGTH);
+    }
+
+    public int encodedLength()
+    {
+        return limit - offset;
+    }
+
+    public int limit()
+    {
+        return limit;
+    }
+
+    public void limit(final int limit)
+    {
+        this.limit = limit;
+    }
+
+    public static int clientOrderIdId()
+    {
+        return 1;
+    }
+
+    public static int clientOrderIdSinceVersion()
+    {
+        return 0;
+    }
+
+    public static int clientOrderIdEncodingOffset()
+    {
+        return 0;
+    }
+
+    public static int clientOrderIdEncodingLength()
+    {
+        return 8;
+    }
+
+    public static String clientOrderIdMetaAttribute(final MetaAttribute metaAttribute)
+    {
+        if (MetaAttribute.PRESENCE == metaAttribute)
+        {
+            return "required";
+        }
+
+        return "";
+    }
+
+    public static long clientOrderIdNullValue()
+    {
+        return -9223372036854775808L;
+    }
+
+    public static long clientOrderIdMinValue()
+    {
+        return -9223372036854775807L;
+    }
+
+    public static long clientOrderIdMaxValue()
+    {
+        return 9223372036854775807L;
+    }
+
+    public VenueUsedIdReplyEncoder clientOrderId(final long value)
+    {
+        buffer.putLong(offset + 0, value, BYTE_ORDER);
+        return this;
+    }
+
+
+    public static int tradingDayId()
+    {
+        return 2;
+    }
+
+    public static int tradingDaySinceVersion()
+    {
+        return 0;
+    }
+
+    public static int tradingDayEncodingOffset()
+    {
+        return 8;
+    }
+
+    public static int tradingDayEncodingLength()
+    {
+        return 4;
+    }
+
+    public static String tradingDayMetaAttribute(final MetaAttribute metaAttribute)
+    {
+        if (MetaAttribute.PRESENCE == metaAttribute)
+        {
+            return "required";
+        }
+
+        return "";
+    }
+
+    public static int tradingDayNullValue()
+    {
+        return -2147483648;
+    }
+
+    public static int tradingDayMinValue()
+    {
+        return -2147483647;
+    }
+
+    public static int tradingDayMaxValue()
+    {
+        return 2147483647;
+    }
+
+    public VenueUsedIdReplyEncoder tradingDay(final int value)
+    {
+        buffer.putInt(offset + 8, value, BYTE_ORDER);
+        return this;
+    }
+
+
+    public static int strategyIdId()
+    {
+        return 3;
+    }
+
+    public static int strategyIdSinceVersion()
+    {
+        return 0;
+    }
+
+    public static int strategyIdEncodingOffset()
+    {
+        return 12;
+    }
+
+    public static int strategyIdEncodingLength()
+    {
+        return 2;
+    }
+
+    public static String strategyIdMetaAttribute(final MetaAttribute metaAttribute)
+    {
+        if (MetaAttribute.PRESENCE == metaAttribute)
+        {
+            return "required";
+        }
+
+        return "";
+    }
+
+    public static int strategyIdNullValue()
+    {
+        return 65535;
+    }
+
+    public static int strategyIdMinValue()
+    {
+        return 0;
+    }
+
+    public static int strategyIdMaxValue()
+    {
+        return 65534;
+    }
+
+    public VenueUsedIdReplyEncoder strategyId(final int value)
+    {
+        buffer.putShort(offset + 12, (short)value, BYTE_ORDER);
+        return this;
+    }
+
+
+    public String toString()
+    {
+        if (null == buffer)
+        {
+            return "";
+        }
+
+        return appendTo(new StringBuilder()).toString();
+    }
+
+    public StringBuilder appendTo(final StringBuilder builder)
+    {
+        if (null == buffer)
+        {
+            return builder;
+        }
+
+        final VenueUsedIdReplyDecoder decoder = new VenueUsedIdReplyDecoder();
+        decoder.wrap(buffer, offset, BLOCK_LENGTH, SCHEMA_VERSION);
+
+        return decoder.appendTo(builder);
+    }
+}
