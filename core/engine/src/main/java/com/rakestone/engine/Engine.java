@@ -355,6 +355,13 @@ public final class Engine {
         return state.tables.startSnapshot();
     }
 
+    /** Lends the heap of the unused rows to an earlier version's engine, or takes it back. */
+    public void setPreallocated(boolean isPreallocated) {
+        // The prefetcher's pending hashes are of the present indexes.
+        prefetcher.loadRows();
+        state.tables.setPreallocated(isPreallocated);
+    }
+
     /** Lets {@code conversion} replace the whole state with that of an earlier version's engine. */
     public void replaceState(Consumer<State> conversion) {
         conversion.accept(state);

@@ -43,6 +43,10 @@ public class RowTable {
     private long[] words;
     private long digest;
     private int capacity;
+
+    /** The capacity before {@link #suspendPreallocation}, until the table has it again; otherwise 0. */
+    private int suspendedCapacity;
+
     private int rowLimit;
     private int maxRow;
 
@@ -226,6 +230,19 @@ public class RowTable {
         }
     }
 
+    /** As {@link #trimCapacity}, but the table's next growth returns to its present capacity in one step. */
+    final void suspendPreallocation() {
+        suspendedCapacity = Math.max(suspendedCapacity, capacity);
+        trimCapacity();
+    }
+
+    final void resumePreallocation() {
+        if (capacity < suspendedCapacity) {
+            growCapacity(suspendedCapacity);
+        }
+        suspendedCapacity = 0;
+    }
+
     final int getCapacity() {
         return capacity;
     }
@@ -305,11 +322,18 @@ public class RowTable {
 
     private void raiseRowLimit(int row) {
         if (row >= getCapacity()) {
-            capacity = Math.min(row + row / 2, row <= maxRow ? maxRow : Integer.MAX_VALUE) + 1;
-            words = Arrays.copyOf(words, computeArrayLength());
-            rebuildIndexes();
+            growCapacity(
+                    row < suspendedCapacity
+                            ? suspendedCapacity
+                            : Math.min(row + row / 2, row <= maxRow ? maxRow : Integer.MAX_VALUE) + 1);
         }
         rowLimit = row + 1;
+    }
+
+    private void growCapacity(int rowCount) {
+        capacity = rowCount;
+        words = Arrays.copyOf(words, computeArrayLength());
+        rebuildIndexes();
     }
 
     private long sumDigestTerms(int row) {

@@ -93,6 +93,11 @@ public final class TableSet {
         rebuildIndexes();
     }
 
+    /** Frees the tables' unused rows, or allocates them again. Neither changes the content. */
+    public void setPreallocated(boolean isPreallocated) {
+        tables.forEach(isPreallocated ? RowTable::resumePreallocation : RowTable::suspendPreallocation);
+    }
+
     public void rebuildIndexes() {
         tables.forEach(RowTable::rebuildIndexes);
     }

@@ -17,7 +17,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 /** Converts the frozen engine's results to the live types. Records, their components and enum constants go by name. */
 final class FrozenValues {
     /** The value of each component that a frozen record lacks, by a key such as {@code OrderRow.priceScale}. */
-    private static final Map<String, Object> ADDED_COMPONENTS =
+    static final Map<String, Object> ADDED_COMPONENTS =
             Map.of("Session.isVenueClosed", false, "Session.nextOutboundNumber", 0L, "Session.nextInboundNumber", 0L);
 
     private static final ClassValue<RecordComponent[]> COMPONENTS = new ClassValue<>() {

@@ -44,6 +44,7 @@ public final class VersionedEngine {
     private @Nullable FrozenEngine frozen;
 
     private @Nullable Consumer<VenueReport> reportObserver;
+    private boolean isPreallocated = true;
     private long epoch;
     private long journalTimeNs;
     private long wallClockNs;
@@ -71,7 +72,12 @@ public final class VersionedEngine {
         this.epoch = epoch;
         this.journalTimeNs = journalTimeNs;
         this.wallClockNs = wallClockNs;
-        (frozen == null ? startFrozenEngine() : frozen).beginBatch(epoch, journalTimeNs, wallClockNs);
+        FrozenEngine engine = frozen == null ? startFrozenEngine() : frozen;
+        // Every new group starts with the frozen engine, and leaves it before its first trading day.
+        if (engine.getTradingDay() != 0) {
+            setPreallocated(false);
+        }
+        engine.beginBatch(epoch, journalTimeNs, wallClockNs);
     }
 
     public void applyEntries(long firstIndex, byte[] bytes, int firstFrameOffset, int length) {
@@ -98,9 +104,11 @@ public final class VersionedEngine {
         byte[] prefix = snapshot.readNBytes(FrozenEngine.SNAPSHOT_PREFIX_LENGTH);
         snapshot.unread(prefix);
         if (FrozenEngine.isOwnSnapshot(prefix)) {
+            setPreallocated(false);
             startFrozenEngine().loadSnapshot(snapshot);
         } else {
             setFrozenEngine(null);
+            setPreallocated(true);
             live.loadSnapshot(snapshot);
         }
     }
@@ -213,13 +221,27 @@ public final class VersionedEngine {
 
     /** Moves the state of version 4 into the live engine. A test calls it between two batches, without an entry. */
     void convertState() {
+        fillLiveEngine();
+        setPreallocated(true);
+        // Until a snapshot of version 5 exists, every restart repeats the replay and the conversion.
+        if (live.getTradingDay() != 0) {
+            output.onSnapshotRequested();
+        }
+    }
+
+    /** The old tables are unreachable when this returns. */
+    private void fillLiveEngine() {
         StateConversion conversion =
                 new StateConversion(Objects.requireNonNull(frozen).exportTables());
         setFrozenEngine(null);
         live.replaceState(conversion::fillState);
-        // Until a snapshot of version 5 exists, every restart repeats the replay and the conversion.
-        if (live.getTradingDay() != 0) {
-            output.onSnapshotRequested();
+    }
+
+    /** The default heap does not fit a full frozen state beside the live engine's preallocated tables. */
+    private void setPreallocated(boolean value) {
+        if (isPreallocated != value) {
+            isPreallocated = value;
+            live.setPreallocated(value);
         }
     }
 
