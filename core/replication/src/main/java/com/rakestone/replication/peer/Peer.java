@@ -2,6 +2,7 @@ package com.rakestone.replication.peer;
 
 import com.rakestone.protocol.VersionRange;
 import com.rakestone.protocol.sbe.PeerHeartbeatDecoder;
+import com.rakestone.protocol.sbe.RefusalReason;
 import com.rakestone.protocol.sbe.ReplicaRole;
 import com.rakestone.replication.Membership;
 import com.rakestone.replication.PeerStatus;
@@ -57,6 +58,7 @@ public final class Peer {
     private long incarnation;
 
     private @Nullable VersionRange versions;
+    private boolean isVersionRefusalLogged;
     private long lastContactNs;
     private long sentHeartbeatCount;
     private long unechoedHeartbeatCount;
@@ -127,6 +129,7 @@ public final class Peer {
 
     public void onHello(long peerIncarnation, VersionRange peerVersions) {
         versions = peerVersions;
+        isVersionRefusalLogged = false;
         incarnation = peerIncarnation;
         nextHeartbeat.expire();
         LOG.info("Replica {} connected to replica {}, incarnation {}", replicaId, id, incarnation);
@@ -189,6 +192,13 @@ public final class Peer {
             isSuperseded = false;
             hasDigestMismatch = false;
             listener.onDisconnected(this);
+        } else if (!isVersionRefusalLogged && connectionFailure.contains(RefusalReason.UNSUPPORTED_VERSION.name())) {
+            isVersionRefusalLogged = true;
+            LOG.warn(
+                    "Replica {} cannot work with replica {}: {}; see docs/upgrading.md",
+                    replicaId,
+                    id,
+                    connectionFailure);
         }
     }
 

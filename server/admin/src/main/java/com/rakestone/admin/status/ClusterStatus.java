@@ -86,7 +86,9 @@ public record ClusterStatus(
     public Optional<String> findPendingActivation() {
         int version = Versions.SUPPORTED.max();
         List<Integer> groupIds = groups.stream()
-                .filter(group -> group.findActiveVersion().orElse(version) < version)
+                .filter(group -> group.findActiveVersion()
+                        .filter(active -> active >= Versions.MIN_ACTIVE && active < version)
+                        .isPresent())
                 .map(GroupStatus::groupId)
                 .toList();
         return groupIds.isEmpty()

@@ -30,6 +30,7 @@ record GroupDiagnosis(int voterCount, List<ReplicaStatus> replicas, Optional<Rep
         List<Problem> problems = new ArrayList<>(findOutage().stream().toList());
         reference.ifPresent(source -> source.findCurrentEngine()
                 .ifPresent(engine -> problems.addAll(EngineProblems.listProblems(source, engine))));
+        MixedReleases.findProblem(replicas).ifPresent(problems::add);
         for (ReplicaStatus replica : replicas) {
             findReplicaProblem(replica).ifPresent(problems::add);
             replica.alarms()

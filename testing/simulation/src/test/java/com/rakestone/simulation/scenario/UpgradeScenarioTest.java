@@ -96,6 +96,11 @@ class UpgradeScenarioTest extends ClusterScenario {
         assertThat(standbyA.getReplica().getStatus().peers())
                 .map(PeerStatus::connectionProblem)
                 .allMatch(problem -> problem.contains("UNSUPPORTED_VERSION"));
+        assertThat(cluster.getOperator()
+                        .getClient()
+                        .getStatus(Duration.ofSeconds(1))
+                        .reasons())
+                .anyMatch(reason -> reason.contains("no common version"));
         restartWithBuild(standbyA, Versions.SUPPORTED);
         assertActiveVersion(Versions.SUPPORTED.max());
     }
