@@ -3,14 +3,17 @@
 import contextlib
 import csv
 import json
+import os
 import re
+import signal
 import subprocess
 import time
 from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
+from typing import IO
 
-from cluster_control import create_environment, delete_sync_markers
+from cluster_control import create_environment, delete_sync_markers, read_pids
 
 VENUES_BY_LAYOUT = {"shared": ["ALPHA"], "per-venue": ["ALPHA", "BRAVO"], "per-account": ["ALPHA", "BRAVO"]}
 SETTINGS = (
@@ -25,7 +28,7 @@ SETTINGS = (
     "capacities.max_orders_per_second=20000",
 )
 TIMEOUT_S = 120
-REFUSAL_PATTERN = re.compile("formatVersion|this build")
+REFUSAL_PATTERN = re.compile("formatVersion|format version|this build")
 
 
 class CheckError(Exception):
@@ -42,6 +45,11 @@ def wait_until(condition: Callable[[], bool], description: str) -> None:
     while not condition():
         require(time.monotonic() < deadline_s, f"timeout while waiting for {description}")
         time.sleep(0.05)
+
+
+def is_running(pid: int) -> bool:
+    state = subprocess.run(["ps", "-o", "stat=", "-p", str(pid)], capture_output=True, text=True, check=False).stdout
+    return state.strip()[:1] not in ("", "Z")
 
 
 def require_fields(actual: object, expected: object, path: str) -> None:
@@ -65,13 +73,15 @@ class Build:
     directory: Path
     venue_protocol: str = "simulated"
 
-    def start_command(self, command: str) -> subprocess.Popen[str]:
+    def start_command(
+        self, command: str, output: IO[str] | int = subprocess.PIPE, errors: int = subprocess.PIPE
+    ) -> subprocess.Popen[str]:
         arguments = [word.replace("{directory}", str(self.directory)) for word in command.split()]
         return subprocess.Popen(
             [self.checkout / "bin/rakestone", *arguments],
             env=create_environment(self.directory),
-            stdout=subprocess.PIPE,
-            stderr=subprocess.PIPE,
+            stdout=output,
+            stderr=errors,
             text=True,
         )
 
@@ -118,12 +128,10 @@ class Build:
         for command, expected in answers.items():
             require_fields(self.read_json(command), expected, f"'{command}' ")
 
-    def read_max_version(self) -> int:
-        """Return the highest version that every replica supports. Release 0.1.0 reports none."""
-        return min(
-            replica["replication"].get("versions", {"supported": {"max": 1}})["supported"]["max"]
-            for replica in self.read_replicas()
-        )
+    def read_versions(self) -> range:
+        """Return the versions under which this build can trade. Release 0.1.0 reports none."""
+        versions = self.read_replicas()[0]["replication"].get("versions", {"supported": {"min": 1, "max": 1}})
+        return range(versions["supported"]["min"], versions["supported"]["max"] + 1)
 
     def create_cluster(self, layout: str) -> None:
         rows = "".join(f"SYM{number},100,0.01,1\n" for number in range(1, 21))
@@ -146,6 +154,20 @@ class Build:
         is_nested = (self.checkout / "server/cli").is_dir()
         examples, cli = ("clients/examples", "server/cli") if is_nested else ("examples", "cli")
         return f"{self.checkout / examples}/target/classes:{self.checkout / cli}/target/lib/*"
+
+    def stop_replica(self, replica_id: int, signal_number: int) -> None:
+        """Stop the replicas with this ID in all groups."""
+        pids = read_pids(self.directory, f"gateway-*-{replica_id}")
+        require(bool(pids) and all(map(is_running, pids)), f"replica {replica_id} has exited in a group")
+        for pid in pids:
+            os.kill(pid, signal_number)
+        wait_until(lambda: not any(map(is_running, pids)), f"the exit of replica {replica_id}")
+
+    def kill_cluster(self) -> None:
+        pids = read_pids(self.directory, "*")
+        for pid in pids:
+            os.kill(pid, signal.SIGKILL)
+        wait_until(lambda: not any(map(is_running, pids)), "the exit of every node")
 
     def stop_cluster(self) -> None:
         """Also delete its sync marker files."""

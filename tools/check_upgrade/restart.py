@@ -2,10 +2,8 @@
 
 import importlib
 import json
-import os
 import random
 import shutil
-import signal
 import subprocess
 import time
 from collections.abc import Iterator
@@ -13,7 +11,7 @@ from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
 from check_upgrade.build import TIMEOUT_S, VENUES_BY_LAYOUT, Build, require, require_fields, wait_until
-from cluster_control import CONFIGURATION_FILE, read_pids
+from cluster_control import CONFIGURATION_FILE
 
 Request = tuple[str, dict[str, object]]
 ORDER_COLUMNS = ("venue", "account", "symbol", "side")
@@ -143,8 +141,7 @@ class RestartCheck:
         with self.released.start_command("load --rate 1000 --duration 60 --random-ids --first-strategy 3") as load:
             try:
                 wait_until(lambda: count_entries() > entry_count + 600, "the load")
-                for pid in read_pids(self.directory, "*"):
-                    os.kill(pid, signal.SIGKILL)
+                self.released.kill_cluster()
             finally:
                 load.terminate()
 
@@ -171,7 +168,7 @@ class RestartCheck:
         self.current.run_command("cluster start --dir {directory}")
         self.current.require_answers(online_answers)
         require_fields(self.strategy.send_requests(self.strategy.requests), outcomes, "retries before the activation")
-        self.current.run_command(f"activate-version {self.current.read_max_version()}")
+        self.current.run_command(f"activate-version {self.current.read_versions()[-1]}")
         for build in (self.current, self.released):
             build.require_answers(online_answers)
             require_fields(build.read_halts(), halts, "halts")
@@ -179,15 +176,20 @@ class RestartCheck:
         require_fields(self.strategy.send_requests(self.strategy.requests), outcomes, "retries")
         self.trade_with_released_clients()
         self.current.take_snapshots()
-        self.current.run_command("day close")
-        self.current.run_command("cluster stop --dir {directory}")
-        self.current.run_command("reconcile")
+        self.close_and_reconcile()
         for command in ("gateway --group 1 --replica 0", "reconcile"):
             self.released.require_refusal(command)
 
-    def trade_with_released_clients(self) -> None:
+    def close_and_reconcile(self) -> None:
+        for command in ("day close", "cluster stop --dir {directory}", "reconcile"):
+            self.current.run_command(command)
+
+    def trade_new_orders(self) -> None:
         answers = self.strategy.send_new_requests(30)
         require(any(answer["type"].name == "ACKED" for answer in answers), f"no order was acked: {answers}")
+
+    def trade_with_released_clients(self) -> None:
+        self.trade_new_orders()
         class_path = self.released.get_example_class_path()
         java = ["java", f"@{self.released.checkout}/conf/tool.jvm.options", "-cp", class_path]
         example = [*java, "com.rakestone.examples.ExampleStrategy", self.directory / CONFIGURATION_FILE]

@@ -1,20 +1,13 @@
 """Upgrades one replica at a time under load, rolls back, upgrades again, activates, and checks the history."""
 
-import os
 import signal
-import subprocess
 import time
 from collections.abc import Callable
 
 from check_upgrade.build import TIMEOUT_S, Build, require, wait_until
-from cluster_control import read_pids, wipe_data_directory
+from cluster_control import wipe_data_directory
 
 REQUESTS_PER_SECOND = 2000
-
-
-def is_running(pid: int) -> bool:
-    state = subprocess.run(["ps", "-o", "stat=", "-p", str(pid)], capture_output=True, text=True, check=False).stdout
-    return state.strip()[:1] not in ("", "Z")
 
 
 class RollingCheck:
@@ -83,24 +76,17 @@ class RollingCheck:
         self.current.take_snapshots()
         versions = {replica["replication"]["versions"]["active"] for replica in self.current.read_replicas()}
         require(versions == {version}, f"the active versions are {versions}, expected {version}")
-        self.stop_replica(0, signal.SIGKILL)
+        self.current.stop_replica(0, signal.SIGKILL)
         self.released.require_refusal("gateway --group 1 --replica 0")
         self.start_replicas(self.current)
 
     def restart_replica(
         self, replica_id: int, build: Build, signal_number: int = signal.SIGTERM, *, is_wiped: bool = False
     ) -> None:
-        self.stop_replica(replica_id, signal_number)
+        self.current.stop_replica(replica_id, signal_number)
         for data_directory in self.directory.glob(f"data/gateway-*-{replica_id}") if is_wiped else ():
             wipe_data_directory(data_directory)
         self.start_replicas(build)
-
-    def stop_replica(self, replica_id: int, signal_number: int) -> None:
-        pids = read_pids(self.directory, f"gateway-*-{replica_id}")
-        require(bool(pids) and all(map(is_running, pids)), f"replica {replica_id} has exited in a group")
-        for pid in pids:
-            os.kill(pid, signal_number)
-        wait_until(lambda: not any(map(is_running, pids)), f"the exit of replica {replica_id}")
 
     def start_replicas(self, build: Build) -> None:
         """Start the stopped replicas, and wait until they have caught up and more requests are acked."""

@@ -1,4 +1,4 @@
-"""Upgrades a plaintext cluster whose gateways are not on loopback addresses, and turns TLS on, all under load."""
+"""Upgrades a plaintext cluster whose gateways are not on loopback addresses, and then turns TLS on under load."""
 
 import re
 import shutil
@@ -23,7 +23,8 @@ class TlsCheck(RollingCheck):
     def check_upgrade(self, load_duration_s: int) -> str:
         """Return a summary of the released client's load and of this build's."""
         self.create_cluster()
-        plaintext_summary = self.run_under_load(self.released, load_duration_s, self.upgrade_and_dial_with_tls)
+        self.upgrade_stopped_cluster()
+        plaintext_summary = self.run_under_load(self.released, load_duration_s, self.dial_with_tls)
         tls_summary = self.run_under_load(self.current, load_duration_s // 3, self.restart_with_settings)
 
         released_file = self.directory / "released.toml"
@@ -46,11 +47,15 @@ class TlsCheck(RollingCheck):
         self.released.run_command("format")
         self.released.run_command("cluster start --dir {directory}")
 
-    def upgrade_and_dial_with_tls(self) -> None:
+    def upgrade_stopped_cluster(self) -> None:
+        self.released.run_command("cluster stop --dir {directory}")
         _, errors = self.current.run_command("gateway --group 1 --replica 0", exit_codes=(2,))
         require('set tls = "off"' in errors, f"the gateway did not name the upgrade step: {errors}")
         self.status_builds = (self.current,)
-        self.restart_with_settings('tls = "off"')
+        self.write_settings('tls = "off"')
+        self.current.run_command("cluster start --dir {directory}")
+
+    def dial_with_tls(self) -> None:
         self.current.run_command("keys issue")
         self.restart_with_settings('tls = "off"', "tls_optional = true")
         self.restart_with_settings("tls_optional = true")

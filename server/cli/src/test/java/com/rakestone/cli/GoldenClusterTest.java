@@ -1,6 +1,7 @@
 package com.rakestone.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.rakestone.admin.AdminJson;
 import com.rakestone.admin.status.ClusterStatus;
@@ -52,7 +53,8 @@ class GoldenClusterTest {
                 "v4/shared-fix-stopped",
                 "v4/shared-fix-killed",
                 "v4/per-venue-killed",
-                "v4/per-account-stopped"
+                "v4/per-account-stopped",
+                "v4/shared-fix-unconfirmed-restore"
             })
     void clusterOfReleaseGivesRecordedAnswers(String name) throws IOException {
         checkCluster(name);
@@ -82,11 +84,25 @@ class GoldenClusterTest {
             if (name.startsWith("v1/")) {
                 assertThat(runCommand("preflight").output()).doesNotContain("sessions or capacities are not in force");
             }
-            runCommand("day close").expectDone();
-            runCommand("reconcile").expectDone();
+            if (name.endsWith("unconfirmed-restore")) {
+                confirmRestore();
+            } else {
+                runCommand("day close").expectDone();
+                runCommand("reconcile").expectDone();
+            }
         } finally {
             cluster.delete();
         }
+    }
+
+    /** A primary that served before the conversion would see no restore in the state, and journal a second one. */
+    private void confirmRestore() {
+        runCommand("status --timeout 10").expectOutput("new orders are blocked until the restore is confirmed");
+        await().atMost(ClusterTestBase.TIMEOUT)
+                .untilAsserted(
+                        () -> runCommand("confirm-restore --reason upgrade").expectDone());
+        assertThat(runCommand("journal dump --group 1 --replica 0 --from 1").output())
+                .containsOnlyOnce("RestoreEntry");
     }
 
     private void assertAnswers(JsonNode answersByCommand) {
