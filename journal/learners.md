@@ -24,8 +24,19 @@ A voter refuses a learner's frames of elections and acknowledgements as protocol
 
 A learner that is ahead of its group, after a restore or a forced join, keeps its entries. It waits, and stops with an error once the journals differ: it may be the only copy.
 
+**Wrong guess:** that a learner could pin its source's journal as a standby does. A pin lasts until disk space is low, and a voter with low disk space is impaired,
+or as primary denies orders. A learner's pin now ends at four times that threshold.
+
+## Measurements
+
+A learner was added to a running local group by a rolling restart. A proxy gave its links a round trip of 30 ms and 10 Mbit/s in total. It installed a snapshot 2.9 s after
+its start, was caught up at index 133,842 after 4.7 s, and then followed 2,000 requests/s. One run, on three CPUs of a machine with a load average above 50.
+
+In simulated time, with that round trip and 1,000 entries/s, it stays under 30 entries behind the commit (`LearnerTest`). The effect on the voters' p99 was not measured:
+the machine's noise was far larger.
+
 ## Limits
 
 - The lag that a learner reports starts when it hears of a commit, so it omits the link's one-way delay.
-- A learner that reads slowly pins its source's journal, as a standby does.
+- A learner on a link that is slower than the journal's growth never catches up.
 - The voters read the list of learners at their start, so adding one takes a rolling restart.

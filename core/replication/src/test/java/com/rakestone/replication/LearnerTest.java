@@ -103,6 +103,20 @@ class LearnerTest {
     }
 
     @Test
+    void learnerAtRoundTripOf30MsIsUnder30MsBehind() {
+        for (TestNode voter : voters) {
+            group.network.getLink(voter.host, learner.host).setDelayNs(TimeUnit.MILLISECONDS.toNanos(15));
+            group.network.getLink(learner.host, voter.host).setDelayNs(TimeUnit.MILLISECONDS.toNanos(15));
+        }
+        for (int sample = 0; sample < 100; sample++) {
+            // One entry per millisecond.
+            group.runWithLoad(10);
+            assertThat(group.history.getLastIndex() - learner.application.appliedPosition.index())
+                    .isLessThan(30);
+        }
+    }
+
+    @Test
     void lagIsReportedByLearnerAndPrimary() {
         learner.application.isBackPressured = true;
 

@@ -1,6 +1,8 @@
 package com.rakestone.admin;
 
 import com.fasterxml.jackson.annotation.Nulls;
+import com.rakestone.admin.status.ReplicaStatus;
+import com.rakestone.admin.status.ReplicationStatus;
 import com.rakestone.engine.api.Alarm;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.EngineSummary;
@@ -42,6 +44,7 @@ public final class VersionedJson extends ValueSerializerModifier {
     private static final Set<Map.Entry<Class<?>, String>> CONSTANT_PROPERTIES = Set.of(
             Map.entry(EngineSummary.Counters.class, "denied_counts"),
             Map.entry(ResultData.LimitChanges.class, "changes"),
+            Map.entry(ReplicationStatus.class, "peers"),
             Map.entry(Alarm.class, "kind"));
 
     /** Each line of the file has a record's name, then its keys. */
@@ -108,9 +111,11 @@ public final class VersionedJson extends ValueSerializerModifier {
             Map<Object, Object> knownCounts = new LinkedHashMap<>(countsByReason);
             knownCounts.keySet().removeIf(reason -> !isKnown((Reason) reason));
             return knownCounts;
-        } else if (value instanceof List<?> changes) {
-            return changes.stream()
-                    .filter(change -> isKnown(((ResultData.LimitChange) change).type()))
+        } else if (value instanceof List<?> rows) {
+            return rows.stream()
+                    .filter(row -> row instanceof ReplicationStatus.Peer peer
+                            ? peer.role() != ReplicaStatus.Role.LEARNER || isKnown(peer.role())
+                            : isKnown(((ResultData.LimitChange) row).type()))
                     .toList();
         }
         return isKnown((Alarm.Kind) value) ? value : Alarm.Kind.MALFORMED_ENTRY;

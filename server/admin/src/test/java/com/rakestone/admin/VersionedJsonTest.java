@@ -3,6 +3,7 @@ package com.rakestone.admin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.admin.status.ReplicaStatus;
+import com.rakestone.admin.status.ReplicationStatus;
 import com.rakestone.admin.status.VersionStatus;
 import com.rakestone.engine.api.Alarm;
 import com.rakestone.engine.api.Attribution;
@@ -90,5 +91,23 @@ class VersionedJsonTest {
                 .contains("\"HALTED\":2", "a reset", "MAX_LONG_POSITION");
         assertThat(VersionedJson.getMapper(3).writeValueAsString(values))
                 .contains("\"REDUCE_ONLY\":1", "\"type\":\"REDUCE_ONLY\"", "RECONCILIATION_NEEDED");
+    }
+
+    @Test
+    void version4IsSentNoLearner() {
+        ReplicationStatus status = new ReplicationStatus(
+                true,
+                false,
+                Optional.empty(),
+                Stream.of(ReplicaStatus.Role.STANDBY, ReplicaStatus.Role.LEARNER)
+                        .map(role -> new ReplicationStatus.Peer(1, role, 0, Optional.empty(), false, Optional.empty()))
+                        .toList(),
+                List.of(),
+                Optional.empty());
+
+        assertThat(VersionedJson.getMapper(4).writeValueAsString(status))
+                .contains("STANDBY")
+                .doesNotContain("LEARNER");
+        assertThat(VersionedJson.getMapper(5).writeValueAsString(status)).contains("LEARNER");
     }
 }

@@ -49,6 +49,10 @@ class SiteDrillTest extends ClusterTestBase {
                                 .asLong()
                         >= limitIndex);
         run("status").expectOutput("LEARNER");
+        await().atMost(TIMEOUT).untilAsserted(() -> {
+            assertThat(fetchMetrics(3)).containsPattern("rakestone_lag_seconds\\{.*replica=\"3\"");
+            assertThat(fetchMetrics(0)).containsPattern("rakestone_peer_lag_entries\\{.*peer=\"3\"");
+        });
         learner.getChild().terminate();
         await().atMost(TIMEOUT).until(() -> !learner.isRunning());
         run("audit export --replica 3 --output", directory.resolve("learner.csv"))
@@ -114,5 +118,10 @@ class SiteDrillTest extends ClusterTestBase {
                                 .map(ReplicaConfiguration::replicationAddress)
                                 .toList()))
                 .write(cluster.getConfigurationFile());
+    }
+
+    private String fetchMetrics(int replicaId) {
+        return sendGet(cluster.getConfiguration().getPageUrl(1, replicaId) + "/metrics")
+                .body();
     }
 }

@@ -90,6 +90,35 @@ class ClusterConfigurationTest {
     }
 
     @Test
+    void learnersFollowTheVotersAndAreNoStrategyTargets() {
+        Path file = directory.resolve("cluster.toml");
+        ClusterConfiguration expected = build(new ClusterBuilder().memberCounts(5, 2), directory);
+        expected.write(file);
+
+        GroupConfiguration group = ClusterConfiguration.read(file).getGroup(1);
+
+        assertThat(group).isEqualTo(expected.getGroup(1));
+        assertThat(group.getReplica(5)).isEqualTo(group.learners().get(0));
+        assertThat(StrategyClients.buildRoutes(expected, 1).get(0).replicaAddresses())
+                .hasSize(5);
+        assertThatThrownBy(() -> group.getReplica(7)).hasMessage("replica 7 is not 0, 1, 2, 3, 4, 5 or 6");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            [[groups.learners]] | [[groups.replicas]] | group 1 has 4 replicas; expected 3 or 5
+            127.0.0.1:7012 | 127.0.0.1:7000 | groups[0].learners[0]: address 127.0.0.1:7000 is used twice
+            [[groups]] | [[groups]]\\nfenced_addresses = ["127.0.0.1:7004"] | fenced_addresses: address 127.0.0.1:7004 is used twice
+            """)
+    void invalidMembersAreRefused(String original, String replacement, String expectedMessage) {
+        Path file = directory.resolve("cluster.toml");
+        build(new ClusterBuilder().memberCounts(3, 1), directory).write(file);
+        TextFiles.write(file, TextFiles.read(file).replace(original, replacement.translateEscapes()));
+
+        assertThatThrownBy(() -> ClusterConfiguration.read(file)).hasMessageContaining(expectedMessage);
+    }
+
+    @Test
     void documentedExampleIsValid() {
         Path file = directory.resolve("cluster.toml");
         TextFiles.write(

@@ -61,7 +61,7 @@ public final class JournalSender {
                 && senderByPeer.apply(voter).getAcknowledgedIndex(localRole.getPrimaryEpoch())
                         >= applier.getCommitIndex();
         writer = peer.writer;
-        cursor = journal.openCursor();
+        cursor = peer.isLearner ? journal.openOptionalCursor() : journal.openCursor();
     }
 
     /** Returns whether the peer follows this replica as the primary of {@code epoch}. */

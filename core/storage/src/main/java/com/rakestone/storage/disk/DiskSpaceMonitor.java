@@ -2,6 +2,8 @@ package com.rakestone.storage.disk;
 
 /** The free space of the fuller of the data and archive disks. Each has one sampling agent; any thread reads it. */
 public final class DiskSpaceMonitor {
+    private static final int SURPLUS_FACTOR = 4;
+
     private final Disk dataDisk;
     private final Disk archiveDisk;
     private final long lowBytes;
@@ -29,6 +31,11 @@ public final class DiskSpaceMonitor {
 
     public long getFreeBytes() {
         return freeBytes;
+    }
+
+    /** Returns whether the free space is so far above the threshold that files may be kept for a learner. */
+    public boolean hasSurplus() {
+        return freeBytes / SURPLUS_FACTOR >= lowBytes;
     }
 
     public boolean isLow() {

@@ -123,7 +123,12 @@ public final class Journal {
 
     /** Returns a new cursor. Cursors last as long as the journal, so each consumer creates one and reuses it. */
     public JournalCursor openCursor() {
-        return new JournalCursor(this, tail, prefetcher.openChannel());
+        return new JournalCursor(this, tail, prefetcher.openChannel(false));
+    }
+
+    /** As {@link #openCursor}, for a consumer that must not cause low disk space: its entries are pruned well before that. */
+    public JournalCursor openOptionalCursor() {
+        return new JournalCursor(this, tail, prefetcher.openChannel(true));
     }
 
     /** Returns null if archives are discarded. */

@@ -5,13 +5,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Carries requests from one cursor to the prefetcher, and batches back. */
 final class PrefetchChannel {
+    final boolean isPinOptional;
+
     private final JournalRing ring;
     private final Runnable wakePrefetcher;
     private final AtomicLong pinnedIndex = new AtomicLong(Long.MAX_VALUE);
     private volatile @Nullable PrefetchRequest request;
     private int requestCount;
 
-    PrefetchChannel(JournalRing ring, Runnable wakePrefetcher) {
+    PrefetchChannel(JournalRing ring, Runnable wakePrefetcher, boolean isPinOptional) {
+        this.isPinOptional = isPinOptional;
         this.ring = ring;
         this.wakePrefetcher = wakePrefetcher;
     }

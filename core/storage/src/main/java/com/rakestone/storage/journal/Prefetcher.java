@@ -20,12 +20,13 @@ final class Prefetcher implements Agent, AutoCloseable {
         this.context = context;
     }
 
-    PrefetchChannel openChannel() {
+    PrefetchChannel openChannel(boolean isPinOptional) {
         int ringLength = BATCHES_PER_CHANNEL
                 * BitUtil.findNextPositivePowerOfTwo(context.options().getMaxBatchLength());
         PrefetchChannel channel = new PrefetchChannel(
                 new JournalRing(ByteBuffer.allocate(ringLength)),
-                context.wakeups().background());
+                context.wakeups().background(),
+                isPinOptional);
         readers.add(new PrefetchReader(context, channel));
         return channel;
     }
@@ -38,10 +39,12 @@ final class Prefetcher implements Agent, AutoCloseable {
     }
 
     /** Any thread: returns the lowest index that a cursor is at. */
-    long getPinnedIndex() {
+    long getPinnedIndex(boolean includesOptionalPins) {
         long pinnedIndex = Long.MAX_VALUE;
         for (PrefetchReader reader : readers) {
-            pinnedIndex = Math.min(pinnedIndex, reader.getChannel().getPinnedIndex());
+            if (includesOptionalPins || !reader.getChannel().isPinOptional) {
+                pinnedIndex = Math.min(pinnedIndex, reader.getChannel().getPinnedIndex());
+            }
         }
         return pinnedIndex;
     }

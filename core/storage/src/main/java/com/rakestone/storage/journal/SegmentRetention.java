@@ -65,7 +65,7 @@ final class SegmentRetention implements Agent {
         long index = Math.min(
                 context.snapshots().getPrunableIndex(), context.segments().getStableIndex());
         // A frozen peer's cursor must not fill the disk; that peer gets a snapshot instead.
-        return diskSpace.isLow() ? index : Math.min(index, prefetcher.getPinnedIndex() - 1);
+        return diskSpace.isLow() ? index : Math.min(index, prefetcher.getPinnedIndex(diskSpace.hasSurplus()) - 1);
     }
 
     private void pruneSegment(SegmentRange range) {

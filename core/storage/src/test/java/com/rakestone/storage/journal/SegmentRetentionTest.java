@@ -109,6 +109,20 @@ class SegmentRetentionTest {
     }
 
     @Test
+    void optionalPinEndsBeforeDiskSpaceIsLow() {
+        fixture.getJournal().openOptionalCursor().seek(1);
+        fixture.getJournal().openCursor().seek(70);
+        appendAndSnapshot(2);
+        assertThat(fixture.getJournal().getFirstIndex()).isEqualTo(1);
+
+        disk.setCapacityBytes(disk.getUsedBytes() + 2 * options.getLowDiskSpaceBytes());
+        fixture.runUntilIdle();
+
+        assertThat(fixture.getStorage().isDiskSpaceLow()).isFalse();
+        assertThat(fixture.getJournal().getFirstIndex()).isEqualTo(63);
+    }
+
+    @Test
     void discardedArchivesAreNotWritten() {
         options.archivesDiscarded(true);
         fixture.reopen();

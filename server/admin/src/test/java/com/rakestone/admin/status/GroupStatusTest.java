@@ -175,6 +175,21 @@ class GroupStatusTest {
                 .contains("start or reconnect replica 2; if it is lost, rakestone force-join");
     }
 
+    @Test
+    void learnerIsNamedInItsProblemAndCountsInNoQuorum() {
+        List<ReplicaStatus> replicas = List.of(
+                new StatusBuilder(0, STANDBY).build(),
+                ReplicaStatus.ofUnreachable(1, ""),
+                ReplicaStatus.ofUnreachable(2, ""),
+                new StatusBuilder(3, ReplicaStatus.Role.LEARNER).build(),
+                ReplicaStatus.ofUnreachable(4, ""));
+
+        assertThat(GroupStatus.evaluate(1, 3, replicas).reasons())
+                .contains(
+                        "no primary: two of three replicas are needed, and only replica 0 answers",
+                        "learner 4 is UNREACHABLE");
+    }
+
     /** A replica that is not among {@code answers} is unreachable. */
     private static GroupStatus evaluateGroup(StatusBuilder... answers) {
         ReplicaStatus[] replicas = new ReplicaStatus[3];
