@@ -19,6 +19,10 @@ import org.slf4j.LoggerFactory;
 final class Watchdog implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Watchdog.class);
     private static final int TICKS_PER_TIMEOUT = 10;
+
+    /** The kernel discards a SIGKILL for this process, unless it comes from outside its namespace. */
+    private static final long INIT_PID = 1;
+
     private static final int PRIMARY = 'p';
     private static final int STANDBY = 's';
 
@@ -36,6 +40,20 @@ final class Watchdog implements AutoCloseable {
               done 2>/dev/null
               false
             }
+            has_exited() {
+              local status
+              ! kill -0 "$pid" || { read -r status <"/proc/$pid/stat" && [[ ${status##*) } == Z* ]]; }
+            } 2>/dev/null
+            kill_gateway() {
+              local attempt
+              echo "The watchdog sends SIGKILL to process $pid, a primary that has stalled" >&2
+              kill -s KILL "$pid" || return
+              for ((attempt = 0; attempt < 100; attempt++)); do
+                has_exited && echo "The watchdog killed process $pid" >&2 && return
+                sleep 0.05
+              done
+              echo "Process $pid has not exited 5 s after SIGKILL, so a venue may still hold its logon" >&2
+            }
             while :; do
               heartbeat=
               read -r -N 1 -t "$tick_seconds" heartbeat
@@ -48,8 +66,7 @@ final class Watchdog implements AutoCloseable {
               elif [[ $role != p ]] || { [[ $kills_runnable == false ]] && has_runnable_thread; }; then
                 tick_count=0
               elif ((++tick_count >= max_tick_count)); then
-                kill -s KILL "$pid"
-                echo "The watchdog killed process $pid, a primary that had stalled" >&2
+                kill_gateway
                 exit
               fi
             done
@@ -73,6 +90,11 @@ final class Watchdog implements AutoCloseable {
             boolean killsRunnableProcess,
             ProgressFlag progress,
             BooleanSupplier isPrimary) {
+        if (pid == INIT_PID) {
+            throw new IllegalArgumentException(
+                    "the watchdog cannot kill process 1 of a PID namespace; start the gateway"
+                            + " with bin/rakestone or under an init process");
+        }
         long tickNs = timeout.toNanos() / TICKS_PER_TIMEOUT;
         String tickSeconds = BigDecimal.valueOf(tickNs, 9).toPlainString();
         try {

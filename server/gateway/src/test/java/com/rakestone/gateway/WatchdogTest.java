@@ -1,6 +1,7 @@
 package com.rakestone.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.rakestone.gateway.pipeline.ProgressFlag;
 import com.rakestone.protocol.sbe.ReplicaRole;
@@ -52,6 +53,12 @@ class WatchdogTest {
             watchdog.close();
             primary.destroyForcibly();
         }
+    }
+
+    @Test
+    void processOneIsRefused() {
+        assertThatThrownBy(() -> new Watchdog(1, TIMEOUT, false, new ProgressFlag(), () -> false))
+                .hasMessageContaining("cannot kill process 1");
     }
 
     @Test

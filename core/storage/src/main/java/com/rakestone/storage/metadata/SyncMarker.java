@@ -110,10 +110,25 @@ public final class SyncMarker implements AutoCloseable {
             LOG.warn("Another process of this replica holds {}, so this one recovers from both peers", path);
             return inMemory(identity);
         }
+        try {
+            allocateMemory(channel);
+        } catch (IOException failure) {
+            Files.delete(path);
+            channel.close();
+            LOG.warn("Cannot write {}, so every restart will wait for both peers: {}", path, failure.getMessage());
+            return inMemory(identity);
+        }
         SyncMarker syncMarker =
                 new SyncMarker(channel.map(FileChannel.MapMode.READ_WRITE, 0, LENGTH), identity, bootId);
         syncMarker.lockedChannel = channel;
         return syncMarker;
+    }
+
+    /** Rewrites the contents. On a full tmpfs that fails with an exception, and the first access to a mapping with SIGBUS. */
+    private static void allocateMemory(FileChannel channel) throws IOException {
+        ByteBuffer contents = ByteBuffer.allocate(LENGTH);
+        channel.read(contents, 0);
+        channel.write(contents.clear(), 0);
     }
 
     /** An exiting process releases its data directory shortly before its sync marker. */
