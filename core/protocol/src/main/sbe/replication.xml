@@ -62,6 +62,7 @@
     <field name="echoedHeartbeatNumber" id="181" type="int64" description="Of the last heartbeat that the sender received"/>
     <field name="quorumRoundTripNs" id="182" type="int64" description="To the farthest member of the sender's nearest quorum"/>
     <field name="stallTimeNs" id="183" type="int64" description="The total time in which the sender's process did not run"/>
+    <field name="syncDelayNs" id="185" type="int64" description="How long the sender's entries wait for their sync"/>
     <field name="requestDelayNs" id="184" type="int64" description="How long a primary's requests wait until they are applied"/>
     <field name="venueCount" id="8" type="uint16"/>
     <field name="role" id="9" type="ReplicaRole"/>

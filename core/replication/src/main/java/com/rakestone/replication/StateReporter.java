@@ -68,6 +68,7 @@ final class StateReporter {
                 .echoedHeartbeatNumber(peer.heartbeat.heartbeatNumber())
                 .quorumRoundTripNs(health.speed.computeQuorumRoundTripNs())
                 .stallTimeNs(health.speed.getStallTimeNs())
+                .syncDelayNs(health.speed.getSyncDelayNs())
                 .requestDelayNs(health.speed.getRequestDelayNs())
                 .venueCount(health.reachability.getVenueCount())
                 .role(role.getRole());

@@ -103,6 +103,36 @@ class SlowPrimaryTest extends GroupFixture {
     }
 
     @Test
+    void primaryWithSlowDiskHandsOverOnlyWhileRequestsWait() {
+        runWithSlowDisks(primary::equals, 1000);
+        assertThat(getTakeoverCount()).isZero();
+
+        delayRequests();
+        runWithSlowDisks(primary::equals, 400);
+
+        assertThat(getTakeoverCount()).isEqualTo(1);
+    }
+
+    /** The process and its disk run, but the replication thread also serves the strategies. */
+    @Test
+    void longDutyCyclesCauseNoHandover() {
+        delayRequests();
+        for (int timeMs = 0; timeMs < 3000; timeMs++) {
+            primary.isReplicaThreadBusy = timeMs % 60 != 0;
+            group.runWithLoad(1);
+        }
+
+        assertThat(getTakeoverCount()).isZero();
+    }
+
+    @Test
+    void slowDisksOfTheWholeGroupCauseNoHandover() {
+        runWithSlowDisks(node -> true, 3000);
+
+        assertThat(getTakeoverCount()).isZero();
+    }
+
+    @Test
     void slowNetworkOfTheWholeGroupCausesNoHandover() {
         delayRequests();
         group.nodes.forEach(node -> delayLinks(node, 40));
@@ -137,6 +167,15 @@ class SlowPrimaryTest extends GroupFixture {
             group.runWithLoad(1);
         }
         group.nodes.forEach(node -> node.isPaused = false);
+    }
+
+    private void runWithSlowDisks(Predicate<TestNode> isSlow, int durationMs) {
+        for (int timeMs = 0; timeMs < durationMs; timeMs++) {
+            for (TestNode node : group.nodes) {
+                node.isDiskStalled = timeMs % 120 != 0 && isSlow.test(node);
+            }
+            group.runWithLoad(1);
+        }
     }
 
     private void delayLinks(TestNode node, int delayMs) {

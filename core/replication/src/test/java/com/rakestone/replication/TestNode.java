@@ -33,6 +33,7 @@ final class TestNode {
     Replica replica;
     DigestApplication application;
     boolean isPaused;
+    boolean isReplicaThreadBusy;
     boolean isDiskStalled;
     boolean areReadsStalled;
     boolean isExclusionExpected;
@@ -135,6 +136,9 @@ final class TestNode {
     void runReplica() {
         if (isRunning() && !isPaused) {
             replica.getStallMeter().recordSample(TimeUnit.MILLISECONDS.toNanos(1));
+            if (isReplicaThreadBusy) {
+                return;
+            }
             try {
                 replica.doWork();
             } catch (ReplicaExcludedException exclusion) {

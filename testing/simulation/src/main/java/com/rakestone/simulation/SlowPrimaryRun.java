@@ -31,10 +31,13 @@ final class SlowPrimaryRun implements ClusterListener {
     /** A new standby gets no handover until its second probe has reached each FIX venue. */
     private static final Duration FIX_PROBE_DURATION = Duration.ofMillis(1100);
 
-    /** A strategy's window admits about 1,000 requests a second from a fast primary. */
-    private static final long ORDER_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(3);
+    /** A fast primary carries about 2,000 orders a second, and one that runs once in each period about 500. */
+    private static final long ORDER_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(1);
 
-    private static final long OVERLOAD_ORDER_INTERVAL_NS = TimeUnit.MICROSECONDS.toNanos(700);
+    private static final long OVERLOAD_ORDER_INTERVAL_NS = TimeUnit.MICROSECONDS.toNanos(300);
+
+    /** A faster disk causes no handover, although it can fill the simulator's very small buffers. */
+    private static final long MIN_DISK_LATENCY_MS = 60;
 
     private enum Slowdown {
         SLOW_CPU,
@@ -67,7 +70,7 @@ final class SlowPrimaryRun implements ClusterListener {
         options.builder
                 .layout(layout)
                 .fixVenues(name -> hasFixVenues, List.of("trader_tag=5001", "algorithm_tag=5002", "user_tag=5003"));
-        options.busyStepNs = TimeUnit.MILLISECONDS.toNanos(1);
+        options.busyStepNs = TimeUnit.MILLISECONDS.toNanos(2);
         cluster = new SimulatedCluster(optionsRandom.nextLong(), options);
         random = cluster.getRandom();
         invariants = new Invariants(cluster);
@@ -77,8 +80,8 @@ final class SlowPrimaryRun implements ClusterListener {
         strategy.setSendTimeout(Duration.ZERO);
         group = cluster.getGroups().get(0);
         // A longer stop is a silence, which causes an election.
-        periodNs = TimeUnit.MILLISECONDS.toNanos(random.nextInt(30, 85));
-        runDurationNs = periodNs * Choices.drawLogUniform(random, 5, 50) / 100;
+        periodNs = TimeUnit.MILLISECONDS.toNanos(random.nextInt(50, 85));
+        runDurationNs = periodNs * Choices.drawLogUniform(random, 4, 50) / 100;
     }
 
     void runSlowdown() {
@@ -92,11 +95,14 @@ final class SlowPrimaryRun implements ClusterListener {
         // A FIX session can still be repeating the day's sequence reset, which takes several round trips.
         cluster.runUntil(() -> cluster.getVenues().stream()
                 .noneMatch(venue -> venue.listRows(LedgerRowType.NEW).isEmpty()));
-        cluster.runFor(Duration.ofMillis(random.nextInt(300)));
+        // A client sheds orders unless the gateway has measured its normal rate.
+        cluster.runFor(Duration.ofMillis(random.nextInt(300, 400)));
         long startTimeNs = cluster.getTimeNs();
         switch (slowdown) {
             case SLOW_CPU -> isThrottled = primary::equals;
-            case SLOW_DISK -> primary.getDisk().setLatency(Duration.ofMillis(Choices.drawLogUniform(random, 10, 500)));
+            case SLOW_DISK ->
+                primary.getDisk()
+                        .setLatency(Duration.ofMillis(Choices.drawLogUniform(random, MIN_DISK_LATENCY_MS, 500)));
             case SLOW_NETWORK -> setLinkDelays(primary, TimeUnit.MILLISECONDS.toNanos(random.nextInt(25, 80)));
             case OVERLOAD -> orderIntervalNs = OVERLOAD_ORDER_INTERVAL_NS;
             case SLOW_CPUS_IN_GROUP -> isThrottled = gateway -> true;

@@ -52,7 +52,7 @@ public final class Health {
                 syncDelay.updateDelayNs(nowNs, journal.getSyncedIndex(), journal.getLastIndex()));
         isDiskStalled = delayNs >= DISK_STALL_TIMEOUT_NS;
         updatePersistentProblem();
-        speed.update();
+        speed.update(syncDelay.getObservedWaitNs());
     }
 
     public boolean hasPersistentProblem() {

@@ -15,8 +15,8 @@ public final class HostSpeed {
     /** From this delay of a request, a primary looks for a faster standby. */
     private static final long MAX_REQUEST_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
-    /** A shorter round trip limits neither the latency nor, through the windows, the rate. */
-    static final long SLOW_ROUND_TRIP_NS = TimeUnit.MILLISECONDS.toNanos(25);
+    /** A shorter round trip or sync limits neither the latency nor, through the windows, the rate. */
+    static final long MIN_SIGNIFICANT_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(25);
 
     /** A slow primary admits requests in bursts, so a delay counts for this long. */
     private static final long REQUEST_DELAY_MEMORY_NS = TimeUnit.MILLISECONDS.toNanos(250);
@@ -34,6 +34,7 @@ public final class HostSpeed {
     private final Deadline slowPrimaryMemory;
     private final long[] roundTripsNs;
     private boolean hadUncommittedEntry;
+    private long syncDelayNs;
     private long requestAgeNs;
     private long requestDelayNs;
     private long requestDelayTimeNs;
@@ -47,7 +48,8 @@ public final class HostSpeed {
         roundTripsNs = new long[peers.getVoters().length];
     }
 
-    void update() {
+    void update(long newSyncDelayNs) {
+        syncDelayNs = newSyncDelayNs;
         long commitDelayNs = commitDelay.updateDelayNs(
                 clock.getCycleStartNs(), log.applier.getCommitIndex(), log.journal.getLastIndex());
         // In an idle group, commitDelayNs is only the time since the previous duty cycle.
@@ -63,7 +65,7 @@ public final class HostSpeed {
     void onHeartbeat(Peer peer) {
         if (peer.heartbeat.role() == ReplicaRole.PRIMARY
                 && (peer.heartbeat.requestDelayNs() >= MAX_REQUEST_DELAY_NS
-                        || peer.getRoundTripNs() >= SLOW_ROUND_TRIP_NS)) {
+                        || peer.getRoundTripNs() >= MIN_SIGNIFICANT_DELAY_NS)) {
             slowPrimaryMemory.restart();
         }
     }
@@ -83,6 +85,10 @@ public final class HostSpeed {
 
     boolean areRequestsDelayed() {
         return requestDelayNs >= MAX_REQUEST_DELAY_NS;
+    }
+
+    public long getSyncDelayNs() {
+        return syncDelayNs;
     }
 
     public long getStallTimeNs() {

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class SlowPrimaryDetector {
     enum Cause {
         STALLS("requests wait, and this process gets less CPU time than the standby"),
+        DISK("requests wait, and the standby has a faster disk"),
         NETWORK("requests wait, and the standby has a shorter round trip to a quorum");
 
         final String description;
@@ -36,7 +37,7 @@ final class SlowPrimaryDetector {
     /** Lets the standbys report a stall that they shared with this process. */
     private static final long STALL_CONFIRMATION_NS = TimeUnit.MILLISECONDS.toNanos(40);
 
-    private static final long ROUND_TRIP_CONFIRMATION_NS = TimeUnit.MILLISECONDS.toNanos(200);
+    private static final long DELAY_CONFIRMATION_NS = TimeUnit.MILLISECONDS.toNanos(200);
 
     /** The successor of a slow primary measures for this long what the role itself causes, as under a CPU quota. */
     private static final long CALIBRATION_NS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -52,6 +53,7 @@ final class SlowPrimaryDetector {
     private boolean isCalibrating;
     private double roleStallShare;
     private long roleRoundTripNs;
+    private long roleSyncDelayNs;
     private long sampleTimeNs;
     private long stallTimeNs;
     private long requestDelayTimeNs;
@@ -84,13 +86,14 @@ final class SlowPrimaryDetector {
         long roundTripNs = speed.computeQuorumRoundTripNs();
         for (Comparison comparison : comparisons) {
             comparison.compareStalls(newStallNs, elapsedNs);
-            comparison.compareRoundTrips(roundTripNs);
+            comparison.compareDelays(roundTripNs);
         }
         if (isCalibrating) {
             calibrate(roundTripNs);
         } else if (nowNs - requestDelayTimeNs > CALIBRATION_LIFETIME_NS) {
             roleStallShare = 0;
             roleRoundTripNs = 0;
+            roleSyncDelayNs = 0;
         }
     }
 
@@ -112,6 +115,7 @@ final class SlowPrimaryDetector {
         if (roundTripNs < HostSpeed.UNREACHABLE_ROUND_TRIP_NS) {
             roleRoundTripNs = Math.max(roleRoundTripNs, roundTripNs);
         }
+        roleSyncDelayNs = Math.max(roleSyncDelayNs, speed.getSyncDelayNs());
         long durationNs = sampleTimeNs - startTimeNs;
         if (durationNs >= CALIBRATION_NS) {
             isCalibrating = false;
@@ -119,7 +123,6 @@ final class SlowPrimaryDetector {
                 roleStallShare = Math.max(roleStallShare, (double) comparison.totalExcessStallNs / durationNs);
                 comparison.excessStallNs = 0;
                 comparison.moreStalls.recordSample(false, sampleTimeNs);
-                comparison.longerRoundTrip.recordSample(false, sampleTimeNs);
             }
         }
     }
@@ -155,7 +158,8 @@ final class SlowPrimaryDetector {
         private long peerStallTimeNs;
         private boolean wasResponsive;
         private final Confirmation moreStalls = new Confirmation(STALL_CONFIRMATION_NS);
-        private final Confirmation longerRoundTrip = new Confirmation(ROUND_TRIP_CONFIRMATION_NS);
+        private final Confirmation longerRoundTrip = new Confirmation(DELAY_CONFIRMATION_NS);
+        private final Confirmation longerSync = new Confirmation(DELAY_CONFIRMATION_NS);
 
         Comparison(Peer peer) {
             this.peer = peer;
@@ -176,16 +180,25 @@ final class SlowPrimaryDetector {
             moreStalls.recordSample(excessStallNs >= maxExcessStallNs, sampleTimeNs);
         }
 
-        void compareRoundTrips(long roundTripNs) {
-            long referenceNs = Math.max(peer.heartbeat.quorumRoundTripNs(), roleRoundTripNs);
+        void compareDelays(long roundTripNs) {
             longerRoundTrip.recordSample(
-                    wasResponsive && (roundTripNs - HostSpeed.SLOW_ROUND_TRIP_NS) / 2 >= referenceNs, sampleTimeNs);
+                    isMuchLonger(roundTripNs, peer.heartbeat.quorumRoundTripNs(), roleRoundTripNs), sampleTimeNs);
+            longerSync.recordSample(
+                    isMuchLonger(speed.getSyncDelayNs(), peer.heartbeat.syncDelayNs(), roleSyncDelayNs), sampleTimeNs);
+        }
+
+        private boolean isMuchLonger(long delayNs, long peerDelayNs, long roleDelayNs) {
+            return wasResponsive
+                    && !isCalibrating
+                    && (delayNs - HostSpeed.MIN_SIGNIFICANT_DELAY_NS) / 2 >= Math.max(peerDelayNs, roleDelayNs);
         }
 
         @Nullable
         Cause findCause() {
             if (moreStalls.isConfirmed) {
                 return Cause.STALLS;
+            } else if (longerSync.isConfirmed) {
+                return Cause.DISK;
             }
             return longerRoundTrip.isConfirmed ? Cause.NETWORK : null;
         }
