@@ -8,6 +8,11 @@ package com.rakestone.transport;
  * @param wakeListener runs at each {@link #wake}, on any thread
  */
 public record ListeningPoller(Poller parent, Runnable listener, Runnable wakeListener) implements Poller {
+    /** For an owner that also keeps polling during a TLS handshake, whose steps end with a {@link #wake}. */
+    public ListeningPoller(Poller parent, Runnable listener) {
+        this(parent, listener, () -> {});
+    }
+
     @Override
     public void poll() {
         parent.poll();

@@ -24,16 +24,6 @@ public interface Socket extends AutoCloseable {
     /** Returns false, without a system call, if {@link #read} is known to return 0. */
     boolean isReadable();
 
-    /**
-     * Makes the poller run {@code listener} when input arrives, so that the owner need not visit an idle socket. The owner
-     * must keep visiting it during a TLS handshake, and while {@link #isReadable} is true.
-     *
-     * @return false if this socket cannot notify, as in simulation; the owner must then visit it in every duty cycle
-     */
-    default boolean trySetReadyListener(Runnable listener) {
-        return false;
-    }
-
     /** Returns a lower bound of the number of bytes that {@link #read} can return without waiting. */
     int getReadableByteCount() throws IOException;
 

@@ -16,7 +16,6 @@ final class TcpSocket implements Socket {
 
     private @Nullable Poller poller;
     private @Nullable SelectionKey key;
-    private Runnable readyListener = () -> {};
     private boolean isReadable;
 
     TcpSocket(SocketChannel acceptedChannel) throws IOException {
@@ -79,12 +78,6 @@ final class TcpSocket implements Socket {
     }
 
     @Override
-    public boolean trySetReadyListener(Runnable listener) {
-        readyListener = listener;
-        return true;
-    }
-
-    @Override
     public int getReadableByteCount() throws IOException {
         return getChannel().socket().getInputStream().available();
     }
@@ -120,7 +113,6 @@ final class TcpSocket implements Socket {
             setInterest(0);
         }
         isReadable = true;
-        readyListener.run();
     }
 
     private void setInterest(int operations) {

@@ -114,8 +114,7 @@ final class LeanAcceptor implements Agent, AutoCloseable {
         }
         int workCount = 0;
         for (Socket socket = listener.accept(); socket != null; socket = listener.accept()) {
-            socket.attach(transport.poller());
-            connections.add(new LeanConnection(socket, connectionContext));
+            connections.add(new LeanConnection(socket, transport.poller(), connectionContext));
             workCount++;
         }
         for (int index = 0; index < activeConnections.size(); index++) {

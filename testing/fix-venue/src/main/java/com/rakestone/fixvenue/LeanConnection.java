@@ -1,5 +1,7 @@
 package com.rakestone.fixvenue;
 
+import com.rakestone.transport.ListeningPoller;
+import com.rakestone.transport.Poller;
 import com.rakestone.transport.Socket;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -49,7 +51,6 @@ final class LeanConnection implements MessageFramer.Handler {
 
     private final Socket socket;
     private final Context context;
-    private final boolean isNotified;
     private byte[] incompleteMessage = new byte[0];
     private int incompleteLength;
 
@@ -62,10 +63,10 @@ final class LeanConnection implements MessageFramer.Handler {
     private boolean isActive;
     private boolean isClosing;
 
-    LeanConnection(Socket socket, Context context) {
+    LeanConnection(Socket socket, Poller poller, Context context) {
         this.socket = socket;
         this.context = context;
-        isNotified = socket.trySetReadyListener(this::activate);
+        socket.attach(new ListeningPoller(poller, this::activate));
         activate();
     }
 
@@ -156,7 +157,7 @@ final class LeanConnection implements MessageFramer.Handler {
         try {
             if (socket.finishHandshake()) {
                 writeOutput();
-                hasPendingWork = hasUnsentBytes() || socket.isReadable() || !isNotified;
+                hasPendingWork = hasUnsentBytes() || socket.isReadable();
             }
         } catch (IOException failure) {
             writeFailure = failure.toString();

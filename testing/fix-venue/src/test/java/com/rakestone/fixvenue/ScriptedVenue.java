@@ -57,7 +57,10 @@ final class ScriptedVenue {
                         () -> TimeUnit.NANOSECONDS.toMillis(clock.nanoTime()),
                         random);
                 acceptor.updateSymbols(symbols);
-                yield acceptor::doWork;
+                yield () -> {
+                    transport.poller().poll();
+                    return acceptor.doWork();
+                };
             }
             case QUICKFIXJ -> new SteppedQuickFixAcceptor(options, ledger, symbols, listener, clock, random)::runStep;
         };

@@ -132,12 +132,17 @@ public final class OuchVenueAgent implements TradingAgent {
         if (connections.size() == MAX_CONNECTION_COUNT) {
             socket.close();
         } else {
-            socket.attach(context.poller());
             SoupConnection.Buffers buffers = freeBuffers.isEmpty()
                     ? new SoupConnection.Buffers(allocateBuffer(), allocateBuffer())
                     : freeBuffers.remove();
             connections.add(new SoupConnection(
-                    socket, buffers, exchange, options.ouchSwitches(), context.clock(), activeConnections));
+                    socket,
+                    context.poller(),
+                    buffers,
+                    exchange,
+                    options.ouchSwitches(),
+                    context.clock(),
+                    activeConnections));
         }
         return 1;
     }

@@ -2,6 +2,8 @@ package com.rakestone.ouchvenue;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import com.rakestone.transport.ListeningPoller;
+import com.rakestone.transport.Poller;
 import com.rakestone.transport.Socket;
 import java.io.IOException;
 import java.math.BigInteger;
@@ -43,7 +45,6 @@ final class SoupConnection {
     private final OuchSwitches switches;
     private final NanoClock clock;
     private final List<SoupConnection> activeConnections;
-    private final boolean hasReadyListener;
     private @Nullable OuchLogin login;
     private boolean isActive;
 
@@ -59,6 +60,7 @@ final class SoupConnection {
     /** The connection adds itself to {@code activeConnections} whenever it has work. */
     SoupConnection(
             Socket socket,
+            Poller poller,
             Buffers buffers,
             OuchExchange exchange,
             OuchSwitches switches,
@@ -72,7 +74,7 @@ final class SoupConnection {
         this.activeConnections = activeConnections;
         input = buffers.input().clear();
         output = buffers.output().clear();
-        hasReadyListener = socket.trySetReadyListener(this::activate);
+        socket.attach(new ListeningPoller(poller, this::activate));
         activate();
     }
 
@@ -139,8 +141,7 @@ final class SoupConnection {
     /** Returns whether the connection stays in the active list. One without a login may be in a TLS handshake. */
     boolean updateActivity() {
         isActive = !isClosed
-                && (!hasReadyListener
-                        || login == null
+                && (login == null
                         || login.hasReport()
                         || output.position() > 0
                         || socket.getUnsentByteCount() > 0

@@ -5,6 +5,7 @@ import static com.rakestone.ouchvenue.Requests.encodeLogin;
 import com.rakestone.config.VenueSwitches;
 import com.rakestone.protocol.reference.SymbolDefinition;
 import com.rakestone.storage.memory.MemoryDisk;
+import com.rakestone.transport.TransportContext;
 import com.rakestone.transport.memory.MemoryNetwork;
 import com.rakestone.venue.VenueSizes;
 import com.rakestone.venue.ledger.LedgerHeader;
@@ -37,6 +38,7 @@ final class VenueFixture {
 
     final MemoryDisk disk = new MemoryDisk();
     OuchVenueAgent agent;
+    private TransportContext context;
 
     private final CachedNanoClock clock = new CachedNanoClock();
     private final MemoryNetwork network = new MemoryNetwork(clock, 32 * 1024);
@@ -77,13 +79,8 @@ final class VenueFixture {
     void restartVenue() {
         network.crashHost("venue");
         disk.crashProcess();
-        agent = new OuchVenueAgent(
-                options,
-                ADDRESS,
-                network.createContext("venue", random),
-                disk,
-                random,
-                START_UNIX_TIME_NS + clock.nanoTime());
+        context = network.createContext("venue", random);
+        agent = new OuchVenueAgent(options, ADDRESS, context, disk, random, START_UNIX_TIME_NS + clock.nanoTime());
         agent.updateSymbols(SYMBOLS);
         runUntilIdle();
     }
@@ -120,6 +117,7 @@ final class VenueFixture {
 
     void runUntilIdle() {
         for (int workCount = 1; workCount > 0; ) {
+            context.poller().poll();
             workCount = agent.doWork()
                     + clients.stream().mapToInt(MemoryClient::receivePackets).sum();
             clients.removeIf(client -> client.isClosed);

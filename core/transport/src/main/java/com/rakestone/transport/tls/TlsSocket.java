@@ -116,11 +116,6 @@ final class TlsSocket implements Socket {
         };
     }
 
-    @Override
-    public boolean trySetReadyListener(Runnable listener) {
-        return socket.trySetReadyListener(listener);
-    }
-
     /** A record's length does not bound its content from below, so only decrypted bytes count. */
     @Override
     public int getReadableByteCount() throws IOException {
