@@ -15,7 +15,7 @@ import java.util.Optional;
  * @param failureTimeoutMs the silence after which a standby starts an election; 0 chooses it from the core count
  * @param maxOrderAgeMs a primary denies an older new order or replace; 0 for no limit. The default leaves 100 ms of
  *     the one-second limit for the path from admission to the venue.
- * @param strategyThreads the number of strategy I/O threads; 0 chooses it from the core count
+ * @param strategyThreads the most strategy I/O threads; 0 chooses it from the core count
  * @param venueThreads the most threads that share the venue sessions; 0 chooses it from the core count
  * @param warmUp compiles the order path before the first order; automatically off with under two cores per gateway,
  *     where it competes with trading. Turn it on if the host is idle at start (journal/warm-up.md)

@@ -79,6 +79,7 @@ final class GatewayThreads implements StageThreads, AutoCloseable {
                 SystemNanoClock.INSTANCE);
         if (!tuning.getSpinDuration().isZero()) {
             allAgents.add(enableMerging(monitor));
+            enableScaling(Stage.STRATEGY, allAgents, channels, monitor);
             enableScaling(Stage.VENUE, allAgents, channels, monitor);
         }
         // A stage that has neither a wakeup nor a transport has no worker yet.
@@ -104,12 +105,10 @@ final class GatewayThreads implements StageThreads, AutoCloseable {
         workers.values().forEach(worker -> worker.thread().close());
     }
 
-    /** Returns the names of the order path's threads, without the additional venue threads. The sequencer's is the first. */
-    private List<String> listOrderPathThreads() {
-        return Stream.concat(
-                        Stream.of(Stage.SEQUENCER, Stage.ENGINE, Stage.VENUE, Stage.EVENTS)
-                                .map(stage -> getThreadName(stage, 0)),
-                        listThreads(Stage.STRATEGY).stream())
+    /** Returns the names of the first thread of each stage of the order path. The sequencer's is the first. */
+    private List<String> listMainThreads() {
+        return Stream.of(Stage.SEQUENCER, Stage.ENGINE, Stage.VENUE, Stage.EVENTS, Stage.STRATEGY)
+                .map(stage -> getThreadName(stage, 0))
                 .distinct()
                 .toList();
     }
@@ -125,7 +124,7 @@ final class GatewayThreads implements StageThreads, AutoCloseable {
     /** Merges the order path into the sequencer's thread at a low load. Returns the agent that detects it. */
     private StageAgent enableMerging(LoadMonitor monitor) {
         AgentThread sequencer = getWorker(Stage.SEQUENCER, 0).thread();
-        listOrderPathThreads().stream()
+        listMainThreads().stream()
                 .skip(1)
                 .map(name -> Objects.requireNonNull(workers.get(name)).thread())
                 .forEach(thread -> thread.enableMerging(sequencer, monitor::isLoadLow));
@@ -159,9 +158,9 @@ final class GatewayThreads implements StageThreads, AutoCloseable {
         List<Integer> hostCpus = tuning.settings().orderPathCpus();
         if (!hostCpus.isEmpty()) {
             OrderPathCpus cpus = OrderPathCpus.reserveCpus(hostCpus, identity.selectOrderPathCpus());
-            List<String> names = Stream.concat(
-                            listOrderPathThreads().stream(),
-                            listThreads(Stage.VENUE).stream().skip(1))
+            List<String> names = Stream.of(listMainThreads(), listThreads(Stage.STRATEGY), listThreads(Stage.VENUE))
+                    .flatMap(List::stream)
+                    .distinct()
                     .toList();
             for (String name : names) {
                 boolean isSequencer = name.equals(getThreadName(Stage.SEQUENCER, 0));
