@@ -50,11 +50,18 @@ The model takes each generation as fresh, and has no digests, pre-votes or snaps
 `RandomFaultTest` passed 1,500 seeds with five voters in each durability. The simulator gives a fifth of its seeds five voters, lets two lose data at a time, and in
 its runs with a promised wait of one second injects faults into two voters at once.
 
+The seeded simulator detects these mutations: two copies commit (seed 2), and one vote elects (seed 44). The two recovery rules need the scripted tests.
+
+With real processes, `bench --replicas 5` over FIX killed the primary and a standby in two runs at 2,000 requests/s, and both rejoined. Those runs say nothing about waits:
+five cold JVMs shared three CPUs at a load average of 80, and requests waited for seconds before any fault.
+
 **Wrong guess:** that storing the voter count at the first start was free. The extra write changed the run of a recorded seed, so the count is now stored with the first generation.
 
 ## Not done
 
 - A primary is not chosen by its distance to the venues or to a quorum.
-- With three voters, a planned reboot while one peer is down still needs `force-join`.
+- With three voters, a planned reboot while one peer is down still needs `force-join`. The idea was a ticket: the stopping replica leaves its position in the running
+  peer's memory, and a disk that matches it is current. It is safe only if the replica deletes its sync marker, since it could otherwise restart, commit with the third replica, be
+  rolled back and redeem the ticket. Deleting the marker at every such stop would break a plain restart of both replicas, so it needs an operator's command. It was not modelled.
 - A replica that loses its disk during a recovery, after only the peer that its next recovery omits has stored the generation, may be excluded as replaced when that
   peer returns. It then needs a rebuild. No seed has shown this.

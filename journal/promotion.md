@@ -35,8 +35,9 @@ held 115,660 entries.
 
 ## Limits
 
-- A former site that reaches a FIX venue, but is not reached by the new site, is stopped only by that venue: it holds the new site's logon, and later sees sequence numbers
-  that are too low. After the venue's next reset neither holds. No protocol between the sites can close that gap, so the manual requires new logon credentials.
+- A former site that reaches a FIX venue, but is not reached by the new site, is stopped only by that venue. No protocol between the sites can close that gap, so the
+  manual requires new logon credentials. **Wrong guess:** that its sequence numbers would keep it out until the next reset. In a simulation with the new site down, the session on which
+  the new site had sent a cancel got a venue break, but the idle one logged on. After a reboot, the former site took the gap for a loss of its own history, and halted as after a restore.
 - The former site can acknowledge orders between its election and its first refusal. They reach no venue.
 - A deposed primary of a group with learners is excluded wrongly if one peer was restored by mistake and a venue shows it that generation first. It then needs a rebuild.
 - Everything that a restore does not cover applies to the entries that the learner lacked.

@@ -15,6 +15,7 @@ import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.config.GroupConfiguration;
 import com.rakestone.config.InvalidInputException;
 import com.rakestone.config.ReplicaConfiguration;
+import com.rakestone.config.VenueProtocolName;
 import com.rakestone.eventstore.EventStoreOptions;
 import com.rakestone.gateway.Backup;
 import com.rakestone.replication.Quorum;
@@ -79,6 +80,18 @@ public final class PromoteCommand extends ReportingCommand {
         try (Disk.Lock lock = disk.lock()) {
             requireNotSuperseded(disk, learner);
             replicas.restoreReplicas(targets, writeBackup(former, learner, report), report);
+        }
+        List<String> unfencedVenues = former.getSessionsOfGroup(group.id()).stream()
+                .map(session -> former.getVenue(session.venue()))
+                .filter(venue -> venue.protocol() != VenueProtocolName.SIMULATED)
+                .map(venue -> venue.name())
+                .distinct()
+                .toList();
+        if (!unfencedVenues.isEmpty()) {
+            report.addValue(
+                    "fence_at_venues",
+                    "venues " + unfencedVenues
+                            + " know no epochs; have them replace the logon credentials, or the former site can log on again");
         }
         return ExitCodes.DONE;
     }

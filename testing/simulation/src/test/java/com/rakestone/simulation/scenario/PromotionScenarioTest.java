@@ -94,6 +94,24 @@ class PromotionScenarioTest extends ClusterScenario {
         assertThat(formerVoters).noneMatch(GatewayNode::isRunning);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void formerSiteThatReachesOnlyAFixVenueGetsNoLogonWhileTheNewSiteHasIt(boolean hasRebooted) {
+        startWithLearner(true);
+        List<GatewayNode> formerVoters = group.listVoters();
+        formerVoters.forEach(hasRebooted ? GatewayNode::losePower : GatewayNode::kill);
+
+        promoteLearner(false);
+        cluster.getOperator().confirmRestore(group.id());
+        int logonCount = venue.listRows(LedgerRowType.LOGON).size();
+
+        formerVoters.forEach(GatewayNode::start);
+        cluster.runFor(Duration.ofSeconds(5));
+
+        assertThat(formerVoters).anyMatch(voter -> voter.getPrimaryEpoch() != 0);
+        assertThat(venue.listRows(LedgerRowType.LOGON)).hasSize(logonCount);
+    }
+
     private void startWithLearner(boolean usesFix) {
         options.builder.memberCounts(3, 1).fixVenues(name -> usesFix, List.of());
         startUncheckedCluster();
