@@ -158,9 +158,11 @@ final class GatewayThreads implements StageThreads, AutoCloseable {
         List<Integer> hostCpus = tuning.settings().orderPathCpus();
         if (!hostCpus.isEmpty()) {
             OrderPathCpus cpus = OrderPathCpus.reserveCpus(hostCpus, identity.selectOrderPathCpus());
-            List<String> names = Stream.of(listMainThreads(), listThreads(Stage.STRATEGY), listThreads(Stage.VENUE))
-                    .flatMap(List::stream)
-                    .distinct()
+            // The other venue threads are rarely active, and a list may end with CPUs that the gateway must only keep
+            // off.
+            List<String> names = Stream.concat(
+                            listMainThreads().stream(),
+                            listThreads(Stage.STRATEGY).stream().skip(1))
                     .toList();
             for (String name : names) {
                 boolean isSequencer = name.equals(getThreadName(Stage.SEQUENCER, 0));
