@@ -40,10 +40,10 @@ is written, and the adapter's cursor sees only the latest request, so a request 
 
 ## Measurements
 
-Real processes on three CPUs of a busy machine, one run each.
+Real processes on three CPUs of a busy machine, in one run before and two after. The first row includes a Python strategy that reads every fill, and its times vary with the other load.
 
 | Venue | Before | After |
 |---|---|---|
-| QuickFIX/J, 1,000,000 fills | 64 s and 53 Logons | 43 s, one Logon and 100 requests |
+| QuickFIX/J, 1,000,000 fills | 64 s and 53 Logons | 43 s and 75 s, each with one Logon and 100 requests |
 | Rejects over 2,500; a gap of 3,000 | No fill | Every fill, after 5 requests |
 | Starts after 4 s; a gap of 10,000 | Four resends | One |
