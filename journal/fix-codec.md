@@ -47,6 +47,9 @@ A request and its report cost 0.9 µs instead of 2.3 µs. The first step could n
 Without the entry, a report takes 530 ns. What remains above the model is work that it omits: checking every tag's format, the order's state, two IDs in base 36, and the time.
 `SocketBuffers` copies each message between an array and direct memory. Both copies of a report's length take 5 ns, so they stay, and the codec needs no unchecked access.
 
+One profile of a real venue thread has only 448 samples, from `bench` at 15,000 requests/s on three overloaded CPUs, where batches are short: the socket calls 30%, the poller 22%,
+decoding 14%, encoding 5%, the rest of `SocketBuffers` 4% and `InboundMessageCodec` 2%. At such rates the system calls now cost more than the codec.
+
 ## Tried, and not kept
 
 One run on each of JDK 25 and 17. With the kept code, encoding took 199 and 200 ns, and decoding without the entry 532 and 583.
@@ -76,6 +79,8 @@ The package `wire` has this layer, and knows no order, so an acceptor can share 
 - `QuickFixAgreementTest` compares both directions with QuickFIX/J, and `WireFormatTest` the conversions with the JDK's. `FixDecoderFuzzTest` compares the two parsers.
 
 ## Dialects
+
+The settings below cost a plain order nothing. Without and with their code, encoding took 268; 239; 237 and 251; 235; 242 ns, and decoding 812; 753; 738 and 824; 746; 735.
 
 | Problem | Options | Chosen |
 |---|---|---|
