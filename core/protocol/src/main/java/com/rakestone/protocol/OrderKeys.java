@@ -31,6 +31,11 @@ public final class OrderKeys {
                 | OrderTerms.getSideCode(attributes);
     }
 
+    /** Returns the key that the executions of an order with this ack have. */
+    public static long removeTimeInForce(long ackKey) {
+        return ackKey & ~((long) TIME_IN_FORCE_MASK << TIME_IN_FORCE_SHIFT);
+    }
+
     public static TimeInForce getTimeInForce(long ackKey) {
         return TimeInForce.get((short) ((ackKey >>> TIME_IN_FORCE_SHIFT) & TIME_IN_FORCE_MASK));
     }

@@ -43,7 +43,7 @@ public final class OrderHistory {
         this.strategyId = strategyId;
         this.message = message;
         orderId = ack.clientOrderId;
-        orderKey = ack.getOrderKey();
+        orderKey = OrderKeys.removeTimeInForce(ack.getOrderKey());
         this.namedReplaceId = namedReplaceId;
         latestExecutionId = message.referencedExecutionId;
         clientOrderIds.add(orderId);
