@@ -38,3 +38,46 @@ Events of version 4 have no entries, and are scanned as before. The conversion r
 | With the index and the batches, at a load average of 40 on 32 cores | 42 ms |
 
 A lookup reads each page with an execution of its order, so its cost grows with that order's fills and with nothing else.
+
+**A mistake that landed.** The lookup confirmed an indexed event by comparing its order key with the ack's, which also has the time in force and so was never equal. The unit test
+had built its ack with the wrong function. The simulator found it within 30 seeds once imports made lookups common; no seed reaches 131,072 executions. Release 0.4.0 had the same
+comparison, so its search never saw a bust of the next day.
+
+## One booking for sessions and imports
+
+`engine/ledger` has the records and the booking, and names no protocol. A session's layer identifies the order and recognizes its own protocol's repetitions, as FIX does by CumQty and PossResend.
+`ReportedExecutions` then resolves busts and corrections by ID. It and `ImportBooking` both end in `ExecutionLedger.bookExecution`.
+
+The simulated protocol bypasses the ledger, against the first plan. Its report numbers already deliver each execution once, and its venues have no ClOrdIDs for a statement to name, so a row
+and an index entry for each fill would never be read.
+
+There are two races, and each has its own mechanism and mutation.
+
+| Race | Options | Chosen |
+|---|---|---|
+| The session reports an execution that an import has booked. The report looks new, so nothing triggers a lookup. | A flag in the cache, which is evicted; a lookup for every fill of an order with an import; a table that does not evict | `ImportedExecutionTable`, with only what imports have booked first. It keeps 131,072 rows for as long as the event history has their day, and refuses more. |
+| The session books an execution between an import's lookup and its result. | Consult the cache, which is keyed by session, and no record has an ended order's session; discard the result | Each booking renumbers the pending lookups that it can change, at most 256, and the primary repeats those. |
+
+So every row of an import is looked up, and the import never reads the cache. The command first runs all rows dry, which lets bad input change nothing, and then sends only the new ones.
+
+What a statement does not say is not inferred:
+
+- It shows a correction as a bust and an unrelated fill. Counting that fill toward a working order would release quantity that the venue still works. So a fill of a working order is booked only if
+  the order has no bust and no unanswered request.
+- It does not say what a bust leaves of its order. An imported bust changes only the position. The session's later report still counts toward the order, and gets every check of its LeavesQty.
+- A row without a ClOrdID has no strategy and no date, and is rejected.
+
+A fill that was recovered from CumQty, without an ID, is busted and replaced by the statement's. If several had different prices, the lowest is released.
+
+The property test found a key collision in its first run: `combineHash(executionId + c, orderId)` adds its arguments, so execution 1 of order 2 was execution 2 of order 1.
+
+**Limits.** If the session reports a correction whose two parts were imported, after the cache has lost them, no record links them. A later bust that names the first ID is then taken for a repetition, until the next import.
+
+## What the next sources need
+
+| Source | Has already | Needs |
+|---|---|---|
+| OUCH | A bust without quantity or price: `ReportedExecutions.bookBust` takes them from the record. One match number for both sides: the key has the order. | A bust names only its order and match number, so the layer must map the UserRefNum of an ended order to its first ID. Move `HeldExecutions` into the ledger, which needs `OrderIdentityTable` behind an interface. |
+| A drop-copy session | It is a second source like an import, so it can feed `ImportRowTable`. | It would often be first, which would fill `ImportedExecutionTable`: delete a row when the order session has reported it. A rejected fill of a working order must wait instead, and its ExecRefID can tell a correction. A lookup for every row is too slow at the peak, so check the cache of a live order first. |
+| A restore | Imports for the backup's orders. | Orders that the history lacks. The row must then supply the account, symbol and side, and the key of the lookup is the ClOrdID that it names. `confirm-restore` needs a journaled record that a venue's statement had no missing row. |
+| Positions with a cutoff | Every execution passes `ExecutionHandler`. | The venue's time of each execution, which the simulated protocol and a statement lack. |

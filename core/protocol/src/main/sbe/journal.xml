@@ -19,6 +19,7 @@
       <validValue name="VENUE_STATE_LOST">5</validValue>
       <validValue name="REPORTS_UNAVAILABLE" description="A replay also skipped the reports up to number">6</validValue>
     </enum>
+    <type name="VenueExecutionId" primitiveType="char" length="64" characterEncoding="US-ASCII"/>
     <enum name="CommandType" encodingType="uint8">
       <validValue name="APPLY_TOPOLOGY">1</validValue>
       <validValue name="REVOKE_KEYS">3</validValue>
@@ -73,6 +74,9 @@
       <validValue name="REGAIN_ACCOUNT" description="From version 4. targetName is the account, whose StagedPosition rows are added">157</validValue>
       <validValue name="QUERY_ACCOUNT_COPY" description="From version 4. targetName is the account">158</validValue>
       <validValue name="QUERY_TRANSFERS" description="From version 4. targetId is the holder">159</validValue>
+      <validValue name="IMPORT_EXECUTIONS" description="From version 5. Its rows are StagedExecution">171</validValue>
+      <validValue name="QUERY_IMPORT_CHANGES" description="From version 5. As IMPORT_EXECUTIONS, and books nothing">172</validValue>
+      <validValue name="QUERY_IMPORT" description="From version 5">173</validValue>
       <validValue name="QUERY_BOOKED_TRANSFER" description="From version 4. targetName is the transfer ID in hexadecimal">161</validValue>
       <validValue name="COPY_ACCOUNT" description="From version 4. targetName is the account">162</validValue>
       <validValue name="RECORD_MOVE_COUNT" description="From version 4. targetName is the account, and targetId its move count">160</validValue>
@@ -642,6 +646,33 @@
         <field name="strategyId" id="9" type="uint16"/>
         <field name="isLatestBusted" id="10" type="uint8"/>
         <field name="isBooked" id="11" type="uint8" description="The order has a fill with the held one's ID and terms"/>
+    </sbe:message>
+
+    <!-- A fill or a bust in a venue's statement. -->
+    <sbe:message name="StagedExecution" id="211">
+        <field name="clientOrderId" id="1" type="int64" description="Any ID of the order"/>
+        <field name="quantity" id="2" type="int64"/>
+        <field name="price" id="3" type="int64"/>
+        <field name="tradingDay" id="4" type="int32" description="The order's"/>
+        <field name="strategyId" id="5" type="uint16"/>
+        <field name="isBust" id="6" type="uint8"/>
+        <field name="executionId" id="7" type="VenueExecutionId" description="The fill's, also in its bust"/>
+    </sbe:message>
+
+    <!-- What the event history has of the order and the execution in a row of an import. -->
+    <sbe:message name="ImportLookupEntry" id="212">
+        <field name="number" id="1" type="int64"/>
+        <field name="orderId" id="2" type="int64" description="0, as is every later field, if the history lacks the order"/>
+        <field name="versionId" id="3" type="int64" description="The row's ID or, if that is a cancel's, the order's last one"/>
+        <field name="orderKey" id="4" type="int64" description="The account, symbol and side, as OrderKeys packs them"/>
+        <field name="quantity" id="5" type="int64" description="The execution's; 0 if it is not booked"/>
+        <field name="price" id="6" type="int64"/>
+        <field name="recoveredQuantity" id="7" type="int64" description="What remains of the fills without an execution ID"/>
+        <field name="recoveredPrice" id="8" type="int64" description="The lowest price of those fills"/>
+        <field name="unfilledQuantity" id="9" type="int64" description="The order's highest quantity, less its net fills with an ID"/>
+        <field name="venueId" id="10" type="uint16"/>
+        <field name="isBusted" id="11" type="uint8"/>
+        <field name="hasBust" id="12" type="uint8" description="Some execution of the order is busted or corrected"/>
     </sbe:message>
 
     <!-- The highest client order ID that a venue has received from a strategy on tradingDay. -->

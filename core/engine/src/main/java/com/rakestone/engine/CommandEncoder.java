@@ -183,6 +183,9 @@ public final class CommandEncoder {
             load.positions().forEach(rows::stageCurrentPosition);
             precondition = load.tradingDay();
             return encodeId(CommandType.LOAD_POSITIONS, precondition);
+        } else if (command instanceof Command.ImportExecutions statement) {
+            statement.rows().forEach(rows::stageExecution);
+            return statement.isDryRun() ? CommandType.QUERY_IMPORT_CHANGES : CommandType.IMPORT_EXECUTIONS;
         } else if (command instanceof Command.QueryTopologyChange query) {
             rows.stageTopology(query.topology());
             return CommandType.QUERY_TOPOLOGY_CHANGE;
@@ -307,6 +310,8 @@ public final class CommandEncoder {
             return encodeTarget(CommandType.QUERY_OPEN_ORDERS, query.target());
         } else if (command instanceof Command.QueryTopology) {
             return CommandType.QUERY_TOPOLOGY;
+        } else if (command instanceof Command.QueryImport) {
+            return CommandType.QUERY_IMPORT;
         } else if (command instanceof Command.QueryGroupState) {
             return CommandType.QUERY_GROUP_STATE;
         } else if (command instanceof Command.QueryPage page) {

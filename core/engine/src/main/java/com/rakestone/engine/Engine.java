@@ -12,9 +12,9 @@ import com.rakestone.engine.api.AllocationSummary;
 import com.rakestone.engine.api.Capacities;
 import com.rakestone.engine.api.EngineOutput;
 import com.rakestone.engine.api.EngineSummary;
-import com.rakestone.engine.api.ExecutionLookup;
 import com.rakestone.engine.api.ImageSource;
 import com.rakestone.engine.api.LimitValues;
+import com.rakestone.engine.api.LookupQueue;
 import com.rakestone.engine.api.OutboundQueue;
 import com.rakestone.engine.api.ReferenceSnapshot;
 import com.rakestone.engine.api.ResultData;
@@ -214,9 +214,14 @@ public final class Engine {
         return fix.getHeldExecutionNumber();
     }
 
-    /** Returns the lookups of the first held executions, whose results must be journaled in this order. */
-    public List<ExecutionLookup> listExecutionLookups() {
-        return fix.listExecutionLookups();
+    /** Returns the lookups of the executions that sessions have reported. An ExecutionLookupEntry answers each. */
+    public LookupQueue getSessionLookups() {
+        return fix.createLookupQueue();
+    }
+
+    /** Returns the lookups of an import's rows. An ImportLookupEntry answers each. */
+    public LookupQueue getImportLookups() {
+        return dispatcher.getImportQueue();
     }
 
     public ImageSource getImageSource() {

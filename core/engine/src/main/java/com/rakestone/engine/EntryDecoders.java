@@ -22,6 +22,7 @@ import com.rakestone.protocol.sbe.ExecutionLookupEntryDecoder;
 import com.rakestone.protocol.sbe.ExecutionReportEntryDecoder;
 import com.rakestone.protocol.sbe.ExpiredOrderEntryDecoder;
 import com.rakestone.protocol.sbe.ExpiredReplaceEntryDecoder;
+import com.rakestone.protocol.sbe.ImportLookupEntryDecoder;
 import com.rakestone.protocol.sbe.InboundMessageEntryDecoder;
 import com.rakestone.protocol.sbe.InboundReportEntryDecoder;
 import com.rakestone.protocol.sbe.LogonEntryDecoder;
@@ -47,6 +48,7 @@ import com.rakestone.protocol.sbe.StagePrepareEntryDecoder;
 import com.rakestone.protocol.sbe.StagedAccountGroupDecoder;
 import com.rakestone.protocol.sbe.StagedCurrentPositionDecoder;
 import com.rakestone.protocol.sbe.StagedExchangeRateDecoder;
+import com.rakestone.protocol.sbe.StagedExecutionDecoder;
 import com.rakestone.protocol.sbe.StagedKeyDecoder;
 import com.rakestone.protocol.sbe.StagedLimitsDecoder;
 import com.rakestone.protocol.sbe.StagedPermissionDecoder;
@@ -100,6 +102,7 @@ final class EntryDecoders {
     final OrderWithheldEntryDecoder orderWithheld = registerDecoder(new OrderWithheldEntryDecoder());
     final SessionControlEntryDecoder sessionControl = registerDecoder(new SessionControlEntryDecoder());
     final ExecutionLookupEntryDecoder executionLookup = registerDecoder(new ExecutionLookupEntryDecoder());
+    final ImportLookupEntryDecoder importLookup = registerDecoder(new ImportLookupEntryDecoder());
     final UsedIdEntryDecoder usedId = registerDecoder(new UsedIdEntryDecoder());
     final PeerGenerationEntryDecoder peerGeneration = registerDecoder(new PeerGenerationEntryDecoder());
     final MovedExecutionEntryDecoder movedExecution = registerDecoder(new MovedExecutionEntryDecoder());
@@ -151,6 +154,7 @@ final class EntryDecoders {
                         new StagedExchangeRateDecoder(),
                         new StagedLimitsDecoder(),
                         new StagedScopeLimitDecoder(),
+                        new StagedExecutionDecoder(),
                         new StagedPositionDecoder(),
                         new StagedCurrentPositionDecoder())
                 .forEach(this::registerDecoder);

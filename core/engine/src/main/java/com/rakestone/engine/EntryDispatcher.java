@@ -9,6 +9,10 @@ import com.rakestone.engine.allocation.WaitingRequests;
 import com.rakestone.engine.api.UnsupportedJournalException;
 import com.rakestone.engine.fix.FixLayer;
 import com.rakestone.engine.fix.SequencedSessions;
+import com.rakestone.engine.ledger.ExecutionLedger;
+import com.rakestone.engine.ledger.ImportBooking;
+import com.rakestone.engine.ledger.ImportQueue;
+import com.rakestone.engine.ledger.LedgerTables;
 import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.state.Alarms;
 import com.rakestone.engine.state.GroupTable;
@@ -42,6 +46,7 @@ import com.rakestone.protocol.sbe.ExecutionLookupEntryDecoder;
 import com.rakestone.protocol.sbe.ExecutionReportEntryDecoder;
 import com.rakestone.protocol.sbe.ExpiredOrderEntryDecoder;
 import com.rakestone.protocol.sbe.ExpiredReplaceEntryDecoder;
+import com.rakestone.protocol.sbe.ImportLookupEntryDecoder;
 import com.rakestone.protocol.sbe.InboundMessageEntryDecoder;
 import com.rakestone.protocol.sbe.InboundReportEntryDecoder;
 import com.rakestone.protocol.sbe.LogonEntryDecoder;
@@ -93,6 +98,8 @@ final class EntryDispatcher implements RequestProcessor {
     private final SessionResets sessionResets;
     private final JournalRestore restore;
     private final ReportEntries reports;
+    private final ImportQueue imports;
+    private final ImportBooking importBooking;
     private final FixLayer fix;
     private final SequencedSessions sequencedSessions;
     private final SessionLayers layers;
@@ -115,10 +122,14 @@ final class EntryDispatcher implements RequestProcessor {
         logons = new LogonHandler(services, timers);
         sessions = new SessionHandler(services);
         sessionResets = new SessionResets(services);
-        commands = new CommandHandler(services, logons);
+        LedgerTables ledgerTables = new LedgerTables(services.state());
+        imports = new ImportQueue(services, ledgerTables);
+        commands = new CommandHandler(services, logons, imports);
         restore = new JournalRestore(services, logons, commands::startLostDay);
         reports = new ReportEntries(services, sessions, restore);
-        fix = new FixLayer(services, sessions, reports, restore);
+        ExecutionLedger ledger = new ExecutionLedger(services, ledgerTables, reports);
+        importBooking = new ImportBooking(services, ledger);
+        fix = new FixLayer(services, sessions, reports, restore, ledger);
         sequencedSessions = fix.getEntries();
         layers = services.state().layers;
         sessionTable = services.state().sessions;
@@ -150,6 +161,10 @@ final class EntryDispatcher implements RequestProcessor {
             int sessionId = enqueuedSessions.popInt();
             layers.getSessionLayer(sessionId).sendQueuedRequests(sessionId);
         }
+    }
+
+    ImportQueue getImportQueue() {
+        return imports;
     }
 
     FixLayer getFixLayer() {
@@ -319,6 +334,7 @@ final class EntryDispatcher implements RequestProcessor {
             case RestoreEntryDecoder.TEMPLATE_ID -> restore.applyRestore();
             case ExecutionLookupEntryDecoder.TEMPLATE_ID ->
                 sequencedSessions.applyExecutionLookup(decoders.executionLookup);
+            case ImportLookupEntryDecoder.TEMPLATE_ID -> importBooking.applyLookup(decoders.importLookup);
             case UsedIdEntryDecoder.TEMPLATE_ID -> restore.applyUsedId(decoders.usedId);
             case PeerGenerationEntryDecoder.TEMPLATE_ID -> allocations.applyPeerGeneration(decoders.peerGeneration);
             case MovedExecutionEntryDecoder.TEMPLATE_ID -> commands.applyMovedExecution(decoders.movedExecution);

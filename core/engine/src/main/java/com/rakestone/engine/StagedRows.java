@@ -8,6 +8,7 @@ import com.rakestone.engine.api.Topology;
 import com.rakestone.engine.state.StagedLimitsLayout;
 import com.rakestone.engine.state.StagingTable;
 import com.rakestone.protocol.Frame;
+import com.rakestone.protocol.InboundMessageCodec;
 import com.rakestone.protocol.NameTable;
 import com.rakestone.protocol.Names;
 import com.rakestone.protocol.reference.LimitType;
@@ -20,6 +21,7 @@ import com.rakestone.protocol.sbe.StagePrepareEntryEncoder;
 import com.rakestone.protocol.sbe.StagedAccountGroupEncoder;
 import com.rakestone.protocol.sbe.StagedCurrentPositionEncoder;
 import com.rakestone.protocol.sbe.StagedExchangeRateEncoder;
+import com.rakestone.protocol.sbe.StagedExecutionEncoder;
 import com.rakestone.protocol.sbe.StagedKeyEncoder;
 import com.rakestone.protocol.sbe.StagedLimitsEncoder;
 import com.rakestone.protocol.sbe.StagedPermissionEncoder;
@@ -225,6 +227,22 @@ final class StagedRows {
                 .position(opening.position())
                 .filledQuantity(row.filledQuantity())
                 .isKept((short) (row.isKept() ? 1 : 0)));
+    }
+
+    void stageExecution(Command.ImportedExecution row) {
+        if (!InboundMessageCodec.isValidId(row.executionId())) {
+            throw new IllegalArgumentException("executionId '" + row.executionId() + "' must have 1 to "
+                    + InboundMessageCodec.MAX_ID_LENGTH + " printable ASCII characters");
+        }
+        stageRow(new StagedExecutionEncoder()
+                .wrap(buffer, 0)
+                .clientOrderId(row.clientOrderId())
+                .quantity(row.quantity())
+                .price(row.price())
+                .tradingDay(row.tradingDay())
+                .strategyId(requireId("strategyId", row.strategyId()))
+                .isBust((short) (row.isBust() ? 1 : 0))
+                .executionId(row.executionId()));
     }
 
     /** The state machine has no index of the staged rows, and would let the last of two equal keys win. */

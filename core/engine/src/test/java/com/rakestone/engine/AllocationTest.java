@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.engine.api.Capacities;
 import com.rakestone.engine.fix.OrderIdentityTable;
-import com.rakestone.engine.fix.RecentExecutionTable;
+import com.rakestone.engine.ledger.RecentExecutionTable;
 import com.rakestone.protocol.sbe.InboundType;
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.engine.api.Capacities;
 import com.rakestone.engine.api.Command;
-import com.rakestone.engine.fix.RecentExecutionTable;
+import com.rakestone.engine.ledger.RecentExecutionTable;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.FixOrderId;
 import com.rakestone.protocol.InboundMessage;

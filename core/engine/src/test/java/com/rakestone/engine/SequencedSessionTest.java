@@ -21,7 +21,7 @@ import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.engine.api.OutboundQueue.Phase;
 import com.rakestone.engine.api.ResultData;
 import com.rakestone.engine.api.Topology;
-import com.rakestone.engine.fix.RecentExecutionTable;
+import com.rakestone.engine.ledger.RecentExecutionTable;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.OutboundMessage;
 import com.rakestone.protocol.RequestRecord;

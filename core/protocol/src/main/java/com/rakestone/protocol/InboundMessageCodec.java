@@ -34,6 +34,11 @@ public final class InboundMessageCodec {
     private final AsciiSequenceView unknownAccount = new AsciiSequenceView();
     private final AsciiSequenceView unknownSymbol = new AsciiSequenceView();
 
+    /** Returns whether a venue's ID is printable ASCII that the journal stores in full. */
+    public static boolean isValidId(String id) {
+        return !id.isEmpty() && id.length() <= MAX_ID_LENGTH && id.chars().allMatch(code -> code >= ' ' && code <= '~');
+    }
+
     public static int getEntryType(InboundMessage message) {
         return message.hasOrderState ? InboundReportEntryEncoder.TEMPLATE_ID : InboundMessageEntryEncoder.TEMPLATE_ID;
     }

@@ -65,6 +65,9 @@ public final class VenueReport {
     /** A fill that replaces a busted one. It does not count toward its order again. */
     public boolean isCorrection;
 
+    /** An execution from a statement, which no session has reported. */
+    public boolean isImported;
+
     /** In the bust and in the fill of a correction: the quantity of that bust. Otherwise 0. */
     public long correctedQuantity;
 

@@ -33,6 +33,7 @@ public sealed interface AdminRequest {
                 Command.QueryAccountCopy.class,
                 Command.QueryTransfers.class,
                 Command.QueryBookedTransfer.class,
+                Command.QueryImport.class,
                 Command.QueryTopology.class);
         private static final Set<Class<?>> RISK_COMMANDS = Set.of(
                 Command.Halt.class,
@@ -51,6 +52,7 @@ public sealed interface AdminRequest {
                 Command.DerivedLoad.class,
                 Command.AdjustPosition.class,
                 Command.EndExecutionTransfer.class,
+                Command.ImportExecutions.class,
                 Command.PackedFile.class);
 
         @Override

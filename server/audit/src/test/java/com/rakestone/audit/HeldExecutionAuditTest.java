@@ -8,10 +8,12 @@ import com.rakestone.audit.reconcile.ExecutionStatement;
 import com.rakestone.audit.reconcile.Reconciliation;
 import com.rakestone.audit.trail.OrderHistory;
 import com.rakestone.config.TextFiles;
+import com.rakestone.engine.api.Command;
 import com.rakestone.protocol.InboundMessage;
 import com.rakestone.protocol.OrderKeys;
 import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.ExecutionLookupEntryEncoder;
+import com.rakestone.protocol.sbe.ImportLookupEntryEncoder;
 import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.SessionControlEntryEncoder;
 import com.rakestone.protocol.sbe.SessionControlType;
@@ -74,6 +76,33 @@ class HeldExecutionAuditTest {
         assertThat(findBreaks()).isEmpty();
     }
 
+    @Test
+    void importReplacesARecoveredFillThatNoStatementHas() {
+        addLookup(1);
+        addLookup(2);
+        InboundMessage recoveredFill = createMessage(InboundType.FILLED);
+        recoveredFill.quantity = 3;
+        recoveredFill.price = JournalScript.PRICE;
+        journal.addMessage(recoveredFill);
+        addLookup(3);
+        assertThat(findBreaks()).extracting(Break::kind).containsExactly(Break.Kind.REPORT_MISSING_AT_VENUE);
+
+        journal.addCommand(new Command.ImportExecutions(
+                List.of(new Command.ImportedExecution(FIRST_DAY, 1, 1, "78", false, 3, JournalScript.PRICE)), false));
+        journal.addEntry(new ImportLookupEntryEncoder()
+                .wrap(journal.body, 0)
+                .number((long) journal.getLastIndex() * Command.ImportExecutions.MAX_ROW_COUNT)
+                .orderId(1)
+                .versionId(1)
+                .orderKey(OrderKeys.packKey(0, 0, Side.BUY))
+                .quantity(0)
+                .venueId(1)
+                .recoveredQuantity(3)
+                .recoveredPrice(JournalScript.PRICE));
+
+        assertThat(findBreaks("78,XYZ,BUY,3,20\n")).isEmpty();
+    }
+
     private void addFill(boolean isPossibleResend) {
         InboundMessage message = createMessage(InboundType.FILLED);
         message.hasOrderState = true;
@@ -111,8 +140,12 @@ class HeldExecutionAuditTest {
     }
 
     private List<Break> findBreaks() {
+        return findBreaks("");
+    }
+
+    private List<Break> findBreaks(String furtherRows) {
         Path file = directory.resolve("executions.csv");
-        TextFiles.write(file, "execution_id,symbol,side,quantity,price\n77,XYZ,BUY,4,20\n");
+        TextFiles.write(file, "execution_id,symbol,side,quantity,price\n77,XYZ,BUY,4,20\n" + furtherRows);
         return Reconciliation.run(
                         journal.writeJournal(),
                         List.of(),

@@ -2,6 +2,7 @@ package com.rakestone.cli;
 
 import com.rakestone.cli.admin.ClearBreaksCommand;
 import com.rakestone.cli.admin.DayCommand;
+import com.rakestone.cli.admin.ExecutionsCommand;
 import com.rakestone.cli.admin.ExposureCommand;
 import com.rakestone.cli.admin.HaltCommand;
 import com.rakestone.cli.admin.KillCommand;
@@ -67,6 +68,7 @@ public final class Rakestone {
             LimitsCommand.class,
             SymbolsCommand.class,
             PositionsCommand.class,
+            ExecutionsCommand.class,
             ExposureCommand.class,
             DayCommand.class,
             ClearBreaksCommand.class,

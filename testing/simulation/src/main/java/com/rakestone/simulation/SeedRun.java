@@ -33,6 +33,7 @@ public final class SeedRun implements ClusterListener {
     private static final int SEEDS_PER_SLOW_PRIMARY_RUN = 12;
     private static final int SEEDS_PER_STRICT_FIX_RUN = 3;
     private static final int SEEDS_PER_SCHEDULED_RESET_RUN = 4;
+    private static final int SEEDS_PER_IMPORT_RUN = 4;
 
     private final int phaseCount;
     private final boolean hasScheduledResets;
@@ -146,6 +147,14 @@ public final class SeedRun implements ClusterListener {
                 scheduledRun.paths.getCounts().keySet().stream()
                         .filter(name -> name.contains("SCHEDULED_RESET"))
                         .forEach(name -> run.paths.countPath("schedule", "SCHEDULED_RESET"));
+            }
+            if (hasFixVenues && seed % SEEDS_PER_IMPORT_RUN == 3) {
+                SeedRun importRun = new SeedRun(~seed, layout, true, false);
+                importRun.operator.enableImports();
+                importRun.runPhases();
+                importRun.paths.getCounts().keySet().stream()
+                        .filter(name -> name.startsWith("admin.IMPORT"))
+                        .forEach(name -> run.paths.countPath("import", name.substring("admin.IMPORT_".length())));
             }
         } catch (AssertionError | RuntimeException cause) {
             failure = cause;

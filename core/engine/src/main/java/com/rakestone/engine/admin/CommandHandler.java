@@ -6,6 +6,7 @@ import com.rakestone.engine.api.CommandResult.Status;
 import com.rakestone.engine.api.KeyIdentity;
 import com.rakestone.engine.api.ResultData;
 import com.rakestone.engine.api.UnsupportedJournalException;
+import com.rakestone.engine.ledger.ImportQueue;
 import com.rakestone.engine.order.DoubtfulPositions;
 import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.order.RiskNotifier;
@@ -16,6 +17,7 @@ import com.rakestone.protocol.sbe.CommandEntryDecoder;
 import com.rakestone.protocol.sbe.CommandType;
 import com.rakestone.protocol.sbe.MovedExecutionEntryDecoder;
 import com.rakestone.protocol.sbe.StagedCurrentPositionDecoder;
+import com.rakestone.protocol.sbe.StagedExecutionDecoder;
 import com.rakestone.protocol.sbe.StagedLimitsDecoder;
 import com.rakestone.protocol.sbe.StagedPositionDecoder;
 import com.rakestone.protocol.sbe.StagedSymbolDecoder;
@@ -62,8 +64,12 @@ public final class CommandHandler {
     private final TransferHandler transfers;
     private final QueryCommands queryCommands;
     private final RiskNotifier notifier;
+    private final ImportQueue imports;
+    private final ImportedRows importedRows;
 
-    public CommandHandler(EngineServices services, LogonHandler logons) {
+    public CommandHandler(EngineServices services, LogonHandler logons, ImportQueue imports) {
+        this.imports = imports;
+        importedRows = new ImportedRows(services.state().staging);
         this.services = services;
         notifier = new RiskNotifier(services);
         stagedRows = services.state().staging;
@@ -90,6 +96,8 @@ public final class CommandHandler {
                         limits,
                         StagedCurrentPositionDecoder.TEMPLATE_ID,
                         positions,
+                        StagedExecutionDecoder.TEMPLATE_ID,
+                        importedRows,
                         StagedPositionDecoder.TEMPLATE_ID,
                         positions));
         sessions = new SessionCommands(services);
@@ -187,7 +195,15 @@ public final class CommandHandler {
                     CommandEffect.ofCount(staging.requirePreparedRows(entry.commandId(), symbols)
                             .setReferencePrices()));
         }
-        ResultData answer = queryCommands.answerQuery(entry);
+        if (entry.type() == CommandType.IMPORT_EXECUTIONS || entry.type() == CommandType.QUERY_IMPORT_CHANGES) {
+            staging.requireValidRows(entry.commandId(), importedRows);
+            ResultData.ImportProgress progress =
+                    imports.startImport(entry.commandId(), entry.type() == CommandType.QUERY_IMPORT_CHANGES);
+            return createSuccess(entry, new CommandEffect(progress.rows().size(), progress));
+        }
+        ResultData answer = entry.type() == CommandType.QUERY_IMPORT
+                ? imports.describeProgress()
+                : queryCommands.answerQuery(entry);
         return answer != null
                 ? createSuccess(entry, new CommandEffect(0, answer))
                 : applyChangeOnce(entry, attribution);

@@ -107,6 +107,35 @@ public sealed interface Command {
      */
     record DerivedLoad(Command load, long inputFingerprint) implements Command {}
 
+    /**
+     * Books those rows of a venue's statement that are not booked yet, in their order. It is idempotent, so the group does not
+     * remember its command ID. Returns {@link ResultData.ImportProgress}, which {@link QueryImport} continues.
+     */
+    record ImportExecutions(List<ImportedExecution> rows, boolean isDryRun) implements Command {
+        public static final int MAX_ROW_COUNT = 256;
+
+        /** The executions that imports can book in a group, in the current and the previous trading day together. */
+        public static final int MAX_BOOKED_COUNT = 1 << 17;
+    }
+
+    /**
+     * A fill or a bust in a statement.
+     *
+     * @param clientOrderId any ID of the order, which is of {@code tradingDay}
+     * @param executionId the venue's ID of the fill, also in its bust
+     */
+    record ImportedExecution(
+            int tradingDay,
+            int strategyId,
+            long clientOrderId,
+            String executionId,
+            boolean isBust,
+            long quantity,
+            long price) {}
+
+    /** Returns the {@link ResultData.ImportProgress} of the latest {@link ImportExecutions}. */
+    record QueryImport() implements Command {}
+
     /** Denies new orders and replaces. */
     record Halt(HaltTarget target) implements Command {}
 

@@ -27,6 +27,13 @@ public sealed interface ResultData {
         }
     }
 
+    /**
+     * The outcome of each row of an import, so far.
+     *
+     * @param commandIndex the journal index of the import that has these rows; 0 if a running one has displaced the command
+     */
+    record ImportProgress(long commandIndex, List<ImportOutcome> rows) implements ResultData {}
+
     record LimitRows(List<LimitValues> rows) implements ResultData {}
 
     record Exposures(List<AccountExposure> accounts) implements ResultData {

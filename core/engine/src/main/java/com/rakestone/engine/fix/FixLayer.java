@@ -2,12 +2,16 @@ package com.rakestone.engine.fix;
 
 import static com.rakestone.engine.fix.SequencedSessionTable.HAS_NUMBERING_BREAK;
 import static com.rakestone.engine.fix.SequencedSessionTable.IS_RESYNC_AUTOMATIC;
+import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
 import com.rakestone.engine.api.Capacities;
-import com.rakestone.engine.api.ExecutionLookup;
+import com.rakestone.engine.api.LookupQueue;
 import com.rakestone.engine.api.OutboundQueue;
 import com.rakestone.engine.api.VenueQueue;
+import com.rakestone.engine.ledger.ExecutionLedger;
+import com.rakestone.engine.ledger.LedgerTables;
 import com.rakestone.engine.order.EngineServices;
+import com.rakestone.engine.risk.Amounts;
 import com.rakestone.engine.state.SessionLayer;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
@@ -16,7 +20,6 @@ import com.rakestone.engine.venue.ReportEntries;
 import com.rakestone.engine.venue.SessionHandler;
 import com.rakestone.protocol.sbe.BreakCause;
 import java.util.BitSet;
-import java.util.List;
 
 /** All that the rest of the engine sees of FIX. */
 public final class FixLayer implements SessionLayer {
@@ -31,8 +34,12 @@ public final class FixLayer implements SessionLayer {
 
     /** Adds the layer and its tables to the state. */
     public FixLayer(
-            EngineServices services, SessionHandler sessionHandler, ReportEntries reports, JournalRestore restore) {
-        fix = new FixServices(services);
+            EngineServices services,
+            SessionHandler sessionHandler,
+            ReportEntries reports,
+            JournalRestore restore,
+            ExecutionLedger ledger) {
+        fix = new FixServices(services, ledger);
         state = fix.state;
         sessions = fix.sequencedSessions;
         entries = new SequencedSessions(fix, sessionHandler, reports, restore);
@@ -40,9 +47,9 @@ public final class FixLayer implements SessionLayer {
         state.layers.putLayer(ID, this);
     }
 
-    /** Adds only the tables, to a state that loads snapshots and applies no entry. */
+    /** Adds only the tables, and those of the ledger, to a state that loads snapshots and applies no entry. */
     public static State addTables(State state) {
-        return new FixTables(state).state;
+        return new FixTables(state, new LedgerTables(state)).state;
     }
 
     /** Returns the handler of the entries of FIX sessions. */
@@ -68,13 +75,17 @@ public final class FixLayer implements SessionLayer {
         sessions.trackChanges(sessionIds);
     }
 
-    public List<ExecutionLookup> listExecutionLookups() {
-        return new HeldExecutions(fix).listLookups();
+    public LookupQueue createLookupQueue() {
+        return new HeldExecutions(fix);
     }
 
-    /** Returns the most heap that the layer's tables need for {@code sessionCount} sessions. */
+    /** Returns the most heap that the tables of the layer and the ledger need for {@code sessionCount} sessions. */
     public static long estimateHeapBytes(int sessionCount) {
-        return new FixTables(new State(Capacities.MINIMAL)).estimateHeapBytes(sessionCount);
+        State state = new State(Capacities.MINIMAL);
+        LedgerTables ledger = new LedgerTables(state);
+        return sessionCount == 0
+                ? 0
+                : ledger.estimateHeapBytes() + new FixTables(state, ledger).estimateHeapBytes(sessionCount);
     }
 
     @Override
@@ -166,6 +177,16 @@ public final class FixLayer implements SessionLayer {
         fix.fillAdjustments.deleteAllRows();
         fix.absentOrders.deleteAllRows();
         fix.deferredEnds.deleteAllRows();
+    }
+
+    @Override
+    public void addLateFill(int strategyId, int tradingDay, long orderId, long quantity) {
+        int row = fix.orderIdentities.findOrder(strategyId, tradingDay, orderId);
+        if (row != NO_ROW) {
+            long filledQuantity = fix.orderIdentities.get(row, OrderIdentityTable.FILLED_QUANTITY);
+            fix.orderIdentities.set(
+                    row, OrderIdentityTable.FILLED_QUANTITY, Amounts.addSaturated(filledQuantity, quantity));
+        }
     }
 
     @Override

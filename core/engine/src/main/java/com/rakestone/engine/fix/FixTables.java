@@ -1,5 +1,7 @@
 package com.rakestone.engine.fix;
 
+import com.rakestone.engine.ledger.LedgerTables;
+import com.rakestone.engine.ledger.RecentExecutionTable;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
 
@@ -24,14 +26,14 @@ class FixTables {
     final SessionAccountTable sessionAccounts;
 
     /** Adds the tables to the state's digest and snapshots. */
-    FixTables(State state) {
+    FixTables(State state, LedgerTables ledger) {
         this.state = state;
         sentRequests = new SentRequestTable(state.orders, state.requests, state.replaceChains);
         fillAdjustments = new FillAdjustmentTable(state.orders, this::hasRoomForRareRow);
         absentOrders = new AbsentOrderTable(state.orders, this::hasRoomForRareRow);
         deferredEnds = new DeferredEndTable(state.orders, this::hasRoomForRareRow);
         orderIdentities = new OrderIdentityTable(this);
-        recentExecutions = new RecentExecutionTable(state.group);
+        recentExecutions = ledger.recentExecutions;
         heldExecutions = new HeldExecutionTable(state.group);
         sessionAccounts = new SessionAccountTable(state.group);
         state.tables
@@ -48,7 +50,6 @@ class FixTables {
                 .addTable("deferred_ends", deferredEnds)
                 .addTable("identity_ring", orderIdentities)
                 .addTable("identity_ring_instructions", orderIdentities.instructions)
-                .addTable("recent_executions", recentExecutions)
                 .addTable("held_executions", heldExecutions)
                 .addTable("session_accounts", sessionAccounts);
     }
@@ -61,15 +62,14 @@ class FixTables {
     /** The tables are not preallocated. Each session counts with a full window of unanswered requests. */
     final long estimateHeapBytes(int sessionCount) {
         long slotCount = (long) sessionCount * OutboundSlotTable.MAX_UNCONFIRMED_COUNT;
-        long evictingSize = RecentExecutionTable.MAX_ROW_COUNT * recentExecutions.getBytesPerRow()
-                + OrderIdentityTable.MAX_ROW_COUNT
+        long evictingSize = OrderIdentityTable.MAX_ROW_COUNT
                         * (orderIdentities.getBytesPerRow() + orderIdentities.instructions.getBytesPerRow())
                 + SessionAccountTable.MAX_ROW_COUNT * sessionAccounts.getBytesPerRow();
         long growingSize = HeldExecutionTable.MAX_ROW_COUNT * heldExecutions.getBytesPerRow()
                 + slotCount * outboundSlots.getBytesPerRow()
                 + slotCount * (sentRequests.getBytesPerRow() + sentRequests.latestReplaces.getBytesPerRow())
                 + MAX_RARE_ROW_COUNT * fillAdjustments.getBytesPerRow();
-        return sessionCount == 0 ? 0 : evictingSize + growingSize * 3 / 2;
+        return evictingSize + growingSize * 3 / 2;
     }
 
     private boolean hasRoomForRareRow() {

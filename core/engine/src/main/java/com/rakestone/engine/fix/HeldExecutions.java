@@ -5,24 +5,22 @@ import static com.rakestone.engine.fix.SequencedSessionTable.HELD_EXECUTION_COUN
 import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
 import com.rakestone.engine.api.ExecutionLookup;
+import com.rakestone.engine.api.LookupQueue;
+import com.rakestone.engine.ledger.Lookups;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
-import com.rakestone.engine.state.StrategyTable;
 import com.rakestone.protocol.FixOrderId;
 import com.rakestone.protocol.InboundMessage;
-import com.rakestone.protocol.OrderKeys;
 import com.rakestone.protocol.sbe.ExecutionLookupEntryDecoder;
 import java.util.List;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.stream.LongStream;
 
 /**
  * Queues the executions whose order or earlier versions have left the bounded tables. The state machine must not wait
  * for the disk, so the primary searches the event history and journals the results, in the order of the queue.
  */
-final class HeldExecutions {
+final class HeldExecutions implements LookupQueue {
     /** The rest of the queue is for the executions that the adapters have read before they learn of the pause. */
     private static final int PAUSE_ROW_COUNT = HeldExecutionTable.MAX_ROW_COUNT / 2;
 
@@ -46,7 +44,8 @@ final class HeldExecutions {
      * Returns the lookups of the first executions. A result can lack the bookings of the earlier ones, but the tables then
      * have those, and take precedence.
      */
-    List<ExecutionLookup> listLookups() {
+    @Override
+    public List<ExecutionLookup> listLookups() {
         long firstNumber = queue.getFirstNumber();
         return LongStream.range(firstNumber, firstNumber + Math.min(queue.size(), MAX_LOOKUP_COUNT))
                 .mapToObj(this::createLookup)
@@ -56,23 +55,16 @@ final class HeldExecutions {
     private ExecutionLookup createLookup(long number) {
         InboundMessage message = new InboundMessage();
         int sessionId = queue.decodeMessage(number, message);
-        SortedMap<Integer, Long> lastSequences = new TreeMap<>();
-        for (int strategyId = 1; strategyId < state.strategies.getRowLimit(); strategyId++) {
-            if (state.strategies.isConfigured(strategyId)
-                    && (message.strategyId == strategyId || message.strategyId == FixOrderId.GATEWAY_STRATEGY_ID)) {
-                lastSequences.put(strategyId, state.strategies.get(strategyId, StrategyTable.LAST_SEQUENCE));
-            }
-        }
-        return new ExecutionLookup(
-                number,
-                state.group.getTradingDay(),
-                state.sessions.getInt(sessionId, SessionTable.VENUE_ID),
-                message,
-                lastSequences,
-                state.group.get(GroupTable.LAST_UNINDEXED_ENTRY));
+        return Lookups.createLookup(state, number, state.sessions.getInt(sessionId, SessionTable.VENUE_ID), message);
     }
 
-    boolean isEmpty() {
+    @Override
+    public boolean isPending(long number) {
+        return !isEmpty() && number >= queue.getFirstNumber();
+    }
+
+    @Override
+    public boolean isEmpty() {
         return queue.size() == 0;
     }
 
@@ -122,7 +114,7 @@ final class HeldExecutions {
         int sessionId = queue.decodeMessage(result.number(), message);
         queue.removeFirstMessage();
         fix.sequencedSessions.add(sessionId, HELD_EXECUTION_COUNT, -1);
-        if (result.orderId() != 0 && hasKnownNames(result.orderKey())) {
+        if (result.orderId() != 0 && Lookups.hasKnownNames(state, result.orderKey())) {
             message.strategyId = result.strategyId();
             message.clientOrderId = result.orderId();
             if (new ExecutedOrders(fix).findLiveOrder(sessionId, message) == NO_ROW) {
@@ -130,11 +122,6 @@ final class HeldExecutions {
             }
         }
         return sessionId;
-    }
-
-    private boolean hasKnownNames(long orderKey) {
-        return OrderKeys.getAccountId(orderKey) < state.accounts.size()
-                && OrderKeys.getSymbolId(orderKey) < state.symbols.size();
     }
 
     /** Returns the order's current ID. A row that the table still has is at least as recent as the result. */

@@ -2,6 +2,8 @@ package com.rakestone.engine.fix;
 
 import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
+import com.rakestone.engine.ledger.RecentExecutionTable;
+import com.rakestone.engine.ledger.ReportedExecutions;
 import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.risk.Amounts;
 import com.rakestone.engine.state.DetachedOrderTable;
@@ -12,18 +14,17 @@ import com.rakestone.engine.venue.ReportEntries;
 import com.rakestone.protocol.InboundMessage;
 import com.rakestone.protocol.OrderKeys;
 import com.rakestone.protocol.VenueReport;
-import com.rakestone.protocol.sbe.BreakCause;
-import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.ExecutionLookupEntryDecoder;
 import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.Side;
 
 /**
- * Books each fill, trade cancel and trade correction of a sequenced session once, by its order and execution ID. One
- * that the bounded tables cannot decide is held for a search of the event history.
+ * Identifies the order of each fill, trade cancel and trade correction of a sequenced session, tells a repetition by its
+ * CumQty and PossResend, and passes the rest to the ledger. One that the bounded tables cannot decide is held for a lookup.
  */
 final class SequencedExecutions {
-    private final VenueReport report = new VenueReport();
+    private final ReportedExecutions ledger;
+    private final VenueReport report;
     private final FixServices fix;
     private final EngineServices services;
     private final State state;
@@ -45,8 +46,8 @@ final class SequencedExecutions {
         executions = fix.recentExecutions;
         executedOrder = new ExecutedOrders(fix);
         heldExecutions = new HeldExecutions(fix);
-        report.isExecution = true;
-        report.message = message;
+        ledger = new ReportedExecutions(fix.ledger, services.alarms(), message);
+        report = ledger.report;
     }
 
     /** Makes the message name its order, if it has the ID of a cancel. */
@@ -85,10 +86,14 @@ final class SequencedExecutions {
         int order = executedOrder.findLiveOrder(sessionId, message);
         prepareReport(sessionId, order);
         isHistoryComplete = result.orderId() != 0 && executedOrder.isKnown();
-        if (isHistoryComplete && result.latestExecutionId() != 0 && findReferencedExecution() == NO_ROW) {
-            restoreReferencedExecution(result);
+        if (isHistoryComplete && result.latestExecutionId() != 0 && ledger.findReferencedExecution() == NO_ROW) {
+            ledger.restoreReferencedExecution(
+                    result.latestExecutionId(),
+                    result.latestQuantity(),
+                    result.latestPrice(),
+                    result.isLatestBusted() != 0);
         }
-        if (isHistoryComplete && result.recoveredQuantity() > 0 && findRecoveredFills() == NO_ROW) {
+        if (isHistoryComplete && result.recoveredQuantity() > 0 && ledger.findRecoveredFills() == NO_ROW) {
             putRecoveredQuantity(result.recoveredQuantity());
         }
         prepareReport(sessionId, order);
@@ -109,18 +114,8 @@ final class SequencedExecutions {
         new OrderStateChecks(fix, message, booking).checkOrder(order);
     }
 
-    private void restoreReferencedExecution(ExecutionLookupEntryDecoder result) {
-        message.referencedExecutionId = result.latestExecutionId();
-        if (findReferencedExecution() == NO_ROW) {
-            report.quantity = result.latestQuantity();
-            report.price = result.latestPrice();
-            int row = executions.putExecution(report, executedOrder.orderId);
-            executions.setFlag(row, RecentExecutionTable.IS_BUSTED, result.isLatestBusted() != 0);
-        }
-    }
-
     private boolean isDoubtful() {
-        int row = message.type == InboundType.FILLED ? findExecution() : findReferencedExecution();
+        int row = message.type == InboundType.FILLED ? ledger.findExecution() : ledger.findReferencedExecution();
         report.executionId = message.executionId;
         if (!executedOrder.isKnown()) {
             // A bust or a correction that leaves quantity may have reopened the order.
@@ -131,6 +126,9 @@ final class SequencedExecutions {
         }
         if (message.type != InboundType.FILLED) {
             return row == NO_ROW && !isHistoryComplete;
+        }
+        if (row == NO_ROW && ledger.isImportedFill()) {
+            return false;
         }
         boolean mayRepeatEarlierFill = executedOrder.filledQuantity > 0
                 && message.cumulativeQuantity <= executedOrder.filledQuantity
@@ -145,15 +143,17 @@ final class SequencedExecutions {
 
     private boolean bookMessage(boolean isInHistory) {
         if (!agreesWithOrder()) {
-            raiseBreak(message.type + " with executionId " + message.executionId + " has another symbol than order "
-                    + report.orderId + " of strategy " + report.strategyId);
+            ledger.raiseBreak(message.type + " with executionId " + message.executionId
+                    + " has another symbol than order " + report.orderId + " of strategy " + report.strategyId);
         }
         if (message.type == InboundType.FILLED) {
             return applyFill(isInHistory);
         }
         boolean isCorrectionToZero = message.quantity == 0;
         if (message.type == InboundType.BUSTED || isCorrectionToZero) {
-            return applyBust();
+            int row = ledger.findReferencedExecution();
+            checkPossibleResend(row);
+            return ledger.bookBust(row, isHistoryComplete);
         }
         return !isInHistory && applyCorrection();
     }
@@ -162,29 +162,31 @@ final class SequencedExecutions {
         if (message.executionId == 0 && executedOrder.isKnown()) {
             return bookRecoveredFill();
         }
-        int row = findExecution();
+        int row = ledger.findExecution();
+        boolean isImported = ledger.isImportedFill();
+        if (row == NO_ROW && isImported) {
+            // The order's state in the first report of an imported fill still needs its checks.
+            ledger.bookFill(row);
+            return true;
+        }
         if (row == NO_ROW && repeatsRecoveredFill()) {
-            executions.putExecution(report, executedOrder.orderId);
+            ledger.putExecution();
             return false;
         }
         checkPossibleResend(row);
-        boolean followsItsBust = executions.isSet(row, RecentExecutionTable.AWAITS_FILL);
-        if (!followsItsBust && isRepetition(row, isInHistory)) {
+        if (!executions.isSet(row, RecentExecutionTable.AWAITS_FILL) && isRepetition(row, isInHistory)) {
             return false;
         }
-        executedOrder.addLateFill(report.quantity);
-        bookExecution(EventType.FILLED);
-        if (followsItsBust) {
-            bookExecution(EventType.BUSTED);
-        }
+        executedOrder.addLateFill(isImported ? 0 : report.quantity);
+        ledger.bookFill(row);
         return true;
     }
 
     /** {@link MissedFills} knows no execution ID, so the order's row for the ID 0 has the sum of such fills. */
     private boolean bookRecoveredFill() {
         executedOrder.addLateFill(report.quantity);
-        bookExecution(EventType.FILLED);
-        putRecoveredQuantity(Amounts.addSaturated(getRecoveredQuantity(), Math.max(0, message.quantity)));
+        ledger.bookFill(NO_ROW);
+        putRecoveredQuantity(Amounts.addSaturated(ledger.getRecoveredQuantity(), Math.max(0, message.quantity)));
         return true;
     }
 
@@ -193,32 +195,12 @@ final class SequencedExecutions {
         return message.cumulativeQuantity != InboundMessage.ABSENT
                 && message.cumulativeQuantity <= executedOrder.filledQuantity
                 && message.quantity > 0
-                && message.quantity <= getRecoveredQuantity()
+                && message.quantity <= ledger.getRecoveredQuantity()
                 && (message.isPossibleResend || executedOrder.getFillAdjustment(message) == 0);
     }
 
-    private int findRecoveredFills() {
-        long executionId = report.executionId;
-        report.executionId = 0;
-        int row = executedOrder.isKnown() ? findExecution() : NO_ROW;
-        report.executionId = executionId;
-        return row;
-    }
-
-    private long getRecoveredQuantity() {
-        return executions.get(findRecoveredFills(), RecentExecutionTable.QUANTITY);
-    }
-
     private void putRecoveredQuantity(long quantity) {
-        int row = findRecoveredFills();
-        if (row == NO_ROW) {
-            long executionId = report.executionId;
-            report.executionId = 0;
-            row = executions.putExecution(report, executedOrder.orderId);
-            report.executionId = executionId;
-            executions.set(row, RecentExecutionTable.FILL_ADJUSTMENT, executedOrder.getFillAdjustment(message));
-        }
-        executions.set(row, RecentExecutionTable.QUANTITY, quantity);
+        ledger.putRecoveredQuantity(quantity, executedOrder.getFillAdjustment(message));
     }
 
     /** An unflagged fill that advances its order's CumQty is new, even if the venue has reused its execution ID. */
@@ -235,42 +217,12 @@ final class SequencedExecutions {
                         || message.cumulativeQuantity != executedOrder.filledQuantity + message.quantity);
     }
 
-    /** The trade cancel of an execution that may precede the stored history is booked from its own fields. */
-    private boolean applyBust() {
-        int row = findReferencedExecution();
-        checkPossibleResend(row);
-        if (executions.isSet(row, RecentExecutionTable.IS_BUSTED)) {
-            return false;
-        }
-        long recoveredQuantity = getRecoveredQuantity();
-        if (row == NO_ROW && report.quantity > 0 && report.quantity <= recoveredQuantity) {
-            putRecoveredQuantity(recoveredQuantity - report.quantity);
-        } else if (row == NO_ROW && isHistoryComplete) {
-            recordEarlyBust();
-            return false;
-        }
-        if (row != NO_ROW) {
-            executions.copyTerms(row, report);
-        }
-        bookExecution(EventType.BUSTED);
-        return true;
-    }
-
-    private void recordEarlyBust() {
-        int row = executions.putExecution(report, executedOrder.orderId);
-        executions.setFlag(row, RecentExecutionTable.IS_BUSTED, true);
-        executions.setFlag(row, RecentExecutionTable.AWAITS_FILL, true);
-        raiseBreak("order " + report.orderId + " of strategy " + report.strategyId + " has no fill with executionId "
-                + report.executionId + ", so its bust is booked only if that fill follows");
-    }
-
-    /** A correction busts the execution and books another, which changes the position but not the order. */
     private boolean applyCorrection() {
         boolean hasOwnId = message.executionId != 0 && message.executionId != message.referencedExecutionId;
-        if (hasOwnId && findExecution() != NO_ROW) {
+        if (hasOwnId && ledger.findExecution() != NO_ROW) {
             return false;
         }
-        int row = findReferencedExecution();
+        int row = ledger.findReferencedExecution();
         if (hasOwnId && row == NO_ROW && message.quantity > 0 && message.price > 0) {
             row = identifyRecoveredFill();
         }
@@ -279,18 +231,11 @@ final class SequencedExecutions {
                 || executions.isSet(row, RecentExecutionTable.IS_BUSTED)
                 || message.quantity <= 0
                 || message.price <= 0) {
-            raiseBreak("the correction of executionId " + message.referencedExecutionId + " to quantity "
+            ledger.raiseBreak("the correction of executionId " + message.referencedExecutionId + " to quantity "
                     + message.quantity + " is not booked");
             return false;
         }
-        executions.copyTerms(row, report);
-        report.correctedQuantity = report.quantity;
-        executions.set(bookExecution(EventType.BUSTED), RecentExecutionTable.CORRECTION_ID, message.executionId);
-        report.executionId = message.executionId;
-        report.quantity = message.quantity;
-        report.price = message.price;
-        report.isCorrection = true;
-        bookExecution(EventType.FILLED);
+        ledger.bookCorrection(row);
         return true;
     }
 
@@ -300,12 +245,14 @@ final class SequencedExecutions {
      */
     private int identifyRecoveredFill() {
         long netFilledQuantity = executedOrder.filledQuantity
-                + executions.get(findRecoveredFills(), RecentExecutionTable.FILL_ADJUSTMENT);
+                + executions.get(ledger.findRecoveredFills(), RecentExecutionTable.FILL_ADJUSTMENT);
         long quantity = message.quantity - (message.cumulativeQuantity - netFilledQuantity);
-        if (message.cumulativeQuantity == InboundMessage.ABSENT || quantity <= 0 || quantity > getRecoveredQuantity()) {
+        if (message.cumulativeQuantity == InboundMessage.ABSENT
+                || quantity <= 0
+                || quantity > ledger.getRecoveredQuantity()) {
             return NO_ROW;
         }
-        executions.copyTerms(findRecoveredFills(), report);
+        executions.copyTerms(ledger.findRecoveredFills(), report);
         putRecoveredQuantity(report.quantity - quantity);
         report.quantity = quantity;
         services.alarms()
@@ -313,7 +260,7 @@ final class SequencedExecutions {
                         report.sessionId,
                         "the correction of executionId " + report.executionId + " replaces quantity " + quantity
                                 + " of a recovered fill, as its CumQty implies");
-        return executions.putExecution(report, executedOrder.orderId);
+        return ledger.putExecution();
     }
 
     /** Once rows have been evicted, a missing {@code row} no longer proves that the execution is new. */
@@ -333,47 +280,6 @@ final class SequencedExecutions {
         return executedOrder.filledQuantity == 0 || message.cumulativeQuantity > executedOrder.filledQuantity;
     }
 
-    private int findExecution() {
-        return executions.findExecution(report, executedOrder.orderId);
-    }
-
-    /** Follows the corrections to the execution's latest version, whose ID it leaves in the report. */
-    private int findReferencedExecution() {
-        report.executionId = message.referencedExecutionId;
-        int row = findExecution();
-        while (executions.isSet(row, RecentExecutionTable.CORRECTION_ID)) {
-            report.executionId = executions.get(row, RecentExecutionTable.CORRECTION_ID);
-            row = findExecution();
-        }
-        return executions.hasOtherSymbol(row, report) ? NO_ROW : row;
-    }
-
-    /** Returns the execution's row, or {@code NO_ROW} if it lacks an ID or a known name. */
-    private int bookExecution(EventType type) {
-        report.typeCode = type.value();
-        message.copyDetails(services.events().attachVenueDetails(type));
-        reports.applyNextReport(report);
-        int recoveredRow = type == EventType.BUSTED || report.isCorrection ? findRecoveredFills() : NO_ROW;
-        if (recoveredRow != NO_ROW) {
-            long change = type == EventType.BUSTED ? -report.quantity : report.quantity;
-            executions.set(
-                    recoveredRow,
-                    RecentExecutionTable.FILL_ADJUSTMENT,
-                    Amounts.addSaturated(executions.get(recoveredRow, RecentExecutionTable.FILL_ADJUSTMENT), change));
-        }
-        if (report.executionId == 0 || report.accountId < 0 || report.symbolId < 0) {
-            return NO_ROW;
-        }
-        int fillRow = type == EventType.BUSTED ? findExecution() : NO_ROW;
-        long clientOrderId = fillRow == NO_ROW
-                ? message.clientOrderId
-                : executions.get(fillRow, RecentExecutionTable.CLIENT_ORDER_ID);
-        int row = executions.putExecution(report, executedOrder.orderId);
-        executions.set(row, RecentExecutionTable.CLIENT_ORDER_ID, clientOrderId);
-        executions.setFlag(row, RecentExecutionTable.IS_BUSTED, type == EventType.BUSTED);
-        return row;
-    }
-
     private void prepareReport(int sessionId, int order) {
         report.sessionId = sessionId;
         report.tradingDay = message.tradingDay;
@@ -384,6 +290,7 @@ final class SequencedExecutions {
         report.isCorrection = false;
         report.correctedQuantity = 0;
         executedOrder.identifyOrder(message, order);
+        ledger.setOrder(executedOrder.orderId);
         if (executedOrder.isKnown()) {
             copyOrderFields(order != NO_ROW);
         } else {
@@ -452,10 +359,5 @@ final class SequencedExecutions {
 
     private static int selectId(int reportedId, int idCount, int orderValue) {
         return reportedId >= 0 && reportedId < idCount ? reportedId : orderValue;
-    }
-
-    private void raiseBreak(String problem) {
-        services.alarms()
-                .raiseBreak(report.sessionId, BreakCause.CONTRADICTORY_REPORT, message.sequenceNumber, problem);
     }
 }

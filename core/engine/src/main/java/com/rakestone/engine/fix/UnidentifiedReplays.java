@@ -3,6 +3,7 @@ package com.rakestone.engine.fix;
 import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
 import com.rakestone.engine.api.Alarm;
+import com.rakestone.engine.ledger.RecentExecutionTable;
 import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.state.State;
 import com.rakestone.protocol.InboundMessage;

@@ -74,7 +74,10 @@ public interface SessionLayer {
     /** Precedes the start of a trading day, when no request is unanswered. */
     default void clearTradingDay() {}
 
-    // Busts and corrections.
+    // Late fills, busts and corrections.
+
+    /** Records that an import has booked a fill of a deleted order. */
+    default void addLateFill(int strategyId, int tradingDay, long orderId, long quantity) {}
 
     /** Records that a bust or a correction has changed the sum of the fills of an order of the current day. */
     default void addFillAdjustment(int strategyId, long orderId, long quantity) {}

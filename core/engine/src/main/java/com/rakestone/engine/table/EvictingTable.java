@@ -19,12 +19,17 @@ public class EvictingTable extends KeyedTable {
         return cursorTable.isSet(lastEvictedRow);
     }
 
+    /** Returns the row that the next new key would evict, or {@code NO_ROW}. */
+    protected final int findEvictedRow() {
+        return size() == maxRowCount ? getNextRow(cursorTable.getInt(lastEvictedRow)) : NO_ROW;
+    }
+
     /** Returns an empty row, which replaces the one with this key, or else the oldest of a full table. */
     protected final int putRow(int owner, long key) {
         int row = findRow(owner, key);
         if (row == NO_ROW && size() == maxRowCount) {
             // Rows are allocated lowest first and freed only here, so they age in row order.
-            row = getNextRow(cursorTable.getInt(lastEvictedRow));
+            row = findEvictedRow();
             cursorTable.set(lastEvictedRow, row);
         }
         if (row != NO_ROW) {

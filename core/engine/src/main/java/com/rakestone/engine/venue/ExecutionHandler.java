@@ -65,13 +65,10 @@ public final class ExecutionHandler {
         if (isFill && !report.isCorrection && hasCarriedExposure(report)) {
             carriedExposure.releaseFill(report, position);
         }
-        detachedOutcomes.countExecution(report);
-        long sign = isFill ? 1 : -1;
-        if (isCurrentDay && (!isFill || report.isCorrection)) {
-            state.layers
-                    .getSessionLayer(report.sessionId)
-                    .addFillAdjustment(report.strategyId, report.orderId, sign * report.quantity);
+        if (!report.isImported || (isFill && !report.isCorrection)) {
+            countTowardOrder(report);
         }
+        long sign = isFill ? 1 : -1;
         long quantity = report.getSide() == Side.BUY ? report.quantity : -report.quantity;
         long unitValue = state.symbols.convertPrice(
                 report.symbolId, isFill ? SymbolTable.FACTOR : SymbolTable.BUST_FACTOR, report.price);
@@ -115,6 +112,17 @@ public final class ExecutionHandler {
                     .raiseMovedAccountExecution(report.accountId, report.symbolId, sign * quantity, isTransferred);
         }
         return isConsistent && isKnownDay(report);
+    }
+
+    /** Updates the sums that the venue's CumQty is compared with, apart from the fills of a live order. */
+    void countTowardOrder(VenueReport report) {
+        detachedOutcomes.countExecution(report);
+        boolean isFill = report.getType() == EventType.FILLED;
+        if (report.tradingDay == state.group.getTradingDay() && (!isFill || report.isCorrection)) {
+            state.layers
+                    .getSessionLayer(report.sessionId)
+                    .addFillAdjustment(report.strategyId, report.orderId, isFill ? report.quantity : -report.quantity);
+        }
     }
 
     /** A FIX venue may also report a late fill of a finished order, which must not release that of the detached ones. */

@@ -85,6 +85,17 @@ public final class ReportEntries {
         orderReports.applyAnswer(sessionId, number, request, type, Reason.NONE);
     }
 
+    /** Books an execution that is not part of its session's reports. */
+    public void applyImportedExecution(VenueReport report) {
+        observeReport(report);
+        executions.applyReport(report);
+    }
+
+    /** Applies a session's report of a bust whose change of the position an import has booked. */
+    public void countImportedBust(VenueReport report) {
+        executions.countTowardOrder(report);
+    }
+
     public void observeReport(VenueReport report) {
         if (observer != null) {
             observer.accept(report);

@@ -1,7 +1,9 @@
 package com.rakestone.audit.reconcile;
 
 import com.rakestone.audit.reconcile.VenueExecution.OrderKey;
+import com.rakestone.config.csv.StatementCsv;
 import com.rakestone.engine.api.ReferenceSnapshot.Permission;
+import com.rakestone.protocol.InboundMessage;
 import com.rakestone.protocol.sbe.Side;
 import com.rakestone.venue.ledger.LedgerNames;
 import com.rakestone.venue.ledger.LedgerReader;
@@ -81,7 +83,19 @@ public final class ExecutionStatement {
 
     public ExecutionStatement addCsvFile(Path file) {
         hasCsvFile = true;
-        ExecutionCsv.readExecutions(file, this::addExecution);
+        StatementCsv.readRows(
+                file,
+                row -> addExecution(new VenueExecution(
+                        file.getFileName() + " line " + row.lineNumber(),
+                        row.isBust(),
+                        InboundMessage.toExecutionId(row.executionId()),
+                        0,
+                        OrderKey.parseClOrdId(row.clOrdId()),
+                        row.account(),
+                        row.symbol(),
+                        row.side() == Side.BUY,
+                        row.quantity(),
+                        row.price())));
         return this;
     }
 

@@ -14,6 +14,7 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -26,6 +27,9 @@ import java.util.stream.Stream;
  * more than the selected day, so the executions of every replayed day are matched.
  */
 final class StatementReconciler {
+    private record RecoveredFills(long quantity, Break firstBreak) {}
+
+    private final Map<OrderKey, RecoveredFills> recoveredFills = new LinkedHashMap<>();
     private final ExecutionStatement statement;
     private final Reconciliation result;
     private final Map<Long, List<Integer>> indexesByExecutionId = new HashMap<>();
@@ -94,6 +98,7 @@ final class StatementReconciler {
     /** Reports the venue's executions and orders that no journal has, except those of other days and sessions. */
     void reportUnmatchedRows(IntPredicate isSessionSelected) {
         streamUnmatchedExecutions(isSessionSelected).forEach(this::reportUnmatchedExecution);
+        recoveredFills.values().forEach(fills -> result.addBreak(fills.firstBreak()));
         orders.reportUnmatchedOrders(this::isDaySelected, isSessionSelected);
     }
 
@@ -102,6 +107,13 @@ final class StatementReconciler {
         String account = report.getAccount(replay.getReferenceData().accounts());
         String symbol = report.getSymbol(replay.getReferenceData().symbols());
         String venueSymbol = statement.venueSymbols.getOrDefault(symbol, symbol);
+        if (report.executionId == 0) {
+            countRecoveredFill(
+                    report,
+                    replay,
+                    VenueExecution.describeTerms(account, symbol, isBuy(report), report.quantity, report.price));
+            return;
+        }
         // An ID can recur on another day, in another session and on the other side of the trade.
         int index = listCandidates(report, isSelected).stream()
                 .filter(candidate ->
@@ -129,6 +141,24 @@ final class StatementReconciler {
                     report,
                     replay,
                     getExecution(index).location() + ": " + differences.takeDescription());
+        }
+    }
+
+    /** A fill without an execution ID is in no statement. It is a break until an import has busted it in favour of the real ones. */
+    private void countRecoveredFill(VenueReport report, Replay replay, String terms) {
+        OrderKey order = new OrderKey(report.tradingDay, report.strategyId, report.orderId);
+        if (report.getType() == EventType.FILLED && replay.isCurrentDaySelected()) {
+            recoveredFills.merge(
+                    order,
+                    new RecoveredFills(
+                            report.quantity, createBreak(Kind.REPORT_MISSING_AT_VENUE, report, replay, terms)),
+                    (first, next) -> new RecoveredFills(first.quantity() + next.quantity(), first.firstBreak()));
+        } else if (report.getType() == EventType.BUSTED) {
+            recoveredFills.computeIfPresent(
+                    order,
+                    (key, fills) -> fills.quantity() <= report.quantity
+                            ? null
+                            : new RecoveredFills(fills.quantity() - report.quantity, fills.firstBreak()));
         }
     }
 
@@ -247,7 +277,11 @@ final class StatementReconciler {
     }
 
     private void addBreak(Kind kind, VenueReport report, Replay replay, String detail) {
-        result.addBreak(new Break(
+        result.addBreak(createBreak(kind, report, replay, detail));
+    }
+
+    private Break createBreak(Kind kind, VenueReport report, Replay replay, String detail) {
+        return new Break(
                 kind,
                 replay.getGroupId(),
                 replay.getIndex(),
@@ -255,6 +289,6 @@ final class StatementReconciler {
                 report.strategyId,
                 report.orderId,
                 "session " + report.sessionId + " execution " + report.executionId + " (" + report.getType() + "): "
-                        + detail));
+                        + detail);
     }
 }

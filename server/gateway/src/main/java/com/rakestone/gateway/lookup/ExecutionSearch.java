@@ -118,7 +118,9 @@ public final class ExecutionSearch {
 
     private void followOutcome(int strategyId, Event outcome, Runnable onAbsent) {
         boolean isAck = outcome.type == EventType.ACKED;
-        if (isAck && outcome.getOrderKey() != OrderKeys.NONE && outcome.venueId == lookup.venueId()) {
+        if (isAck
+                && outcome.getOrderKey() != OrderKeys.NONE
+                && (lookup.venueId() == 0 || outcome.venueId == lookup.venueId())) {
             readHistory(strategyId, outcome);
         } else if (isAck && outcome.orderId != 0 && outcome.orderId != outcome.clientOrderId) {
             namedReplaceId = outcome.replaceQuantity == 0 ? 0 : outcome.clientOrderId;
@@ -131,12 +133,24 @@ public final class ExecutionSearch {
     private void readHistory(int strategyId, Event ack) {
         OrderHistory order = new OrderHistory(strategyId, ack, namedReplaceId, message);
         history = order;
-        Runnable readCurrentDay = () -> {
-            if (message.tradingDay != lookup.currentDay()) {
-                readDay(lookup.currentDay(), order, isUnindexed(ack) ? 1 : 0, () -> {});
-            }
+        Runnable readReplaces = () -> {
+            readReplace(order, namedReplaceId);
+            readReplace(order, order.getCurrentId());
         };
+        Runnable readCurrentDay = message.tradingDay == lookup.currentDay()
+                ? readReplaces
+                : () -> readDay(lookup.currentDay(), order, isUnindexed(ack) ? 1 : 0, readReplaces);
         readDay(message.tradingDay, order, isUnindexed(ack) ? ack.sequence : 0, readCurrentDay);
+    }
+
+    /** The replaces before an order's first fill are not indexed, so their acks supply the order's quantity. */
+    private void readReplace(OrderHistory order, long clientOrderId) {
+        Event ack = new Event();
+        if (clientOrderId != 0
+                && clientOrderId != order.orderId
+                && orders.tryFindOutcome(message.tradingDay, order.strategyId, clientOrderId, ack)) {
+            order.raiseQuantity(ack.replaceQuantity);
+        }
     }
 
     /** Scans the events of version 4 from {@code firstScannedSequence}, unless that is 0, and then reads the indexed ones. */

@@ -6,12 +6,13 @@ import com.rakestone.protocol.InboundMessage;
 import com.rakestone.protocol.OrderKeys;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.ExecutionLookupEntryEncoder;
+import com.rakestone.protocol.sbe.ImportLookupEntryEncoder;
 import com.rakestone.protocol.sbe.Reason;
 import java.util.HashSet;
 import java.util.Set;
 import org.agrona.collections.LongHashSet;
 
-/** Collects what a strategy's events say about one order, and about the execution that a held message names. */
+/** Collects what a strategy's events say about one order, and about the execution that a message names. */
 public final class OrderHistory {
     final int strategyId;
     final long orderId;
@@ -19,14 +20,14 @@ public final class OrderHistory {
     private final Set<String> venueOrderIds = new HashSet<>();
     private final InboundMessage message;
     private final long orderKey;
+    private final int venueId;
+    private final ExecutionSums sums;
     private final long namedReplaceId;
 
     /** 0 until an event shows it. The replaces before an order's first fill are not indexed. */
     private long currentId;
 
-    private long filledQuantity;
-    private long recoveredQuantity;
-    private boolean isBooked;
+    private long maxQuantity;
 
     /** The referenced execution, or the correction that has replaced it. */
     private long latestExecutionId;
@@ -44,6 +45,9 @@ public final class OrderHistory {
         this.message = message;
         orderId = ack.clientOrderId;
         orderKey = OrderKeys.removeTimeInForce(ack.getOrderKey());
+        venueId = ack.venueId;
+        maxQuantity = ack.quantity;
+        sums = new ExecutionSums(message);
         this.namedReplaceId = namedReplaceId;
         latestExecutionId = message.referencedExecutionId;
         clientOrderIds.add(orderId);
@@ -55,19 +59,39 @@ public final class OrderHistory {
                 .orderId(orderId)
                 .currentId(getCurrentId())
                 .orderKey(orderKey)
-                .filledQuantity(filledQuantity)
-                .recoveredQuantity(recoveredQuantity)
+                .filledQuantity(sums.filledQuantity)
+                .recoveredQuantity(sums.recoveredQuantity)
                 .latestExecutionId(latestQuantity == 0 ? 0 : latestExecutionId)
                 .latestQuantity(latestQuantity)
                 .latestPrice(latestPrice)
                 .isLatestBusted((short) (bustIndex == 0 ? 0 : 1))
-                .isBooked((short) (isBooked ? 1 : 0));
+                .isBooked((short) (sums.hasTermsOfMessage() ? 1 : 0));
+    }
+
+    public void encodeResult(ImportLookupEntryEncoder entry) {
+        boolean namesVersion = message.clientOrderId == orderId || message.clientOrderId == namedReplaceId;
+        entry.orderId(orderId)
+                .versionId(namesVersion ? message.clientOrderId : getCurrentId())
+                .orderKey(orderKey)
+                .venueId(venueId)
+                .quantity(sums.quantity)
+                .price(sums.price)
+                .isBusted((short) (sums.isBusted ? 1 : 0))
+                .hasBust((short) (sums.hasBust ? 1 : 0))
+                .recoveredQuantity(sums.recoveredQuantity)
+                .recoveredPrice(sums.recoveredPrice)
+                .unfilledQuantity(maxQuantity - sums.netQuantity + sums.recoveredQuantity);
+    }
+
+    void raiseQuantity(long quantity) {
+        maxQuantity = Math.max(maxQuantity, quantity);
     }
 
     /** Applies an event that the index has under the hash of this order. */
     void applyIndexedEvent(Event event) {
         if (event.type == EventType.REPLACED && event.orderId == orderId) {
             currentId = event.clientOrderId;
+            raiseQuantity(event.quantity);
         } else if (event.getOrderKey() == orderKey || isNamedBy(event)) {
             if (currentId == 0 && event.type == EventType.FILLED && event.reason == Reason.NONE) {
                 currentId = event.clientOrderId;
@@ -85,7 +109,7 @@ public final class OrderHistory {
         }
     }
 
-    private long getCurrentId() {
+    long getCurrentId() {
         if (currentId != 0) {
             return currentId;
         }
@@ -104,6 +128,7 @@ public final class OrderHistory {
             clientOrderIds.add(event.clientOrderId);
         } else if (event.type == EventType.REPLACED && event.orderId == orderId) {
             currentId = event.clientOrderId;
+            raiseQuantity(event.quantity);
         } else if (event.reason != Reason.PREVIOUS_DAY && isNamedBy(event)) {
             applyExecution(event);
         }
@@ -135,12 +160,6 @@ public final class OrderHistory {
             latestPrice = event.price;
             bustIndex = isFill ? 0 : event.journalIndex;
         }
-        if (isFill) {
-            filledQuantity += event.reason == Reason.CORRECTION ? 0 : event.quantity;
-            recoveredQuantity += event.executionId == 0 ? event.quantity : 0;
-            isBooked |= event.executionId == message.executionId
-                    && event.quantity == message.quantity
-                    && event.price == message.price;
-        }
+        sums.addExecution(event);
     }
 }

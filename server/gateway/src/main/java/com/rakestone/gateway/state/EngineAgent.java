@@ -33,7 +33,8 @@ public final class EngineAgent implements Agent, AutoCloseable {
     private final CycleBudget budget;
     private final ColdStartGate coldStartGate;
     private final ImageProducer imageProducer;
-    private final ExecutionLookups executionLookups;
+    private final ExecutionLookups sessionLookups;
+    private final ExecutionLookups importLookups;
 
     /** Set while this replica is the elected primary. */
     private @Nullable Takeover takeover;
@@ -57,7 +58,10 @@ public final class EngineAgent implements Agent, AutoCloseable {
         earlyPrefetch = new EarlyPrefetch(channels.engine().uncommittedEntries, liveEngine.getPrefetcher());
         imageProducer = new ImageProducer(channels.strategies().list(), liveEngine.getImageSource(), eventStage);
         coldStartGate = new ColdStartGate(channels.sequencer().engineEntries, outputQueue, liveEngine);
-        executionLookups = new ExecutionLookups(channels);
+        sessionLookups =
+                new ExecutionLookups(channels, liveEngine.getSessionLookups(), ExecutionLookups::appendSessionResult);
+        importLookups =
+                new ExecutionLookups(channels, liveEngine.getImportLookups(), ExecutionLookups::appendImportResult);
         localInputs = new LocalInputs(state, context.storage(), channels.sequencer().engineEntries, clock.nanoTime());
     }
 
@@ -80,7 +84,8 @@ public final class EngineAgent implements Agent, AutoCloseable {
         long nowNs = clock.nanoTime();
         if (servingEpoch != 0) {
             localInputs.poll(nowNs);
-            executionLookups.poll(liveEngine);
+            sessionLookups.poll(liveEngine.getTradingDay());
+            importLookups.poll(liveEngine.getTradingDay());
             workCount += imageProducer.pollRequests();
         }
         channels.sequencer().engineEntries.publish();
@@ -185,7 +190,8 @@ public final class EngineAgent implements Agent, AutoCloseable {
             }
             channels.engine().servingEpoch = epoch;
             earlyPrefetch.discardHints();
-            executionLookups.cancelSearch();
+            sessionLookups.cancelSearch();
+            importLookups.cancelSearch();
             liveEngine.getImageSource().setEnabled(epoch != 0);
             channels.sequencer().engineEntries.setEpoch(epoch);
             outputQueue.appendMessage(

@@ -1,19 +1,21 @@
 package com.rakestone.gateway.state;
 
-import com.rakestone.engine.Engine;
 import com.rakestone.engine.api.ExecutionLookup;
+import com.rakestone.engine.api.LookupQueue;
 import com.rakestone.eventstore.EventReader;
 import com.rakestone.eventstore.EventStore;
 import com.rakestone.eventstore.OrderLookup;
 import com.rakestone.gateway.lookup.ExecutionSearch;
-import com.rakestone.gateway.lookup.OrderHistory;
 import com.rakestone.gateway.pipeline.ChunkQueue;
 import com.rakestone.gateway.pipeline.StageChannels;
 import com.rakestone.protocol.sbe.ExecutionLookupEntryEncoder;
+import com.rakestone.protocol.sbe.ImportLookupEntryEncoder;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** Has the primary's history stage search for the first held executions, and journals the results. */
+/** Has the primary's history stage answer the lookups of one queue, and journals the results. */
 final class ExecutionLookups {
     private enum Status {
         /** The event store is behind the state machine. */
@@ -25,25 +27,26 @@ final class ExecutionLookups {
     }
 
     private final StageChannels channels;
-    private final ExecutionLookupEntryEncoder encoder = new ExecutionLookupEntryEncoder();
+    private final LookupQueue queue;
+    private final BiConsumer<ExecutionSearch, ChunkQueue> resultWriter;
     private @Nullable Task task;
 
-    ExecutionLookups(StageChannels channels) {
+    ExecutionLookups(StageChannels channels, LookupQueue queue, BiConsumer<ExecutionSearch, ChunkQueue> resultWriter) {
+        this.queue = queue;
+        this.resultWriter = resultWriter;
         this.channels = channels;
     }
 
     /** A new primary, or a new trading day, needs a new search. */
-    void poll(Engine engine) {
-        long number = engine.getHeldExecutionNumber();
+    void poll(int tradingDay) {
         if (task != null
-                && (number == 0
-                        || number > task.getLastLookup().number()
-                        || task.getLastLookup().currentDay() != engine.getTradingDay())) {
+                && (!queue.isPending(task.getLastLookup().number())
+                        || task.getLastLookup().currentDay() != tradingDay)) {
             cancelSearch();
         }
-        EventStore store = channels.engine().eventStore;
-        if (task == null && number != 0 && store != null) {
-            task = new Task(store, engine.listExecutionLookups());
+        if (task == null && !queue.isEmpty()) {
+            EventStore store = channels.engine().eventStore;
+            task = store == null ? null : new Task(store, queue.listLookups());
         }
         ChunkQueue entries = channels.sequencer().engineEntries;
         if (task != null && task.status == Status.WAITING) {
@@ -51,7 +54,7 @@ final class ExecutionLookups {
             channels.history().tasks.execute(task::startSearch);
         } else if (task != null && task.status == Status.COMPLETE && entries.hasCapacity()) {
             task.status = Status.ENDED;
-            task.searches.forEach(search -> appendResult(entries, search));
+            task.searches.forEach(search -> resultWriter.accept(search, entries));
         }
     }
 
@@ -62,14 +65,18 @@ final class ExecutionLookups {
         }
     }
 
-    private void appendResult(ChunkQueue entries, ExecutionSearch search) {
-        ExecutionLookupEntryEncoder entry = entries.claimMessage(encoder);
+    static void appendSessionResult(ExecutionSearch search, ChunkQueue entries) {
+        ExecutionLookupEntryEncoder entry = entries.claimMessage(new ExecutionLookupEntryEncoder());
         entry.buffer().setMemory(entry.offset(), ExecutionLookupEntryEncoder.BLOCK_LENGTH, (byte) 0);
         entry.number(search.getLookup().number());
-        OrderHistory history = search.getHistory();
-        if (history != null) {
-            history.encodeResult(entry);
-        }
+        Optional.ofNullable(search.getHistory()).ifPresent(history -> history.encodeResult(entry));
+    }
+
+    static void appendImportResult(ExecutionSearch search, ChunkQueue entries) {
+        ImportLookupEntryEncoder entry = entries.claimMessage(new ImportLookupEntryEncoder());
+        entry.buffer().setMemory(entry.offset(), ImportLookupEntryEncoder.BLOCK_LENGTH, (byte) 0);
+        entry.number(search.getLookup().number());
+        Optional.ofNullable(search.getHistory()).ifPresent(history -> history.encodeResult(entry));
     }
 
     /** The history stage owns the searches while the task is {@link Status#RUNNING}. */

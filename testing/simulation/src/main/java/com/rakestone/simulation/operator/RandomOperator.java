@@ -53,6 +53,7 @@ public final class RandomOperator {
     private final KeyOperations keys;
     private final List<Operation> enabledOperations;
     private final long maxIntervalNs;
+    private boolean importsStatements;
 
     /** Enables a random subset of the operations. {@code limitsFactory} draws an account's new limits. */
     public RandomOperator(
@@ -78,6 +79,11 @@ public final class RandomOperator {
                 TimeUnit.MILLISECONDS.toNanos(probability == 0 ? 1000 : Choices.drawLogUniform(random, 40, 600));
     }
 
+    /** Follows each operation with the import of each FIX venue's statement. */
+    public void enableImports() {
+        importsStatements = true;
+    }
+
     public void operateUntil(long endTimeNs) {
         // A limit that is set early sees the most traffic.
         if (random.nextInt(3) == 0) {
@@ -90,6 +96,11 @@ public final class RandomOperator {
             if (cluster.getTimeNs() < endTimeNs) {
                 runOperation(Choices.pickElement(
                         random, isOpen || random.nextInt(3) == 0 ? enabledOperations : CLOSED_DAY_OPERATIONS));
+            }
+            if (importsStatements) {
+                cluster.getVenues().stream()
+                        .filter(VenueNode::isFix)
+                        .forEach(new StatementImports(cluster, counter)::importStatement);
             }
         }
     }

@@ -1,4 +1,4 @@
-package com.rakestone.engine.fix;
+package com.rakestone.engine.ledger;
 
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.table.Column;
@@ -8,8 +8,7 @@ import com.rakestone.engine.table.RowLayout;
 import com.rakestone.protocol.VenueReport;
 
 /**
- * The group's latest executions on sequenced sessions, whose venues may repeat one under a new number or correct it by
- * its ID. The key includes the day and the side: IDs may restart daily, and the two sides of a trade may share one.
+ * The latest executions that sessions have reported, as a cache of the event history. The key includes the day and the side: IDs may restart daily, and the two sides of a trade may share one.
  */
 public final class RecentExecutionTable extends EvictingTable {
     /** The full table takes about 12 MiB. */
@@ -35,7 +34,7 @@ public final class RecentExecutionTable extends EvictingTable {
     /** The bust has preceded the fill, and is not booked yet. */
     public static final Column AWAITS_FILL = LAYOUT.addFlag("awaits_fill");
 
-    /** The row of an order's recovered fills names no ID. It keeps {@link SentRequestTable#getFillAdjustment} beyond its day. */
+    /** The row of an order's recovered fills names no ID. It keeps {@code SessionLayer.getFillAdjustment} beyond its day. */
     public static final Column FILL_ADJUSTMENT = CLIENT_ORDER_ID;
 
     RecentExecutionTable(GroupTable group) {
@@ -46,12 +45,12 @@ public final class RecentExecutionTable extends EvictingTable {
      * Returns the row with the session, day, side and execution ID of {@code report}, or {@code NO_ROW}. Unless {@code
      * orderId} is 0, the row is of that order.
      */
-    int findExecution(VenueReport report, long orderId) {
+    public int findExecution(VenueReport report, long orderId) {
         return findRow(report.sessionId, selectKey(report, orderId));
     }
 
     /** Returns the row of {@code report}, which replaces the one that {@link #findExecution} returns. */
-    int putExecution(VenueReport report, long orderId) {
+    public int putExecution(VenueReport report, long orderId) {
         int row = putRow(report.sessionId, selectKey(report, orderId));
         set(row, ORDER_ID, orderId);
         set(row, STRATEGY_ID, report.strategyId);
@@ -62,11 +61,11 @@ public final class RecentExecutionTable extends EvictingTable {
         return row;
     }
 
-    boolean isOfStrategy(int row, int strategyId) {
+    public boolean isOfStrategy(int row, int strategyId) {
         return row != NO_ROW && get(row, STRATEGY_ID) == strategyId;
     }
 
-    boolean hasTerms(int row, VenueReport report) {
+    public boolean hasTerms(int row, VenueReport report) {
         return get(row, STRATEGY_ID) == report.strategyId
                 && get(row, QUANTITY) == report.quantity
                 && get(row, PRICE) == report.price;
@@ -77,7 +76,7 @@ public final class RecentExecutionTable extends EvictingTable {
         return report.symbolId >= 0 && get(row, SYMBOL_ID) != report.symbolId;
     }
 
-    void copyTerms(int row, VenueReport report) {
+    public void copyTerms(int row, VenueReport report) {
         report.accountId = getInt(row, ACCOUNT_ID);
         report.symbolId = getInt(row, SYMBOL_ID);
         report.quantity = get(row, QUANTITY);

@@ -1,9 +1,5 @@
-package com.rakestone.audit.reconcile;
+package com.rakestone.config.csv;
 
-import com.rakestone.audit.reconcile.VenueExecution.OrderKey;
-import com.rakestone.config.csv.CsvColumns;
-import com.rakestone.config.csv.CsvReader;
-import com.rakestone.protocol.InboundMessage;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Side;
 import java.nio.file.Path;
@@ -12,7 +8,7 @@ import java.util.function.Consumer;
 import java.util.regex.Pattern;
 
 /** Reads a venue's export of its executions, which may have further columns. */
-final class ExecutionCsv {
+public final class StatementCsv {
     private static final CsvColumns COLUMNS = CsvColumns.of("execution_id", "symbol", "side", "quantity", "price")
             .withOptional("type", "cl_ord_id", "account")
             .withUnknownAllowed();
@@ -20,27 +16,26 @@ final class ExecutionCsv {
     private static final List<Side> SIDES = List.of(Side.BUY, Side.SELL, Side.SELL_SHORT);
     private static final Pattern ROUNDED_NUMBER = Pattern.compile("\\d([.,]\\d+)?E\\+\\d+");
 
-    private ExecutionCsv() {}
+    private StatementCsv() {}
 
-    static void readExecutions(Path file, Consumer<VenueExecution> consumer) {
+    public static void readRows(Path file, Consumer<StatementRow> consumer) {
         try (CsvReader reader = CsvReader.open(file, COLUMNS)) {
             while (reader.readRow()) {
-                consumer.accept(new VenueExecution(
-                        file.getFileName() + " line " + reader.getLineNumber(),
+                consumer.accept(new StatementRow(
+                        reader.getLineNumber(),
                         !reader.isEmpty("type") && reader.getEnum("type", TYPES) == EventType.BUSTED,
                         readExecutionId(reader),
-                        0,
-                        OrderKey.parseClOrdId(reader.getText("cl_ord_id")),
+                        reader.getText("cl_ord_id"),
                         reader.getText("account"),
                         reader.getName("symbol"),
-                        reader.getEnum("side", SIDES) == Side.BUY,
+                        reader.getEnum("side", SIDES),
                         reader.getLong("quantity", 1, Long.MAX_VALUE),
                         reader.getRoundedPrice("price", 1)));
             }
         }
     }
 
-    private static long readExecutionId(CsvReader reader) {
+    private static String readExecutionId(CsvReader reader) {
         String text = reader.getText("execution_id");
         if (text.isEmpty()) {
             throw reader.createError("execution_id", "is empty");
@@ -48,6 +43,6 @@ final class ExecutionCsv {
         if (ROUNDED_NUMBER.matcher(text).matches()) {
             throw reader.createError("execution_id", "was rounded by a spreadsheet; use the venue's original file");
         }
-        return InboundMessage.toExecutionId(text);
+        return text;
     }
 }

@@ -1,0 +1,38 @@
+package com.rakestone.engine.api;
+
+/**
+ * What an import has found or done for one row. The other components are 0 or empty without the row's order.
+ *
+ * @param orderId the order's first ID
+ * @param isWorking whether the order still has a reservation
+ * @param unfilledQuantity by how much the order's identified fills, less its busts, were below its highest known quantity
+ */
+public record ImportOutcome(
+        Status status,
+        long orderId,
+        int venueId,
+        String account,
+        String symbol,
+        boolean isBuy,
+        boolean isWorking,
+        long unfilledQuantity) {
+    /** The state stores the index of a constant, so append new ones. */
+    public enum Status {
+        PENDING,
+        /** It had been booked already. */
+        KNOWN,
+        /** A dry run would book it. */
+        NEW,
+        BOOKED,
+        /** The current and the previous trading day have no such order at a venue that states ClOrdIDs. */
+        UNKNOWN_ORDER,
+        /** The order has this execution with another quantity or price. */
+        OTHER_TERMS,
+        /** It is not known what the execution leaves of its working order. */
+        ORDER_WORKING,
+        /** The order's account has left the group. */
+        ACCOUNT_MOVED,
+        /** See {@link Command.ImportExecutions#MAX_BOOKED_COUNT}. */
+        CAPACITY
+    }
+}

@@ -1,0 +1,80 @@
+package com.rakestone.engine.ledger;
+
+import static com.rakestone.engine.table.SlotTable.NO_ROW;
+
+import com.rakestone.engine.order.EngineServices;
+import com.rakestone.engine.order.EventPublisher;
+import com.rakestone.engine.state.EntryContext;
+import com.rakestone.engine.state.SessionTable;
+import com.rakestone.engine.state.State;
+import com.rakestone.engine.venue.ReportEntries;
+import com.rakestone.protocol.VenueReport;
+import com.rakestone.protocol.sbe.EventType;
+import java.util.Objects;
+
+/**
+ * The booking that sessions and imports share. Each source has ruled out its own repetitions. An import has also looked up
+ * what the sessions have booked, so only a session's report can repeat the other source's booking.
+ */
+public final class ExecutionLedger {
+    public final LedgerTables tables;
+    private final State state;
+    private final EntryContext context;
+    private final EventPublisher events;
+    private final ReportEntries reports;
+    private final ImportedExecutionTable imported;
+
+    public ExecutionLedger(EngineServices services, LedgerTables tables, ReportEntries reports) {
+        this.tables = tables;
+        this.reports = reports;
+        state = services.state();
+        context = services.context();
+        events = services.events();
+        imported = tables.importedExecutions;
+    }
+
+    /**
+     * Books a fill or a bust, unless an import has. A bust can change what its order has left at the venue, which only the
+     * session states, so it counts toward that order when the session reports it.
+     *
+     * @param orderId the order's first ID, or 0 if the order is unknown
+     */
+    void bookExecution(VenueReport report, long orderId) {
+        int row = findImportedRow(report, orderId);
+        boolean isFill = report.getType() == EventType.FILLED;
+        boolean isFirstReportOfBust = !isFill
+                && !report.isImported
+                && row != NO_ROW
+                && !imported.isSet(row, ImportedExecutionTable.IS_BUST_REPORTED);
+        if (isFirstReportOfBust) {
+            imported.setFlag(row, ImportedExecutionTable.IS_BUST_REPORTED, true);
+        }
+        if (!imported.isSet(row, isFill ? ImportedExecutionTable.HAS_FILL : ImportedExecutionTable.HAS_BUST)) {
+            applyExecution(report);
+        } else if (isFirstReportOfBust) {
+            reports.countImportedBust(report);
+        }
+    }
+
+    /** Returns the row of the {@link ImportedExecutionTable}, or {@code NO_ROW}. */
+    int findImportedRow(VenueReport report, long orderId) {
+        return imported.findExecution(report, getVenueId(report), orderId);
+    }
+
+    private void applyExecution(VenueReport report) {
+        Objects.requireNonNull(report.message).copyDetails(events.attachVenueDetails(report.getType()));
+        tables.importRows.repeatLookups(report, context.index);
+        if (!report.isImported) {
+            reports.applyNextReport(report);
+            return;
+        }
+        if (report.executionId != 0) {
+            imported.recordBooking(report, getVenueId(report), state.group.getTradingDay());
+        }
+        reports.applyImportedExecution(report);
+    }
+
+    private int getVenueId(VenueReport report) {
+        return state.sessions.getInt(report.sessionId, SessionTable.VENUE_ID);
+    }
+}

@@ -1,0 +1,193 @@
+package com.rakestone.engine.ledger;
+
+import static com.rakestone.engine.table.SlotTable.NO_ROW;
+
+import com.rakestone.engine.api.ImportOutcome.Status;
+import com.rakestone.engine.order.EngineServices;
+import com.rakestone.engine.state.DetachedOrderTable;
+import com.rakestone.engine.state.DetachedOutcomeTable;
+import com.rakestone.engine.state.OrderTable;
+import com.rakestone.engine.state.SessionTable;
+import com.rakestone.engine.state.State;
+import com.rakestone.protocol.InboundMessage;
+import com.rakestone.protocol.OrderKeys;
+import com.rakestone.protocol.VenueReport;
+import com.rakestone.protocol.sbe.EventType;
+import com.rakestone.protocol.sbe.ImportLookupEntryDecoder;
+import com.rakestone.protocol.sbe.InboundType;
+
+/** Decides a row of an import from the result of its lookup, and books it. */
+public final class ImportBooking {
+    private final VenueReport report = new VenueReport();
+    private final EngineServices services;
+    private final State state;
+    private final ExecutionLedger ledger;
+    private final ImportRowTable rows;
+
+    public ImportBooking(EngineServices services, ExecutionLedger ledger) {
+        this.services = services;
+        this.ledger = ledger;
+        state = services.state();
+        rows = ledger.tables.importRows;
+        report.isExecution = true;
+        report.isImported = true;
+    }
+
+    /** A result that no row awaits is ignored. */
+    public void applyLookup(ImportLookupEntryDecoder result) {
+        int row = rows.findPendingRow(result.number());
+        if (row == NO_ROW) {
+            return;
+        }
+        InboundMessage message = rows.createMessage(row);
+        if (!tryPrepareReport(message, result)) {
+            rows.completeRow(row, Status.UNKNOWN_ORDER);
+            return;
+        }
+        boolean isDryRun = ledger.tables.importStatus.isSet(ImportStatusTable.IS_DRY_RUN);
+        boolean wasOrderKnown = rows.get(row, ImportRowTable.ORDER_ID) == result.orderId();
+        rows.set(row, ImportRowTable.ORDER_ID, result.orderId());
+        Status status = decideStatus(message, result);
+        if (status == Status.NEW && !isDryRun && !wasOrderKnown) {
+            // The row named a later ID, so the order's bookings during the lookup have not discarded this result.
+            rows.repeatLookup(row, services.context().index);
+            return;
+        }
+        rows.set(row, ImportRowTable.ORDER_KEY, result.orderKey());
+        rows.set(row, ImportRowTable.VENUE_ID, result.venueId());
+        rows.set(row, ImportRowTable.UNFILLED_QUANTITY, result.unfilledQuantity());
+        rows.setFlag(row, ImportRowTable.IS_WORKING, findWorkingSession() != 0);
+        if (status == Status.NEW && !isDryRun) {
+            bookRow(message, result);
+            status = Status.BOOKED;
+        }
+        rows.completeRow(row, status);
+    }
+
+    /** Returns false if the history lacks the order, or its venue has no session that can repeat an execution. */
+    private boolean tryPrepareReport(InboundMessage message, ImportLookupEntryDecoder result) {
+        long orderKey = result.orderKey();
+        if (result.orderId() <= 0 || orderKey == OrderKeys.NONE || !Lookups.hasKnownNames(state, orderKey)) {
+            return false;
+        }
+        report.message = message;
+        report.tradingDay = message.tradingDay;
+        report.strategyId = message.strategyId;
+        report.orderId = result.orderId();
+        report.clientOrderId = findVersionId(message, result);
+        report.accountId = OrderKeys.getAccountId(orderKey);
+        report.symbolId = OrderKeys.getSymbolId(orderKey);
+        report.sideCode = OrderKeys.getSide(orderKey).value();
+        setTerms(message.executionId, message.quantity, message.price);
+        int workingSessionId = findWorkingSession();
+        // No record has the session of an ended order, and any session of its venue gives the same booking.
+        report.sessionId = workingSessionId != 0
+                ? workingSessionId
+                : state.sessions
+                        .streamIds()
+                        .filter(id -> state.sessions.hasLayer(id)
+                                && state.sessions.get(id, SessionTable.VENUE_ID) == result.venueId())
+                        .findFirst()
+                        .orElse(0);
+        return report.sessionId != 0 && state.sessions.hasLayer(report.sessionId);
+    }
+
+    private Status decideStatus(InboundMessage message, ImportLookupEntryDecoder result) {
+        boolean isFillBooked = result.quantity() != 0;
+        if (isFillBooked && (result.quantity() != message.quantity || result.price() != message.price)) {
+            return Status.OTHER_TERMS;
+        } else if (isFillBooked && (message.type == InboundType.FILLED || result.isBusted() != 0)) {
+            return Status.KNOWN;
+        } else if (!state.hasRoute(report.accountId) || state.accounts.hasLeftGroup(report.accountId)) {
+            return Status.ACCOUNT_MOVED;
+        } else if (!isFillBooked && findWorkingSession() != 0 && !isPlainFill(message, result)) {
+            return Status.ORDER_WORKING;
+        }
+        return ledger.tables.importedExecutions.hasCapacity(state.group) ? Status.NEW : Status.CAPACITY;
+    }
+
+    /**
+     * Returns whether a new fill certainly lowers what its working order has left. A statement shows a correction as a bust
+     * and an unrelated fill, and an unanswered request may change the order's quantity.
+     */
+    private boolean isPlainFill(InboundMessage message, ImportLookupEntryDecoder result) {
+        int order = findLiveOrder();
+        return message.type == InboundType.FILLED
+                && result.hasBust() == 0
+                && result.recoveredQuantity() == 0
+                && (!state.orders.isSet(order, OrderTable.IS_OPEN)
+                        || (!state.orders.isSet(order, OrderTable.UNANSWERED_COUNT)
+                                && message.quantity <= state.orders.get(order, OrderTable.RESERVED_QUANTITY)));
+    }
+
+    /** A bust states its fill too, so the order of the two rows does not matter. */
+    private void bookRow(InboundMessage message, ImportLookupEntryDecoder result) {
+        if (result.quantity() == 0) {
+            bookFill(message, result);
+        }
+        if (message.type == InboundType.BUSTED) {
+            setTerms(message.executionId, message.quantity, message.price);
+            bookExecution(EventType.BUSTED);
+        }
+        services.events().discardVenueDetails();
+    }
+
+    /** Fills that were booked without an ID, at an estimated price, are corrected to the row's. */
+    private void bookFill(InboundMessage message, ImportLookupEntryDecoder result) {
+        long correctedQuantity = Math.max(0, Math.min(message.quantity, result.recoveredQuantity()));
+        if (findLiveOrder() == NO_ROW) {
+            state.layers
+                    .getSessionLayer(report.sessionId)
+                    .addLateFill(
+                            report.strategyId, report.tradingDay, report.orderId, message.quantity - correctedQuantity);
+        }
+        if (correctedQuantity > 0) {
+            setTerms(0, correctedQuantity, result.recoveredPrice());
+            report.correctedQuantity = correctedQuantity;
+            bookExecution(EventType.BUSTED);
+            setTerms(message.executionId, message.quantity, message.price);
+            report.correctedQuantity = correctedQuantity;
+            report.isCorrection = true;
+        }
+        bookExecution(EventType.FILLED);
+    }
+
+    private void setTerms(long executionId, long quantity, long price) {
+        report.executionId = executionId;
+        report.quantity = quantity;
+        report.price = price;
+        report.isCorrection = false;
+        report.correctedQuantity = 0;
+    }
+
+    private void bookExecution(EventType type) {
+        report.typeCode = type.value();
+        ledger.bookExecution(report, report.orderId);
+    }
+
+    private long findVersionId(InboundMessage message, ImportLookupEntryDecoder result) {
+        boolean isFillOfLiveOrder = message.type == InboundType.FILLED && findLiveOrder() != NO_ROW;
+        return isFillOfLiveOrder ? state.orders.getCurrentId(findLiveOrder()) : result.versionId();
+    }
+
+    /** Returns the session on which the report's order has a reservation, or 0. */
+    private int findWorkingSession() {
+        if (state.orders.isSet(findLiveOrder(), OrderTable.IS_OPEN)) {
+            return state.orders.getInt(findLiveOrder(), OrderTable.SESSION_ID);
+        } else if (findDetachedOutcome() != NO_ROW) {
+            return state.detachedOutcomes.getInt(findDetachedOutcome(), DetachedOutcomeTable.SESSION_ID);
+        }
+        int row = state.detachedOrders.findOrder(report.strategyId, report.tradingDay, report.clientOrderId);
+        return state.detachedOrders.getInt(row, DetachedOrderTable.SESSION_ID);
+    }
+
+    private int findLiveOrder() {
+        return report.tradingDay == state.group.getTradingDay()
+                ? state.orders.findRow(report.strategyId, report.orderId)
+                : NO_ROW;
+    }
+
+    private int findDetachedOutcome() {
+        return state.detachedOutcomes.findOrder(report.strategyId, report.tradingDay, report.orderId);
+    }
+}

@@ -1,0 +1,85 @@
+package com.rakestone.engine.ledger;
+
+import com.rakestone.engine.api.Command;
+import com.rakestone.engine.state.GroupTable;
+import com.rakestone.engine.table.Column;
+import com.rakestone.engine.table.EvictingTable;
+import com.rakestone.engine.table.Hashes;
+import com.rakestone.engine.table.RowLayout;
+import com.rakestone.protocol.VenueReport;
+import com.rakestone.protocol.sbe.EventType;
+import com.rakestone.protocol.sbe.Side;
+
+/**
+ * The executions that an import has booked first. Their session can still report them, and such a report looks new, so a row
+ * stays as long as the event history has the day of its booking.
+ */
+final class ImportedExecutionTable extends EvictingTable {
+    /** The full table takes about 9 MiB. */
+    static final int MAX_ROW_COUNT = Command.ImportExecutions.MAX_BOOKED_COUNT;
+
+    private static final RowLayout LAYOUT = createKeyedLayout();
+    private static final Column BOOKING_DAY = LAYOUT.addBits("booking_day", Integer.SIZE);
+    private static final Column ORDER_ID = LAYOUT.addLong("order_id");
+    static final Column QUANTITY = LAYOUT.addLong("quantity");
+    static final Column PRICE = LAYOUT.addLong("price");
+    static final Column HAS_FILL = LAYOUT.addFlag("has_fill");
+    static final Column HAS_BUST = LAYOUT.addFlag("has_bust");
+
+    /** The session has reported a bust or a correction of the execution, before or after an import. */
+    static final Column IS_BUST_REPORTED = LAYOUT.addFlag("is_bust_reported");
+
+    ImportedExecutionTable(ImportStatusTable status) {
+        super(LAYOUT, MAX_ROW_COUNT, status, ImportStatusTable.LAST_EVICTED_EXECUTION);
+    }
+
+    /** Returns false if a new row would evict one that was booked on the current or the previous trading day. */
+    boolean hasCapacity(GroupTable group) {
+        int row = findEvictedRow();
+        return row == NO_ROW
+                || (getInt(row, BOOKING_DAY) != group.getTradingDay()
+                        && get(row, BOOKING_DAY) != group.get(GroupTable.PREVIOUS_TRADING_DAY));
+    }
+
+    /** With an {@code orderId} of 0, for an unknown order, the row must have the terms that {@code report} states. */
+    int findExecution(VenueReport report, int venueId, long orderId) {
+        if (size() == 0) {
+            return NO_ROW;
+        }
+        long key = computeKey(report, venueId);
+        int row = findRow(report.strategyId, key);
+        if (orderId == 0) {
+            return (report.quantity == 0 || report.quantity == get(row, QUANTITY))
+                            && (report.price == 0 || report.price == get(row, PRICE))
+                    ? row
+                    : NO_ROW;
+        }
+        return get(row, ORDER_ID) == orderId ? row : findRow(report.strategyId, addOrderId(key, orderId));
+    }
+
+    /** If a venue reuses an execution ID for another order, the key of that execution also has its order. */
+    void recordBooking(VenueReport report, int venueId, int bookingDay) {
+        int row = findExecution(report, venueId, report.orderId);
+        if (row == NO_ROW) {
+            long key = computeKey(report, venueId);
+            row = putRow(
+                    report.strategyId,
+                    findRow(report.strategyId, key) == NO_ROW ? key : addOrderId(key, report.orderId));
+            set(row, ORDER_ID, report.orderId);
+            set(row, QUANTITY, report.quantity);
+            set(row, PRICE, report.price);
+        }
+        set(row, BOOKING_DAY, bookingDay);
+        setFlag(row, report.getType() == EventType.FILLED ? HAS_FILL : HAS_BUST, true);
+    }
+
+    /** {@code key} is mixed first, because small execution IDs and order IDs would otherwise offset each other. */
+    private static long addOrderId(long key, long orderId) {
+        return Hashes.combineHash(Hashes.combineHash(0, key), orderId);
+    }
+
+    private static long computeKey(VenueReport report, int venueId) {
+        long market = ((long) report.symbolId << Short.SIZE | venueId) << 1 | (report.getSide() == Side.BUY ? 1 : 0);
+        return report.executionId + Hashes.combineHash(Hashes.combineHash(0, report.tradingDay), market);
+    }
+}

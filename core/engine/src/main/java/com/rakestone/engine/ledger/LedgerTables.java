@@ -1,0 +1,27 @@
+package com.rakestone.engine.ledger;
+
+import com.rakestone.engine.state.State;
+
+/** The tables of the ledger. */
+public final class LedgerTables {
+    public final RecentExecutionTable recentExecutions;
+    final ImportStatusTable importStatus = new ImportStatusTable();
+    final ImportRowTable importRows = new ImportRowTable(importStatus);
+    final ImportedExecutionTable importedExecutions = new ImportedExecutionTable(importStatus);
+
+    /** Adds the tables to the state's digest and snapshots. */
+    public LedgerTables(State state) {
+        recentExecutions = new RecentExecutionTable(state.group);
+        state.tables
+                .addTable("recent_executions", recentExecutions)
+                .addTable("import_status", importStatus)
+                .addTable("import_rows", importRows)
+                .addTable("imported_executions", importedExecutions);
+    }
+
+    /** Returns the heap of the full tables, which are not preallocated. */
+    public long estimateHeapBytes() {
+        return RecentExecutionTable.MAX_ROW_COUNT * recentExecutions.getBytesPerRow()
+                + ImportedExecutionTable.MAX_ROW_COUNT * importedExecutions.getBytesPerRow();
+    }
+}

@@ -1,0 +1,83 @@
+package com.rakestone.engine;
+
+import com.rakestone.engine.api.Command;
+import com.rakestone.engine.api.ExecutionLookup;
+import com.rakestone.engine.api.ImportOutcome;
+import com.rakestone.engine.api.ResultData;
+import com.rakestone.protocol.Event;
+import com.rakestone.protocol.InboundMessage;
+import com.rakestone.protocol.sbe.EventType;
+import com.rakestone.protocol.sbe.ImportLookupEntryEncoder;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** The operator's and the primary's ends of an import, for unreplaced buys of XYZ by strategy 1. Its lookups scan the recorded events. */
+final class Importer {
+    private final EngineFixture fixture;
+    private final List<byte[]> results = new ArrayList<>();
+
+    Importer(EngineFixture fixture) {
+        this.fixture = fixture;
+    }
+
+    static Command.ImportedExecution createRow(
+            long orderId, long executionId, boolean isBust, long quantity, long price) {
+        return new Command.ImportedExecution(
+                EngineFixture.FIRST_DAY, 1, orderId, Long.toString(executionId), isBust, quantity, price);
+    }
+
+    /** Returns each row's status. */
+    List<ImportOutcome.Status> importRows(Command.ImportedExecution... rows) {
+        fixture.applyCommand(new Command.ImportExecutions(List.of(rows), false));
+        return finishImport();
+    }
+
+    List<ImportOutcome.Status> finishImport() {
+        while (!fixture.engine.getImportLookups().isEmpty()) {
+            searchHistory();
+            journalResults();
+        }
+        return ((ResultData.ImportProgress)
+                        fixture.applyCommand(new Command.QueryImport()).data())
+                .rows().stream().map(ImportOutcome::status).toList();
+    }
+
+    void searchHistory() {
+        fixture.engine.getImportLookups().listLookups().forEach(lookup -> results.add(searchExecution(lookup)));
+    }
+
+    void journalResults() {
+        results.forEach(fixture::applyFrame);
+        results.clear();
+    }
+
+    private byte[] searchExecution(ExecutionLookup lookup) {
+        InboundMessage message = lookup.message();
+        ImportLookupEntryEncoder result = new ImportLookupEntryEncoder()
+                .wrap(new UnsafeBuffer(new byte[ImportLookupEntryEncoder.BLOCK_LENGTH]), 0)
+                .number(lookup.number());
+        long recoveredQuantity = 0;
+        for (Event event : fixture.output.events) {
+            boolean isFill = event.type == EventType.FILLED;
+            if (Math.abs(event.clientOrderId) != message.clientOrderId) {
+                continue;
+            }
+            if (event.type == EventType.ACKED) {
+                result.orderId(event.clientOrderId)
+                        .versionId(event.clientOrderId)
+                        .orderKey(event.getOrderKey())
+                        .venueId(event.venueId);
+            } else if (event.executionId == message.executionId) {
+                result.quantity(event.quantity).price(event.price).isBusted((short) (isFill ? 0 : 1));
+            } else if (event.executionId == 0 && (isFill || event.type == EventType.BUSTED)) {
+                recoveredQuantity += isFill ? event.quantity : -event.quantity;
+                result.recoveredQuantity(recoveredQuantity).recoveredPrice(event.price);
+            }
+            if (event.type == EventType.BUSTED) {
+                result.hasBust((short) 1);
+            }
+        }
+        return StagedRows.toFrame(result);
+    }
+}

@@ -1,0 +1,72 @@
+package com.rakestone.admin.statement;
+
+import com.rakestone.config.csv.StatementRow;
+import com.rakestone.engine.api.ImportOutcome;
+import java.math.BigInteger;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** The rows of one order that are not booked yet. They are booked together or not at all. */
+final class OrderRows {
+    private record RowKey(String executionId, boolean isBust) {}
+
+    final int groupId;
+    private final Map<RowKey, StatementRow> rowsByKey = new LinkedHashMap<>();
+    private final long unfilledQuantity;
+    private boolean isWorking;
+    private boolean hasRejectedRow;
+
+    OrderRows(int groupId, ImportOutcome order) {
+        this.groupId = groupId;
+        unfilledQuantity = order.unfilledQuantity();
+    }
+
+    /** Returns the earlier row with the same execution ID that {@code row} repeats or contradicts, if there is one. */
+    Optional<StatementRow> addRow(StatementRow row, ImportOutcome outcome) {
+        isWorking |= outcome.isWorking();
+        StatementRow other = rowsByKey.get(new RowKey(row.executionId(), !row.isBust()));
+        return other != null && !hasSameTerms(row, other)
+                ? Optional.of(other)
+                : Optional.ofNullable(rowsByKey.putIfAbsent(new RowKey(row.executionId(), row.isBust()), row));
+    }
+
+    static boolean hasSameTerms(StatementRow first, StatementRow second) {
+        return first.quantity() == second.quantity() && first.price() == second.price();
+    }
+
+    void recordRejection() {
+        hasRejectedRow = true;
+    }
+
+    List<StatementRow> listRows() {
+        return List.copyOf(rowsByKey.values());
+    }
+
+    /** Returns a rejection for each row if they cannot be booked, and otherwise none. */
+    List<Rejection> listRejections() {
+        List<StatementRow> rows = listRows();
+        if (hasRejectedRow) {
+            return rows.stream()
+                    .map(row -> Rejection.ofOrder(row, "has another row that is rejected"))
+                    .toList();
+        }
+        if (isWorking && rows.stream().map(StatementRow::isBust).distinct().count() > 1) {
+            // A fill may be the second part of a correction, which does not lower what the order has left.
+            return rows.stream()
+                    .map(row -> Rejection.ofStatus(row, ImportOutcome.Status.ORDER_WORKING))
+                    .toList();
+        }
+        BigInteger addedQuantity = rows.stream()
+                .map(row -> BigInteger.valueOf(row.isBust() ? -row.quantity() : row.quantity()))
+                .reduce(BigInteger.ZERO, BigInteger::add);
+        if (addedQuantity.compareTo(BigInteger.valueOf(Math.max(0, unfilledQuantity))) <= 0) {
+            return List.of();
+        }
+        // A statement with IDs other than the reports' ExecIDs would otherwise double every fill.
+        String problem = "is new, but the new rows of its order add " + addedQuantity
+                + " to its fills, and it had only " + Math.max(0, unfilledQuantity) + " unfilled";
+        return rows.stream().map(row -> Rejection.ofExecution(row, problem)).toList();
+    }
+}

@@ -1,0 +1,239 @@
+package com.rakestone.admin.statement;
+
+import com.rakestone.admin.GroupRequests;
+import com.rakestone.config.SessionConfiguration;
+import com.rakestone.config.VenueConfiguration;
+import com.rakestone.config.csv.StatementRow;
+import com.rakestone.engine.api.Command;
+import com.rakestone.engine.api.ImportOutcome;
+import com.rakestone.protocol.FixOrderId;
+import com.rakestone.protocol.InboundMessageCodec;
+import com.rakestone.protocol.sbe.Side;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * Books the fills and busts of a FIX venue's statement that the groups lack. Every row is first checked in a dry run, so that a
+ * caller can leave a file with a rejected row unbooked. Only the new rows are held in memory.
+ */
+public final class StatementImport {
+    public static final int MAX_LISTED_REJECTIONS = 1000;
+
+    private static final int ACCOUNT_TAG = 1;
+    private static final int CHUNK_LENGTH = Command.ImportExecutions.MAX_ROW_COUNT;
+
+    private record OrderKey(int groupId, int tradingDay, int strategyId, long orderId) {}
+
+    private record Match(int groupId, ImportOutcome outcome) {}
+
+    private final GroupRequests requests;
+    private final Map<Integer, VenueConfiguration> venuesById;
+    private final List<Integer> groupIds;
+    private final List<StatementRow> chunk = new ArrayList<>();
+    private final Map<OrderKey, OrderRows> rowsByOrder = new LinkedHashMap<>();
+    private final Map<Integer, List<StatementRow>> newRowsByGroupId = new TreeMap<>();
+    private final List<Rejection> rejections = new ArrayList<>();
+    private long rejectedCount;
+    private long knownCount;
+    private long bookedCount;
+
+    /** {@code venues} are the FIX venues that the statement may be from. */
+    public StatementImport(GroupRequests requests, List<VenueConfiguration> venues) {
+        this.requests = requests;
+        venuesById = venues.stream().collect(Collectors.toMap(VenueConfiguration::id, venue -> venue));
+        groupIds = requests.configuration().sessions().stream()
+                .filter(session ->
+                        venues.stream().anyMatch(venue -> venue.name().equals(session.venue())))
+                .map(SessionConfiguration::group)
+                .distinct()
+                .toList();
+    }
+
+    /** Changes nothing. */
+    public void checkRow(StatementRow row) {
+        FixOrderId id = ImportCalls.parseOrderId(row);
+        if (!id.isStrategyId() || id.getClientOrderId() <= 0) {
+            addRejection(Rejection.ofOrder(row, "is not the ClOrdID of a strategy's order, replace or cancel"));
+        } else if (!InboundMessageCodec.isValidId(row.executionId())) {
+            addRejection(Rejection.ofExecution(
+                    row, "must have 1 to " + InboundMessageCodec.MAX_ID_LENGTH + " printable ASCII characters"));
+        } else {
+            chunk.add(row);
+        }
+        if (chunk.size() == CHUNK_LENGTH) {
+            checkChunk();
+        }
+    }
+
+    /** Follows the last row, and changes nothing. */
+    public void finishCheck() {
+        checkChunk();
+        for (OrderRows order : rowsByOrder.values()) {
+            List<Rejection> orderRejections = order.listRejections();
+            orderRejections.forEach(this::addRejection);
+            if (orderRejections.isEmpty()) {
+                newRowsByGroupId
+                        .computeIfAbsent(order.groupId, id -> new ArrayList<>())
+                        .addAll(order.listRows());
+            }
+        }
+    }
+
+    /** Follows {@link #finishCheck}. A row's session may have booked it since, or its order may have changed. */
+    public void bookNewRows() {
+        newRowsByGroupId.forEach((groupId, rows) -> {
+            // A bust books its fill too, which would then count as known.
+            rows.sort(Comparator.comparing(StatementRow::isBust));
+            for (int start = 0; start < rows.size(); start += CHUNK_LENGTH) {
+                bookChunk(groupId, rows.subList(start, Math.min(rows.size(), start + CHUNK_LENGTH)));
+            }
+        });
+        newRowsByGroupId.clear();
+    }
+
+    /** Returns the rows that {@link #bookNewRows} would book. */
+    public long countNewRows() {
+        return newRowsByGroupId.values().stream().mapToLong(List::size).sum();
+    }
+
+    /** Includes the rows that the file repeats. */
+    public long getKnownCount() {
+        return knownCount;
+    }
+
+    public long getBookedCount() {
+        return bookedCount;
+    }
+
+    public long getRejectedCount() {
+        return rejectedCount;
+    }
+
+    /** Returns at most {@link #MAX_LISTED_REJECTIONS}, starting with those that caused others. */
+    public List<Rejection> listRejections() {
+        return List.copyOf(rejections);
+    }
+
+    private void checkChunk() {
+        if (chunk.isEmpty()) {
+            return;
+        }
+        Map<Integer, List<ImportOutcome>> outcomesByGroupId = new TreeMap<>();
+        groupIds.forEach(id -> outcomesByGroupId.put(id, ImportCalls.importRows(requests, id, chunk, true)));
+        IntStream.range(0, chunk.size())
+                .forEach(index -> checkMatches(
+                        chunk.get(index),
+                        outcomesByGroupId.entrySet().stream()
+                                .map(group -> new Match(
+                                        group.getKey(), group.getValue().get(index)))
+                                .filter(match -> match.outcome().orderId() != 0)
+                                .toList()));
+        chunk.clear();
+    }
+
+    /** A strategy can use one ID in several groups. */
+    private void checkMatches(StatementRow row, List<Match> candidates) {
+        List<Match> matches = candidates.stream()
+                .filter(match -> findDifference(row, match.outcome()).isEmpty())
+                .toList();
+        if (matches.stream().anyMatch(match -> match.outcome().status() == ImportOutcome.Status.KNOWN)) {
+            knownCount++;
+        } else if (candidates.isEmpty()) {
+            addRejection(Rejection.ofStatus(row, ImportOutcome.Status.UNKNOWN_ORDER));
+        } else if (matches.isEmpty()) {
+            rejectRow(
+                    row,
+                    candidates,
+                    findDifference(row, candidates.get(0).outcome()).orElseThrow());
+        } else if (matches.size() > 1) {
+            rejectRow(
+                    row,
+                    matches,
+                    Rejection.ofOrder(row, "is an order in several groups; name the venue and the account"));
+        } else if (matches.get(0).outcome().status() != ImportOutcome.Status.NEW) {
+            rejectRow(
+                    row,
+                    matches,
+                    Rejection.ofStatus(row, matches.get(0).outcome().status()));
+        } else {
+            getOrderRows(row, matches.get(0))
+                    .addRow(row, matches.get(0).outcome())
+                    .ifPresent(earlier -> {
+                        if (OrderRows.hasSameTerms(row, earlier)) {
+                            knownCount++;
+                        } else {
+                            rejectRow(
+                                    row,
+                                    matches,
+                                    Rejection.ofExecution(
+                                            row, "has another quantity or price in line " + earlier.lineNumber()));
+                        }
+                    });
+        }
+    }
+
+    private Optional<Rejection> findDifference(StatementRow row, ImportOutcome order) {
+        VenueConfiguration venue = venuesById.get(order.venueId());
+        if (venue == null) {
+            return Optional.of(Rejection.ofOrder(row, "is an order at another venue, with the ID " + order.venueId()));
+        }
+        String symbol = venue.getFix().getVenueSymbols().getOrDefault(order.symbol(), order.symbol());
+        if (!row.symbol().equals(symbol)) {
+            return describeDifference(row, "symbol", row.symbol(), symbol);
+        } else if ((row.side() == Side.BUY) != order.isBuy()) {
+            return describeDifference(row, "side", row.side().name(), order.isBuy() ? "BUY" : "SELL");
+        }
+        boolean hasAccount = !row.account().isEmpty() && !venue.getFix().hasOrderTag(ACCOUNT_TAG);
+        return hasAccount && !row.account().equals(order.account())
+                ? describeDifference(row, "account", row.account(), order.account())
+                : Optional.empty();
+    }
+
+    private static Optional<Rejection> describeDifference(
+            StatementRow row, String column, String value, String expected) {
+        return Optional.of(
+                new Rejection(row.lineNumber(), column, value, "differs from its order's '" + expected + "'"));
+    }
+
+    private OrderRows getOrderRows(StatementRow row, Match match) {
+        FixOrderId id = ImportCalls.parseOrderId(row);
+        return rowsByOrder.computeIfAbsent(
+                new OrderKey(
+                        match.groupId(),
+                        id.getTradingDay(),
+                        id.getStrategyId(),
+                        match.outcome().orderId()),
+                key -> new OrderRows(match.groupId(), match.outcome()));
+    }
+
+    private void bookChunk(int groupId, List<StatementRow> rows) {
+        List<ImportOutcome> outcomes = ImportCalls.importRows(requests, groupId, rows, false);
+        for (int index = 0; index < rows.size(); index++) {
+            switch (outcomes.get(index).status()) {
+                case BOOKED -> bookedCount++;
+                case KNOWN -> knownCount++;
+                default ->
+                    addRejection(Rejection.ofStatus(
+                            rows.get(index), outcomes.get(index).status()));
+            }
+        }
+    }
+
+    private void rejectRow(StatementRow row, List<Match> orders, Rejection rejection) {
+        orders.forEach(match -> getOrderRows(row, match).recordRejection());
+        addRejection(rejection);
+    }
+
+    private void addRejection(Rejection rejection) {
+        if (rejectedCount++ < MAX_LISTED_REJECTIONS) {
+            rejections.add(rejection);
+        }
+    }
+}

@@ -1,0 +1,2 @@
+/** Imports a venue's statement of executions. */
+package com.rakestone.admin.statement;

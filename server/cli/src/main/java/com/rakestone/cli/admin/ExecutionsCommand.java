@@ -1,0 +1,90 @@
+package com.rakestone.cli.admin;
+
+import com.rakestone.admin.statement.StatementImport;
+import com.rakestone.cli.ExitCodes;
+import com.rakestone.cli.Report;
+import com.rakestone.cli.Table;
+import com.rakestone.config.AdminRole;
+import com.rakestone.config.InvalidInputException;
+import com.rakestone.config.VenueConfiguration;
+import com.rakestone.config.csv.StatementCsv;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import picocli.CommandLine;
+
+/** {@code rakestone executions}. */
+@CommandLine.Command(
+        name = "executions",
+        description = "Book executions that no session has reported.",
+        subcommands = ExecutionsCommand.Import.class)
+public final class ExecutionsCommand {
+    @CommandLine.Command(
+            name = "import",
+            description =
+                    "Book the fills and busts of a FIX venue's statement that are not booked yet. If a row is rejected, nothing is booked.")
+    static final class Import extends ChangeCommand {
+        @CommandLine.Parameters(
+                paramLabel = "[VENUE=]FILE",
+                description =
+                        "CSV with the columns execution_id, cl_ord_id, symbol, side, quantity, price and optionally type (FILLED or BUSTED) and account.")
+        String source = "";
+
+        @CommandLine.Option(names = "--dry-run", description = "Only check the rows, and count the new ones.")
+        boolean isDryRun;
+
+        @CommandLine.Option(
+                names = "--skip-rejected",
+                description = "Book the new rows of the orders that have no rejected row.")
+        boolean skipsRejectedRows;
+
+        Import() {
+            super(AdminRole.RISK);
+        }
+
+        @Override
+        protected int runRequests(AdminSession session, Report report) {
+            List<VenueConfiguration> allVenues = configuration.get().venues();
+            Optional<VenueConfiguration> namedVenue = allVenues.stream()
+                    .filter(venue -> source.startsWith(venue.name() + "="))
+                    .findFirst();
+            Path file = Path.of(source.substring(
+                    namedVenue.map(venue -> venue.name().length() + 1).orElse(0)));
+            List<VenueConfiguration> venues = namedVenue.map(List::of).orElse(allVenues).stream()
+                    .filter(venue -> venue.fix().isPresent())
+                    .toList();
+            if (venues.isEmpty()) {
+                throw new InvalidInputException(
+                        namedVenue
+                                        .map(venue -> "venue " + venue.name() + " does not use")
+                                        .orElse("no venue uses") + " the protocol fix");
+            }
+            StatementImport statement = new StatementImport(session.createRequests(generateOrigin()), venues);
+            StatementCsv.readRows(file, statement::checkRow);
+            statement.finishCheck();
+            boolean isRefused = statement.getRejectedCount() > 0 && !skipsRejectedRows;
+            if (!isDryRun && !isRefused) {
+                statement.bookNewRows();
+            }
+            addResults(statement, report);
+            if (isRefused) {
+                getErrorOutput()
+                        .println("rakestone: " + file + ": "
+                                + statement.listRejections().get(0).describeProblem() + "; nothing was booked");
+                return ExitCodes.BAD_INPUT;
+            }
+            return statement.getRejectedCount() == 0 ? ExitCodes.DONE : ExitCodes.REFUSED;
+        }
+
+        private static void addResults(StatementImport statement, Report report) {
+            report.addValue("booked_count", statement.getBookedCount());
+            report.addValue("known_count", statement.getKnownCount());
+            report.addValue("missing_count", statement.countNewRows());
+            report.addValue("rejected_count", statement.getRejectedCount());
+            Table table = report.addTable("rejected_rows", "line", "column", "value", "problem");
+            statement
+                    .listRejections()
+                    .forEach(row -> table.addRow(row.lineNumber(), row.column(), row.value(), row.problem()));
+        }
+    }
+}

@@ -1,0 +1,77 @@
+package com.rakestone.simulation.operator;
+
+import com.rakestone.admin.statement.StatementImport;
+import com.rakestone.config.csv.StatementRow;
+import com.rakestone.protocol.FixOrderId;
+import com.rakestone.simulation.cluster.SimulatedCluster;
+import com.rakestone.simulation.cluster.VenueNode;
+import com.rakestone.venue.ledger.LedgerRow;
+import com.rakestone.venue.ledger.LedgerRowType;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
+/**
+ * Imports the latest executions in a FIX venue's ledger, shuffled and with repetitions, while its sessions may still report
+ * them. The invariants then require that each has reached its strategy and its position exactly once.
+ */
+final class StatementImports {
+    private static final int MAX_ROW_COUNT = 40;
+    private static final int MAX_PARTITION_MS = 300;
+
+    private final SimulatedCluster cluster;
+    private final RandomGenerator random;
+    private final Consumer<String> counter;
+
+    StatementImports(SimulatedCluster cluster, Consumer<String> counter) {
+        this.cluster = cluster;
+        this.counter = counter;
+        random = cluster.getRandom();
+    }
+
+    /** The venue is first cut off, so that its resting orders have unreported fills. Those reports then race with the import. */
+    void importStatement(VenueNode venue) {
+        cluster.setPartitioned(venue, cluster.getNodes(), true);
+        cluster.runFor(Duration.ofMillis(random.nextInt(MAX_PARTITION_MS)));
+        List<LedgerRow> executions = venue.getRows().stream()
+                .filter(row -> row.getType().isExecution())
+                .toList();
+        List<LedgerRow> rows =
+                new ArrayList<>(executions.subList(Math.max(0, executions.size() - MAX_ROW_COUNT), executions.size()));
+        rows.addAll(List.copyOf(rows.subList(0, random.nextInt(rows.size() + 1))));
+        Collections.shuffle(rows, new Random(random.nextLong()));
+        StatementImport statement = new StatementImport(
+                cluster.getOperator().createRequests(cluster.getConfiguration()),
+                List.of(cluster.getConfiguration().getVenue(venue.getName())));
+        IntStream.range(0, rows.size())
+                .forEach(index -> statement.checkRow(convertRow(venue, rows.get(index), index + 1)));
+        statement.finishCheck();
+        cluster.setPartitioned(venue, cluster.getNodes(), random.nextBoolean());
+        statement.bookNewRows();
+        cluster.setPartitioned(venue, cluster.getNodes(), false);
+        if (statement.getBookedCount() > 0) {
+            counter.accept("IMPORT_BEFORE_REPORT");
+        }
+        if (statement.getKnownCount() > 0) {
+            counter.accept("IMPORT_AFTER_REPORT");
+        }
+    }
+
+    private static StatementRow convertRow(VenueNode venue, LedgerRow row, int lineNumber) {
+        return new StatementRow(
+                lineNumber,
+                row.getType() == LedgerRowType.BUSTED,
+                Long.toString(row.getExecutionId()),
+                FixOrderId.format(row.getTradingDay(), row.getStrategyId(), row.getClientOrderId()),
+                "",
+                venue.getSymbol(row),
+                row.getSide(),
+                row.getQuantity(),
+                row.getPrice());
+    }
+}
