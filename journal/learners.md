@@ -27,6 +27,9 @@ A learner that is ahead of its group, after a restore or a forced join, keeps it
 **Wrong guess:** that a learner could pin its source's journal as a standby does. A pin lasts until disk space is low, and a voter with low disk space is impaired,
 or as primary denies orders. A learner's pin now ends at four times that threshold.
 
+Seed 5720 moved all three voters while their former processes kept running. A learner stayed connected to those, and never saw the new primary: without a
+member table, nothing ended the connections. `move-replica` now does.
+
 ## Measurements
 
 A learner was added to a running local group by a rolling restart. A proxy gave its links a round trip of 30 ms and 10 Mbit/s in total. It installed a snapshot 2.9 s after

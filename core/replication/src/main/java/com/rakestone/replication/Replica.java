@@ -303,6 +303,10 @@ public final class Replica implements AutoCloseable {
                 if (reply.isAccepted()) {
                     network.setPeerAddress(peerId, address);
                 }
+                if (membership.isLearner()) {
+                    // A learner has no member table, so nothing else ends its connection to the former process.
+                    peer.disconnect("the replica has moved");
+                }
                 return reply;
             }
         }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.rakestone.protocol.sbe.ReplicaRole;
 import com.rakestone.storage.memory.MemoryDisk;
+import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -190,6 +191,17 @@ class LearnerTest {
         assertThat(learner.replica.getLastIndex()).isEqualTo(lastIndex);
         assertThat(learner.getStatus().isCaughtUp()).isFalse();
         assertThat(learner.getStatus().detail()).contains("no voter has committed");
+    }
+
+    @Test
+    void learnerLeavesTheFormerProcessOfAMovedVoter() {
+        learner.replica.setPeerAddress(2, InetSocketAddress.createUnresolved("moved", 7000));
+
+        group.runFor(100);
+
+        assertThat(learner.getStatus().peers())
+                .extracting(PeerStatus::role)
+                .containsExactly(ReplicaRole.PRIMARY, ReplicaRole.STANDBY, null);
     }
 
     @Test
