@@ -21,6 +21,10 @@ final class InboundSequence {
         return expectedSequence;
     }
 
+    boolean isNextWithoutGap(int sequence) {
+        return sequence == expectedSequence && lastRequestedSequence == 0 && queuedMessages.isEmpty();
+    }
+
     void setExpectedSequence(int sequence) {
         expectedSequence = sequence;
     }

@@ -120,6 +120,7 @@ final class LeanAcceptor implements Agent, AutoCloseable {
         for (int index = 0; index < activeConnections.size(); index++) {
             workCount += activeConnections.get(index).receiveMessages();
         }
+        market.processBatch();
         updateTime();
         if (timer.pollTick(nowNs)) {
             sessions.forEach(LeanSession::checkTimeouts);

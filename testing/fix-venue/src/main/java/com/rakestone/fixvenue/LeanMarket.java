@@ -30,6 +30,8 @@ final class LeanMarket {
     private final EpochClock wallClock;
     private final long reportLatencyNs;
     private final RequestProcessor processor;
+    private final RequestBatch batch = new RequestBatch();
+    private long timeNs;
     private boolean isStopped;
 
     LeanMarket(
@@ -54,6 +56,7 @@ final class LeanMarket {
 
     /** Sets the time of the rows that follow. */
     void setTimeNs(long nowNs) {
+        timeNs = nowNs;
         processor.setTimeNs(nowNs);
     }
 
@@ -87,6 +90,28 @@ final class LeanMarket {
     void onLogout(LeanSession session) {
         if (!isStopped) {
             processor.getMarket().onDisconnect(session.id);
+        }
+    }
+
+    /**
+     * Takes a plain request whose reports will follow at once, or returns false. The caller must call {@link #processBatch}
+     * before it does anything else to any session or to the market.
+     */
+    boolean tryAddToBatch(LeanSession session, InboundMessage message) {
+        if (reportLatencyNs > 0 || !parser.tryParse(message, batch.requests[batch.size])) {
+            return false;
+        }
+        batch.sessionIds[batch.size] = session.id;
+        batch.arrivalTimesNs[batch.size++] = timeNs;
+        if (batch.size == RequestBatch.CAPACITY) {
+            processBatch();
+        }
+        return true;
+    }
+
+    void processBatch() {
+        if (batch.size > 0) {
+            processor.processBatch(batch);
         }
     }
 

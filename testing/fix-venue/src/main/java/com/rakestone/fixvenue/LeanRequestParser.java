@@ -1,5 +1,6 @@
 package com.rakestone.fixvenue;
 
+import com.rakestone.protocol.TextView;
 import com.rakestone.config.FixVenueSettings;
 import com.rakestone.protocol.FixOrderId;
 import com.rakestone.protocol.Names;
@@ -28,9 +29,8 @@ final class LeanRequestParser {
     /** With four decimal places, the value still fits in a long. */
     private static final int MAX_DECIMAL_LENGTH = 14;
 
-    private final FixRequest request = new FixRequest();
-    private final UnsafeBuffer idBuffer = new UnsafeBuffer(request.clOrdId);
-    private final AsciiSequenceView idText = new AsciiSequenceView(idBuffer, 0, FixOrderId.LENGTH);
+    private final FixRequest reusedRequest = new FixRequest();
+    private final TextView idText = new TextView();
     private final RequestParser generalParser;
     private final int[] instructionTags;
 
@@ -41,12 +41,11 @@ final class LeanRequestParser {
 
     /** The result is valid until the next call. */
     FixRequest parseRequest(InboundMessage message) throws FieldNotFound, IncorrectTagValue, UnsupportedMessageType {
-        return message.isPlain() && tryParse(message)
-                ? request
-                : generalParser.parseRequest(message.getParsedMessage());
+        return tryParse(message, reusedRequest) ? reusedRequest : generalParser.parseRequest(message.getParsedMessage());
     }
 
-    private boolean tryParse(InboundMessage message) {
+    /** Returns false, and leaves {@code request} undefined, if {@link RequestParser} must take the message. */
+    boolean tryParse(InboundMessage message, FixRequest request) {
         LedgerRowType type = switch (message.getType()) {
             case MessageTypes.NEW_ORDER -> LedgerRowType.NEW;
             case MessageTypes.CANCEL_REQUEST -> LedgerRowType.CANCEL;
@@ -57,7 +56,7 @@ final class LeanRequestParser {
         TimeInForce timeInForce = message.hasField(FixCodes.TIMES_IN_FORCE.tag())
                 ? FixCodes.TIMES_IN_FORCE.findValue(message.getChar(FixCodes.TIMES_IN_FORCE.tag()))
                 : TimeInForce.DAY;
-        if (type == null || side == null || timeInForce == null) {
+        if (!message.isPlain() || type == null || side == null || timeInForce == null) {
             return false;
         }
         boolean isCancel = type == LedgerRowType.CANCEL;
@@ -90,7 +89,7 @@ final class LeanRequestParser {
             return false;
         }
         System.arraycopy(message.getValueBytes(), message.getOffset(tag), text, 0, FixOrderId.LENGTH);
-        idBuffer.wrap(text);
+        idText.wrap(message.getValueBytes(), message.getOffset(tag), FixOrderId.LENGTH);
         return id.tryParse(idText);
     }
 

@@ -74,6 +74,7 @@ final class LeanSession {
 
     /** Disconnects again unless {@code logon} is accepted. */
     void connect(LeanConnection newConnection, InboundMessage logon) {
+        market.processBatch();
         connection = newConnection;
         output.setConnection(newConnection);
         receiveMessage(logon);
@@ -86,6 +87,7 @@ final class LeanSession {
         if (connection == null) {
             return;
         }
+        market.processBatch();
         LOG.info("{} is disconnected: {}", fixId, reason);
         connection.closeAfterFlush();
         connection = null;
@@ -107,10 +109,26 @@ final class LeanSession {
 
     /** Reuses {@code message} for the queued messages that can follow it. */
     void receiveMessage(InboundMessage message) {
+        if (isInSequence(message) && market.tryAddToBatch(this, message)) {
+            recordActivity();
+            inbound.advance();
+            return;
+        }
+        market.processBatch();
         if (processMessage(message)) {
             processQueuedMessages(message);
             checkTimeouts();
         }
+    }
+
+    /** Returns whether {@code message} passes every check of {@link #processMessage}, and no gap is open. */
+    private boolean isInSequence(InboundMessage message) {
+        return message.isPlain()
+                && message.hasExpectedVersion()
+                && inbound.isNextWithoutGap(message.getInteger(MsgSeqNum.FIELD))
+                && !message.hasField(PossDupFlag.FIELD)
+                && hasAccurateTime(message)
+                && output.isAddressedByPeer(message);
     }
 
     private void processQueuedMessages(InboundMessage message) {
@@ -256,10 +274,8 @@ final class LeanSession {
     }
 
     private boolean verifyHeader(InboundMessage message) {
-        lastReceivedTimeMs = clock.time();
-        testRequestCount = 0;
-        long latencyMs = lastReceivedTimeMs - TimeUnit.NANOSECONDS.toMillis(message.getTimeNs(SendingTime.FIELD));
-        if (Math.abs(latencyMs) / 1000 > MAX_LATENCY_SECONDS) {
+        recordActivity();
+        if (!hasAccurateTime(message)) {
             rejectAndLogOut(message, SessionRejectReason.SENDINGTIME_ACCURACY_PROBLEM, SendingTime.FIELD);
         } else if (!output.isAddressedByPeer(message)) {
             rejectAndLogOut(message, SessionRejectReason.COMPID_PROBLEM, 0);
@@ -267,6 +283,16 @@ final class LeanSession {
             return true;
         }
         return false;
+    }
+
+    private void recordActivity() {
+        lastReceivedTimeMs = clock.time();
+        testRequestCount = 0;
+    }
+
+    private boolean hasAccurateTime(InboundMessage message) {
+        long latencyMs = clock.time() - message.getTimeNs(SendingTime.FIELD) / 1_000_000;
+        return Math.abs(latencyMs) / 1000 <= MAX_LATENCY_SECONDS;
     }
 
     private boolean verifySequence(InboundMessage message, int sequence, boolean mayBeHigher, boolean mayBeLower) {

@@ -3,8 +3,6 @@ package com.rakestone.fixvenue;
 import com.rakestone.venue.book.OrderTable;
 import com.rakestone.venue.ledger.LedgerRow;
 import com.rakestone.venue.ledger.LedgerRowType;
-import org.agrona.collections.Long2LongHashMap;
-import org.agrona.collections.Long2ObjectHashMap;
 
 /**
  * The ClOrdIDs that each session has used for orders and replaces, finished ones included. The book finds an order by the
@@ -13,33 +11,49 @@ import org.agrona.collections.Long2ObjectHashMap;
 final class OrderDirectory {
     private static final int WORD_SHIFT = 6;
 
-    private final Long2ObjectHashMap<OwnerIds> idsByOwner = new Long2ObjectHashMap<>();
+    /** The words of a sparse bitmap of the IDs of NEW requests. */
+    private final OwnedIdTable orderBitmap = new OwnedIdTable();
 
-    /** @param orderBitmap the words of a sparse bitmap of the IDs of NEW requests */
-    private record OwnerIds(Long2LongHashMap orderBitmap, Long2LongHashMap orderIdsByReplaceId) {}
+    private final OwnedIdTable orderIdsByReplaceId = new OwnedIdTable();
 
     void applyRow(LedgerRow row) {
         long orderId = row.getOrderId();
         if (row.getType() == LedgerRowType.NEW) {
-            Long2LongHashMap bitmap = getOwnerIds(row).orderBitmap();
-            bitmap.put(orderId >>> WORD_SHIFT, bitmap.get(orderId >>> WORD_SHIFT) | (1L << orderId));
-        } else if (row.getType() == LedgerRowType.REPLACE && orderId != 0) {
-            getOwnerIds(row).orderIdsByReplaceId().put(row.getClientOrderId(), orderId);
+            orderBitmap.putValue(getOwner(row), orderId >>> WORD_SHIFT, getBitmapWord(row) | (1L << orderId));
+        } else if (row.getType() == LedgerRowType.REPLACE && orderId != OwnedIdTable.ABSENT) {
+            orderIdsByReplaceId.putValue(getOwner(row), row.getClientOrderId(), orderId);
         }
     }
 
     /** Returns the order that the replace with {@code clientOrderId} named, or {@code clientOrderId} itself. */
     long resolveOrderId(LedgerRow row, long clientOrderId) {
-        return getOwnerIds(row).orderIdsByReplaceId().getOrDefault(clientOrderId, clientOrderId);
+        return resolveOrderId(getOwner(row), clientOrderId);
+    }
+
+    long resolveOrderId(long owner, long clientOrderId) {
+        long orderId = orderIdsByReplaceId.getValue(owner, clientOrderId);
+        return orderId == OwnedIdTable.ABSENT ? clientOrderId : orderId;
     }
 
     boolean hasOrderArrived(LedgerRow row) {
-        return (getOwnerIds(row).orderBitmap().get(row.getOrderId() >>> WORD_SHIFT) & (1L << row.getOrderId())) != 0;
+        return (getBitmapWord(row) & (1L << row.getOrderId())) != 0;
     }
 
-    private OwnerIds getOwnerIds(LedgerRow row) {
-        return idsByOwner.computeIfAbsent(
-                OrderTable.packOwner(row.getTradingDay(), row.getStrategyId(), row.getSessionId()),
-                (long owner) -> new OwnerIds(new Long2LongHashMap(0), new Long2LongHashMap(0)));
+    /** Loads the entries that {@code request} needs into the cache. The result is arbitrary. */
+    long prefetchEntries(long owner, FixRequest request) {
+        long id = request.id.getClientOrderId();
+        if (request.type == LedgerRowType.NEW) {
+            return orderBitmap.prefetchEntry(owner, id >>> WORD_SHIFT);
+        }
+        return orderIdsByReplaceId.prefetchEntry(owner, request.origId.getClientOrderId())
+                + (request.type == LedgerRowType.REPLACE ? orderIdsByReplaceId.prefetchEntry(owner, id) : 0);
+    }
+
+    private long getBitmapWord(LedgerRow row) {
+        return orderBitmap.getValue(getOwner(row), row.getOrderId() >>> WORD_SHIFT);
+    }
+
+    private static long getOwner(LedgerRow row) {
+        return OrderTable.packOwner(row.getTradingDay(), row.getStrategyId(), row.getSessionId());
     }
 }

@@ -1,5 +1,6 @@
 package com.rakestone.fixvenue;
 
+import com.rakestone.protocol.FixOrderId;
 import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.venue.Throttle;
 import com.rakestone.venue.VenueSizes;
@@ -39,6 +40,11 @@ final class RequestProcessor {
     private final Ledger ledger;
     private final VenueState state;
     private final Market market;
+    private final int[] bucketIndexes = new int[RequestBatch.CAPACITY];
+
+    /** Never read. Storing the prefetched values keeps the compiler from removing the loads. */
+    long loadSink;
+
     private @Nullable FixRequest currentRequest;
     private boolean isRecovered;
     private long timeNs;
@@ -106,9 +112,42 @@ final class RequestProcessor {
         currentRequest = null;
     }
 
+    /** Processes and empties {@code batch}. Its rows get their requests' arrival times. */
+    void processBatch(RequestBatch batch) {
+        prefetchEntries(batch);
+        long nowNs = timeNs;
+        for (int index = 0; index < batch.size; index++) {
+            setTimeNs(batch.arrivalTimesNs[index]);
+            processRequest(batch.requests[index], batch.sessionIds[index]);
+        }
+        setTimeNs(nowNs);
+        batch.size = 0;
+    }
+
     Message answerStatusRequest(Message request, int sessionId)
             throws FieldNotFound, IncorrectTagValue, UnsupportedMessageType {
         return statuses.createAnswer(request, sessionId, state.getBook().getOrders());
+    }
+
+    /** The processor overlaps the cache misses of these short loops, while those of whole requests would be serial. */
+    private void prefetchEntries(RequestBatch batch) {
+        OrderTable orders = state.getBook().getOrders();
+        for (int index = 0; index < batch.size; index++) {
+            loadSink += directory.prefetchEntries(getOwner(batch, index), batch.requests[index]);
+        }
+        for (int index = 0; index < batch.size; index++) {
+            FixRequest request = batch.requests[index];
+            long owner = getOwner(batch, index);
+            long targetId = request.getTarget().getClientOrderId();
+            bucketIndexes[index] = orders.getBucket(
+                    owner, request.type == LedgerRowType.NEW ? targetId : directory.resolveOrderId(owner, targetId));
+        }
+        loadSink += orders.prefetchBuckets(bucketIndexes, batch.size);
+    }
+
+    private static long getOwner(RequestBatch batch, int index) {
+        FixOrderId target = batch.requests[index].getTarget();
+        return OrderTable.packOwner(target.getTradingDay(), target.getStrategyId(), batch.sessionIds[index]);
     }
 
     private void submitOrder(FixRequest request, LedgerRow row, Reason rejection) {
