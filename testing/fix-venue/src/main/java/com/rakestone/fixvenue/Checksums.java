@@ -14,18 +14,19 @@ final class Checksums {
 
     private Checksums() {}
 
+    /** It reads, but does not count, up to {@link FieldIndex#PADDING} bytes after {@code endOffset}. */
     static int computeChecksum(byte[] bytes, int startOffset, int endOffset) {
-        // Each of four 16-bit lanes keeps its sum modulo 256, so that no carry reaches the next lane.
-        long lanes = 0;
-        int offset = startOffset;
-        for (; offset + Long.BYTES <= endOffset; offset += Long.BYTES) {
-            long word = LittleEndian.getLong(bytes, offset);
-            lanes = (lanes + (word & EVEN_BYTES) + ((word >>> Byte.SIZE) & EVEN_BYTES)) & EVEN_BYTES;
+        int tailLength = (endOffset - startOffset) % Long.BYTES;
+        int tailOffset = endOffset - tailLength;
+        long lanes = addWord(0, LittleEndian.getLong(bytes, tailOffset) & ((1L << (Byte.SIZE * tailLength)) - 1));
+        for (int offset = startOffset; offset != tailOffset; offset += Long.BYTES) {
+            lanes = addWord(lanes, LittleEndian.getLong(bytes, offset));
         }
-        int sum = (int) ((lanes * LANE_ADDER) >>> (Long.SIZE - Short.SIZE));
-        for (; offset < endOffset; offset++) {
-            sum += bytes[offset];
-        }
-        return sum & 0xFF;
+        return (int) ((lanes * LANE_ADDER) >>> (Long.SIZE - Short.SIZE)) & 0xFF;
+    }
+
+    /** Each of four 16-bit lanes keeps its sum modulo 256, so that no carry reaches the next lane. */
+    private static long addWord(long lanes, long word) {
+        return (lanes + ((word & EVEN_BYTES) + ((word >>> Byte.SIZE) & EVEN_BYTES))) & EVEN_BYTES;
     }
 }

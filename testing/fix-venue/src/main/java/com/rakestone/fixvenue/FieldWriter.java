@@ -11,9 +11,12 @@ import org.agrona.concurrent.UnsafeBuffer;
 import quickfix.FieldMap;
 import quickfix.field.CheckSum;
 
-/** Writes {@code tag=value} fields to a byte array, without allocating. A tag has at most three digits. */
+/** Writes {@code tag=value} fields, without allocating. A tag has at most three digits. A write may change bytes after its field. */
 final class FieldWriter {
     static final byte SEPARATOR = 1;
+
+    private static final long EIGHT_DIGIT_LIMIT = 100_000_000;
+    private static final long ZERO_CHARACTERS = 0x3030303030303030L;
 
     /** By tag: its digits and the equals sign, as little-endian bytes. */
     private static final int[] TAG_PREFIXES = IntStream.range(0, 1000)
@@ -53,7 +56,17 @@ final class FieldWriter {
     }
 
     FieldWriter putBytes(int tag, byte[] value) {
-        return beginField(tag).appendBytes(value, 0, value.length).endField();
+        beginField(tag);
+        int lastOffset = value.length - Long.BYTES;
+        if (lastOffset < Long.BYTES || lastOffset > 2 * Long.BYTES) {
+            return appendBytes(value, 0, value.length).endField();
+        }
+        // An ID or a timestamp is three overlapping words, which cost less than a call of arraycopy.
+        LittleEndian.putLong(bytes, length, LittleEndian.getLong(value, 0));
+        LittleEndian.putLong(bytes, length + Long.BYTES, LittleEndian.getLong(value, Long.BYTES));
+        LittleEndian.putLong(bytes, length + lastOffset, LittleEndian.getLong(value, lastOffset));
+        length += value.length;
+        return endField();
     }
 
     /** {@code name} is encoded as in {@link Names}. */
@@ -118,7 +131,20 @@ final class FieldWriter {
     }
 
     FieldWriter appendLong(long value) {
-        length += buffer.putLongAscii(length, value);
+        if (value < 0 || value >= EIGHT_DIGIT_LIMIT) {
+            length += buffer.putLongAscii(length, value);
+            return this;
+        }
+        // Splits the value into two groups of four digits, four pairs and eight digits, with the first in the lowest
+        // byte.
+        long groups = value / 10_000 | (value % 10_000) << Integer.SIZE;
+        long hundreds = ((groups * 10_486) >>> 20) & 0x0000007F0000007FL;
+        long pairs = hundreds | (groups - hundreds * 100) << Short.SIZE;
+        long tens = ((pairs * 103) >>> 10) & 0x000F000F000F000FL;
+        long digits = tens | (pairs - tens * 10) << Byte.SIZE;
+        int zeroCount = Math.min(Long.BYTES - 1, Long.numberOfTrailingZeros(digits) / Byte.SIZE);
+        LittleEndian.putLong(bytes, length, (digits | ZERO_CHARACTERS) >>> (Byte.SIZE * zeroCount));
+        length += Long.BYTES - zeroCount;
         return this;
     }
 

@@ -1,16 +1,14 @@
 package com.rakestone.fixvenue;
 
-import com.rakestone.protocol.TextView;
 import com.rakestone.config.FixVenueSettings;
 import com.rakestone.protocol.FixOrderId;
+import com.rakestone.protocol.LittleEndian;
 import com.rakestone.protocol.Names;
 import com.rakestone.protocol.Prices;
+import com.rakestone.protocol.TextView;
 import com.rakestone.protocol.sbe.Side;
 import com.rakestone.protocol.sbe.TimeInForce;
 import com.rakestone.venue.ledger.LedgerRowType;
-import java.util.Arrays;
-import org.agrona.AsciiSequenceView;
-import org.agrona.concurrent.UnsafeBuffer;
 import quickfix.FieldNotFound;
 import quickfix.IncorrectTagValue;
 import quickfix.UnsupportedMessageType;
@@ -29,6 +27,8 @@ final class LeanRequestParser {
     /** With four decimal places, the value still fits in a long. */
     private static final int MAX_DECIMAL_LENGTH = 14;
 
+    private static final long ONE_IN_EACH_BYTE = 0x0101010101010101L;
+
     private final FixRequest reusedRequest = new FixRequest();
     private final TextView idText = new TextView();
     private final RequestParser generalParser;
@@ -41,7 +41,9 @@ final class LeanRequestParser {
 
     /** The result is valid until the next call. */
     FixRequest parseRequest(InboundMessage message) throws FieldNotFound, IncorrectTagValue, UnsupportedMessageType {
-        return tryParse(message, reusedRequest) ? reusedRequest : generalParser.parseRequest(message.getParsedMessage());
+        return tryParse(message, reusedRequest)
+                ? reusedRequest
+                : generalParser.parseRequest(message.getParsedMessage());
     }
 
     /** Returns false, and leaves {@code request} undefined, if {@link RequestParser} must take the message. */
@@ -98,15 +100,18 @@ final class LeanRequestParser {
         if (length == 0 || length > Names.LENGTH) {
             return false;
         }
-        Arrays.fill(name, (byte) 0);
         byte[] bytes = message.getValueBytes();
         int offset = message.getOffset(tag);
-        int invalidBits = 0;
-        for (int index = 0; index < length; index++) {
-            name[index] = bytes[offset + index];
-            invalidBits |= (name[index] - ' ') | ('~' - name[index]);
+        long invalidBits = 0;
+        for (int index = 0; index < Names.LENGTH; index += Long.BYTES) {
+            int byteCount = Math.max(0, length - index);
+            long mask = byteCount >= Long.BYTES ? -1 : (1L << (Byte.SIZE * byteCount)) - 1;
+            long word = LittleEndian.getLong(bytes, offset + Math.min(index, length)) & mask;
+            LittleEndian.putLong(name, index, word);
+            // Sets the high bit of a byte above '~', and of one below ' '.
+            invalidBits |= (word | (word + ONE_IN_EACH_BYTE) | (word - ' ' * ONE_IN_EACH_BYTE)) & mask;
         }
-        return invalidBits >= 0;
+        return (invalidBits & (0x80 * ONE_IN_EACH_BYTE)) == 0;
     }
 
     /** Scales a validated decimal. Returns -1 if it is absent, too long, or has more than {@code decimalPlaces}. */

@@ -66,7 +66,8 @@ final class OwnedIdTable {
             if (oldShard[offset + VALUE] != ABSENT) {
                 long owner = oldShard[offset + OWNER];
                 long id = oldShard[offset + ID];
-                System.arraycopy(oldShard, offset, shard, findOffset(shard, computeHash(owner, id), owner, id), ENTRY_LENGTH);
+                System.arraycopy(
+                        oldShard, offset, shard, findOffset(shard, computeHash(owner, id), owner, id), ENTRY_LENGTH);
             }
         }
         shards[shardIndex] = shard;
@@ -83,7 +84,8 @@ final class OwnedIdTable {
 
     /** The offset rises with the hash, so a rehash reads and writes sequentially. */
     private static int getFirstOffset(long[] shard, long hash) {
-        return (int) ((Integer.toUnsignedLong((int) hash) * (shard.length / ENTRY_LENGTH)) >>> Integer.SIZE) * ENTRY_LENGTH;
+        return (int) ((Integer.toUnsignedLong((int) hash) * (shard.length / ENTRY_LENGTH)) >>> Integer.SIZE)
+                * ENTRY_LENGTH;
     }
 
     private static int getShardIndex(long hash) {

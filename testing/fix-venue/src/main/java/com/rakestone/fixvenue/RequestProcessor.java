@@ -65,7 +65,7 @@ final class RequestProcessor {
         }
         // The session layer's store serves resends, so the state needs no history.
         state = new VenueState(
-                options.ledgerHeader().venueId(), ledger, sizes.expectedOrderCount(), 1, this::observeRow);
+                options.ledgerHeader().venueId(), ledger, sizes.expectedOrderCount(), 0, this::observeRow);
         market = new Market(state, options.switches(), random, nowNs);
         isRecovered = true;
     }

@@ -10,7 +10,6 @@ import org.agrona.AsciiEncoding;
 import org.agrona.concurrent.EpochClock;
 import org.jspecify.annotations.Nullable;
 import quickfix.SessionID;
-import quickfix.field.BodyLength;
 import quickfix.field.GapFillFlag;
 import quickfix.field.MsgSeqNum;
 import quickfix.field.MsgType;
@@ -42,7 +41,9 @@ final class SessionOutput {
         }
     }
 
-    private final byte[] beginStringField;
+    /** BeginString, and the tag of BodyLength. */
+    private final byte[] prefix;
+
     private final byte[] senderCompId;
     private final byte[] targetCompId;
     private final FieldWriter body;
@@ -55,7 +56,7 @@ final class SessionOutput {
 
     SessionOutput(SessionID id, int storeCapacity, Buffers buffers, EpochClock clock) {
         this.clock = clock;
-        beginStringField = ("8=" + id.getBeginString() + "\u0001").getBytes(ISO_8859_1);
+        prefix = ("8=" + id.getBeginString() + "\u00019=").getBytes(ISO_8859_1);
         senderCompId = id.getSenderCompID().getBytes(ISO_8859_1);
         targetCompId = id.getTargetCompID().getBytes(ISO_8859_1);
         body = buffers.body();
@@ -183,10 +184,12 @@ final class SessionOutput {
         int checksumOffset = frame.appendBytes(body.bytes, 0, body.length).length;
 
         int bodyLength = checksumOffset - PREFIX_CAPACITY;
-        int startOffset =
-                PREFIX_CAPACITY - beginStringField.length - "9=|".length() - AsciiEncoding.digitCount(bodyLength);
-        frame.length = startOffset;
-        frame.appendBytes(beginStringField, 0, beginStringField.length).putLong(BodyLength.FIELD, bodyLength);
+        int digitCount = AsciiEncoding.digitCount(bodyLength);
+        int digitOffset = PREFIX_CAPACITY - 1 - digitCount;
+        int startOffset = digitOffset - prefix.length;
+        System.arraycopy(prefix, 0, frame.bytes, startOffset, prefix.length);
+        Timestamps.putDigits(frame.bytes, digitOffset, digitCount, bodyLength);
+        frame.bytes[PREFIX_CAPACITY - 1] = FieldWriter.SEPARATOR;
 
         frame.length = checksumOffset;
         connection.appendOutput(frame.bytes, startOffset, frame.putChecksum(startOffset).length - startOffset);

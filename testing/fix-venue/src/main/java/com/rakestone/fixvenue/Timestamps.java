@@ -24,6 +24,12 @@ final class Timestamps {
     private long parsedDateBytes = LittleEndian.getLong(formattedTime, 0);
     private long parsedEpochDay;
 
+    // The three words of the last timestamp with milliseconds, and its value.
+    private long lastDate;
+    private long lastMiddle;
+    private long lastEnd;
+    private long lastTimeNs = UNPARSED;
+
     /** The result has milliseconds, and is valid until the next call. */
     byte[] formatTime(long unixTimeMs) {
         if (unixTimeMs != formattedTimeMs) {
@@ -43,6 +49,23 @@ final class Timestamps {
 
     /** Returns nanoseconds since 1970, or {@link #UNPARSED} for an invalid or unusual value, such as a leap second. */
     long parseTimeNs(byte[] bytes, int offset, int length) {
+        if (length != formattedTime.length) {
+            return parseFields(bytes, offset, length);
+        }
+        // Most timestamps are in the same millisecond as the previous one.
+        long date = LittleEndian.getLong(bytes, offset);
+        long middle = LittleEndian.getLong(bytes, offset + Long.BYTES);
+        long end = LittleEndian.getLong(bytes, offset + length - Long.BYTES);
+        if (((date ^ lastDate) | (middle ^ lastMiddle) | (end ^ lastEnd)) != 0) {
+            lastTimeNs = parseFields(bytes, offset, length);
+            lastDate = date;
+            lastMiddle = middle;
+            lastEnd = end;
+        }
+        return lastTimeNs;
+    }
+
+    private long parseFields(byte[] bytes, int offset, int length) {
         int nanoseconds = switch (length - SECONDS_LENGTH) {
             case 0 -> 0;
             case 4 -> parseFraction(bytes, offset, 3) * 1_000_000;

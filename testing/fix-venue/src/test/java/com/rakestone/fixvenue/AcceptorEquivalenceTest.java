@@ -142,6 +142,20 @@ class AcceptorEquivalenceTest {
     }
 
     @Test
+    void requestsOfOneReadPrecedeTheAnswerToALaterSessionMessage() throws Exception {
+        logOn();
+        int endSequence = 2 + 2 * RequestBatch.CAPACITY + 5;
+        StringBuilder text = new StringBuilder();
+        for (int sequence = 2; sequence < endSequence; sequence++) {
+            text.append(venues.frameMessage(venues.formatHeader(1, "D", sequence) + formatOrder(sequence)));
+        }
+        text.append(venues.frameMessage(venues.formatHeader(1, "5", endSequence)));
+
+        assertThat(venues.sendText(1, text.toString()))
+                .containsSubsequence("37=1-" + (endSequence - 1) + "|", "35=5|34=" + endSequence + "|", CLOSED);
+    }
+
+    @Test
     void delayedReportFollowsALaterHeartbeat() throws Exception {
         venues = new AcceptorPair("4.4", List.of("report_latency_us=5000"));
         sendMessage("A", 1, LOGON_FIELDS);

@@ -90,9 +90,21 @@ final class RandomFixPeer {
             venues.sendText(0, venues.frameMessage(venues.formatHeader(sessionId, "A", 1) + "98=0|108=1|141=Y|"));
         } else if (choice < 10) {
             venues.advanceTime(pickValue(1, 11, 11, 500, 1000, 1000));
+        } else if (choice < 14) {
+            sendBurst();
         } else {
             sendFields(choice < 78 ? createRequest() : createOtherMessage());
         }
+    }
+
+    /** The lean acceptor processes the valid requests of one read in batches. */
+    private void sendBurst() throws Exception {
+        StringBuilder text = new StringBuilder();
+        for (int count = random.nextInt(2 * RequestBatch.CAPACITY); count >= 0; count--) {
+            String fields = random.nextInt(20) == 0 ? createOtherMessage() : createRequest();
+            text.append(venues.frameMessage(fields));
+        }
+        followAnswer(venues.sendText(sessionId, text.toString()));
     }
 
     private String createLogon() {
@@ -172,7 +184,11 @@ final class RandomFixPeer {
         if (splitIndex > 0) {
             venues.sendText(sessionId, text.substring(0, splitIndex));
         }
-        Matcher expected = EXPECTED_SEQUENCE.matcher(venues.sendText(sessionId, text.substring(splitIndex)));
+        followAnswer(venues.sendText(sessionId, text.substring(splitIndex)));
+    }
+
+    private void followAnswer(String answer) {
+        Matcher expected = EXPECTED_SEQUENCE.matcher(answer);
         if (expected.find()) {
             nextSequence = Integer.parseInt(expected.group(1));
         }

@@ -10,6 +10,7 @@ public final class Session {
     private final int id;
     private final Ledger ledger;
     private final UsedIds usedIds = new UsedIds();
+    private final boolean keepsHistory;
     private long epoch;
     private long logonNumber;
     private long logonCount;
@@ -21,11 +22,12 @@ public final class Session {
     final RecentRequests recentRequests;
     final LedgerIndex ledgerIndex = new LedgerIndex();
 
-    /** {@code historyCapacity} reports and requests are kept in memory; older ones are read from {@code ledger}. */
+    /** {@code historyCapacity} reports and requests are kept in memory; older ones are read from {@code ledger}. With 0, the session keeps only its counters, and can serve no replay or query. */
     public Session(int id, Ledger ledger, int historyCapacity) {
         this.id = id;
         this.ledger = ledger;
-        int capacity = BitUtil.findNextPositivePowerOfTwo(historyCapacity);
+        keepsHistory = historyCapacity > 0;
+        int capacity = BitUtil.findNextPositivePowerOfTwo(Math.max(1, historyCapacity));
         recentReports = new RecentReports(capacity, ledger.getNames());
         recentRequests = new RecentRequests(capacity);
     }
@@ -35,12 +37,16 @@ public final class Session {
         if (type.isReport()) {
             lastReportSequence = row.getSequence();
             lastBlockSequence = type == LedgerRowType.BLOCKED ? lastReportSequence : lastBlockSequence;
-            recentReports.putReport(row);
-            ledgerIndex.addReport(lastReportSequence, lastRequestNumber, ledger.getBlockOffset());
+            if (keepsHistory) {
+                recentReports.putReport(row);
+                ledgerIndex.addReport(lastReportSequence, lastRequestNumber, ledger.getBlockOffset());
+            }
         } else if (type.isArrival() && row.getRequestNumber() > lastRequestNumber) {
             lastRequestNumber = row.getRequestNumber();
-            recentRequests.addRequest(row);
-            usedIds.addRequest(row);
+            if (keepsHistory) {
+                recentRequests.addRequest(row);
+                usedIds.addRequest(row);
+            }
         } else if (type == LedgerRowType.LOGON) {
             epoch = row.getEpoch();
             logonNumber = row.getLogonNumber();
