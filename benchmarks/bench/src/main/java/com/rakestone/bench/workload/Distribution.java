@@ -7,13 +7,25 @@ import java.util.stream.IntStream;
 
 /** A weighted choice among values. */
 final class Distribution<T> {
+    private static final int GUIDES_PER_VALUE = 4;
+
     private final List<T> values;
     private final double[] cumulativeWeights;
+    private final double totalWeight;
+
+    /** For each of equal ranges of the total weight, the first value that reaches it. A search from there takes about one step. */
+    private final int[] firstIndexes;
 
     Distribution(List<T> values, double[] weights) {
         this.values = List.copyOf(values);
         cumulativeWeights = weights.clone();
         Arrays.parallelPrefix(cumulativeWeights, Double::sum);
+        totalWeight = cumulativeWeights[cumulativeWeights.length - 1];
+        firstIndexes = new int[GUIDES_PER_VALUE * weights.length + 1];
+        for (int index = cumulativeWeights.length - 1; index >= 0; index--) {
+            int startGuide = index == 0 ? 0 : toGuide(cumulativeWeights[index - 1]) + 1;
+            Arrays.fill(firstIndexes, startGuide, toGuide(cumulativeWeights[index]) + 1, index);
+        }
     }
 
     /** Returns a distribution in which the value at rank r has the weight 1 / r. */
@@ -31,8 +43,15 @@ final class Distribution<T> {
     }
 
     T sampleValue(RandomGenerator random) {
-        double point = random.nextDouble(cumulativeWeights[cumulativeWeights.length - 1]);
-        int index = Arrays.binarySearch(cumulativeWeights, point);
-        return values.get(index < 0 ? ~index : index);
+        double point = random.nextDouble(totalWeight);
+        int index = firstIndexes[toGuide(point)];
+        while (cumulativeWeights[index] < point) {
+            index++;
+        }
+        return values.get(index);
+    }
+
+    private int toGuide(double weight) {
+        return (int) (weight / totalWeight * (firstIndexes.length - 1));
     }
 }
