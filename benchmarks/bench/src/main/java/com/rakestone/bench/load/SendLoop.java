@@ -9,6 +9,7 @@ import java.util.function.BooleanSupplier;
 /** The loop of one strategy thread. It allocates nothing and touches no file. */
 final class SendLoop {
     private static final long MAX_BLOCK_MS = 10;
+    private static final int MAX_VISITS_PER_CYCLE = 8;
 
     /** A poller cannot block for less than a millisecond. A shorter wait parks, which delays events by up to this. */
     private static final long MAX_PARK_NS = TimeUnit.MICROSECONDS.toNanos(100);
@@ -33,7 +34,7 @@ final class SendLoop {
         int workCount = 0;
         long dueTimeNs = Long.MAX_VALUE;
         for (StrategyReplay strategy : strategies) {
-            workCount += strategy.runCycle(System.nanoTime());
+            workCount += runStrategy(strategy);
             dueTimeNs = Math.min(dueTimeNs, strategy.getDueTimeNs());
         }
         if (workCount > 0) {
@@ -44,6 +45,23 @@ final class SendLoop {
         } else {
             waitUntil(dueTimeNs);
         }
+    }
+
+    /**
+     * With a hundred strategies a cycle takes a millisecond, in which the busiest one has more requests than one visit sends.
+     * Without further visits it would never clear a backlog. See journal/load-generator.md.
+     */
+    private int runStrategy(StrategyReplay strategy) {
+        int workCount = strategy.runCycle(System.nanoTime());
+        int totalCount = workCount;
+        for (int visit = 1;
+                visit < MAX_VISITS_PER_CYCLE && workCount >= StrategyReplay.MAX_REQUESTS_PER_CYCLE;
+                visit++) {
+            poller.poll();
+            workCount = strategy.runCycle(System.nanoTime());
+            totalCount += workCount;
+        }
+        return totalCount;
     }
 
     private void waitUntil(long dueTimeNs) {

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** One strategy's client: it sends each request when it is due and records each event. It belongs to one thread. */
 final class StrategyReplay implements AutoCloseable {
     /** Bounds one cycle, so that a backlog delays neither the strategy's own events nor the thread's other strategies. */
-    private static final int MAX_REQUESTS_PER_CYCLE = 256;
+    static final int MAX_REQUESTS_PER_CYCLE = 256;
 
     private final int strategyId;
     private final RequestReader requests;

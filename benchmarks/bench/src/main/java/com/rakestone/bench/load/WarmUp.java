@@ -36,6 +36,7 @@ final class WarmUp {
     private static final int STRATEGY_ID = 1;
     private static final TrafficOptions TRAFFIC = new TrafficOptions(30_000, 1.5, 1, true, false, 0, 0, 0, false);
     private static final int SYMBOL_COUNT = 500;
+    private static final int REQUESTS_PER_EPOCH = 5_000;
 
     /** Small, so that the warm-up includes back-pressure. */
     private static final int MAX_PENDING_REQUESTS = 1_024;
@@ -54,7 +55,7 @@ final class WarmUp {
         Credential credential = ClusterSecret.generate(1, context.random())
                 .deriveCredential(new Principal(Role.STRATEGY, STRATEGY_ID, 1));
         TransportContext gatewayContext = TransportContext.createTcp();
-        WarmUpGateway gateway = new WarmUpGateway(gatewayContext, credential);
+        WarmUpGateway gateway = new WarmUpGateway(gatewayContext, credential, REQUESTS_PER_EPOCH);
         try (AgentThread gatewayThread = new AgentThread("warm-up-gateway", gatewayContext.poller(), 0, 1);
                 StrategyReplay replay = createReplay(credential, gateway.getAddress())) {
             gatewayThread.start(List.of(gateway), LangUtil::rethrowUnchecked);

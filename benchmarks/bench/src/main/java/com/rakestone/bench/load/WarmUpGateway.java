@@ -32,7 +32,6 @@ import org.agrona.concurrent.UnsafeBuffer;
 final class WarmUpGateway implements Agent {
     private static final int BUFFER_CAPACITY = 64 * 1024;
     private static final int MAX_ANSWER_LENGTH = 512;
-    private static final int REQUESTS_PER_EPOCH = 5_000;
     private static final int TRADING_DAY = 2000_01_03;
     private static final List<List<EventType>> ANSWERS = List.of(
             List.of(EventType.ACKED, EventType.ACCEPTED),
@@ -44,6 +43,7 @@ final class WarmUpGateway implements Agent {
             List.of(EventType.DENIED));
     private static final List<Reason> REASONS = List.copyOf(EnumSet.complementOf(EnumSet.of(Reason.NULL_VAL)));
 
+    private final int requestsPerEpoch;
     private final Acceptor acceptor;
     private final InetSocketAddress address;
 
@@ -57,7 +57,8 @@ final class WarmUpGateway implements Agent {
     private long sequence;
     private long requestCount;
 
-    WarmUpGateway(TransportContext context, Credential credential) {
+    WarmUpGateway(TransportContext context, Credential credential, int requestsPerEpoch) {
+        this.requestsPerEpoch = requestsPerEpoch;
         address = LoopbackPorts.allocateAddress().toSocketAddress();
         acceptor = new Acceptor(
                 context,
@@ -84,7 +85,7 @@ final class WarmUpGateway implements Agent {
         }
         int frameCount = primary.poll((type, buffer, offset, length) -> answerFrame(primary, type, buffer, offset));
         primary.flush();
-        if (requestCount > epoch * REQUESTS_PER_EPOCH || !primary.isOpen()) {
+        if (requestCount > epoch * requestsPerEpoch || !primary.isOpen()) {
             connections.remove().close();
             hasPrimary = false;
         }
