@@ -135,8 +135,7 @@ final class FieldWriter {
             length += buffer.putLongAscii(length, value);
             return this;
         }
-        // Splits the value into two groups of four digits, four pairs and eight digits, with the first in the lowest
-        // byte.
+        // Splits the value into two groups, four pairs and eight digits. The first digit is the lowest byte.
         long groups = value / 10_000 | (value % 10_000) << Integer.SIZE;
         long hundreds = ((groups * 10_486) >>> 20) & 0x0000007F0000007FL;
         long pairs = hundreds | (groups - hundreds * 100) << Short.SIZE;

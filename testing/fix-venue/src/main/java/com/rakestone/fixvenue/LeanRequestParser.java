@@ -111,7 +111,7 @@ final class LeanRequestParser {
             // Sets the high bit of a byte above '~', and of one below ' '.
             invalidBits |= (word | (word + ONE_IN_EACH_BYTE) | (word - ' ' * ONE_IN_EACH_BYTE)) & mask;
         }
-        return (invalidBits & (0x80 * ONE_IN_EACH_BYTE)) == 0;
+        return (invalidBits & (ONE_IN_EACH_BYTE << 7)) == 0;
     }
 
     /** Scales a validated decimal. Returns -1 if it is absent, too long, or has more than {@code decimalPlaces}. */

@@ -60,7 +60,7 @@ final class OwnedIdTable {
     /** Shards grow by different factors, because they would otherwise all be rehashed within a short time. */
     private void growShard(int shardIndex) {
         long[] oldShard = shards[shardIndex];
-        long entryCount = (long) (oldShard.length / ENTRY_LENGTH * (1.75 + 0.5 * shardIndex / shards.length));
+        long entryCount = (long) (oldShard.length * (1.75 + 0.5 * shardIndex / shards.length)) / ENTRY_LENGTH;
         long[] shard = new long[Math.toIntExact(Math.max(MIN_ENTRY_COUNT, entryCount) * ENTRY_LENGTH)];
         for (int offset = 0; offset < oldShard.length; offset += ENTRY_LENGTH) {
             if (oldShard[offset + VALUE] != ABSENT) {

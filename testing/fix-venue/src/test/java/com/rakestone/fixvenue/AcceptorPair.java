@@ -95,6 +95,11 @@ final class AcceptorPair implements SystemTimeSource, AutoCloseable {
         return text + "10=%03d\u0001".formatted(MessageUtils.checksum(ISO_8859_1, text, false));
     }
 
+    /** For the cases in which the acceptors differ. */
+    ScriptedVenue getLeanVenue() {
+        return lean;
+    }
+
     boolean isConnected(int connectionId) {
         return lean.isConnected(connectionId);
     }

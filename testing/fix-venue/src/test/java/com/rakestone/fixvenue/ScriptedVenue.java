@@ -32,7 +32,7 @@ final class ScriptedVenue {
     private static final InetSocketAddress ADDRESS = InetSocketAddress.createUnresolved("venue", 1);
 
     private final Map<Integer, Socket> sockets = new TreeMap<>();
-    private final ByteBuffer input = ByteBuffer.allocate(1 << 20);
+    private final ByteBuffer input = ByteBuffer.allocate(2 << 20);
     private final MemoryNetwork network;
     private final Ledger ledger;
     private final long firstBlockOffset;
@@ -83,12 +83,16 @@ final class ScriptedVenue {
         sockets.get(connectionId).write(ByteBuffer.wrap(text.getBytes(ISO_8859_1)));
     }
 
-    /** Runs the acceptor until it is idle. Returns, by connection, the bytes that it sent and whether it closed it. */
-    Map<Integer, String> collectOutput() throws Exception {
+    void runUntilIdle() throws Exception {
         int workCount;
         do {
             workCount = dutyCycle.call();
         } while (workCount > 0);
+    }
+
+    /** Runs the acceptor until it is idle. Returns, by connection, the bytes that it sent and whether it closed it. */
+    Map<Integer, String> collectOutput() throws Exception {
+        runUntilIdle();
         Map<Integer, String> output = new TreeMap<>();
         for (int connectionId : List.copyOf(sockets.keySet())) {
             Socket socket = sockets.get(connectionId);
