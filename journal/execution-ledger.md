@@ -55,7 +55,7 @@ There are two races, and each has its own mechanism and mutation.
 
 | Race | Options | Chosen |
 |---|---|---|
-| The session reports an execution that an import has booked. The report looks new, so nothing triggers a lookup. | A flag in the cache, which is evicted; a lookup for every fill of an order with an import; a table that does not evict | `ImportedExecutionTable`, with only what imports have booked first. It keeps 131,072 rows for as long as the event history has their day, and refuses more. |
+| The session reports an execution that an import has booked. The report looks new, so nothing triggers a lookup. | A flag in the cache, which is evicted; a lookup for every fill of an order with an import; a table that does not evict | `ImportedExecutionTable`, with only what imports have booked first. It keeps 32,768 rows for as long as the event history has their day, and refuses more. With 131,072, capacities that fitted the default heap no longer did. |
 | The session books an execution between an import's lookup and its result. | Consult the cache, which is keyed by session, and no record has an ended order's session; discard the result | Each booking renumbers the pending lookups that it can change, at most 256, and the primary repeats those. |
 
 So every row of an import is looked up, and the import never reads the cache. The command first runs all rows dry, which lets bad input change nothing, and then sends only the new ones.

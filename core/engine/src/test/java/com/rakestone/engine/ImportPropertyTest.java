@@ -22,12 +22,12 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * A venue fills, busts and corrects three orders, whose execution IDs each start at 1. Its session lags, repeats reports and
- * may lose some, while random parts of its statement are imported. Entries also come between a lookup and its result.
+ * may lose some, while random parts of its statement are imported. Entries also come between a lookup and its result, and the recent executions are evicted.
  */
 class ImportPropertyTest {
     private static final int ORDER_COUNT = 3;
     private static final long ORDER_QUANTITY = 100;
-    private static final int STEP_COUNT = 80;
+    private static final int STEP_COUNT = 120;
 
     private final EngineFixture fixture = new EngineFixture();
     private final SequencedLink link = new SequencedLink(fixture);
@@ -37,7 +37,9 @@ class ImportPropertyTest {
     private final Queue<Consumer<Boolean>> unreadReports = new ArrayDeque<>();
     private final long[] filledQuantities = new long[ORDER_COUNT + 1];
     private final long[] lastExecutionIds = new long[ORDER_COUNT + 1];
+    private final List<Consumer<Boolean>> readReports = new ArrayList<>();
     private Random random;
+    private boolean evictsExecutions;
     private boolean losesReports;
     private boolean makesCorrections;
 
@@ -51,6 +53,7 @@ class ImportPropertyTest {
         random = new Random(seed);
         losesReports = seed % 3 == 0;
         makesCorrections = seed % 2 == 0;
+        evictsExecutions = seed % 5 < 3;
         link.logOn();
         for (long orderId = 1; orderId <= ORDER_COUNT; orderId++) {
             fixture.submitOrder(buy(orderId, ORDER_QUANTITY, 20));
@@ -58,10 +61,10 @@ class ImportPropertyTest {
         }
 
         IntStream.range(0, STEP_COUNT).forEach(step -> runRandomStep());
-        importer.finishImport();
         while (!unreadReports.isEmpty()) {
             readReport();
         }
+        importer.finishImport();
         if (!losesReports && !makesCorrections) {
             assertThat(fixture.getActiveAlarms()).isEmpty();
             assertThat(fixture.getExposure().workingNotional())
@@ -95,13 +98,15 @@ class ImportPropertyTest {
     }
 
     private void runRandomStep() {
-        switch (random.nextInt(9)) {
+        switch (random.nextInt(11)) {
             case 0, 1 -> fillOrder(1 + random.nextInt(ORDER_COUNT));
             case 2 -> changeFill();
             case 3, 4 -> readReport();
             case 5 ->
                 fixture.applyCommand(new Command.ImportExecutions(
                         shuffleStatement().subList(0, random.nextInt(statement.size() + 1)), false));
+            case 7 -> repeatReport();
+            case 8 -> evictExecutions();
             case 6 -> importer.searchHistory();
             default -> importer.journalResults();
         }
@@ -153,9 +158,21 @@ class ImportPropertyTest {
         Consumer<Boolean> report = unreadReports.poll();
         if (report != null && !(losesReports && random.nextInt(3) == 0)) {
             report.accept(false);
-            if (random.nextInt(4) == 0) {
-                report.accept(true);
-            }
+            readReports.add(report);
+        }
+    }
+
+    private void repeatReport() {
+        if (!readReports.isEmpty()) {
+            readReports.get(random.nextInt(readReports.size())).accept(true);
+        }
+    }
+
+    /** A real table outlasts the lookups in flight. */
+    private void evictExecutions() {
+        if (evictsExecutions) {
+            importer.journalResults();
+            importer.evictRecentExecutions();
         }
     }
 

@@ -4,15 +4,19 @@ import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.ExecutionLookup;
 import com.rakestone.engine.api.ImportOutcome;
 import com.rakestone.engine.api.ResultData;
+import com.rakestone.engine.state.GroupTable;
+import com.rakestone.engine.table.KeyedTable;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.InboundMessage;
+import com.rakestone.protocol.OrderKeys;
 import com.rakestone.protocol.sbe.EventType;
+import com.rakestone.protocol.sbe.ExecutionLookupEntryEncoder;
 import com.rakestone.protocol.sbe.ImportLookupEntryEncoder;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.concurrent.UnsafeBuffer;
 
-/** The operator's and the primary's ends of an import, for unreplaced buys of XYZ by strategy 1. Its lookups scan the recorded events. */
+/** The operator's end of an import, and the primary's lookups, for unreplaced buys of XYZ by strategy 1. Its lookups scan the recorded events. */
 final class Importer {
     private final EngineFixture fixture;
     private final List<byte[]> results = new ArrayList<>();
@@ -34,7 +38,8 @@ final class Importer {
     }
 
     List<ImportOutcome.Status> finishImport() {
-        while (!fixture.engine.getImportLookups().isEmpty()) {
+        while (!fixture.engine.getImportLookups().isEmpty()
+                || !fixture.engine.getSessionLookups().isEmpty()) {
             searchHistory();
             journalResults();
         }
@@ -44,12 +49,52 @@ final class Importer {
     }
 
     void searchHistory() {
+        fixture.engine
+                .getSessionLookups()
+                .listLookups()
+                .forEach(lookup -> results.add(searchReportedExecution(lookup)));
         fixture.engine.getImportLookups().listLookups().forEach(lookup -> results.add(searchExecution(lookup)));
     }
 
     void journalResults() {
         results.forEach(fixture::applyFrame);
         results.clear();
+    }
+
+    /** Gives the state after 131,072 later executions, without that many reports. */
+    void evictRecentExecutions() {
+        ((KeyedTable) fixture.getTable("recent_executions")).deleteAllRows();
+        fixture.getState().group.set(GroupTable.LAST_EVICTED_EXECUTION, 1);
+    }
+
+    /** The message must name the latest version of a corrected execution. */
+    private byte[] searchReportedExecution(ExecutionLookup lookup) {
+        InboundMessage message = lookup.message();
+        ExecutionLookupEntryEncoder result = new ExecutionLookupEntryEncoder()
+                .wrap(new UnsafeBuffer(new byte[ExecutionLookupEntryEncoder.BLOCK_LENGTH]), 0)
+                .number(lookup.number());
+        long filledQuantity = 0;
+        for (Event event : fixture.output.events) {
+            boolean isFill = event.type == EventType.FILLED;
+            if (Math.abs(event.clientOrderId) != message.clientOrderId) {
+                continue;
+            }
+            if (event.type == EventType.ACKED) {
+                result.strategyId(1)
+                        .orderId(event.clientOrderId)
+                        .currentId(event.clientOrderId)
+                        .orderKey(OrderKeys.removeTimeInForce(event.getOrderKey()));
+            } else if (event.executionId != 0 && event.executionId == message.referencedExecutionId) {
+                result.latestExecutionId(event.executionId)
+                        .latestQuantity(event.quantity)
+                        .latestPrice(event.price)
+                        .isLatestBusted((short) (isFill ? 0 : 1));
+            } else if (isFill && event.executionId == message.executionId) {
+                result.isBooked((short) 1);
+            }
+            filledQuantity += isFill && event.clientOrderId > 0 ? event.quantity : 0;
+        }
+        return StagedRows.toFrame(result.filledQuantity(filledQuantity));
     }
 
     private byte[] searchExecution(ExecutionLookup lookup) {

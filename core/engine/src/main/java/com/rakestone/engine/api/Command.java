@@ -115,7 +115,7 @@ public sealed interface Command {
         public static final int MAX_ROW_COUNT = 256;
 
         /** The executions that imports can book in a group, in the current and the previous trading day together. */
-        public static final int MAX_BOOKED_COUNT = 1 << 17;
+        public static final int MAX_BOOKED_COUNT = 1 << 15;
     }
 
     /**

@@ -164,7 +164,10 @@ final class SequencedExecutions {
         }
         int row = ledger.findExecution();
         boolean isImported = ledger.isImportedFill();
-        if (row == NO_ROW && isImported) {
+        if (row == NO_ROW && isImported && ledger.isBustReported()) {
+            // A new row for this repetition would lack the bust, whose own repetition would then be booked.
+            return false;
+        } else if (row == NO_ROW && isImported) {
             // The order's state in the first report of an imported fill still needs its checks.
             ledger.bookFill(row);
             return true;

@@ -15,7 +15,7 @@ import com.rakestone.protocol.sbe.Side;
  * stays as long as the event history has the day of its booking.
  */
 final class ImportedExecutionTable extends EvictingTable {
-    /** The full table takes about 9 MiB. */
+    /** The full table takes about 2 MiB. */
     static final int MAX_ROW_COUNT = Command.ImportExecutions.MAX_BOOKED_COUNT;
 
     private static final RowLayout LAYOUT = createKeyedLayout();

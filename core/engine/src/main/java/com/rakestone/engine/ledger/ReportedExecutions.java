@@ -52,6 +52,11 @@ public final class ReportedExecutions {
         return imported.isSet(ledger.findImportedRow(report, orderId), ImportedExecutionTable.HAS_FILL);
     }
 
+    /** Returns whether the session has busted or corrected the report's execution, which an import must have booked. */
+    public boolean isBustReported() {
+        return imported.isSet(ledger.findImportedRow(report, orderId), ImportedExecutionTable.IS_BUST_REPORTED);
+    }
+
     /** Follows the corrections to the execution's latest version, whose ID it leaves in the report. */
     public int findReferencedExecution() {
         report.executionId = message.referencedExecutionId;
