@@ -1,0 +1,56 @@
+# Idle strategy connections
+
+## The problem
+
+2,000 strategies at 100,000 requests/s caused 13 changes of primary in 15 s without a fault. The gateways had one order-path thread. Its duty cycle visited
+every connection twice, but applied at most 2,048 entries, so the state machine lagged and the primary handed over.
+
+## The changes
+
+Each row adds to the previous one. All are that workload on 14 CPUs, at the lowest priority of a host whose load average was 30 to 55. **Each is one run, and
+the host's load varied more than the changes did,** so trust the stage that was longest, not the latencies. From the second row on, the handover rule had changed too.
+
+| Change | Epoch changes | p50 to the venue, ms | Denied as too old | What the run showed |
+|---|---|---|---|---|
+| Release 0.4.0, on a quieter host | 13 | 651 | 363,241 | |
+| 1. `ReadyQueue`s for reads, writes and tunnels; at most 64 reads in a cycle; ticks spread in groups of 16 | 3; 0 | 524; 237 | 676,954; 316,671 | A pass of writes took 4 ms, and the apply queue 47 |
+| 2. Heartbeats count against the time for writes | 0 | 96 | 176,733 | The apply queue fell to 0.14 ms. The primary's acceptor took 0.6 cores, and one request waited 13.8 s. |
+| 3. A full stage refuses redundant relayed connections, and adopts 16 in a cycle instead of one | 0 | 39 | 98,495 | The longest wait was 1.8 s. `ingress` had a p99 of 545 ms. |
+| 4. Connections with input left have a queue of their own | 0 | 845 | 365,303 | The apply queue was 639 ms |
+| 5. About 512 requests for each queue in a cycle; the acceptor's thread refuses the relays | 0; 0 | 728; 23 | 538,983; 188,111 | The second run had about 1,400 requests pending, or 14 ms, until the host's load rose |
+
+No run on that host kept every wait under one second. One thread has no slack for this workload, and a run on a quiet host is still due.
+
+## Why each was needed
+
+- **Ready queues alone were the wrong guess.** With 2,000 connections at this rate nearly all are ready, so the loop over idle ones was not the main cost. The order path spent 62% of its
+  time in the kernel. What mattered was to bound a duty cycle, so that the engine stage gets its turn and each socket accumulates a batch.
+- **Heartbeats** did not count as writes, so that they would not keep a thread spinning. They thereby escaped the limit of a pass.
+- **Relays make an overload last.** After 150 ms without an answer, a client opens a relayed connection through each standby, and keeps it for 10 s. Their heartbeats triple the
+  idle load. A full stage admits two connections for a key, so the two relayed ones evicted each other, and strategies that had to reconnect waited behind them. `RelayLimit` keeps 32, so that
+  a second instance with the same key but another path still connects outside of such a storm. A key that the stage does not hear directly is not limited.
+- **Equal visits starve the busiest strategy.** A visit takes 256 frames, and a round of 2,000 connections took 25 to 50 ms, which limits a strategy to 5,000 to 10,000 requests/s.
+- That queue then let a cycle admit more than the engine stage applies, and the in-flight limit does not prevent it: its floor of 128 for each strategy is 256,000 in all.
+
+## What remains
+
+- The protocol requires a heartbeat every 50 ms in each direction, on the connection to each replica. For 2,000 strategies that is 80,000 system calls a second, and it took
+  0.6 to 0.8 cores of a standby. Only a new protocol version can lower that, for example with rare heartbeats to standbys.
+- Refused clients dial again, which took 0.4 to 0.7 cores of each standby's relay and acceptor threads during an overload.
+- Each stage still passes over all of its connections once in 25 ms, and the acceptor over its pending handshakes, at most 1,024, in each of its cycles.
+- The seeded simulator has four strategies, so only unit tests reach the limits of a cycle and `RelayLimit`.
+
+## The slowest 1% before the primary reads it
+
+In the full-size job with simulated venues, `ingress` had a p99 of 0.35 ms, but a mean of 2.66 ms among the slowest 1% of the requests. That was taken for a stall in the strategy stage. **It is the job's two faults.**
+A request that is due during a takeover waits in its client, and that counts as `ingress`. The longest waits were 52 and 73 ms. A gap of length `t` at rate `r` adds `r t² / 2` of waiting, so the
+two add 803 s. Divided among the slowest 310,000 requests, that is 2.59 ms.
+
+A control at 5,000 requests/s for 25 s, on three busy CPUs:
+
+| | Mean `ingress` of the slowest 1% | It was their longest stage in |
+|---|---|---|
+| No fault | 7 ms | 8%; `write_queue` and `sync` in 73% |
+| One crash, with a longest wait of 116 ms | 39 ms | 86% |
+
+So there is nothing to remove in the strategy stage. Compare the tail with the floor's in a run without faults, or use the report's "undisturbed" row. The rest of that tail is the disk.
