@@ -24,11 +24,13 @@ class TlsCheck(RollingCheck):
         """Return a summary of the released client's load and of this build's."""
         self.create_cluster()
         self.upgrade_stopped_cluster()
-        plaintext_summary = self.run_under_load(self.released, load_duration_s, self.dial_with_tls)
-        tls_summary = self.run_under_load(self.current, load_duration_s // 3, self.restart_with_settings)
-
+        # The release refuses the keys that the steps add to the cluster's file.
         released_file = self.directory / "released.toml"
         released_file.write_text(self.released_text)
+        options = "--output {directory}/load --config {directory}/released.toml"
+        plaintext_summary = self.run_under_load(self.released, load_duration_s, self.dial_with_tls, options)
+        tls_summary = self.run_under_load(self.current, load_duration_s // 3, self.restart_with_settings)
+
         output, errors = self.released.run_command(f"status --timeout 10 --config {released_file}", exit_codes=(1, 3))
         require("requires TLS" in output + errors, f"the released 'status' was not told of TLS: {output}{errors}")
         self.current.run_command("day close")
