@@ -102,3 +102,43 @@ one, which would load the primary's replication thread, and asking the standby f
 ## Not changed
 
 - **Pre-touching the heap** took 0.3 to 0.9 s. Without it, one thread would touch the tables' 719 MiB anyway.
+
+## With a million working orders
+
+The logs of two full-size runs of release 0.4.0 on an idle 32-vCPU machine give these parts. The target is 5 s.
+
+| Venues | Rejoin, s | Start, s | Entries after the snapshot at the crash | Replayed | Replay, s | Applied, arriving: entries/s |
+|---|---|---|---|---|---|---|
+| Simulated | 9.7 | 4.1 | 1.9 million | 4.4 million | 5.4 | 810,000; 240,000 |
+| FIX | 33.1 | 4.2 | **5.9 million** | 16.7 million | 28.5 | 590,000; 450,000 |
+
+- **The start took 4 s, not the 1 s of the runs above.** It hashes the event files that have changed since the manifest, up to 256 MiB. Only C2's code uses the
+  CPU's SHA instructions, and C2 was busy with the engine for the whole start, so the hash ran at about 130 MB/s.
+- **The FIX primary's snapshot was three intervals old.** Its scan advances once per duty cycle, and the saturated engine stage had few, long cycles.
+- **Wrong guess: the catch-up's pacing.** The FIX replica's journal was current 14 s after its start, and its state machine only after 28 s.
+
+One profiled start with 800,000 orders and about 100 MB to hash, on three CPUs of a busy machine, in CPU time of the main thread:
+
+| Hash | Snapshot load and indexes | JVM, command line and configuration | Allocating the tables | Last segment |
+|---|---|---|---|---|
+| 950 ms | 440 ms | 330 ms | 90 ms | 90 ms |
+
+| Change | CPU time of the hash, ms | Kept |
+|---|---|---|
+| None | 746, 716, 774 | |
+| **Hash 8 MiB while the libraries load, before C2's queue fills** | 144, 154, 162 | Yes. The starts took 2.2 to 2.4 s instead of 3.1 to 3.3 s, alternately. |
+| Hash in the class archive's training instead | 486 | No |
+| Blocking compilation of `SHA2.implCompress`; `Tier3DelayOn=100000` | No clear change in the main thread's time | No |
+| `-XX:-AOTReplayTraining`; also `Tier4LoadFeedback=1000` | The main thread took 0.55 s less, and the replay 0.5 to 1 s more | No |
+
+On three CPUs, the compilers' 9 s of CPU time then moved partly into the replay, which took 1.7 to 2.4 s instead of 1.6 to 1.8 s. The whole rejoin at
+200,000 requests/s was not measured again, because no idle machine was available. By the formula above, the simulated run would take 6.5 to 8 s, so **the target is still missed**
+until an entry costs less or snapshots are newer.
+
+Not built:
+
+| Option | Assessment |
+|---|---|
+| Install a peer's newer snapshot although the journal could be replayed | In the FIX run it would have skipped 5.6 million entries, and costs about 1.2 s. The replica must keep the journal for its archive, and acknowledge during the copy. |
+| Scan a snapshot in proportion to the applied entries | It bounds the snapshot's age on a saturated primary, and lowers that primary's rate meanwhile. |
+| Verify the hash in the background | The replica could answer from another group's file until then. |

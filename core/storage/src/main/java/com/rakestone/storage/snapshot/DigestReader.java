@@ -8,7 +8,6 @@ import com.rakestone.storage.disk.OpenMode;
 import java.nio.ByteBuffer;
 import java.security.DigestException;
 import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.function.Function;
 import org.agrona.BitUtil;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -30,11 +29,7 @@ final class DigestReader {
         sectorLength = disk.getSectorLength();
         chunk = disk.allocateBuffer(disk.getChunkLength());
         hashInput = ByteBuffer.allocate(Long.BYTES + sectorLength);
-        try {
-            sha256 = MessageDigest.getInstance("SHA-256");
-        } catch (NoSuchAlgorithmException e) {
-            throw new IllegalStateException(e);
-        }
+        sha256 = FileDigest.createHashFunction();
     }
 
     /** Reads and verifies the chunk of {@code file} that follows {@code prefix}, and returns the longer digest. */

@@ -1,5 +1,8 @@
 package com.rakestone.storage.snapshot;
 
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+
 /**
  * Identifies the first {@code length} bytes of a derived file, on any replica and under any name.
  *
@@ -8,4 +11,12 @@ package com.rakestone.storage.snapshot;
  */
 public record FileDigest(long length, long hash, int lastSectorChecksum) {
     static final FileDigest EMPTY = new FileDigest(0, 0, 0);
+
+    public static MessageDigest createHashFunction() {
+        try {
+            return MessageDigest.getInstance("SHA-256");
+        } catch (NoSuchAlgorithmException cause) {
+            throw new IllegalStateException(cause);
+        }
+    }
 }
