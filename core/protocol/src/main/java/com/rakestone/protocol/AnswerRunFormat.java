@@ -3,7 +3,7 @@ package com.rakestone.protocol;
 import com.rakestone.protocol.sbe.InboundType;
 
 /**
- * The records that follow the fields of an AnswerRunEntry. Each is a FIX report without an execution, a flag or a text,
+ * The records that follow the fields of an AnswerRunEntry. Each is a FIX report without an execution or a flag,
  * and has the next MsgSeqNum. It decodes to the same {@link InboundMessage} as the report's InboundReportEntry, without
  * any state. See journal/fix-report-runs.md.
  *

@@ -24,6 +24,7 @@ public final class AnswerRunReader {
     private final UnsafeBuffer buffer = new UnsafeBuffer();
     private final AsciiSequenceView venueOrderId = new AsciiSequenceView();
     private final AsciiSequenceView venueExecutionId = new AsciiSequenceView();
+    private final AsciiSequenceView text = new AsciiSequenceView();
 
     private byte[] bytes = {};
     private int tradingDay;
@@ -78,7 +79,7 @@ public final class AnswerRunReader {
         int length = offset + VenueDetails.HEADER_LENGTH > endOffset
                 ? endOffset
                 : VenueDetails.getEncodedLength(bytes, offset);
-        if (length > endOffset - offset || getTextLength(offset) != 0) {
+        if (length > endOffset - offset) {
             return false;
         }
         recordOffset = nextOffset;
@@ -140,8 +141,10 @@ public final class AnswerRunReader {
         int orderIdOffset = detailsOffset + VenueDetails.HEADER_LENGTH;
         int orderIdLength = VenueDetails.getStringLength(bytes, detailsOffset, VenueDetails.ORDER_ID_INDEX);
         venueOrderId.wrap(buffer, orderIdOffset, orderIdLength);
-        venueExecutionId.wrap(buffer, orderIdOffset + orderIdLength, nextOffset - orderIdOffset - orderIdLength);
-        message.setTexts(venueOrderId, venueExecutionId, "", "", "");
+        int textOffset = nextOffset - VenueDetails.getStringLength(bytes, detailsOffset, VenueDetails.TEXT_INDEX);
+        venueExecutionId.wrap(buffer, orderIdOffset + orderIdLength, textOffset - orderIdOffset - orderIdLength);
+        text.wrap(buffer, textOffset, nextOffset - textOffset);
+        message.setTexts(venueOrderId, venueExecutionId, text, "", "");
     }
 
     private static Map<String, Object> describeMessage(InboundMessage message) {
@@ -161,6 +164,7 @@ public final class AnswerRunReader {
         fields.put("transactTimeNs", message.transactTimeNs);
         fields.put("venueOrderId", message.venueOrderId.toString());
         fields.put("venueExecutionId", message.venueExecutionId.toString());
+        fields.put("text", message.text.toString());
         return fields;
     }
 
@@ -170,10 +174,6 @@ public final class AnswerRunReader {
         return Integer.bitCount(codes & 01111111)
                 + 2 * Integer.bitCount(codes & 02222222)
                 + 4 * Integer.bitCount(codes & 04444444);
-    }
-
-    private int getTextLength(int offset) {
-        return VenueDetails.getStringLength(bytes, offset, VenueDetails.TEXT_INDEX);
     }
 
     private short getCode(int shift) {

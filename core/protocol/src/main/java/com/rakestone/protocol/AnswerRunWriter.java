@@ -42,7 +42,6 @@ public final class AnswerRunWriter {
                 && message.sequenceNumber <= InboundMessageCodec.MAX_SEQUENCE_NUMBER
                 && message.side == Side.NULL_VAL
                 && message.rejectCode <= ABSENT
-                && message.text.isEmpty()
                 && message.unknownAccount.isEmpty()
                 && message.unknownSymbol.isEmpty()
                 && requestId.isPresent()

@@ -65,7 +65,7 @@ class AnswerRunTest {
             while (reader.nextRecord()) {
                 reader.decodeMessage(message);
                 assertThat(reader.getClientOrderId()).isEqualTo(message.clientOrderId);
-                assertThat(message.venueOrderId.toString() + message.venueExecutionId)
+                assertThat(message.venueOrderId.toString() + message.venueExecutionId + message.text)
                         .hasSizeLessThan(body.length);
                 assertThat(message.isExecution()).isFalse();
             }
@@ -129,7 +129,7 @@ class AnswerRunTest {
         message.transactTimeNs = drawNumber();
         message.venueOrderId = drawText();
         message.venueExecutionId = drawText();
-        message.text = isRare() ? "text" : "";
+        message.text = isRare() ? drawText().repeat(3) : random.nextBoolean() ? drawText() : "";
         message.unknownAccount = isRare() ? "OTHER" : "";
         message.unknownSymbol = isRare() ? "XYZ" : "";
         return message;
