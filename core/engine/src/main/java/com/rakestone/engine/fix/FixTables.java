@@ -62,14 +62,14 @@ class FixTables {
     /** The tables are not preallocated. Each session counts with a full window of unanswered requests. */
     final long estimateHeapBytes(int sessionCount) {
         long slotCount = (long) sessionCount * OutboundSlotTable.MAX_UNCONFIRMED_COUNT;
-        long evictingSize = OrderIdentityTable.MAX_ROW_COUNT
+        long boundedSize = HeldExecutionTable.MAX_CAPACITY * heldExecutions.getBytesPerRow()
+                + OrderIdentityTable.MAX_ROW_COUNT
                         * (orderIdentities.getBytesPerRow() + orderIdentities.instructions.getBytesPerRow())
                 + SessionAccountTable.MAX_ROW_COUNT * sessionAccounts.getBytesPerRow();
-        long growingSize = HeldExecutionTable.MAX_ROW_COUNT * heldExecutions.getBytesPerRow()
-                + slotCount * outboundSlots.getBytesPerRow()
+        long growingSize = slotCount * outboundSlots.getBytesPerRow()
                 + slotCount * (sentRequests.getBytesPerRow() + sentRequests.latestReplaces.getBytesPerRow())
                 + MAX_RARE_ROW_COUNT * fillAdjustments.getBytesPerRow();
-        return evictingSize + growingSize * 3 / 2;
+        return boundedSize + growingSize * 3 / 2;
     }
 
     private boolean hasRoomForRareRow() {

@@ -14,6 +14,9 @@ public final class HeldExecutionTable extends KeyedTable {
     /** The full table takes about 5 MiB. A session without a row may still add one. */
     public static final int MAX_ROW_COUNT = 1 << 13;
 
+    /** The table grows to at most this size, unless more than 1,024 sessions add such a row. */
+    static final int MAX_CAPACITY = MAX_ROW_COUNT + 1024;
+
     /** Above the longest body of an inbound entry. */
     private static final int BODY_LENGTH = 576;
 
@@ -27,6 +30,7 @@ public final class HeldExecutionTable extends KeyedTable {
     HeldExecutionTable(GroupTable group) {
         super(LAYOUT, 0);
         this.group = group;
+        limitGrowth(MAX_CAPACITY);
     }
 
     boolean isFull() {
