@@ -37,7 +37,7 @@ and [missed targets](missed-targets.md) has the speed targets.
 | The cancel of a FIX order that a restore has lost, or that a bust reopens after 131,072 later ClOrdIDs, lacks the tags that its acceptance or that bust does not echo. A venue that requires them leaves it working. | `LostFixOrderTest.cancelOfALostOrderHasItsHeaderTags` |
 | If a restore keeps its date, the backup's open orders at a venue that has been removed since stay reserved, and `config apply` refuses that removal until the venue answers. | `AbsentSessionRestoreTest.removalOfAnExcusedSessionReleasesAnOrderOfTheCurrentDay` |
 | If a restore has opened a later day, removing a FIX session that `accept-journal` has excused leaves the backup's orders uncanceled when its venue returns. They work without a reservation, so cancel them at the venue. | `AbsentSessionRestoreTest.orderOfARemovedExcusedSessionIsCanceledWhenItsVenueReturns` |
-| In one simulated FIX run, a restore over a corrected date and a day roll counts too much filled notional. The cause is unknown. | `OpenSeedsTest.restoreOverACorrectedDateAndARollHasTheDaysNotional` |
+| In one simulated FIX run, a restore over a corrected date and a day roll counts too much filled notional. The cause is unknown. | No test. [Seed 301421](bugs/failing-fix-seeds.md) of `shared` fails at commit df62cb3f. |
 | After a restore, an ID whose denial was lost can trade. | `LostHistoryTest.retryOfLostDenialIsNotAcked` |
 | If the lost history corrected a wrong date that had orders, a restore can open the wrong one. `confirm-restore` waits for the operator to name the date. | `LostHistoryTest.correctDayOpensIfNoSessionHasOrdersOfBothDates` |
 
@@ -77,7 +77,7 @@ and [missed targets](missed-targets.md) has the speed targets.
 | After all three hosts have rebooted, earlier orders count against the rate limit until the primary's process has run for a second. | `CommitTest.rateWindowOfOneSecondEndsDuringARebootOfEveryHost` |
 | Until `clear-breaks`, exposure stays reserved for a late execution after a `positions load`, a `positions set`, the activation of version 4 or a move to an added group, and for a detached FIX order whose fills the venue does not state after a reset. That can deny an order that fits. | `DoubtfulPositionTest.orderThatFitsTheTruePositionIsAcked`, `AssumedLoadTest.bustOfADayBeforeTheActivationIsNotReserved`, `DetachedOutcomeTest.unfilledOrderThatTheVenueCallsUnknownIsReleased` |
 | After a FIX bust, a report that a later fill's report has overtaken can count as a contradiction. That is a venue break, and cancels the order. | `CrossedBustTest.fillThatABustAndAFillHaveOvertakenIsNoContradiction` |
-| In one simulated FIX run, an execution stays reserved until `clear-breaks` although the checker knows no load that can include it. The cause is unknown. | `OpenSeedsTest.executionThatNoLoadIncludesIsNotReserved` |
+| In one simulated FIX run, an execution stays reserved until `clear-breaks` although the checker knows no load that can include it. The cause is unknown. | No test. [Seed 305497](bugs/failing-fix-seeds.md) of `per-account` fails at commit df62cb3f. |
 | At a FIX venue, a crossing post-only order gets `VENUE_REJECTED` instead of `VENUE_POST_ONLY`. | `OrderStateDecodingTest.rejectOfAPostOnlyOrderHasItsOwnReason` |
 | After a FIX bust or correction, an acked replace is rejected unsent, with `VENUE_QUANTITY_UNKNOWN`, until the venue's reports or its answer to an OrderStatusRequest determine the order's CumQty. | `ReplaceAfterBustTest.ackedReplaceIsSentIfNoReportHasCumQty` |
 | During an upgrade from 0.2.0, a retry of a denied short sale can get `ID_CONFLICT`. On the day of one from 0.1.0, a conflict can pass for a retry. | `OpenCommandIssuesTest.deniedShortSaleHasTheFingerprintThatRelease2Expects`, `Version1FingerprintTest.symbolWithTheSameShortHashIsAConflict` |
@@ -88,7 +88,7 @@ and [missed targets](missed-targets.md) has the speed targets.
 |---|---|
 | With FIX venues at 200,000 requests/s on one host, a third of the takeovers exceed one second, mostly by under 0.8 s. In 3 of 96, orders were refused. Without a fault, waits reach 0.9 s, and a backlog can add denials. | `FixPeakTest.noRequestWaitsOverOneSecond`, which runs only with `RAKESTONE_TEST_PEAK=1`, since it depends on the host. [The benchmark](bugs/fix-peak-saturates-engine.md) has the figures. |
 | With `sequence_reset = "logon"`, a deposed primary's Logon that a FIX venue reads after the successor has traded resets the numbers. The session's orders are canceled, and new ones get `VENUE_BREAK` until `session resync`. | `FixScenarioTest.orderIsAckedAfterADelayedReset` |
-| If a FIX order ends before its replace is gap-filled, the replace is rejected only after one or two report timeouts, 2 to 4 s by default. | `LostReplaceTest.gapFilledReplaceOfAnEndedOrderIsRejectedWithinOneSecond`, `OpenSeedsTest.replaceWaitsUnderOneSecond` |
+| If a FIX order ends before its replace is gap-filled, the replace is rejected only after one or two report timeouts, 2 to 4 s by default. | `LostReplaceTest.gapFilledReplaceOfAnEndedOrderIsRejectedWithinOneSecond` |
 | With under two cores for each gateway, the warm-up is off by default, and the first orders after a start can wait for seconds, as with `per-venue` on one host of 8 CPUs. | `ColdClusterTest.firstRequestsWaitUnderOneSecond`, which runs only with `RAKESTONE_TEST_SMALL_HOST=1`. [The benchmark](bugs/cold-cluster-on-small-host.md) has the figures. |
 | A frozen or lost host stops its FIX sessions for 3 to 5 s, cancels and kills included. | `FixScenarioTest.sessionResumesWithinOneSecondOfAHostsFreeze` |
 | While a strategy thread's share of the 64 MiB backlog is full, a cancel waits behind its strategy's orders in the socket. | `OverloadTest.cancelOvertakesMoreOrdersThanTheBacklogHolds` |
@@ -97,8 +97,8 @@ and [missed targets](missed-targets.md) has the speed targets.
 | While 4,096 FIX executions await a search of the history, their session is down unless it has a spare, and its other reports wait. | `HeldExecutionOverflowTest.pausedSessionWithoutASpareAcksOrders` |
 | A path that accepts TCP connections and carries nothing keeps a FIX session down for 11 s. The orders that are acked in the first 1.2 s of that silence wait as long. | `FixAdapterTest.pathThatCarriesNothingCausesAHandoverWithinOneSecond` |
 | With TLS, a gateway whose clock is beyond the expiry of a peer's certificate, but not of its own, cannot connect to that peer. | `TlsCertificateTest.nodeWhoseClockIsBeyondOnlyItsPeersCertificateAcceptsIt` |
-| In three simulated FIX runs, an earlier day's detached order without proof of its end keeps its session in a venue break, which only `session resync` ends. | `OpenSeedsTest.detachedOrderThatTheVenueCallsUnknownCausesNoBreak` |
-| In two simulated FIX runs with a bulk cancel, a strategy still replays its events 15 s after the last fault, and its requests wait. The cause is unknown. | `OpenSeedsTest.replayAfterABulkCancelEndsWithinFifteenSeconds` |
+| In three simulated FIX runs, an earlier day's detached order without proof of its end keeps its session in a venue break, which only `session resync` ends. | No test. [Seed 302179](bugs/failing-fix-seeds.md) of `shared` fails at commit df62cb3f. |
+| In two simulated FIX runs with a bulk cancel, a strategy still replays its events 15 s after the last fault, and its requests wait. The cause is unknown. | No test. [Seed 304277](bugs/failing-fix-seeds.md) of `shared` fails at commit df62cb3f. |
 | With one host down, a reboot of a second stops the group until the first returns or an operator runs `force-join`. | `RebootOutageScenarioTest.twoReplicasTradeAfterOneRebootsWhileTheThirdIsDown` |
 | After two or three hosts reboot, one unreachable venue blocks all trading until `accept-journal`. | `RebootOutageScenarioTest.reachableVenueTradesAfterAllHostsRebootWhileAnotherIsUnreachable` |
 | Until version 4 is active, shared positions are not bounded by the heap. A limit cut over about 900,000 of them causes repeated takeovers, and can exhaust the default heap if a member group is down or many orders are open. | `SharedMemoryBoundsTest.version3RefusesSharedPositionsBeyondTheHeapEstimate` |

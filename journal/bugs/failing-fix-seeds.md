@@ -13,4 +13,7 @@
 
 Seed 305497 was not run at 143e6e72, and the other five pass there. That neither shows nor excludes a regression, because a changed message changes a seed's whole run.
 
-**Tests:** `OpenSeedsTest` has one expected failure for each row.
+**Reproduction:** the first seed of each row, and seed 53117 of `per-account` (the wait of `LostReplaceTest`), fail at commit df62cb3f, which is release 0.4.0:
+`bin/rakestone simulate --seed N --venue-protocol fix --layout LAYOUT`. They pass in later builds because their runs have changed. That fixed none of the faults.
+
+**Tests:** `OpenSeedsTest` keeps those seeds as ordinary runs. They no longer reach the faults.
