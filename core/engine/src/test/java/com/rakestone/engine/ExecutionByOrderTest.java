@@ -56,6 +56,38 @@ class ExecutionByOrderTest {
         assertBooked(40);
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {0, -5})
+    void fillAtAPriceThatIsNotPositiveIsBookedOnceAndCanBeBusted(long price) {
+        assertThat(receiveFill(1, FILL_ID, 40, message -> message.price = price))
+                .singleElement()
+                .matches(event -> event.quantity == 40 && event.price == price);
+        assertThat(receiveFill(1, FILL_ID, 40, message -> message.price = price))
+                .isEmpty();
+        assertBooked(40);
+        assertThat(fixture.getExposure().filledNotional()).isEqualTo(40 * -price);
+
+        assertThat(receiveBust(1, FILL_ID, message -> message.price = 0))
+                .singleElement()
+                .matches(event -> event.quantity == 40 && event.price == price);
+        assertBooked(0);
+        assertThat(fixture.getExposure().filledNotional()).isZero();
+    }
+
+    @Test
+    void correctionToANegativePriceIsBooked() {
+        receiveFill(1, FILL_ID, 40, message -> {});
+
+        link.receive(InboundType.CORRECTED, 1, message -> {
+            setTerms(message, 2000, 30);
+            message.referencedExecutionId = FILL_ID;
+            message.price = -5;
+        });
+
+        assertBooked(30);
+        assertThat(fixture.getExposure().filledNotional()).isEqualTo(150);
+    }
+
     @Test
     void fillOfDetachedOrderIsBooked() {
         fixture.applyCommand(new Command.CloseDay());

@@ -57,6 +57,15 @@ class ImportTest {
     }
 
     @Test
+    void fillsAtZeroAndNegativePricesAreBookedOnce() {
+        Command.ImportedExecution[] rows = {createRow(1, 7, false, 10, 0), createRow(1, 8, false, 20, -5)};
+
+        assertThat(importer.importRows(rows)).containsExactly(Status.BOOKED, Status.BOOKED);
+        assertThat(importer.importRows(rows)).containsExactly(Status.KNOWN, Status.KNOWN);
+        assertPosition(30);
+    }
+
+    @Test
     void dryRunBooksNothing() {
         fixture.applyCommand(new Command.ImportExecutions(List.of(FILL), true));
 

@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * reused; enums stay codes, because a reference store is slow.
  */
 public final class VenueReport {
+    /** The {@link #price} of a bust that states none, and whose fill is unknown. */
+    public static final long NO_PRICE = Long.MIN_VALUE;
+
     private static final int FILLED_CODE = EventType.FILLED.value();
     private static final int BUSTED_CODE = EventType.BUSTED.value();
 
@@ -48,7 +51,10 @@ public final class VenueReport {
 
     public long executionId;
     public long quantity;
+
+    /** May be zero or negative, as for a spread. Notional counts its absolute value. */
     public long price;
+
     public int sideCode;
 
     /** Negative for a name that the journal lacks, as is {@link #symbolId}. */

@@ -91,7 +91,7 @@ class ExecutionStatementTest {
     @ParameterizedTest
     @CsvSource(textBlock = """
             32=4, 32=4.5, line 1: tag 32 '4.5' is not a positive integer
-            31=20.00, 31=abc, line 1: tag 31 'abc' is not a positive decimal
+            31=20.00, 31=abc, line 1: tag 31 'abc' is not a decimal
             54=1, 54=9, line 1: tag 54 '9' is not one of
             17=2, 18=2, line 1: tag 17 is missing
             10=000, 1, line 1: the message is incomplete

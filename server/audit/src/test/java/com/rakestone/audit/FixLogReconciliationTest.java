@@ -75,6 +75,13 @@ class FixLogReconciliationTest {
                 .isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"0", "-20"})
+    void priceThatIsNotPositiveIsCompared(String price) {
+        assertThat(reconcileLog(FILL.replace("31=20", "31=" + price))).containsExactly(Kind.REPORT_MISMATCH);
+        assertThat(reconcileCsv("FILLED,2,XYZ,BUY,4," + price + ",")).containsExactly(Kind.REPORT_MISMATCH);
+    }
+
     @Test
     void constantAccountIsNoMismatch() {
         hasConstantAccount = true;

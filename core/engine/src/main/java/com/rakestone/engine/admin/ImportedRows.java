@@ -22,7 +22,7 @@ final class ImportedRows implements RowHandler {
         Validation.requireRange("strategyId", execution.strategyId(), 1, Validation.MAX_ID);
         Validation.requireRange("clientOrderId", execution.clientOrderId(), 1, Long.MAX_VALUE);
         Validation.requireRange("quantity", execution.quantity(), 1, Long.MAX_VALUE);
-        Validation.requireRange("price", execution.price(), 1, Long.MAX_VALUE);
+        Validation.requireRange("price", execution.price(), -Long.MAX_VALUE, Long.MAX_VALUE);
         if (!InboundMessageCodec.isValidId(execution.executionId())) {
             throw new CommandRefusal("executionId of row " + row + " is not printable ASCII");
         }

@@ -226,14 +226,13 @@ final class SequencedExecutions {
             return false;
         }
         int row = ledger.findReferencedExecution();
-        if (hasOwnId && row == NO_ROW && message.quantity > 0 && message.price > 0) {
+        if (hasOwnId && row == NO_ROW && message.quantity > 0) {
             row = identifyRecoveredFill();
         }
         if (!hasOwnId
                 || row == NO_ROW
                 || executions.isSet(row, RecentExecutionTable.IS_BUSTED)
-                || message.quantity <= 0
-                || message.price <= 0) {
+                || message.quantity <= 0) {
             ledger.raiseBreak("the correction of executionId " + message.referencedExecutionId + " to quantity "
                     + message.quantity + " is not booked");
             return false;

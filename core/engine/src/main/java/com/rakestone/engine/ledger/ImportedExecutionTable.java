@@ -50,7 +50,9 @@ final class ImportedExecutionTable extends EvictingTable {
         int row = findRow(report.strategyId, key);
         if (orderId == 0) {
             return (report.quantity == 0 || report.quantity == get(row, QUANTITY))
-                            && (report.price == 0 || report.price == get(row, PRICE))
+                            && (report.price == 0
+                                    || report.price == VenueReport.NO_PRICE
+                                    || report.price == get(row, PRICE))
                     ? row
                     : NO_ROW;
         }

@@ -110,6 +110,8 @@ public final class ReportedExecutions {
         }
         if (row != NO_ROW) {
             executions.copyTerms(row, report);
+        } else if (report.price == 0) {
+            report.price = VenueReport.NO_PRICE;
         }
         bookExecution(EventType.BUSTED);
         return true;

@@ -67,7 +67,7 @@ public final class CarriedExposure {
         long fillQuantity = fill.quantity;
         long quantity = rows.get(row, QUANTITY);
         if (fillQuantity < quantity) {
-            long maxPrice = state.symbols.convertPrice(fill.symbolId, SymbolTable.FACTOR, fill.price);
+            long maxPrice = state.symbols.convertPrice(fill.symbolId, SymbolTable.FACTOR, Math.abs(fill.price));
             addAmounts(row, -fillQuantity, -fillQuantity * Math.min(maxPrice, rows.get(row, NOTIONAL) / quantity));
         } else if (row != SlotTable.NO_ROW) {
             releaseRow(row);

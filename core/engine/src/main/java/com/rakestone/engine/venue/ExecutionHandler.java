@@ -71,7 +71,7 @@ public final class ExecutionHandler {
         long sign = isFill ? 1 : -1;
         long quantity = report.getSide() == Side.BUY ? report.quantity : -report.quantity;
         long unitValue = state.symbols.convertPrice(
-                report.symbolId, isFill ? SymbolTable.FACTOR : SymbolTable.BUST_FACTOR, report.price);
+                report.symbolId, isFill ? SymbolTable.FACTOR : SymbolTable.BUST_FACTOR, Math.abs(report.price));
         boolean isPartOfCurrentDay = state.dates.isPartOfCurrentDay(report.tradingDay);
         long notional = isPartOfCurrentDay ? Amounts.multiplySaturated(report.quantity, unitValue) : 0;
         recoveredFills.recordExecution(report, sign, notional);
@@ -218,7 +218,7 @@ public final class ExecutionHandler {
         return (report.getType() == EventType.FILLED || report.getType() == EventType.BUSTED)
                 && hasValidSide(report)
                 && report.quantity > 0
-                && report.price > 0
+                && report.price != VenueReport.NO_PRICE
                 && report.tradingDay > 0
                 && state.group.getTradingDay() > 0;
     }

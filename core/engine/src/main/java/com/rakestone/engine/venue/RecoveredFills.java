@@ -35,7 +35,7 @@ public final class RecoveredFills {
     void recordExecution(VenueReport report, long sign, long bookedNotional) {
         if (state.group.isSet(GroupTable.IS_RESTORE_UNCONFIRMED)) {
             int row = fills.findOrAddRow(report.tradingDay, report.accountId, report.symbolId);
-            addAmount(row, AMOUNT, sign * Amounts.multiplySaturated(report.quantity, report.price));
+            addAmount(row, AMOUNT, sign * Amounts.multiplySaturated(report.quantity, Math.abs(report.price)));
             addAmount(row, BOOKED_NOTIONAL, sign * bookedNotional);
             if (sign < 0) {
                 fills.add(
@@ -57,7 +57,7 @@ public final class RecoveredFills {
         }
         state.streamPossibleAccounts(report.sessionId, report.strategyId).forEach(accountId -> {
             int row = fills.findOrAddRow(report.tradingDay, accountId, report.symbolId);
-            addAmount(row, AMOUNT, Amounts.multiplySaturated(report.quantity, report.price));
+            addAmount(row, AMOUNT, Amounts.multiplySaturated(report.quantity, Math.abs(report.price)));
             if (state.dates.isPartOfCurrentDay(report.tradingDay)) {
                 raiseNotional(row);
             }

@@ -10,7 +10,7 @@ import java.util.regex.Pattern;
 
 /** One message in a log, with the first value of each tag. */
 record FixLogMessage(Path file, long lineNumber, Map<String, String> fields) {
-    private static final Pattern DECIMAL = Pattern.compile("\\d{1,40}(\\.\\d{0,40})?|\\.\\d{1,40}");
+    private static final Pattern DECIMAL = Pattern.compile("-?(\\d{1,40}(\\.\\d{0,40})?|\\.\\d{1,40})");
 
     /** Returns an empty string for an absent tag. */
     String getText(int tag) {
@@ -25,12 +25,17 @@ record FixLogMessage(Path file, long lineNumber, Map<String, String> fields) {
     }
 
     long getQuantity(int tag) {
-        return getPositiveNumber(tag, 0, RoundingMode.UNNECESSARY, "is not a positive integer");
+        String problem = "is not a positive integer";
+        long quantity = getNumber(tag, 0, RoundingMode.UNNECESSARY, problem);
+        if (quantity <= 0) {
+            throw createError(tag, problem);
+        }
+        return quantity;
     }
 
     /** Rounds as the gateway does when it books a fill. */
     long getPrice(int tag) {
-        return getPositiveNumber(tag, Prices.DECIMAL_PLACES, RoundingMode.HALF_UP, "is not a positive decimal");
+        return getNumber(tag, Prices.DECIMAL_PLACES, RoundingMode.HALF_UP, "is not a decimal");
     }
 
     boolean hasCount(int tag, long count) {
@@ -46,22 +51,17 @@ record FixLogMessage(Path file, long lineNumber, Map<String, String> fields) {
         return new InvalidInputException(file, lineNumber, "tag " + tag + " '" + getText(tag) + "' " + problem);
     }
 
-    private long getPositiveNumber(int tag, int decimalPlaces, RoundingMode rounding, String problem) {
+    private long getNumber(int tag, int decimalPlaces, RoundingMode rounding, String problem) {
         if (!DECIMAL.matcher(getRequiredText(tag)).matches()) {
             throw createError(tag, problem);
         }
-        long value;
         try {
-            value = new BigDecimal(getText(tag))
+            return new BigDecimal(getText(tag))
                     .scaleByPowerOfTen(decimalPlaces)
                     .setScale(0, rounding)
                     .longValueExact();
         } catch (ArithmeticException invalid) {
             throw createError(tag, problem);
         }
-        if (value <= 0) {
-            throw createError(tag, problem);
-        }
-        return value;
     }
 }

@@ -128,20 +128,16 @@ public final class CsvReader implements AutoCloseable {
 
     /** Returns a price or a notional amount of at least {@code min}, both in units of 0.0001. */
     public long getPrice(String column, long min) {
-        return requireMinPrice(column, getPrice(column), min);
-    }
-
-    /** Like {@link #getPrice(String, long)}, but rounds further decimal places half up. */
-    public long getRoundedPrice(String column, long min) {
-        return requireMinPrice(
-                column, parseNumber(column, Prices.DECIMAL_PLACES, NumberUnit.CURRENCY, RoundingMode.HALF_UP), min);
-    }
-
-    private long requireMinPrice(String column, long price, long min) {
+        long price = getPrice(column);
         if (price < min) {
             throw createError(column, "must be at least " + Prices.format(min));
         }
         return price;
+    }
+
+    /** Like {@link #getPrice(String)}, but rounds further decimal places half up. */
+    public long getRoundedPrice(String column) {
+        return parseNumber(column, Prices.DECIMAL_PLACES, NumberUnit.CURRENCY, RoundingMode.HALF_UP);
     }
 
     /** Returns a decimal multiplied by 10 to the power of {@code decimalPlaces}, without rounding. */

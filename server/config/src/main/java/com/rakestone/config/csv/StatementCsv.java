@@ -30,7 +30,7 @@ public final class StatementCsv {
                         reader.getName("symbol"),
                         reader.getEnum("side", SIDES),
                         reader.getLong("quantity", 1, Long.MAX_VALUE),
-                        reader.getRoundedPrice("price", 1)));
+                        reader.getRoundedPrice("price")));
             }
         }
     }
