@@ -5,7 +5,7 @@
   <parent>
     <groupId>com.rakestone</groupId>
     <artifactId>rakestone-parent</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>rakestone-simulation</artifactId>

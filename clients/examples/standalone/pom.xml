@@ -16,7 +16,7 @@
     <dependency>
       <groupId>com.rakestone</groupId>
       <artifactId>rakestone-client</artifactId>
-      <version>0.4.0</version>
+      <version>0.5.0</version>
     </dependency>
   </dependencies>
 
