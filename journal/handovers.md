@@ -39,3 +39,5 @@ The last four runs alternated, with `--set gateway.threads=pipelined`, beside an
 
 **Wrong guess: the handovers are needed for the breach.** It occurs without any change of primary. In the first run, each gateway's C2 compiler used 53 to 60% of a CPU,
 and the primary's order path was 95% busy with 16% of one. Not tried: a lower priority for the compiler threads, and no warm-up on a standby until the backlog has cleared.
+
+Lag alone is no longer a reason for a handover: see [a slow primary](slow-primary.md).

@@ -9,6 +9,8 @@
 **Fix:** `LogonFailures` counts a venue as unreachable once logons have failed for longer than it keeps an old logon, while the day is open. The replica remembers that until
 the session is up anywhere, so a venue that refuses all three moves the role twice.
 
+A venue that may be closed [no longer causes a handover](../slow-primary.md#options) beside an open one.
+
 **Rejected:** A memory that only expires: after a venue's outage, two standbys would count as unable to reach it for a long time.
 
 **A failed attempt for a path that carries nothing:** A Logon without any answer for 0.9 s counted as a failure. `FixAdapterTest.pathThatCarriesNothingCausesAHandoverWithinOneSecond` and `FixScenarioTest` passed,
