@@ -115,6 +115,21 @@ class ExecutionByOrderTest {
         assertBooked(40);
     }
 
+    @Test
+    void bustUnderACancelOfARejectedReplaceHasTheIdOfItsOrder() {
+        receiveFill(1, FILL_ID, 50, message -> {});
+        fixture.replaceOrder(buy(2, 100, 19), 1);
+        link.receive(InboundType.REPLACE_REJECTED, 2);
+        link.receive(InboundType.CANCELED, 1);
+
+        List<Event> bust = receiveBust(2, FILL_ID, message -> {
+            setState(message, 0);
+            message.requestId.setId(message.tradingDay, FixOrderId.GATEWAY_STRATEGY_ID, 7);
+        });
+
+        assertThat(bust).singleElement().matches(event -> event.clientOrderId == 1);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void repetitionUnderNewerIdIsIgnored(boolean isCanceled) {

@@ -43,8 +43,9 @@ class ImportPropertyTest {
     private boolean losesReports;
     private boolean makesCorrections;
 
+    /** The last two repeat a correction whose imported fill has been busted and evicted. */
     static LongStream listSeeds() {
-        return LongStream.range(0, Long.getLong("import.seeds", 300));
+        return LongStream.concat(LongStream.range(0, Long.getLong("import.seeds", 300)), LongStream.of(2226, 3642));
     }
 
     @ParameterizedTest

@@ -22,6 +22,12 @@ import java.util.stream.Stream;
 
 /** One seeded run. After each phase with faults it must pass every check. Finally it must trade, and close its day. */
 public final class SeedRun implements ClusterListener {
+    private enum Variant {
+        MAIN,
+        SCHEDULED_RESETS,
+        IMPORTS
+    }
+
     private static final int MIN_DRAINED_EVENT_COUNT = 30;
 
     /** Longer than the promised wait, so that a fault that stops service until its repair is detected. */
@@ -52,8 +58,8 @@ public final class SeedRun implements ClusterListener {
 
     private long trafficEndTimeNs;
 
-    private SeedRun(long seed, Layout layout, boolean hasFixVenues, boolean hasScheduledResets) {
-        this.hasScheduledResets = hasScheduledResets;
+    private SeedRun(long seed, Layout layout, boolean hasFixVenues, Variant variant) {
+        hasScheduledResets = variant == Variant.SCHEDULED_RESETS;
         RandomGenerator optionsRandom = new SplittableRandom(seed);
         phaseCount = optionsRandom.nextInt(6) == 0 ? 2 : 1;
         hasBulkCancel = optionsRandom.nextInt(100) == 0;
@@ -76,7 +82,9 @@ public final class SeedRun implements ClusterListener {
             RandomOptions.drawFixVenues(
                     optionsRandom, options, hasScheduledResets ? List.of("scheduled") : List.of("logon", "never"));
             options.requiresNumberOneAfterReset = hasScheduledResets && optionsRandom.nextBoolean();
-            if (optionsRandom.nextInt(3) == 0 && !hasBulkCancel) {
+            if (variant == Variant.IMPORTS) {
+                RandomOptions.addUnsolicitedExecutions(optionsRandom, options);
+            } else if (optionsRandom.nextInt(3) == 0 && !hasBulkCancel) {
                 RandomOptions.addFixSpares(optionsRandom, options);
             }
             options.variesFixReports = optionsRandom.nextInt(3) == 0;
@@ -94,6 +102,9 @@ public final class SeedRun implements ClusterListener {
                 faults,
                 account -> RandomOptions.drawLimitChange(random, account),
                 name -> paths.countPath("admin", name));
+        if (variant == Variant.IMPORTS) {
+            operator.enableImports();
+        }
         invariants.getHistory().setExposureReconciler(this::checkBooks);
         Stream.of(paths, hash, books, faults, this).forEach(cluster::addListener);
         cluster.getStrategies().forEach(this::onStrategyAdded);
@@ -121,7 +132,7 @@ public final class SeedRun implements ClusterListener {
 
     public static SeedResult runSeed(long seed, Layout layout, VenueProtocolName protocol) {
         boolean hasFixVenues = protocol == VenueProtocolName.FIX;
-        SeedRun run = new SeedRun(seed, layout, hasFixVenues, false);
+        SeedRun run = new SeedRun(seed, layout, hasFixVenues, Variant.MAIN);
         Throwable failure = null;
         try {
             run.runPhases();
@@ -142,15 +153,14 @@ public final class SeedRun implements ClusterListener {
                 new SlowPrimaryRun(new SplittableRandom(seed), layout, hasFixVenues, run.paths).runSlowdown();
             }
             if (hasFixVenues && seed % SEEDS_PER_SCHEDULED_RESET_RUN == 0) {
-                SeedRun scheduledRun = new SeedRun(~seed, layout, true, true);
+                SeedRun scheduledRun = new SeedRun(~seed, layout, true, Variant.SCHEDULED_RESETS);
                 scheduledRun.runPhases();
                 scheduledRun.paths.getCounts().keySet().stream()
                         .filter(name -> name.contains("SCHEDULED_RESET"))
                         .forEach(name -> run.paths.countPath("schedule", "SCHEDULED_RESET"));
             }
             if (hasFixVenues && seed % SEEDS_PER_IMPORT_RUN == 3) {
-                SeedRun importRun = new SeedRun(~seed, layout, true, false);
-                importRun.operator.enableImports();
+                SeedRun importRun = new SeedRun(~seed, layout, true, Variant.IMPORTS);
                 importRun.runPhases();
                 importRun.paths.getCounts().keySet().stream()
                         .filter(name -> name.startsWith("admin.IMPORT"))

@@ -165,7 +165,7 @@ final class SequencedExecutions {
         int row = ledger.findExecution();
         boolean isImported = ledger.isImportedFill();
         if (row == NO_ROW && isImported && ledger.isBustReported()) {
-            // A new row for this repetition would lack the bust, whose own repetition would then be booked.
+            // A new row for this repetition would hide the correction that the event history may have.
             return false;
         } else if (row == NO_ROW && isImported) {
             // The order's state in the first report of an imported fill still needs its checks.
@@ -305,8 +305,9 @@ final class SequencedExecutions {
         Side side = OrderKeys.getSide(executedOrder.orderKey);
         boolean isOpposite = message.side != Side.NULL_VAL && (message.side == Side.BUY) != (side == Side.BUY);
         report.orderId = executedOrder.orderId;
-        // The venue may have applied a replace of a detached order.
-        report.clientOrderId = isLive ? executedOrder.currentId : message.clientOrderId;
+        // The venue may have applied a replace of a detached order. A cancel may have named a replace that it rejected.
+        boolean isNamedByCancel = message.requestId.isGatewayCancelId() && !executedOrder.isDetached();
+        report.clientOrderId = isLive || isNamedByCancel ? executedOrder.currentId : message.clientOrderId;
         report.sideCode = (isOpposite ? message.side : side).value();
         report.accountId = OrderKeys.getAccountId(executedOrder.orderKey);
         report.symbolId = OrderKeys.getSymbolId(executedOrder.orderKey);

@@ -214,7 +214,8 @@ public final class ReportedExecutions {
                 : executions.get(fillRow, RecentExecutionTable.CLIENT_ORDER_ID);
         int row = putExecution();
         executions.set(row, RecentExecutionTable.CLIENT_ORDER_ID, clientOrderId);
-        executions.setFlag(row, RecentExecutionTable.IS_BUSTED, type == EventType.BUSTED);
+        // A repeated correction can name an imported fill that has been busted and evicted since.
+        executions.setFlag(row, RecentExecutionTable.IS_BUSTED, type == EventType.BUSTED || isBustReported());
         return row;
     }
 }

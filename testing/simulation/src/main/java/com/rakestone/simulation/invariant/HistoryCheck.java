@@ -5,6 +5,7 @@ import com.rakestone.checker.HistoryChecker;
 import com.rakestone.checker.history.EventRow;
 import com.rakestone.checker.history.Exemption;
 import com.rakestone.checker.history.RunMetadata;
+import com.rakestone.checker.result.Check;
 import com.rakestone.checker.result.CheckResult;
 import com.rakestone.checker.result.Violation;
 import com.rakestone.engine.api.Command;
@@ -54,6 +55,7 @@ public final class HistoryCheck implements Invariant {
     private final Long2LongHashMap expectedIndexesByGroupId = new Long2LongHashMap(-1);
     private long expectationTimeNs;
     private List<ExposureAmounts> exposures = List.of();
+    private boolean hasEarlyImport;
     private int lastCheckedDay;
     private long rowCount;
     private Runnable exposureReconciler = () -> {};
@@ -174,6 +176,11 @@ public final class HistoryCheck implements Invariant {
         return scopeLimits;
     }
 
+    /** An import has booked an execution before its session has, and so possibly before that session's earlier reports. */
+    public void recordEarlyImport() {
+        hasEarlyImport = true;
+    }
+
     /** Records a load that every group has confirmed by now. */
     public void recordLoad(PositionModel.Load load, long requestTimeNs) {
         changes.addLoad(load, requestTimeNs, cluster.getTimeNs());
@@ -251,9 +258,12 @@ public final class HistoryCheck implements Invariant {
         }
         CheckResult result =
                 new HistoryChecker().checkHistory(day.buildHistory(metadata, scopeLimits.listFirmWideChanges()));
-        if (!result.isPassed()) {
-            throw new AssertionError(result.violations().get(0).check() + ": on " + tradingDay + ", "
-                    + result.violations().stream().map(Violation::toString).collect(Collectors.joining("\n")));
+        List<Violation> violations = result.violations().stream()
+                .filter(violation -> !hasEarlyImport || violation.check() != Check.REPORT_ORDER)
+                .toList();
+        if (!violations.isEmpty()) {
+            throw new AssertionError(violations.get(0).check() + ": on " + tradingDay + ", "
+                    + violations.stream().map(Violation::toString).collect(Collectors.joining("\n")));
         }
     }
 

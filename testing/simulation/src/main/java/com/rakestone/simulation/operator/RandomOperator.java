@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
 public final class RandomOperator {
     private static final Logger LOG = LoggerFactory.getLogger(RandomOperator.class);
     private static final Duration HANDOVER_TIMEOUT = Duration.ofMillis(200);
-    private static final long MAX_CLOSED_DAY_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(40);
+    private static final long SHORT_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(40);
 
     /** These leave the traffic running, so every seed has them. */
     private static final Set<Operation> ROUTINE_OPERATIONS =
@@ -91,7 +91,7 @@ public final class RandomOperator {
         }
         while (cluster.getTimeNs() < endTimeNs) {
             boolean isOpen = days.isEveryGroupTrading();
-            long intervalNs = random.nextLong(isOpen ? maxIntervalNs : MAX_CLOSED_DAY_INTERVAL_NS);
+            long intervalNs = random.nextLong(isOpen && !importsStatements ? maxIntervalNs : SHORT_INTERVAL_NS);
             cluster.runFor(Duration.ofNanos(Math.min(intervalNs, endTimeNs - cluster.getTimeNs())));
             if (cluster.getTimeNs() < endTimeNs) {
                 runOperation(Choices.pickElement(
@@ -100,7 +100,7 @@ public final class RandomOperator {
             if (importsStatements) {
                 cluster.getVenues().stream()
                         .filter(VenueNode::isFix)
-                        .forEach(new StatementImports(cluster, counter)::importStatement);
+                        .forEach(new StatementImports(cluster, invariants.getHistory(), counter)::importStatement);
             }
         }
     }

@@ -5,12 +5,14 @@ import com.rakestone.config.csv.StatementRow;
 import com.rakestone.protocol.FixOrderId;
 import com.rakestone.simulation.cluster.SimulatedCluster;
 import com.rakestone.simulation.cluster.VenueNode;
+import com.rakestone.simulation.invariant.HistoryCheck;
 import com.rakestone.venue.ledger.LedgerRow;
 import com.rakestone.venue.ledger.LedgerRowType;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -25,11 +27,13 @@ final class StatementImports {
     private static final int MAX_PARTITION_MS = 300;
 
     private final SimulatedCluster cluster;
+    private final HistoryCheck history;
     private final RandomGenerator random;
     private final Consumer<String> counter;
 
-    StatementImports(SimulatedCluster cluster, Consumer<String> counter) {
+    StatementImports(SimulatedCluster cluster, HistoryCheck history, Consumer<String> counter) {
         this.cluster = cluster;
+        this.history = history;
         this.counter = counter;
         random = cluster.getRandom();
     }
@@ -55,21 +59,30 @@ final class StatementImports {
         statement.bookNewRows();
         cluster.setPartitioned(venue, cluster.getNodes(), false);
         if (statement.getBookedCount() > 0) {
+            history.recordEarlyImport();
             counter.accept("IMPORT_BEFORE_REPORT");
         }
+        statement.listRejections().stream()
+                .filter(rejection -> !rejection.column().equals("cl_ord_id"))
+                .findFirst()
+                .ifPresent(rejection -> {
+                    throw new AssertionError("IMPORT_REJECTED: " + rejection.describeProblem());
+                });
         if (statement.getKnownCount() > 0) {
             counter.accept("IMPORT_AFTER_REPORT");
         }
     }
 
-    private static StatementRow convertRow(VenueNode venue, LedgerRow row, int lineNumber) {
+    private StatementRow convertRow(VenueNode venue, LedgerRow row, int lineNumber) {
+        Map<String, String> venueSymbols =
+                cluster.getConfiguration().getVenue(venue.getName()).getFix().getVenueSymbols();
         return new StatementRow(
                 lineNumber,
                 row.getType() == LedgerRowType.BUSTED,
                 Long.toString(row.getExecutionId()),
                 FixOrderId.format(row.getTradingDay(), row.getStrategyId(), row.getClientOrderId()),
                 "",
-                venue.getSymbol(row),
+                venueSymbols.getOrDefault(venue.getSymbol(row), venue.getSymbol(row)),
                 row.getSide(),
                 row.getQuantity(),
                 row.getPrice());
