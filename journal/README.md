@@ -10,6 +10,9 @@ Each entry gives the problem, the options with their measurements, and what fail
 - [Elections and epochs](elections.md)
 - [Failure detection and the choice of a successor](failure-detection.md)
 - [Recovery](recovery.md)
+- [Five voters](five-voters.md)
+- [Learners](learners.md)
+- [Promoting a learner's site](promotion.md)
 - [Comparing before a forced join](forced-join.md)
 - [Backup, restore and old copies of all three disks](backup.md)
 - [Keeping a replaced or diverged replica out](exclusion.md)
@@ -45,6 +48,8 @@ Each entry gives the problem, the options with their measurements, and what fail
 - [Firm-wide limits across groups](allocations.md)
 - [Gaps in a session's request numbers](request-gaps.md)
 - [Busts after a session's removal](retired-sessions.md)
+- [The ledger of executions](execution-ledger.md)
+- [Freezing the engine of version 4](engine-freeze.md)
 
 ## Storage
 
@@ -70,6 +75,9 @@ Each entry gives the problem, the options with their measurements, and what fail
 - [The strategy stage above a million requests a second](strategy-stage.md)
 - [Denying old orders without a common clock](overload.md)
 - [Thread layout](thread-layout.md)
+- [Venue and strategy threads that follow the load](session-threads.md)
+- [Idle strategy connections](idle-connections.md)
+- [The FIX codec, and the dialects](fix-codec.md)
 - [Reserving CPUs for the order path](cpu-placement.md)
 - [The event stage, and applying before the commit](event-stage.md)
 - [JIT warm-up](warm-up.md)
@@ -88,6 +96,8 @@ Each entry gives the problem, the options with their measurements, and what fail
 - [An independent check of the promises](promise-check.md)
 - [Fuzzing through the simulator](fuzzing.md)
 - [The simulated venue as a measuring instrument](simulated-venue.md)
+- [The lean FIX acceptor](lean-fix-acceptor.md)
+- [The OUCH test venue](ouch-venue.md)
 - [The load generator](load-generator.md)
 - [The duration of `mvn verify`](build-time.md)
 - [Races in the tests](test-races.md)
@@ -119,3 +129,6 @@ Each entry gives the problem, the options with their measurements, and what fail
 - [Commands that left no way back to trading](operator-recovery.md)
 - [A restored group knows that it has lost history](restore.md)
 - [The FIX session layer in the state machine](fix-sessions.md)
+- [The FIX session layer against the specification and venues' rules](fix-conformance.md)
+- [The ranges and the timing of ResendRequests](fix-resend-requests.md)
+- [The raw FIX message log](fix-message-log.md)

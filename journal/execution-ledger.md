@@ -34,7 +34,7 @@ Events of version 4 have no entries, and are scanned as before. The conversion r
 
 | 100 busts after 140,000 fills and 2,000,000 requests | Until all are booked |
 |---|---|
-| Release 0.4.0, in the stress review | 22.8 s, 28.8 s |
+| Release 0.4.0 | 22.8 s, 28.8 s |
 | With the index and the batches, at a load average of 40 on 32 cores | 42 ms |
 
 A lookup reads each page with an execution of its order, so its cost grows with that order's fills and with nothing else.

@@ -7,17 +7,18 @@ and [missed targets](missed-targets.md) has the speed targets.
 
 | Fault | Test |
 |---|---|
-| A FIX venue's sequence reset discards a bust or correction that it made while disconnected. The position stays wrong, with an alarm. | `SequenceRecoveryTest.bustBetweenTheLogoutAndAScheduledResetIsBooked` |
+| A FIX venue's sequence reset discards a bust or correction that it made while disconnected. The position is wrong, with an alarm, until `executions import` books the venue's statement. | `SequenceRecoveryTest.bustBetweenTheLogoutAndAScheduledResetIsBooked` |
 | After a reset, a FIX order ends without its discarded fills, with an alarm, if the venue does not answer its OrderStatusRequest with a CumQty. | `DetachedOutcomeTest.discardedFillOfAnOrderThatTheVenueCallsUnknownIsBooked` |
 | A FIX bust that needs a search of the history is dropped as a repetition if another day's order had the same IDs, account, symbol and side, and its bust was stored earlier that day, before version 4 was active. | `ExecutionSearchTest.bustOfAnotherDaysOrderWithoutADayCodeIsIgnored` |
 | A FIX venue that loses both an executed order's number and its report in a crash gets that order again, with PossDupFlag, if it is back within a second or the primary fails too. | `HiddenVenueCrashTest.orderIsNotResentAfterACrashThatLeavesNoEvidence` |
 | A FIX execution without Account, of an order from before the previous trading day, is a venue break and is not booked if its strategy traded several accounts on that session and day, or before version 4 or a restore. | `EarlierOrderReportTest.fillWithoutAccountOfAnOldOrderIsBookedIfItsStrategyTradedSeveral`, `ExecutionByOrderTest.fillWithoutAccountOfAnOrderThatTheHistoryLacksIsBooked` |
 | A removed FIX session gets no busts, with an alarm, while no replica that can be primary has its saved settings, as after disk replacements or a removal before 0.4.0. | `FixAdapterTest.removedSessionConnectsFromAReplicaWithANewDisk` |
 | After a `positions load` or `positions set`, the position that is shown can count a late fill or bust twice, or omit it, with an alarm. The limits count both cases. | `LateExecutionTest.bustThatALoadIncludesBesideAnotherChangeIsCountedOnce`, `LateExecutionTest.bustThatEqualsAnUnrelatedChangeIsAdded`, `LateExecutionTest.bustInAMemberGroupThatALoadIncludesIsCountedOnce`, `SetPositionTest.bustThatTheSetPositionIncludesIsShownOnce` |
-| If a `positions set` from before the activation of version 4 includes an unreported execution of the open day, the position counts it twice, without an alarm. | `AssumedLoadTest.bustThatASetPositionOfVersion3IncludesIsReserved` |
+| If a `positions set` from before the activation of version 4 includes an unreported execution of the open day, the position counts it twice, without an alarm. | No test, because the live engine cannot run a command under version 3. |
 | After a `positions set` in an open day, every fill of an order that was working in those positions is in doubt, however late it comes. Beyond 8,192 such positions, the limits count only the position that is shown, with an alarm. | `SetPositionTest.everySetPositionInDoubtIsReserved` |
 | A new client instance without a resume point that retries after the day has rolled trades again, as does an ID that is reused in another group. | `OpenDeliveryIssuesScenarioTest.newInstancesRetryAfterADayRollDoesNotReachTheVenue`, `OpenLimitIssuesTest.idThatAnotherGroupHasAckedIsNotAckedAgain` |
 | A start does not detect another group's `derived-*` file that was copied over its own if an earlier release wrote the manifest without digests, or if the files differ only after a digest that lags. Retries can then trade twice. | `ForeignDerivedFileTest.startDetectsAForeignFileUnderAnEarlierReleasesManifest`, `ForeignDerivedFileTest.startDetectsAForeignFileThatDiffersOnlyAfterItsDigestedPrefix` |
+| After `promote`, the former site can still trade at a FIX venue until the sessions' logon credentials are replaced. | No test. [The promotion's design](promotion.md) describes a simulated run. |
 | With `durability = "memory"`, two overlapping crashes stop the group until `force-join`, which can lose acked orders. | `OpenDeliveryIssuesScenarioTest.ackedOrderIsServedAfterTwoCrashesWithMemoryDurability` |
 
 ## Restores
@@ -29,7 +30,7 @@ and [missed targets](missed-targets.md) has the speed targets.
 | A restore silently lacks an account's fills in a group that was both added and removed since the backup, if no other group has remained or the backup predates version 4. | `AccountHolderScenarioTest.restoreFromBeforeARoundTripThroughATemporaryGroupIsRefused` |
 | After a restore, a repeated `positions load` or `positions set` erases the recovered executions that followed the lost command. `confirm-restore` waits for the operator's correction. | `RepeatedCommandsTest.repeatedLoadKeepsABustThatFollowedTheLostOne` |
 | A FIX restore over a corrected date can omit that date's fills from its events, if a slower session reports the wrong date after them, and a venue omits TransactTime or the venues' clocks disagree. | `RestoredFixDateTest.correctedDateKeepsItsEventsWithoutTransactTime`, `RestoredFixDateTest.correctedDateKeepsItsEventsIfTheSlowerVenuesClockIsAhead` |
-| If a FIX venue has reset its numbers since a backup whose numbering began before version 4, a restore skips the new numbering's first fills of the backup's day, and its first busts of fills before the last 131,072 executions, with an alarm. If the backup predates version 4, it skips any such fill or bust silently. | `UnidentifiedReplayTest.fillOfTheBackupsDayThatFollowedTheVenuesResetIsBooked`, `UnidentifiedReplayTest.bustThatFollowedTheVenuesResetIsBookedUnderVersion3` |
+| If a FIX venue has reset its numbers since a backup whose numbering began before version 4, a restore skips the new numbering's first fills of the backup's day, and its first busts of fills before the last 131,072 executions, with an alarm. | `UnidentifiedReplayTest.fillOfTheBackupsDayThatFollowedTheVenuesResetIsBooked` |
 | In a restore, `session resync` after a FIX venue's temporary refusal of a Logon resets the numbers, which discards the lost fills, with an alarm. | `RestoredResetTest.resyncAfterATemporaryRefusalKeepsTheLostReports` |
 | If a bust reopens a lost, replaced FIX order under an earlier ClOrdID, a restore cancels only that ID. If the venue calls it unknown, the order works on without a reservation or an alarm; if it refuses otherwise, the restore waits until the order ends or `accept-journal`. | `LostFixOrderTest.replacedOrderThatABustReopensUnderItsFirstIdIsCanceled` |
 | A FIX restore recovers no fill from before the venue's last sequence reset. | `LostFixOrderTest.fillBeforeTheVenuesLastResetIsRecovered` |
@@ -75,12 +76,12 @@ and [missed targets](missed-targets.md) has the speed targets.
 | In `per-venue`, a broken link between two groups' primaries denies the orders that need a transfer, although the standbys reach both. `status` shows no fault; `transfer-primary` ends it. | `SharedLimitScenarioTest.orderThatFitsIsAckedWhileOnlyTheLinkBetweenThePrimariesIsBroken` |
 | Sells are valued too high after a band rise that is interrupted and not retried. | `OpenCommandIssuesTest.abandonedBandRiseChangesNoValuation` |
 | After all three hosts have rebooted, earlier orders count against the rate limit until the primary's process has run for a second. | `CommitTest.rateWindowOfOneSecondEndsDuringARebootOfEveryHost` |
-| Until `clear-breaks`, exposure stays reserved for a late execution after a `positions load`, a `positions set`, the activation of version 4 or a move to an added group, and for a detached FIX order whose fills the venue does not state after a reset. That can deny an order that fits. | `DoubtfulPositionTest.orderThatFitsTheTruePositionIsAcked`, `AssumedLoadTest.bustOfADayBeforeTheActivationIsNotReserved`, `DetachedOutcomeTest.unfilledOrderThatTheVenueCallsUnknownIsReleased` |
+| Until `clear-breaks`, exposure stays reserved for a late execution after a `positions load`, a `positions set`, the activation of version 4 or a move to an added group, and for a detached FIX order whose fills the venue does not state after a reset. That can deny an order that fits. | `DoubtfulPositionTest.orderThatFitsTheTruePositionIsAcked`, `DetachedOutcomeTest.unfilledOrderThatTheVenueCallsUnknownIsReleased` |
 | After a FIX bust, a report that a later fill's report has overtaken can count as a contradiction. That is a venue break, and cancels the order. | `CrossedBustTest.fillThatABustAndAFillHaveOvertakenIsNoContradiction` |
 | In one simulated FIX run, an execution stays reserved until `clear-breaks` although the checker knows no load that can include it. The cause is unknown. | No test. [Seed 305497](bugs/failing-fix-seeds.md) of `per-account` fails at commit df62cb3f. |
 | At a FIX venue, a crossing post-only order gets `VENUE_REJECTED` instead of `VENUE_POST_ONLY`. | `OrderStateDecodingTest.rejectOfAPostOnlyOrderHasItsOwnReason` |
 | After a FIX bust or correction, an acked replace is rejected unsent, with `VENUE_QUANTITY_UNKNOWN`, until the venue's reports or its answer to an OrderStatusRequest determine the order's CumQty. | `ReplaceAfterBustTest.ackedReplaceIsSentIfNoReportHasCumQty` |
-| During an upgrade from 0.2.0, a retry of a denied short sale can get `ID_CONFLICT`. On the day of one from 0.1.0, a conflict can pass for a retry. | `OpenCommandIssuesTest.deniedShortSaleHasTheFingerprintThatRelease2Expects`, `Version1FingerprintTest.symbolWithTheSameShortHashIsAConflict` |
+| On the day of an upgrade from 0.1.0, a conflict can pass for a retry. | `Version1FingerprintTest.symbolWithTheSameShortHashIsAConflict` |
 
 ## Outages and waits over one second
 
@@ -91,6 +92,7 @@ and [missed targets](missed-targets.md) has the speed targets.
 | If a FIX order ends before its replace is gap-filled, the replace is rejected only after one or two report timeouts, 2 to 4 s by default. | `LostReplaceTest.gapFilledReplaceOfAnEndedOrderIsRejectedWithinOneSecond` |
 | With under two cores for each gateway, the warm-up is off by default, and the first orders after a start can wait for seconds, as with `per-venue` on one host of 8 CPUs. | `ColdClusterTest.firstRequestsWaitUnderOneSecond`, which runs only with `RAKESTONE_TEST_SMALL_HOST=1`. [The benchmark](bugs/cold-cluster-on-small-host.md) has the figures. |
 | A frozen or lost host stops its FIX sessions for 3 to 5 s, cancels and kills included. | `FixScenarioTest.sessionResumesWithinOneSecondOfAHostsFreeze` |
+| With five voters, a primary can hand over to a replica that is partitioned from a FIX venue. Orders then wait, for 1.5 s in a simulated run. | No test. FIX seed 80 showed it during development, and later changes have altered that run: a clean stop hands over to a replica with a one-way partition, which detects it only by its connect timeouts. |
 | While a strategy thread's share of the 64 MiB backlog is full, a cancel waits behind its strategy's orders in the socket. | `OverloadTest.cancelOvertakesMoreOrdersThanTheBacklogHolds` |
 | If every replica's disk is slow, a cancel or replace that names the ID of an unanswered replace waits for the lookup of that ID without a limit. | `RetryFilterTest.cancelThatNamesASlowReplaceWaitsUnderOneSecond` |
 | If every replica's disk is slow, the requests behind a full queue of ID lookups, up to 65,536 old retries, wait without a limit. A cancel with a new ID passes them, unless it follows an old cancel's retry. | `RetryFilterTest.cancelAllWaitsUnderOneSecondBehindAFullQueueOfSlowRetries` |
@@ -101,7 +103,6 @@ and [missed targets](missed-targets.md) has the speed targets.
 | In two simulated FIX runs with a bulk cancel, a strategy still replays its events 15 s after the last fault, and its requests wait. The cause is unknown. | No test. [Seed 304277](bugs/failing-fix-seeds.md) of `shared` fails at commit df62cb3f. |
 | With one host down, a reboot of a second stops the group until the first returns or an operator runs `force-join`. | `RebootOutageScenarioTest.twoReplicasTradeAfterOneRebootsWhileTheThirdIsDown` |
 | After two or three hosts reboot, one unreachable venue blocks all trading until `accept-journal`. | `RebootOutageScenarioTest.reachableVenueTradesAfterAllHostsRebootWhileAnotherIsUnreachable` |
-| Until version 4 is active, shared positions are not bounded by the heap. A limit cut over about 900,000 of them causes repeated takeovers, and can exhaust the default heap if a member group is down or many orders are open. | `SharedMemoryBoundsTest.version3RefusesSharedPositionsBeyondTheHeapEstimate` |
 
 ## Security
 
