@@ -8,7 +8,7 @@ every connection twice, but applied at most 2,048 entries, so the state machine 
 ## The changes
 
 Each row adds to the previous one. All are that workload on 14 CPUs, at the lowest priority of a host whose load average was 30 to 55. **Each is one run, and
-the host's load varied more than the changes did,** so trust the stage that was longest, not the latencies. From the second row on, the handover rule had changed too.
+the host's load varied more than the changes did,** so trust the stage that was longest, not the latencies. From change 2 on, the handover rule had changed too.
 
 | Change | Epoch changes | p50 to the venue, ms | Denied as too old | What the run showed |
 |---|---|---|---|---|
@@ -19,17 +19,26 @@ the host's load varied more than the changes did,** so trust the stage that was 
 | 4. Connections with input left have a queue of their own | 0 | 845 | 365,303 | The apply queue was 639 ms |
 | 5. About 512 requests for each queue in a cycle; the acceptor's thread refuses the relays | 0; 0 | 728; 23 | 538,983; 188,111 | The second run had about 1,400 requests pending, or 14 ms, until the host's load rose |
 
-No run on that host kept every wait under one second. One thread has no slack for this workload, and a run on a quiet host is still due.
+Three more runs of change 5 had 1, 0 and 0 epoch changes, and longest waits of 18, 4.8 and 20 s. **No run on that host kept every wait under one second.**
+
+## The limit of 64 reads was too low
+
+With 600 strategies, change 5 was worse than no change. In three alternating pairs, the median to the venue was 12, 41 and 5.9 ms, against 4.5, 9.2 and 5.0 for release 0.4.0, and
+only the new build denied orders, in two runs. Two simultaneous pairs showed why. The median `ingress` was 20 and 21 ms, against 3.2 and 6.6 for the build before change 1, while the other stages were alike.
+A cycle took about 3 ms with either, mostly for writes and the engine stage, so 64 reads made a round of the connections last eight cycles. (In the second pair, the old build then handed over three times.)
+
+The limits are now 512 reads and 768 requests. **These values are not measured:** in the runs that should have compared 256 and 1,024 reads, the primary got under 0.7 of a core, and all were overloaded.
+Repeat the workloads of 600 and 2,000 strategies on a quiet host.
 
 ## Why each was needed
 
 - **Ready queues alone were the wrong guess.** With 2,000 connections at this rate nearly all are ready, so the loop over idle ones was not the main cost. The order path spent 62% of its
   time in the kernel. What mattered was to bound a duty cycle, so that the engine stage gets its turn and each socket accumulates a batch.
 - **Heartbeats** did not count as writes, so that they would not keep a thread spinning. They thereby escaped the limit of a pass.
-- **Relays make an overload last.** After 150 ms without an answer, a client opens a relayed connection through each standby, and keeps it for 10 s. Their heartbeats triple the
+- **Relays make an overload last.** After 150 ms without an answer, a client opens a relayed connection through each standby, and keeps it for 10 s. Their heartbeats multiply the
   idle load. A full stage admits two connections for a key, so the two relayed ones evicted each other, and strategies that had to reconnect waited behind them. `RelayLimit` keeps 32, so that
   a second instance with the same key but another path still connects outside of such a storm. A key that the stage does not hear directly is not limited.
-- **Equal visits starve the busiest strategy.** A visit takes 256 frames, and a round of 2,000 connections took 25 to 50 ms, which limits a strategy to 5,000 to 10,000 requests/s.
+- **Equal visits starve the busiest strategy.** A visit takes 256 frames, and a round of 2,000 connections took an estimated 25 to 50 ms, which limits a strategy to 5,000 to 10,000 requests/s.
 - That queue then let a cycle admit more than the engine stage applies, and the in-flight limit does not prevent it: its floor of 128 for each strategy is 256,000 in all.
 
 ## What remains

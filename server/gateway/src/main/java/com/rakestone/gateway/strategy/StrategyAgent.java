@@ -32,11 +32,14 @@ public final class StrategyAgent implements Agent, AutoCloseable {
     private static final long BACKLOG_CHECK_INTERVAL_BYTES = 1 << 20;
     private static final long SOCKET_WRITE_DURATION_NS = TimeUnit.MICROSECONDS.toNanos(15);
 
-    /** A duty cycle reads at most this many sessions of each queue. More would delay the first one's requests. */
-    static final int MAX_READS_PER_QUEUE = 64;
+    /**
+     * A duty cycle reads at most this many sessions of each queue. Reads are cheap beside the rest of a shared thread's cycle,
+     * so a lower limit only makes a request wait for more cycles. See journal/idle-connections.md.
+     */
+    private static final int MAX_READS_PER_QUEUE = 512;
 
     /** It also leaves a queue after this many requests, or it would admit more than a shared thread's engine stage applies. */
-    private static final int MAX_REQUESTS_PER_QUEUE = 512;
+    static final int MAX_REQUESTS_PER_QUEUE = 768;
 
     private final StageState stage;
     private final ConnectionLimits connectionLimits;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.gateway.pipeline.PipelineFixture;
 import com.rakestone.protocol.Frame;
+import com.rakestone.protocol.sbe.CancelOrderEncoder;
 import com.rakestone.protocol.sbe.LogonEncoder;
 import com.rakestone.protocol.sbe.StrategyHeartbeatEncoder;
 import com.rakestone.transport.Connection;
@@ -14,6 +15,7 @@ import org.junit.jupiter.api.Test;
 
 class ManyConnectionsTest {
     private static final int CONNECTION_COUNT = 160;
+    private static final int FRAMES_PER_CLIENT = 24;
 
     private final StrategyFixture fixture =
             new StrategyFixture(new PipelineFixture(4 * PipelineFixture.BUFFER_CAPACITY));
@@ -47,13 +49,9 @@ class ManyConnectionsTest {
         assertThat(servedClients).containsAll(clients);
     }
 
-    /** A Logon without a body is refused as soon as it is read. */
     @Test
     void simultaneousInputIsReadInBoundedCycles() {
-        for (Connection client : clients) {
-            client.claim(LogonEncoder.TEMPLATE_ID, 0);
-            client.flush();
-        }
+        sendFramesUntilRefusal();
         List<Integer> openCounts = new ArrayList<>();
 
         for (int cycle = 0; cycle < 3; cycle++) {
@@ -62,11 +60,12 @@ class ManyConnectionsTest {
             openCounts.add((int) clients.stream().filter(Connection::isOpen).count());
         }
 
-        int limit = StrategyAgent.MAX_READS_PER_QUEUE;
-        assertThat(openCounts).containsExactly(CONNECTION_COUNT - limit, CONNECTION_COUNT - 2 * limit, 0);
+        int limit = StrategyAgent.MAX_REQUESTS_PER_QUEUE / FRAMES_PER_CLIENT;
+        assertThat(openCounts)
+                .containsExactly(CONNECTION_COUNT - limit, CONNECTION_COUNT - 2 * limit, CONNECTION_COUNT - 3 * limit);
     }
 
-    /** The heartbeats need three reads, and the frame after them is refused. */
+    /** The heartbeats need two reads, and the refused frame after them is in a third. */
     @Test
     void busyConnectionDoesNotWaitForARoundOfTheOthers() {
         Connection busyClient = clients.get(0);
@@ -74,10 +73,7 @@ class ManyConnectionsTest {
             busyClient.claim(StrategyHeartbeatEncoder.TEMPLATE_ID, 0);
             busyClient.flush();
         }
-        for (Connection client : clients) {
-            client.claim(LogonEncoder.TEMPLATE_ID, 0);
-            client.flush();
-        }
+        sendFramesUntilRefusal();
 
         fixture.runCycles(3);
 
@@ -92,6 +88,17 @@ class ManyConnectionsTest {
 
         clients.forEach(ManyConnectionsTest::readFrames);
         assertThat(clients).noneMatch(Connection::isOpen);
+    }
+
+    /** Requests without a logon are ignored, and a Logon without a body is refused as soon as it is read. */
+    private void sendFramesUntilRefusal() {
+        for (Connection client : clients) {
+            for (int count = 1; count < FRAMES_PER_CLIENT; count++) {
+                client.claimMessage(new CancelOrderEncoder());
+            }
+            client.claim(LogonEncoder.TEMPLATE_ID, 0);
+            client.flush();
+        }
     }
 
     /** Returns whether there was any. */
