@@ -56,7 +56,7 @@ final class OrderService extends ServiceAdapter {
         return 512 + ((tableLength + bufferLength) >> 20);
     }
 
-    /** Only the leader's service is on the order path, so only it gets an exclusive CPU. */
+    /** Only the leader's service is on the order path, so it gets an exclusive CPU even if the services share one. */
     @Override
     public void onRoleChange(Cluster.Role role) {
         if (role == Cluster.Role.LEADER) {

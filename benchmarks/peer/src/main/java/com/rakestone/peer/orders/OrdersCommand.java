@@ -1,9 +1,9 @@
 package com.rakestone.peer.orders;
 
-import com.rakestone.bench.spool.TracePeaks;
 import com.rakestone.bench.load.ProcessOptions;
 import com.rakestone.bench.load.StrategyAffinity;
 import com.rakestone.bench.load.StrategyPlacement;
+import com.rakestone.bench.spool.TracePeaks;
 import com.rakestone.bench.spool.TraceSummary;
 import com.rakestone.bench.support.Waits;
 import com.rakestone.config.ClusterBuilder;
@@ -66,7 +66,7 @@ public final class OrdersCommand extends AeronCommand {
     @Option(names = "--spin-conductors", description = "The four media driver conductors spin too.")
     private boolean hasSpinningConductors;
 
-    /** Reserves 18 CPUs by default, which the strategies of {@code bench} leave of 32. The first venue is the busiest. */
+    /** Reserves 19 CPUs by default, or the 18 that many strategy processes leave of 32. The first venue is the busiest. */
     @Override
     protected List<List<String>> listThreadGroups() {
         List<String> venues = IntStream.range(0, ClusterBuilder.DEFAULT_VENUES.size())
@@ -77,10 +77,16 @@ public final class OrdersCommand extends AeronCommand {
         if (hasSpinningConductors) {
             groups.addAll(listExclusiveThreads(AeronThread.CONDUCTOR));
         }
-        groups.add(List.of(OrderService.LEADER_THREAD_NAME));
         groups.add(venues.subList(0, 1));
         groups.add(venues.subList(1, venues.size()));
-        groups.add(AeronThread.SERVICE.listNames());
+        if (createProcessOptions(Toggle.AUTO)
+                .isOversubscribed(Runtime.getRuntime().availableProcessors())) {
+            // The followers' services then share a CPU, which can limit the rate. See journal/peer-benchmark.md.
+            groups.add(groups.size() - 2, List.of(OrderService.LEADER_THREAD_NAME));
+            groups.add(AeronThread.SERVICE.listNames());
+        } else {
+            groups.addAll(listExclusiveThreads(AeronThread.SERVICE));
+        }
         return groups;
     }
 
@@ -138,6 +144,10 @@ public final class OrdersCommand extends AeronCommand {
                 optionName + " " + count + " must be from " + minCount + " to " + STRATEGY_COUNT);
     }
 
+    private ProcessOptions createProcessOptions(Toggle spin) {
+        return new ProcessOptions(processCount, threadsPerProcess, spin, List.of("-Xmn192m"));
+    }
+
     private SessionTuning getSessionTuning() {
         return new SessionTuning(hasExclusiveIngress, egressStreamCount, answerPollUs);
     }
@@ -171,7 +181,7 @@ public final class OrdersCommand extends AeronCommand {
     private List<ChildProcess> startStrategies(Workspace workspace, AeronSettings settings, Job job)
             throws IOException {
         Toggle spin = settings.load().cpus().threading() == Threading.SHARED ? Toggle.OFF : Toggle.AUTO;
-        ProcessOptions options = new ProcessOptions(processCount, threadsPerProcess, spin, List.of("-Xmn192m"));
+        ProcessOptions options = createProcessOptions(spin);
         int coreCount = Runtime.getRuntime().availableProcessors();
         List<Integer> allowedCpus = options.isOversubscribed(coreCount)
                 ? new StrategyAffinity(findInterruptCpu()).listCpus()
