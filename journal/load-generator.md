@@ -82,3 +82,27 @@ Restricting the nodes to the other 13 CPUs as well showed no further gain in one
 
 The affinity column was an accident. The first version read the core count under the restricted affinity, and so omitted C1. Sixty
 optimizing compilers then saturated 14 CPUs for six seconds. On 24 cores that version had a p99 of 864 ms, which was wrongly attributed to steal.
+
+## 600 strategies at 2,000,000 requests/s
+
+`SendLoopBenchmark` runs one of the six threads that `bench` plans for 32 cores, against stand-in gateways, on three vCPUs of an overloaded Xeon. Each of the three
+threads that were tried sent its 333,000 requests/s. Socket writes and reads are the largest cost, and they batch as the thread falls behind.
+
+The thread of the busiest strategy was bistable. Its median send lag was either 30 µs or 1.4 to 6.7 ms. After a stall, all 64 strategies have work, so a cycle takes
+about a millisecond. The busiest one gets 286 requests in that time, and a visit sent at most 256. It now gets up to eight visits in a cycle while it has that much work.
+
+| Send lag after a backlog of 100 ms, six iterations each, alternating | p90 of a 2 s run, ms |
+|---|---|
+| One visit | 0.07, 2.3, 3.5, 21, 24, 47 |
+| **Up to eight** | 0.08, 0.20, 0.24, 0.44, 2.3, 2.6 |
+
+A higher limit for every visit would not do, because the client also reads at most 1,024 events in a poll.
+
+The work before and after the run delays no request, but it decides how long a run takes:
+
+| Phase | CPU time for a request, one run each | For 120 million, extrapolated |
+|---|---|---|
+| Generating and splitting, on one thread | 696 ns; **489** with a guide table instead of binary searches. With five million working orders, 819 and 639. The traces are identical. | 60 to 80 s |
+| Checking, in `CheckerBenchmark` with 10 million requests | 4.7 µs, with a flat profile | 9.5 CPU-minutes. The join of the busiest strategy, with 14% of the requests, is one task of about 35 s. |
+
+No run of that size was made.

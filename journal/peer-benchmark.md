@@ -72,3 +72,14 @@ the machine varied between these runs.
 
 The floor moves an unframed byte stream, so its messages carry no timestamps. Each thread records when its position passed every
 16th message in a memory-mapped file, and the files are joined after the run. That costs one clock read per stage and sample.
+
+## Is the harness the limit at 500,000 requests/s?
+
+The job saturated at that rate. A replay of its log through `OrderService` alone, without Aeron, took 550 to 690 ns for a request on an overloaded Xeon. Both followers'
+services shared one CPU, and a follower's service holds back the flow control of the log. So the harness limited the job to 730,000 to 900,000 requests/s on that machine, less
+Aeron's own cost of delivering two entries to each follower.
+
+Each service now has its own CPU, unless the strategies run in many processes and need the nineteenth. **The job has not been run on 32 quiet cores since,** so this is one
+limit removed, and not yet shown to be the one that was reached.
+
+A quarter of the service's profile was the hash set of used IDs. A bitmap of them took 509 to 700 ns against 556 to 686 in three alternating runs, so it was not kept.
