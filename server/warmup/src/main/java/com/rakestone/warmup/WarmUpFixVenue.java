@@ -120,9 +120,12 @@ final class WarmUpFixVenue implements AutoCloseable {
         if (type.equals("1")) {
             sendMessage("0", "112=" + getValue("112") + "|");
         } else if (type.equals("D")) {
-            sendReport("0", "");
+            sendReport("0", formatOpenState());
             if (nextInboundNumber % ORDERS_PER_FILL == 0) {
-                sendReport("F", "32=" + getValue("38") + "|31=" + getValue("44") + "|");
+                sendReport(
+                        "F",
+                        formatOrderState('2', getValue("38"), "0") + "32=" + getValue("38") + "|31=" + getValue("44")
+                                + "|");
             } else {
                 openOrderIds.add(getValue("11"));
             }
@@ -137,10 +140,19 @@ final class WarmUpFixVenue implements AutoCloseable {
             sendMessage("9", "11=" + getValue("11") + "|" + previousId + "434=" + (isReplace ? 2 : 1) + "|102=1|");
         } else if (isReplace) {
             openOrderIds.add(getValue("11"));
-            sendReport("5", previousId);
+            sendReport("5", previousId + formatOpenState());
         } else {
-            sendReport("4", previousId);
+            sendReport("4", previousId + formatOrderState('4', "0", "0") + "58=CANCELED|");
         }
+    }
+
+    private String formatOpenState() {
+        return formatOrderState('0', "0", getValue("38")) + "38=" + getValue("38") + "|44=" + getValue("44") + "|";
+    }
+
+    /** A report without these fields takes the state machine's general path, so the JIT compiler would treat the usual one as cold. */
+    private static String formatOrderState(char orderStatus, String cumulativeQuantity, String leavesQuantity) {
+        return "39=" + orderStatus + "|14=" + cumulativeQuantity + "|151=" + leavesQuantity + "|6=0|";
     }
 
     private void sendReport(String executionType, String fields) {
