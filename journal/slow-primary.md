@@ -90,4 +90,4 @@ A slow network was tested only in simulated time, because the kernel had no `net
 ## Open
 
 In about 1 of 100 simulated FIX runs with a slow network, such as seed 700358, the handover is timely, but the successor then acks only 750 orders a second instead of over 1,400.
-Waits reach one second 2 s later. The cause is unknown.
+Waits reach one second 2 s later. Healing the network does not end that, so the slow standby is not the cause. The cause is unknown.
