@@ -69,7 +69,18 @@ What a statement does not say is not inferred:
 
 A fill that was recovered from CumQty, without an ID, is busted and replaced by the statement's. If several had different prices, the lowest is released.
 
-The property test found a key collision in its first run: `combineHash(executionId + c, orderId)` adds its arguments, so execution 1 of order 2 was execution 2 of order 1.
+A statement of 40,820 booked rows took 7.1, 4.8 and 4.5 s, of which 0.7 s is the command's start. The whole cluster had three CPUs, at a load average of 131 on 32 cores. Each row costs two
+journal entries, and a chunk of 256 rows at least three commits in sequence. A day of 300 million fills would take hours, so give such an import only the rows that `reconcile` lists.
+
+| Check | What it found |
+|---|---|
+| The property test | A key collision: `combineHash(executionId + c, orderId)` adds its arguments, so execution 1 of order 2 was execution 2 of order 1. |
+| The same, with evictions and repeated reports, in 21 of 3,000 seeds and then 2 of 6,000 | A repeated fill, and then a repeated correction, gave an imported fill a new row in the cache without its later bust. A repetition of that bust was booked. |
+| The simulator, in 1 of 300 runs with imports | A bust under a gateway's cancel of a rejected replace had that replace's ID. No import was involved: the run only has more busts. |
+| The simulator's `REPORT_ORDER` | An imported execution precedes earlier reports of its session. That is intended, so a run omits this check after such an import. A checker that knew the imported rows could keep it for the others. |
+| Files as spreadsheets save them | `1000000000001.0` was a new execution ID, and only the check for an overfill stopped it. It is now rejected. An ID that has lost its leading zeros still depends on that check. |
+
+The live engine has grown by the import. The fills without an ID, the positions in doubt and the detached orders remain, and they are what a cutoff and one order lifetime would delete.
 
 **Limits.** If the session reports a correction whose two parts were imported, after the cache has lost them, no record links them. A later bust that names the first ID is then taken for a repetition, until the next import.
 

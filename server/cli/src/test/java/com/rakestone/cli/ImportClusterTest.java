@@ -58,6 +58,7 @@ class ImportClusterTest extends ClusterTestBase {
             E4,FILLED,%s,SYM2,SELL,1,95     | line 3: side 'SELL' differs from its order's 'BUY'
             E3,FILLED,%s,SYM2,BUY,2,95      | line 3: execution_id 'E3' has another quantity or price in line 2
             E4,FILLED,%s,SYM2,BUY,10,95     | line 2: execution_id 'E3' is new, but the new rows of its order add 11
+            4.0,FILLED,%s,SYM2,BUY,1,95     | line 3: execution_id '4.0' was reformatted
             E4,FILLED,MANUAL,SYM2,BUY,1,95  | line 3: cl_ord_id 'MANUAL' is not the ClOrdID
             """)
     void fileWithAnInvalidRowBooksNothing(String row, String expectedError) {

@@ -32,6 +32,6 @@ public record Rejection(long lineNumber, String column, String value, String pro
     }
 
     public String describeProblem() {
-        return "line " + lineNumber + ": " + column + " '" + value + "' " + problem;
+        return "line " + lineNumber + ": " + column + " '" + value.replaceAll("\\p{Cntrl}", "?") + "' " + problem;
     }
 }

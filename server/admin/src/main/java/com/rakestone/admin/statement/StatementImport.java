@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -28,6 +29,9 @@ public final class StatementImport {
 
     private static final int ACCOUNT_TAG = 1;
     private static final int CHUNK_LENGTH = Command.ImportExecutions.MAX_ROW_COUNT;
+
+    /** Such an ID differs from the booked one, so its execution would look new. */
+    private static final Pattern REFORMATTED_NUMBER = Pattern.compile("\\d+[.,]0+");
 
     private record OrderKey(int groupId, int tradingDay, int strategyId, long orderId) {}
 
@@ -64,6 +68,9 @@ public final class StatementImport {
         } else if (!InboundMessageCodec.isValidId(row.executionId())) {
             addRejection(Rejection.ofExecution(
                     row, "must have 1 to " + InboundMessageCodec.MAX_ID_LENGTH + " printable ASCII characters"));
+        } else if (REFORMATTED_NUMBER.matcher(row.executionId()).matches()) {
+            addRejection(
+                    Rejection.ofExecution(row, "was reformatted as a decimal number; use the venue's original file"));
         } else {
             chunk.add(row);
         }
