@@ -25,6 +25,7 @@ Each entry gives the problem, the options with their measurements, and what fail
 - [Orders that must not be sent any more](withheld-orders.md)
 - [Failover time](failover-time.md)
 - [Handovers in a busy group](handovers.md)
+- [A slow primary](slow-primary.md)
 - [Replication transport: TCP or Aeron UDP](replication-transport.md)
 - [Pacing writes on a saturated network](write-pacing.md)
 - [Two million requests a second in four groups](scale.md)
@@ -113,6 +114,7 @@ Each entry gives the problem, the options with their measurements, and what fail
 - [Revoking keys](key-revocation.md)
 - [Issuing and rotating certificates](certificates.md)
 - [TLS on every link](tls.md)
+- [Containers](containers.md)
 - [The FIX adapter: a socket and a codec](fix-adapter.md)
 - [A FIX counterparty that we did not write](fix-venue.md)
 - [A FIX venue's IDs, time and text in events](venue-details.md)
