@@ -19,6 +19,7 @@ Each entry gives the problem, the options with their measurements, and what fail
 - [Measuring a replica's lag](lag.md)
 - [Venue reconciliation](reconciliation.md)
 - [The venue stage and report runs](report-runs.md)
+- [FIX reports in runs, and the plain path](fix-report-runs.md)
 - [Venue breaks and dead venues](venue-breaks.md)
 - [Loading positions, and correcting a day](position-load.md)
 - [Moving accounts between groups](account-moves.md)
@@ -51,6 +52,8 @@ Each entry gives the problem, the options with their measurements, and what fail
 - [Busts after a session's removal](retired-sessions.md)
 - [The ledger of executions](execution-ledger.md)
 - [Freezing the engine of version 4](engine-freeze.md)
+- [Rings instead of hash tables for requests, slots and identities](request-ring.md)
+- [The boundary between the state machine and FIX](session-layer.md)
 
 ## Storage
 
@@ -68,6 +71,7 @@ Each entry gives the problem, the options with their measurements, and what fail
 ## Speed
 
 - [The baseline](baseline.md)
+- [Where the time goes in the main job at full size](where-time-goes.md)
 - [Performance of release 0.1.0](performance-0.1.0.md)
 - [Performance of release 0.3.0](performance-0.3.0.md)
 - [Where an order's time goes](order-path-latency.md)
