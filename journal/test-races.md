@@ -61,3 +61,10 @@ fixed that, but left no failover of a client that had started from a state image
 
 `DivergenceScenarioTest` shows that two replicas' states are equal although their events differ. It compared the digests 50 ms after the snapshot command, and an unrelated
 change left the standby at index 41 and the primary at 42. It now compares them directly after the injection, and asserts that the indexes are equal.
+
+## A heap limit under G1
+
+`StateImageHeapTest` ran out of its 93 MiB on an overloaded host. **Wrong guess:** that version 5's tables had grown. The live heap was the same as with
+release 0.4.0: 69 MiB before the images and 84 MiB with them. Under G1, 93 MiB failed once and passed once, and release 0.4.0 failed with it too.
+With the serial collector and a young generation of 4 MiB, both builds fail with 86 MiB and pass with 88. The test now uses that collector and 90 MiB,
+which keeps the margin of 2 MiB that it was given under G1.

@@ -45,7 +45,9 @@ class StateImageHeapTest extends ClusterScenario implements ClusterListener {
     @Test
     @Tag("slow")
     void simultaneousImagesFitASmallHeap() throws IOException, InterruptedException {
-        List<String> command = JavaCommand.build(List.of("-Xmx93m"), StateImageHeapTest.class.getName(), List.of());
+        // The smallest heap that G1 needs varies by several MiB with the CPU load, so a compacting collector runs it.
+        List<String> jvmOptions = List.of("-XX:-UseG1GC", "-XX:+UseSerialGC", "-Xmn4m", "-Xmx90m");
+        List<String> command = JavaCommand.build(jvmOptions, StateImageHeapTest.class.getName(), List.of());
         Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
         List<String> outputLines =
                 process.inputReader(StandardCharsets.UTF_8).lines().toList();
