@@ -63,6 +63,18 @@ class VenueOrderIdTest {
     }
 
     @Test
+    void gapFilledOrderDelaysLaterRequestsOnlyForARoundTrip() {
+        fixture.submitOrder(buy(2, 10, 20), fixture.wallClockNs + 20_000_000);
+        fixture.advanceTime(30_000_000);
+        assertThat(link.takeMessages()).containsExactly("4 GAP_FILL", "5 TEST_REQUEST");
+        fixture.submitOrder(buy(3, 10, 20));
+
+        link.confirmSlots();
+
+        assertThat(link.takeMessages()).containsExactly("6 CANCEL 0 of 2", "7 NEW_ORDER 3");
+    }
+
+    @Test
     void detachedOrderKeepsItsId() {
         receiveReport(InboundType.ACCEPTED, 1, "A1");
         fixture.failOver();

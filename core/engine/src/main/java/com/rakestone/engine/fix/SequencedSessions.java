@@ -123,7 +123,7 @@ public final class SequencedSessions {
         if (!slots.tryRejectUnwrittenReplace(sessionId, requestNumber)) {
             lostRequests.applyGapFill(sessionId, requestNumber);
         }
-        slots.confirmFullWindow(sessionId);
+        slots.confirmGapFill(sessionId);
     }
 
     /** The previous primary's connections get no further output. */

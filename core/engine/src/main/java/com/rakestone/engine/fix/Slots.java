@@ -218,10 +218,21 @@ final class Slots {
 
     /** Follows a request whose slot no report confirms. Without a TestRequest, a full window would wait for the timer's. */
     void confirmFullWindow(int sessionId) {
+        if (countFreeSlots(sessionId) == 0) {
+            requestConfirmation(sessionId);
+        }
+    }
+
+    /** A gap-filled order gets no OrderID, so its cancel, and every request behind that, waits for a Heartbeat too. */
+    void confirmGapFill(int sessionId) {
+        if (countFreeSlots(sessionId) == 0 || fix.venueOrderIds.isEnabled(sessionId)) {
+            requestConfirmation(sessionId);
+        }
+    }
+
+    private void requestConfirmation(int sessionId) {
         int lastRow = rows.findRow(sessionId, layers.get(sessionId, NEXT_SLOT) - 1);
-        if (layers.getPhase(sessionId) == Phase.OPEN
-                && countFreeSlots(sessionId) == 0
-                && rows.getType(lastRow) != OutboundMessage.Type.TEST_REQUEST) {
+        if (layers.getPhase(sessionId) == Phase.OPEN && rows.getType(lastRow) != OutboundMessage.Type.TEST_REQUEST) {
             sendTestRequest(sessionId);
         }
     }
