@@ -233,7 +233,7 @@ final class DayCommands {
     }
 
     private void carryExposureOver() {
-        state.recoveredFills.resetBookedNotional();
+        state.recoveredFills.resetDailyAmounts();
         for (int accountId = 0; accountId < state.accounts.size(); accountId++) {
             state.accounts.set(accountId, AccountTable.FILLED_NOTIONAL, 0);
         }

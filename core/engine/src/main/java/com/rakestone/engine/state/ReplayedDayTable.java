@@ -5,6 +5,7 @@ import com.rakestone.engine.table.KeyedTable;
 import com.rakestone.engine.table.RowLayout;
 import java.util.OptionalInt;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /** The trading days of which each session has replayed an order in an unconfirmed restore, keyed by (session ID, day). */
 public final class ReplayedDayTable extends KeyedTable {
@@ -22,6 +23,10 @@ public final class ReplayedDayTable extends KeyedTable {
 
     public boolean containsDay(int sessionId, int tradingDay) {
         return findRow(sessionId, tradingDay) != NO_ROW;
+    }
+
+    public IntStream streamDays(int sessionId) {
+        return streamRows().filter(row -> getInt(row, OWNER) == sessionId).map(row -> getInt(row, KEY));
     }
 
     public boolean containsOnlyDay(int tradingDay) {

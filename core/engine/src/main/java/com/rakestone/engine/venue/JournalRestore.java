@@ -169,6 +169,7 @@ public final class JournalRestore {
         }
         if (state.dates.isLostDay(report.tradingDay) && isFirstAnswerToOrder(report)) {
             state.replayedDays.recordOrder(report.sessionId, report.tradingDay, getVenueTimeNs(report));
+            lostDays.inspectOrder(report.sessionId, report.tradingDay);
         }
         if (report.getType() == EventType.DAY_CLOSED
                 && report.tradingDay == group.getTradingDay()

@@ -9,14 +9,17 @@ import com.rakestone.engine.state.FormerNotionalTable;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.RecoveredFillTable;
 import com.rakestone.engine.state.State;
+import java.util.function.IntToLongFunction;
 
 /** Lets an operator repeat the correction of a date, which no venue's report shows. */
 public final class LostDays {
     private final State state;
+    private final RecoveredFills recoveredFills;
     private final FormerNotionalTable notionals;
 
     public LostDays(EngineServices services) {
         state = services.state();
+        recoveredFills = new RecoveredFills(services);
         notionals = state.formerNotionals;
     }
 
@@ -27,11 +30,7 @@ public final class LostDays {
         if (tradingDay < formerDay) {
             return;
         }
-        for (int accountId = 0; accountId < state.accounts.size(); accountId++) {
-            int row = notionals.insertRow(accountId, tradingDay);
-            notionals.set(row, FormerNotionalTable.FORMER_DAY, formerDay);
-            notionals.set(row, NOTIONAL, state.accounts.get(accountId, AccountTable.FILLED_NOTIONAL));
-        }
+        insertRows(tradingDay, formerDay, accountId -> state.accounts.get(accountId, AccountTable.FILLED_NOTIONAL));
         RecoveredFillTable fills = state.recoveredFills;
         fills.streamRows()
                 .filter(fill -> fills.getTradingDay(fill) == formerDay)
@@ -61,6 +60,36 @@ public final class LostDays {
             notionals.set(row, FormerNotionalTable.FORMER_DAY, passedDay);
             notionals.set(row, NOTIONAL, 0);
         });
+    }
+
+    /**
+     * Follows a replayed order of {@code orderDay}. A faster session without an order on that day has made the current day
+     * the correction of a mistyped date. If this session shows that date first, {@code orderDay} has corrected it instead.
+     */
+    void inspectOrder(int sessionId, int orderDay) {
+        int currentDay = state.group.getTradingDay();
+        if (orderDay >= currentDay || state.dates.isPartOfCurrentDay(orderDay)) {
+            return;
+        }
+        int[] mistypedDays = state.replayedDays
+                .streamDays(sessionId)
+                .filter(day -> day > currentDay && state.dates.isPartOfCurrentDay(day))
+                .toArray();
+        for (int mistypedDay : mistypedDays) {
+            state.dates.recordCorrection(mistypedDay, orderDay);
+            recoveredFills.endDay(mistypedDay);
+        }
+        if (mistypedDays.length > 0 && notionals.size() == 0) {
+            insertRows(currentDay, orderDay, accountId -> 0);
+        }
+    }
+
+    private void insertRows(int openedDay, int formerDay, IntToLongFunction getNotional) {
+        for (int accountId = 0; accountId < state.accounts.size(); accountId++) {
+            int row = notionals.insertRow(accountId, openedDay);
+            notionals.set(row, FormerNotionalTable.FORMER_DAY, formerDay);
+            notionals.set(row, NOTIONAL, getNotional.applyAsLong(accountId));
+        }
     }
 
     /** Returns whether {@code tradingDay} is open, and now continues the former day. {@link RecoveredFills} adds the rest. */

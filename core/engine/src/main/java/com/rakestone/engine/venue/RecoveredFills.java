@@ -7,6 +7,7 @@ import com.rakestone.engine.api.Alarm;
 import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.risk.Amounts;
 import com.rakestone.engine.state.GroupTable;
+import com.rakestone.engine.state.PositionTable;
 import com.rakestone.engine.state.RecoveredFillTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.state.SymbolTable;
@@ -37,11 +38,12 @@ public final class RecoveredFills {
             int row = fills.findOrAddRow(report.tradingDay, report.accountId, report.symbolId);
             addAmount(row, AMOUNT, sign * Amounts.multiplySaturated(report.quantity, Math.abs(report.price)));
             addAmount(row, BOOKED_NOTIONAL, sign * bookedNotional);
+            long positionChange = sign * (report.getSide() == Side.BUY ? report.quantity : -report.quantity);
             if (sign < 0) {
-                fills.add(
-                        row,
-                        RecoveredFillTable.BUST_CHANGE,
-                        report.getSide() == Side.BUY ? -report.quantity : report.quantity);
+                fills.add(row, RecoveredFillTable.BUST_CHANGE, positionChange);
+            }
+            if (state.dates.isPartOfCurrentDay(report.tradingDay)) {
+                fills.add(row, RecoveredFillTable.DAY_CHANGE, positionChange);
             }
         }
     }
@@ -92,16 +94,33 @@ public final class RecoveredFills {
         }
     }
 
+    /** Moves the executions of a lost day that the current one no longer continues into the opening positions. */
+    void endDay(int tradingDay) {
+        fills.streamRows().filter(row -> fills.getTradingDay(row) == tradingDay).forEach(row -> {
+            state.positions.add(
+                    findPosition(row), PositionTable.OPENING_QUANTITY, fills.get(row, RecoveredFillTable.DAY_CHANGE));
+            fills.set(row, RecoveredFillTable.DAY_CHANGE, 0);
+            bookNotional(row, 0);
+        });
+    }
+
     private void raiseNotional(int row) {
-        int symbolId = fills.getSymbolId(row);
-        long notional = state.symbols.convertPrice(symbolId, SymbolTable.FACTOR, fills.get(row, AMOUNT));
-        long increase = notional - fills.get(row, BOOKED_NOTIONAL);
-        if (increase > 0) {
-            fills.set(row, BOOKED_NOTIONAL, notional);
-            int position = state.positions.findOrAddPosition(fills.getAccountId(row), symbolId);
-            services.exposure().bookExecution(position, 0, increase);
-            services.allocations().reviewPosition(position);
+        long notional = state.symbols.convertPrice(fills.getSymbolId(row), SymbolTable.FACTOR, fills.get(row, AMOUNT));
+        if (notional > fills.get(row, BOOKED_NOTIONAL)) {
+            bookNotional(row, notional);
         }
+    }
+
+    private void bookNotional(int row, long notional) {
+        long change = notional - fills.get(row, BOOKED_NOTIONAL);
+        fills.set(row, BOOKED_NOTIONAL, notional);
+        int position = findPosition(row);
+        services.exposure().bookExecution(position, 0, change);
+        services.allocations().reviewPosition(position);
+    }
+
+    private int findPosition(int row) {
+        return state.positions.findOrAddPosition(fills.getAccountId(row), fills.getSymbolId(row));
     }
 
     /** A bust may be of a fill in the backup, which no row has. */
