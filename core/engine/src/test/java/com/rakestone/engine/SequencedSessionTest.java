@@ -43,6 +43,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The session layer: numbers, gaps, timers, days and breaks. After a first logon, the next slot and number are 3. */
 class SequencedSessionTest {
@@ -643,6 +644,34 @@ class SequencedSessionTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
+    void cancelThatWasRefusedBeforeTheRollIsRepeatedBeforeAnyBreak(boolean isRefusedAgain) {
+        link.logOn();
+        fixture.submitOrder(buy(1, 10, 20));
+        detachSession();
+        link.logOn();
+        link.fireTimer(200);
+        link.receive(CANCEL_REJECTED, 1, Reason.VENUE_REJECTED);
+        link.confirmSlots();
+        link.takeMessages();
+        fixture.applyCommand(new Command.OpenDay(SECOND_DAY));
+        link.fireTimer(SequencedLink.REPORT_TIMEOUT_MS);
+        link.fireTimer(SequencedLink.REPORT_TIMEOUT_MS);
+        assertThat(link.takeMessages()).anyMatch(message -> message.endsWith("CANCEL 0 of 1"));
+        assertThat(fixture.getActiveAlarms()).doesNotContain(Alarm.Kind.VENUE_BREAK);
+
+        if (isRefusedAgain) {
+            refuseCancelAndAwaitTimeout();
+        } else {
+            link.receive(CANCEL_REJECTED, 1, Reason.UNKNOWN_ORDER);
+            link.fireTimer(200);
+        }
+
+        assertThat(fixture.getActiveAlarms().contains(Alarm.Kind.VENUE_BREAK)).isEqualTo(isRefusedAgain);
+        assertThat(fixture.getExposure().workingNotional()).isEqualTo(isRefusedAgain ? 200 : 0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
     void resyncOfAnotherBreakDoesNotReleaseADetachedOrder(boolean followsRefusal) {
         link.logOn();
         fixture.submitOrder(buy(1, 10, 20));
@@ -683,6 +712,26 @@ class SequencedSessionTest {
         assertThat(fixture.output.alarms)
                 .filteredOn(alarm -> alarm.detail().contains("could not cancel order"))
                 .hasSize(2);
+    }
+
+    /** A deposed primary's delayed Logon consumes number 1 of the venue's new numbering. */
+    @Test
+    @ExpectedToFail(value = "the consumed number counts as a lost request", withExceptions = AssertionError.class)
+    void delayedLogonAfterAScheduledResetAndAColdStartShowsNoLostHistory() {
+        link.resetPolicy = SequenceResetPolicy.VENUE_SCHEDULE;
+        tradeOneOrder();
+        openNextDay();
+        fixture.startEpoch();
+        fixture.applyEntry(new ColdStartEntryEncoder().wrap(fixture.body, 0));
+        link.connect();
+        link.nextInboundNumber = 1;
+        link.receive(LOGOUT, 0);
+
+        link.connect();
+        link.nextInboundNumber = 3;
+        link.receive(LOGOUT, 2);
+
+        assertThat(fixture.engine.getJournalGeneration()).isZero();
     }
 
     @Test

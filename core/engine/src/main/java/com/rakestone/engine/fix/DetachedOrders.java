@@ -2,6 +2,7 @@ package com.rakestone.engine.fix;
 
 import static com.rakestone.engine.fix.SequencedSessionTable.STATUS_FAILURE_COUNT;
 import static com.rakestone.engine.state.DetachedOrderTable.HAS_END_PROOF;
+import static com.rakestone.engine.state.DetachedOrderTable.IS_REFUSED_ON_OWN_DAY;
 import static com.rakestone.engine.state.DetachedOrderTable.IS_REPORTED;
 import static com.rakestone.engine.state.DetachedOrderTable.REFUSED_SLOT;
 import static com.rakestone.engine.state.DetachedOrderTable.REPLACE_NUMBER;
@@ -113,6 +114,7 @@ final class DetachedOrders {
                 .toArray();
         for (int row : dueRows) {
             rows.set(row, SLOT, fix.sequencedSessions.get(sessionId, SequencedSessionTable.NEXT_SLOT));
+            rows.setFlag(row, IS_REFUSED_ON_OWN_DAY, false);
             if (rows.isSet(row, REQUESTS_STATUS)
                     && fix.sequencedSessions.get(sessionId, STATUS_FAILURE_COUNT) == MAX_STATUS_FAILURE_COUNT) {
                 // The row expires as if the venue had ignored the request.
@@ -210,7 +212,9 @@ final class DetachedOrders {
             if (!tryRequestFills(row, message)) {
                 endVersion(row, message);
             }
-        } else if (!message.hasOpenStatus() && rows.get(row, TRADING_DAY) != state.group.getTradingDay()) {
+        } else if (rows.get(row, TRADING_DAY) == state.group.getTradingDay()) {
+            rows.setFlag(row, IS_REFUSED_ON_OWN_DAY, true);
+        } else if (!message.hasOpenStatus()) {
             rows.setFlag(row, REQUESTS_STATUS, true);
             rows.set(row, REFUSED_SLOT, rows.get(row, SLOT));
             rows.set(row, SLOT, 0);
@@ -327,7 +331,8 @@ final class DetachedOrders {
 
     /**
      * Repeats the refused or unanswered cancels up to {@code lastSlot}. A venue may refuse those of an earlier day
-     * permanently, so they also raise a break, which lets the operator release them.
+     * permanently, so they also raise a break, which lets the operator release them. A refusal from before the roll does
+     * not show that.
      */
     void expireCancels(int sessionId, long lastSlot) {
         deleteEndedOrders(sessionId);
@@ -343,7 +348,9 @@ final class DetachedOrders {
             rows.set(row, SLOT, 0);
             rows.setFlag(row, REQUESTS_STATUS, false);
             rows.set(row, REFUSED_SLOT, 0);
-            if (rows.get(row, TRADING_DAY) != state.group.getTradingDay() && !rows.isSet(row, IS_REPORTED)) {
+            if (rows.get(row, TRADING_DAY) != state.group.getTradingDay()
+                    && !rows.isSet(row, IS_REFUSED_ON_OWN_DAY)
+                    && !rows.isSet(row, IS_REPORTED)) {
                 reportOrder(sessionId, row);
                 hasNewRefusal = true;
             }

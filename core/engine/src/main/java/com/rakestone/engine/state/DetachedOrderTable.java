@@ -54,6 +54,9 @@ public final class DetachedOrderTable extends KeyedTable {
     /** The slot of the refused cancel that the status request follows, and whose timeout it keeps; otherwise 0. */
     public static final Column REFUSED_SLOT = LAYOUT.addLong("refused_slot");
 
+    /** The venue has refused the latest cancel while the order's trading day was the current one. */
+    public static final Column IS_REFUSED_ON_OWN_DAY = LAYOUT.addFlag("is_refused_on_own_day");
+
     /** The venue has no open order with this ID, and only its filled quantity is unknown. */
     public static final Column HAS_END_PROOF = LAYOUT.addFlag("has_end_proof");
 
