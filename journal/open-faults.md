@@ -38,7 +38,7 @@ and [missed targets](missed-targets.md) has the speed targets.
 | The cancel of a FIX order that a restore has lost, or that a bust reopens after 131,072 later ClOrdIDs, lacks the tags that its acceptance or that bust does not echo. A venue that requires them leaves it working. | `LostFixOrderTest.cancelOfALostOrderHasItsHeaderTags` |
 | If a restore keeps its date, the backup's open orders at a venue that has been removed since stay reserved, and `config apply` refuses that removal until the venue answers. | `AbsentSessionRestoreTest.removalOfAnExcusedSessionReleasesAnOrderOfTheCurrentDay` |
 | If a restore has opened a later day, removing a FIX session that `accept-journal` has excused leaves the backup's orders uncanceled when its venue returns. They work without a reservation, so cancel them at the venue. | `AbsentSessionRestoreTest.orderOfARemovedExcusedSessionIsCanceledWhenItsVenueReturns` |
-| In one simulated FIX run, a restore over a corrected date and a day roll counts too much filled notional. The cause is unknown. | No test. [Seed 301421](bugs/failing-fix-seeds.md) of `shared` fails at commit df62cb3f. |
+| After a restore over a mistyped date, its correction and a roll, the wrong date's fills can count as the current day's, if no session has orders of both the wrong and the corrected date. That denies orders that fit, and a load of opening positions counts those fills twice. | `PassedCorrectionTest.dayOfASessionWithoutAnOrderOfTheMistypedDateTakesItsFilledNotional` |
 | After a restore, an ID whose denial was lost can trade. | `LostHistoryTest.retryOfLostDenialIsNotAcked` |
 | If the lost history corrected a wrong date that had orders, a restore can open the wrong one. `confirm-restore` waits for the operator to name the date. | `LostHistoryTest.correctDayOpensIfNoSessionHasOrdersOfBothDates` |
 
@@ -78,7 +78,7 @@ and [missed targets](missed-targets.md) has the speed targets.
 | After all three hosts have rebooted, earlier orders count against the rate limit until the primary's process has run for a second. | `CommitTest.rateWindowOfOneSecondEndsDuringARebootOfEveryHost` |
 | Until `clear-breaks`, exposure stays reserved for a late execution after a `positions load`, a `positions set`, the activation of version 4 or a move to an added group, and for a detached FIX order whose fills the venue does not state after a reset. That can deny an order that fits. | `DoubtfulPositionTest.orderThatFitsTheTruePositionIsAcked`, `DetachedOutcomeTest.unfilledOrderThatTheVenueCallsUnknownIsReleased` |
 | After a FIX bust, a report that a later fill's report has overtaken can count as a contradiction. That is a venue break, and cancels the order. | `CrossedBustTest.fillThatABustAndAFillHaveOvertakenIsNoContradiction` |
-| In one simulated FIX run, an execution stays reserved until `clear-breaks` although the checker knows no load that can include it. The cause is unknown. | No test. [Seed 305497](bugs/failing-fix-seeds.md) of `per-account` fails at commit df62cb3f. |
+| After a partial `positions load` or a `positions set`, a late execution stays reserved until `clear-breaks` even if the command did not name its position, or any position of its group. | `DoubtfulPositionTest.bustOfAPositionThatNoLoadHasIsNotInDoubt` |
 | At a FIX venue, a crossing post-only order gets `VENUE_REJECTED` instead of `VENUE_POST_ONLY`. | `OrderStateDecodingTest.rejectOfAPostOnlyOrderHasItsOwnReason` |
 | After a FIX bust or correction, an acked replace is rejected unsent, with `VENUE_QUANTITY_UNKNOWN`, until the venue's reports or its answer to an OrderStatusRequest determine the order's CumQty. | `ReplaceAfterBustTest.ackedReplaceIsSentIfNoReportHasCumQty` |
 | On the day of an upgrade from 0.1.0, a conflict can pass for a retry. | `Version1FingerprintTest.symbolWithTheSameShortHashIsAConflict` |
@@ -99,8 +99,8 @@ and [missed targets](missed-targets.md) has the speed targets.
 | While 4,096 FIX executions await a search of the history, their session is down unless it has a spare, and its other reports wait. | `HeldExecutionOverflowTest.pausedSessionWithoutASpareAcksOrders` |
 | A path that accepts TCP connections and carries nothing keeps a FIX session down for 11 s. The orders that are acked in the first 1.2 s of that silence wait as long. | `FixAdapterTest.pathThatCarriesNothingCausesAHandoverWithinOneSecond` |
 | With TLS, a gateway whose clock is beyond the expiry of a peer's certificate, but not of its own, cannot connect to that peer. | `TlsCertificateTest.nodeWhoseClockIsBeyondOnlyItsPeersCertificateAcceptsIt` |
-| In three simulated FIX runs, an earlier day's detached order without proof of its end keeps its session in a venue break, which only `session resync` ends. | No test. [Seed 302179](bugs/failing-fix-seeds.md) of `shared` fails at commit df62cb3f. |
-| In two simulated FIX runs with a bulk cancel, a strategy still replays its events 15 s after the last fault, and its requests wait. The cause is unknown. | No test. [Seed 304277](bugs/failing-fix-seeds.md) of `shared` fails at commit df62cb3f. |
+| After all hosts reboot, a lost primary's delayed Logon that follows a FIX venue's scheduled reset can pass for lost history. The group then waits for `confirm-restore`, and its strategies cannot resume from their sequences. | `SequencedSessionTest.delayedLogonAfterAScheduledResetAndAColdStartShowsNoLostHistory` |
+| A replay from the disk reads one page at a time, and the strategy's requests wait for its end. With the simulator's small pages and a latency of 3 ms, 18,000 FIX events take over 15 s. | `BulkCancelScenarioTest.replayAfterACancelAllAtAFixVenueDelivers1200EventsPerSecond` |
 | With one host down, a reboot of a second stops the group until the first returns or an operator runs `force-join`. | `RebootOutageScenarioTest.twoReplicasTradeAfterOneRebootsWhileTheThirdIsDown` |
 | After two or three hosts reboot, one unreachable venue blocks all trading until `accept-journal`. | `RebootOutageScenarioTest.reachableVenueTradesAfterAllHostsRebootWhileAnotherIsUnreachable` |
 
@@ -120,6 +120,7 @@ All are from builds up to 0.3.0, at up to 200,000 requests/s. None lost or repea
 - Single runs had waits of 1.9 to 6 s without an established cause ([memory bounds](memory-bounds.md), [failover time](failover-time.md), [write pacing](write-pacing.md)).
   Replicas twice stayed behind for 35 and 59 s ([promise check](promise-check.md)).
 - After a stall with 600 strategies on a saturated host, `kill` took up to 7.6 s ([partitions](partial-partitions.md)).
+- In a later build, an ack took 1,006 ms in one [simulated FIX run](bugs/failing-fix-seeds.md#fresh-seeds) whose primary had a slow network.
 - Before Linux 6.15, 5% [packet loss](packet-loss.md) on every host breaks the limit, unless the operator lowers `rto_min`.
 
 ## Gaps in the checks
@@ -130,6 +131,7 @@ All are from builds up to 0.3.0, at up to 200,000 requests/s. None lost or repea
   The comparison with the venues' books covers quantities and filled notional there, but no limit. It skips the filled notional after a lost ledger.
 - The checkers exempt FIX arrivals for 6 s after a broken path, a power loss or a stall without the watchdog. `tools/quickfix-check` checks no wait.
 - The simulator applies the one-second limit to the faults of one replica, but not to a link delay, to slow disks on a whole group, or to its random fault phase.
+- `REPORT_ORDER` requires ledger order of imported executions too, which an import does not keep. So about 1 in 100 [FIX seeds](bugs/failing-fix-seeds.md#fresh-seeds) fails.
 - The simulator's operator can make a partial load without rows, which the command refuses. The comparison with the venues' books then allows no reservation, so seed 203456 of `per-account` fails at commit f5c135c8 with `EXPOSURE_MISMATCH`.
 - The random runs' FIX venue refuses a deposed primary's delayed reset, which is a known issue.
 - No random run has a `force-join`, an upgrade, a diverged replica or an exhausted capacity.

@@ -80,6 +80,16 @@ class DoubtfulPositionTest {
     }
 
     @Test
+    @ExpectedToFail(value = "a group records only the day of its last load", withExceptions = AssertionError.class)
+    void bustOfAPositionThatNoLoadHasIsNotInDoubt() {
+        fixture.applyCommand(new Command.LoadPositions(List.of(new OpeningPosition("OTHER", "ABC", 5))));
+
+        bustFill(4);
+
+        assertPositionRange(6, 6);
+    }
+
+    @Test
     void bustWithoutALoadIsNotInDoubt() {
         bustFill(4);
 

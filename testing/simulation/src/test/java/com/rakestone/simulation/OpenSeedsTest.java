@@ -9,7 +9,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Seeds that failed in an earlier build. Their runs have changed since, so a pass proves no fix:
- * journal/bugs/failing-fix-seeds.md has the state of each fault.
+ * journal/bugs/failing-fix-seeds.md names the test of each fault.
  */
 class OpenSeedsTest {
     @ParameterizedTest

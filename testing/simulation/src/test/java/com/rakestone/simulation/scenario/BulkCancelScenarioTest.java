@@ -6,7 +6,11 @@ import com.rakestone.checker.history.Action;
 import com.rakestone.checker.history.TraceRow;
 import com.rakestone.protocol.sbe.EventType;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BulkCancelScenarioTest extends ClusterScenario {
     /** The cancel-all takes two steps. */
@@ -24,6 +28,29 @@ class BulkCancelScenarioTest extends ClusterScenario {
 
         invariants.settleAndCheck();
         assertThat(listEventTypes(order)).containsExactly(EventType.ACKED, EventType.ACCEPTED);
+    }
+
+    /** A random run allows 15 s for the 18,000 events of 6,000 canceled orders. This is a fifth of both. */
+    @Test
+    @ExpectedToFail(
+            value = "a replay reads one page of 256 bytes per disk latency",
+            withExceptions = AssertionError.class)
+    void replayAfterACancelAllAtAFixVenueDelivers1200EventsPerSecond() {
+        options.bufferScale = 4;
+        options.busyStepNs = TimeUnit.MILLISECONDS.toNanos(1);
+        options.threadSkipProbability = 0.4;
+        options.builder.fixVenues(name -> true, List.of("sequence_reset=never"));
+        startCluster();
+        IntStream.range(0, 1200).forEach(index -> sendOrder());
+        cluster.runUntilSettled();
+        strategy.sendRequest(createRequest(Action.CANCEL_ALL, venue.getName()));
+        cluster.runUntil(() -> strategy.getLog().getEvents().size() > 3600);
+        primary.getDisk().setLatency(Duration.ofMillis(3));
+
+        strategy.setResumeSequenceSelector(sequence -> 0);
+        strategy.restart();
+
+        assertThat(cluster.runUntil(strategy::isIdle)).isLessThan(Duration.ofSeconds(3));
     }
 
     private void startWithRestingOrders() {
