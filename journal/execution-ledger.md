@@ -43,6 +43,9 @@ A lookup reads each page with an execution of its order, so its cost grows with 
 had built its ack with the wrong function. The simulator found it within 30 seeds once imports made lookups common; no seed reaches 131,072 executions. Release 0.4.0 had the same
 comparison, so its search never saw a bust of the next day.
 
+**A wrong check.** `REPORT_ORDER` required ledger order of imported executions too, and failed in 20 of 600 simulated runs with imports. An import books rows in any order,
+and ahead of its session's unread reports. The checker now exempts exactly the imported events, and only in a run that imports. Every other report must keep its order.
+
 ## One booking for sessions and imports
 
 `engine/ledger` has the records and the booking, and names no protocol. A session's layer identifies the order and recognizes its own protocol's repetitions, as FIX does by CumQty and PossResend.

@@ -131,7 +131,6 @@ All are from builds up to 0.3.0, at up to 200,000 requests/s. None lost or repea
   The comparison with the venues' books covers quantities and filled notional there, but no limit. It skips the filled notional after a lost ledger.
 - The checkers exempt FIX arrivals for 6 s after a broken path, a power loss or a stall without the watchdog. `tools/quickfix-check` checks no wait.
 - The simulator applies the one-second limit to the faults of one replica, but not to a link delay, to slow disks on a whole group, or to its random fault phase.
-- `REPORT_ORDER` requires ledger order of imported executions too, which an import does not keep. So about 1 in 100 [FIX seeds](bugs/failing-fix-seeds.md#fresh-seeds) fails.
 - The simulator's operator can make a partial load without rows, which the command refuses. The comparison with the venues' books then allows no reservation, so seed 203456 of `per-account` fails at commit f5c135c8 with `EXPOSURE_MISMATCH`.
 - The random runs' FIX venue refuses a deposed primary's delayed reset, which is a known issue.
 - No random run has a `force-join`, an upgrade, a diverged replica or an exhausted capacity.

@@ -1,6 +1,7 @@
 package com.rakestone.checker;
 
 import com.rakestone.checker.history.History;
+import com.rakestone.checker.history.ImportedEvent;
 import com.rakestone.checker.history.LimitChange;
 import com.rakestone.checker.history.ScopeLimitChange;
 import com.rakestone.checker.result.CheckResult;
@@ -46,10 +47,15 @@ public final class HistoryChecker {
 
     /** Checks {@code history}. An exception from one of its sources is rethrown unchanged. */
     public CheckResult checkHistory(History history) {
+        return checkHistory(history, Set.of());
+    }
+
+    /** As {@link #checkHistory(History)}, but {@code importedEvents} need not be in ledger order. */
+    public CheckResult checkHistory(History history, Set<ImportedEvent> importedEvents) {
         NameDictionary names = new NameDictionary();
         ViolationLog violations = new ViolationLog();
         SourceScan scan = scanSources(history, names, violations);
-        RunContext run = new RunContext(history, names, violations, scan.getLastTimeNs());
+        RunContext run = new RunContext(history, importedEvents, names, violations, scan.getLastTimeNs());
         JoinOutput output = joinStrategies(run, scan.removeRecords());
         LongAdder falseDenialCount = new LongAdder();
         checkAccountsAndSessions(run, output, falseDenialCount);

@@ -44,7 +44,7 @@ final class LedgerJoin {
         if (position == null) {
             return false;
         }
-        if (position.delivery == Delivery.IN_ORDER) {
+        if (position.delivery == Delivery.IN_ORDER && !context.run().isImported(context.strategyId(), row.event)) {
             reportOrder.checkDelivery(position.sessionId, position.rowNumber, row.event);
         }
         if (report.type() == EventType.FILLED && context.run().hasArrivalTimes) {

@@ -2,8 +2,10 @@ package com.rakestone.checker;
 
 import com.rakestone.checker.history.Exemption;
 import com.rakestone.checker.history.History;
+import com.rakestone.checker.history.ImportedEvent;
 import com.rakestone.checker.history.RunMetadata;
 import com.rakestone.checker.result.Check;
+import com.rakestone.protocol.Event;
 import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.reference.SymbolDefinition;
 import java.util.Comparator;
@@ -44,9 +46,16 @@ final class RunContext {
 
     private final Map<String, SymbolRules> symbols;
     private final boolean hasValuations;
+    private final Set<ImportedEvent> importedEvents;
     private final Map<String, LimitSchedule> schedules;
 
-    RunContext(History history, NameDictionary names, ViolationLog violations, long lastTimeNs) {
+    RunContext(
+            History history,
+            Set<ImportedEvent> importedEvents,
+            NameDictionary names,
+            ViolationLog violations,
+            long lastTimeNs) {
+        this.importedEvents = importedEvents;
         this.names = names;
         this.violations = violations;
         metadata = history.metadata();
@@ -62,6 +71,10 @@ final class RunContext {
         schedules = LimitSchedule.createSchedules(history);
         hasSelfTradePrevention =
                 schedules.values().stream().anyMatch(schedule -> schedule.isEverEnabled(LimitType.PREVENT_SELF_TRADES));
+    }
+
+    boolean isImported(int strategyId, Event event) {
+        return !importedEvents.isEmpty() && importedEvents.contains(ImportedEvent.fromEvent(strategyId, event));
     }
 
     @Nullable

@@ -2,6 +2,7 @@ package com.rakestone.checker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.rakestone.checker.history.ImportedEvent;
 import com.rakestone.checker.history.TraceRow;
 import com.rakestone.checker.history.VenueRow;
 import com.rakestone.checker.history.VenueRowType;
@@ -10,6 +11,7 @@ import com.rakestone.checker.result.Violation;
 import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.protocol.sbe.Side;
 import java.util.Collections;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -105,6 +107,25 @@ class EventOrderTest {
         history.completeFill(second, 1);
         history.receiveReport(first, earlierFill);
         assertThat(history.checkHistory().violations())
+                .extracting(Violation::check)
+                .isEqualTo(Collections.nCopies(violationCount, Check.REPORT_ORDER));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true,false,0", "false,false,2", "true,true,1"})
+    void onlyAnImportedExecutionMayOvertakeReports(boolean isImported, boolean swapsReports, int violationCount) {
+        TraceRow order = history.completeRequest(history.sendNew(1));
+        VenueRow firstFill = history.recordFill(order, 1, order.price);
+        VenueRow secondFill = history.recordFill(order, 2, order.price);
+        VenueRow lastFill = history.recordFill(order, 3, order.price);
+        ImportedEvent earlyEvent =
+                ImportedEvent.fromEvent(order.strategyId, history.receiveReport(order, lastFill).event);
+        history.receiveReport(order, swapsReports ? secondFill : firstFill);
+        history.receiveReport(order, swapsReports ? firstFill : secondFill);
+
+        assertThat(new HistoryChecker()
+                        .checkHistory(history.toHistory(), isImported ? Set.of(earlyEvent) : Set.of())
+                        .violations())
                 .extracting(Violation::check)
                 .isEqualTo(Collections.nCopies(violationCount, Check.REPORT_ORDER));
     }

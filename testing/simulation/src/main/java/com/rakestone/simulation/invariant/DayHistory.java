@@ -3,6 +3,7 @@ package com.rakestone.simulation.invariant;
 import com.rakestone.checker.history.Action;
 import com.rakestone.checker.history.EventRow;
 import com.rakestone.checker.history.History;
+import com.rakestone.checker.history.ImportedEvent;
 import com.rakestone.checker.history.LimitChange;
 import com.rakestone.checker.history.RowReader;
 import com.rakestone.checker.history.RowSource;
@@ -75,6 +76,17 @@ record DayHistory(
                 metadata.limitChanges(limitChanges)
                         .openingPositions(listOpeningPositions())
                         .build());
+    }
+
+    Set<ImportedEvent> findImportedEvents() {
+        return cluster.getStrategies().stream()
+                .flatMap(strategy -> strategy.getLogs().stream())
+                .filter(log -> log.getTradingDay() == tradingDay)
+                .flatMap(log -> log.getEvents().stream())
+                .filter(row -> row.event.venueDetails != null
+                        && row.event.venueDetails.getText().equals("imported from a statement"))
+                .map(row -> ImportedEvent.fromEvent(row.strategyId, row.event))
+                .collect(Collectors.toSet());
     }
 
     /** Adds rows to {@code exposures} that cancel the day's loads. The checker sums the rows of an account. */

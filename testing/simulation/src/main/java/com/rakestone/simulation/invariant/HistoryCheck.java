@@ -5,7 +5,6 @@ import com.rakestone.checker.HistoryChecker;
 import com.rakestone.checker.history.EventRow;
 import com.rakestone.checker.history.Exemption;
 import com.rakestone.checker.history.RunMetadata;
-import com.rakestone.checker.result.Check;
 import com.rakestone.checker.result.CheckResult;
 import com.rakestone.checker.result.Violation;
 import com.rakestone.engine.api.Command;
@@ -256,14 +255,13 @@ public final class HistoryCheck implements Invariant {
         if (tradingDay == lastCheckedDay && resets.isEmpty(tradingDay) && raisedSymbols.isEmpty()) {
             metadata.gatewayExposure(day.subtractLoads(exposures));
         }
-        CheckResult result =
-                new HistoryChecker().checkHistory(day.buildHistory(metadata, scopeLimits.listFirmWideChanges()));
-        List<Violation> violations = result.violations().stream()
-                .filter(violation -> !hasEarlyImport || violation.check() != Check.REPORT_ORDER)
-                .toList();
-        if (!violations.isEmpty()) {
-            throw new AssertionError(violations.get(0).check() + ": on " + tradingDay + ", "
-                    + violations.stream().map(Violation::toString).collect(Collectors.joining("\n")));
+        CheckResult result = new HistoryChecker()
+                .checkHistory(
+                        day.buildHistory(metadata, scopeLimits.listFirmWideChanges()),
+                        hasEarlyImport ? day.findImportedEvents() : Set.of());
+        if (!result.isPassed()) {
+            throw new AssertionError(result.violations().get(0).check() + ": on " + tradingDay + ", "
+                    + result.violations().stream().map(Violation::toString).collect(Collectors.joining("\n")));
         }
     }
 
