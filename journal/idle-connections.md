@@ -41,6 +41,12 @@ Repeat the workloads of 600 and 2,000 strategies on a quiet host.
 - **Equal visits starve the busiest strategy.** A visit takes 256 frames, and a round of 2,000 connections took an estimated 25 to 50 ms, which limits a strategy to 5,000 to 10,000 requests/s.
 - That queue then let a cycle admit more than the engine stage applies, and the in-flight limit does not prevent it: its floor of 128 for each strategy is 256,000 in all.
 
+## A lost wakeup in the simulator
+
+One FIX seed left a strategy's socket unread for ever. A simulated socket was reported as readable, its link was blocked before the stage's next cycle, and so the stage
+read nothing, which alone would have armed the report again. A TCP socket stays readable, so the fault was in the fake, which now arms itself. The search also showed one real case: a TLS socket
+whose CA is retired becomes readable without an event. Each tick therefore queues a connection that is not drained.
+
 ## What remains
 
 - The protocol requires a heartbeat every 50 ms in each direction, on the connection to each replica. For 2,000 strategies that is 80,000 system calls a second, and it took

@@ -271,6 +271,10 @@ final class StrategySession implements FrameHandler, AutoCloseable {
     void onTick() {
         isAnnouncementDue |= !hasSentSinceTick;
         hasSentSinceTick = false;
+        if (connection.isOpen() && !connection.isDrained()) {
+            // A TLS socket whose CA is retired becomes readable without an event of the poller.
+            inputEntry.markReady();
+        }
         creationTimes.onTick();
         sendEntry.markReady();
         if (logon != null) {

@@ -45,6 +45,8 @@ final class MemorySocket implements Socket {
     }
 
     void reportReadiness() {
+        // Unlike with TCP, blocking the link makes a reported socket unreadable without a read.
+        isReported = isReported && isReadable();
         if (view != null && (isConnectPending ? finishConnect() : !isReported && isReadable())) {
             isReported = isReadable();
             view.listener().run();
