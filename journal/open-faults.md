@@ -132,6 +132,8 @@ All are from builds up to 0.3.0, at up to 200,000 requests/s. None lost or repea
 - The checkers exempt FIX arrivals for 6 s after a broken path, a power loss or a stall without the watchdog. `tools/quickfix-check` checks no wait.
 - The simulator applies the one-second limit to the faults of one replica, but not to a link delay, to slow disks on a whole group, or to its random fault phase.
 - The simulator's operator can make a partial load without rows, which the command refuses. The comparison with the venues' books then allows no reservation, so seed 203456 of `per-account` fails at commit f5c135c8 with `EXPOSURE_MISMATCH`.
+  Seed 2564 of `shared` fails that check at commit e835e55b, with a reservation after a load. Its cause is not established.
+- The simulator's `SLOW_COMMAND` allows a second, and misses the mutation `handshakes-on-admin-thread` in 2,563 seeds. A directed test detects it.
 - The random runs' FIX venue refuses a deposed primary's delayed reset, which is a known issue.
 - No random run has a `force-join`, an upgrade, a diverged replica or an exhausted capacity.
 - `FixAdapterTest` has no TLS case. `tools/multi-host-namespaces --promise-check` needs `--load-hosts 192.0.2.5`.
