@@ -134,6 +134,7 @@ All are from builds up to 0.3.0, at up to 200,000 requests/s. None lost or repea
 - The simulator's operator can make a partial load without rows, which the command refuses. The comparison with the venues' books then allows no reservation, so seed 203456 of `per-account` fails at commit f5c135c8 with `EXPOSURE_MISMATCH`.
   Seed 2564 of `shared` fails that check at commit e835e55b, with a reservation after a load. Its cause is not established.
 - The simulator's `SLOW_COMMAND` allows a second, and misses the mutation `handshakes-on-admin-thread` in 2,563 seeds. A directed test detects it.
+- The first 2,563 seeds and `FencingScenarioTest.lateReconciliationOfEarlierLogonSendsNothingTwice` miss the mutation `any-reconciliation-permits-sending`. A unit test detects it.
 - The random runs' FIX venue refuses a deposed primary's delayed reset, which is a known issue.
 - No random run has a `force-join`, an upgrade, a diverged replica or an exhausted capacity.
 - `FixAdapterTest` has no TLS case. `tools/multi-host-namespaces --promise-check` needs `--load-hosts 192.0.2.5`.
