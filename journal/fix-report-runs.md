@@ -41,9 +41,9 @@ FIX went from 3.7 times the simulated protocol's cost to about twice. The target
 ## Wrong guesses
 
 - **"A usual report has no Text."** The first format left out Text, and the microbenchmark's reports had none. The test venue gives each cancel one, as many real venues do.
-  On real processes, 31 million requests became 55 million entries, and each such report also ended the open run. With Text in the record, 2.4 million requests became 3.1 million entries.
+  On real processes, 31 million requests became 55 million entries, and each such report also ended the open run. With Text in the record, they become 43 to 45 million. Why the runs are still so short was not examined.
 - **"The warm-up covers FIX, so it covers the plain path."** Its venue sent no CumQty, so every report failed the first comparison. With `PerMethodTrapLimit=0`, the JIT compiler never revisits
-  a branch that was cold. A microbenchmark cannot show this. [Where the time goes](where-time-goes.md) has the effect.
+  a branch that was cold. A microbenchmark cannot show this. The fix gained less than expected, and no more than the [noise of single runs](where-time-goes.md#the-warm-up-and-the-jit-compiler).
 
 ## What remains
 

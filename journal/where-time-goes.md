@@ -1,8 +1,91 @@
 # Where the time goes
 
-## Short runs over FIX
+**Over FIX, the peak now holds with little to spare.** No wait exceeded one second in three runs, but one run refused 11,864 orders. The typical request is within twice the limit; the slowest 1% is not.
 
-60 strategy processes, a million working orders and the lean acceptors, all on one 32-vCPU AMD EPYC host. Each row is one run of 15 s.
+## The main job at full size
+
+31 million requests at 200,000/s from 60 processes, with a million working orders. The primary crashes at 125 s, and the next one freezes for 3 s at 146 s.
+All processes shared one 32-vCPU AMD EPYC host and its disk, so there are no phases by machine. Release 0.4.0 and commit b23e6044 alternated, with random seeds. Promises 1 to 4 held in all six runs.
+
+```sh
+printf 'time_us,action,target,duration_us\n125000000,KILL,primary:ALPHA,2000000\n146000000,PAUSE,primary:ALPHA,3000000\n' > faults.csv
+bin/rakestone bench --output run --rate 200000 --duration 155 --working-orders 1000000 --strategy-processes 60 \
+    --faults faults.csv --venue-protocol fix --fix-acceptor lean
+```
+
+Release 0.4.0 has only the QuickFIX/J acceptors, so **the difference includes the [lean acceptor](lean-fix-acceptor.md)**. The new gateway was not run against QuickFIX/J at this rate.
+
+| By run | 0.4.0 | b23e6044 | Limit or target |
+|---|---|---|---|
+| Steal, ms/s | 3,569; 22; 484 | 235; 11; 20 | |
+| p50 to the venue, ms | 84; 34; 44 | 1.4; 1.0; 1.0 | 0.57 |
+| p90, ms | 1,395; 652; 809 | 4.9; 1.8; 1.8 | |
+| p99, with the faults, ms | 3,867; 1,668; 1,673 | **134; 16; 13** | |
+| The median second's p99 before the faults, ms | 1,163; 392; 714 | 5.9; 2.3; 2.4 | About 1 |
+| Longest wait before the faults, ms | 8,493; 2,687; 3,644 | **678**; 53; 41 | |
+| Longest wait in the crash, ms | 10,862; 2,964; 2,407 | **400**; 86; **152** | 100 |
+| Longest wait in the freeze, ms | 8,581; 2,945; 2,053 | **933; 900; 814** | 500 |
+| The crashed replica rejoins after, s | 39; 34; 36 | **31; 29; 31** | 5 |
+| Orders refused as too old, for an outage or for capacity | 3.7; 1.4; 1.5 million | **11,864**; 0; 0 | 0 |
+| Changes of epoch; two are planned | 5; 4; 4 | 2; **5**; 2 | 2 |
+| Bytes that a replica writes for a request | 391; 456; 443 | 313; 335; 334 | |
+| The primary's cores | 7.4; 7.6; 7.5 | **9.6; 9.8; 9.8** | 6 |
+
+The limit is counted: a request waits for half of the running synced write and for all of its own, at 0.33 ms each, and makes four socket hops of 0.02 ms. One slow write, at its p99, takes about 1 ms.
+
+## One request
+
+The third run of each, in µs. "Slowest" is the mean among the slowest 1% of the sampled requests. These means are far below the waits in the freeze, so the samples seem to lack most requests that span a takeover.
+
+| Stage | The request is | 0.4.0 p50 | 0.4.0 slowest | Now p50 | Now p99 | Now slowest |
+|---|---|---|---|---|---|---|
+| `send_lag` | Waiting in the strategy | 102 | 2,251 | 102 | 911 | 805 |
+| `ingress` | Sent, and waiting for admission | 732 | 58,515 | 34 | 493 | **3,474** |
+| `sequence` | Computed | 8 | 19 | 15 | 65 | 627 |
+| `replicate` | Sent | 17 | 22 | 15 | 49 | 267 |
+| `write_queue` | Waiting for the disk | 222 | 519 | 168 | 818 | 876 |
+| `sync` | On the disk | 383 | 712 | 324 | 972 | 424 |
+| `acknowledge`; `commit` | Sent | 2; 17 | 6; 22 | 2; 21 | 20; 73 | 9; 144 |
+| `apply_queue` | Waiting for the engine | 4,774 | 15,176 | 85 | 1,819 | **4,880** |
+| `apply` | Computed | 22 | 133 | 15 | 99 | 105 |
+| `egress` | Waiting for a venue thread or the venue | 16,166 | 1,912,226 | 102 | 2,330 | **4,738** |
+
+Of the sum of the medians, 56% is the disk, 12% the strategy, 12% the way to the venue, 10% the wait for the engine, 8% sending and 3% computing.
+
+The slowest 1% wait for threads, and not for the disk: the engine, the venue threads and admission. The processes use 30 of the host's 32 vCPUs, mostly to spin.
+The exception was the first run, whose slowest requests also spent 34 ms in the two stages of the disk.
+
+## What stands in the way
+
+- **The engine works for 56 to 87% of the time** in the short runs at this rate, which is about 3.5 µs a request, against 1.5 in the microbenchmark. It saturates below 400,000 requests/s. A restarted replica probably catches up slowly for the same reason.
+- The freeze's 0.8 to 0.9 s is nearly all takeover. It was not broken down.
+- The second run's three unplanned changes of epoch were not diagnosed.
+
+## Worse runs on the way
+
+| Build | Run | Steal, ms/s | Result |
+|---|---|---|---|
+| Runs without Text | The main job, once | 4,671 | p50 7.5 ms, p99 339 ms, 147,147 refused; 1,425 ms in the crash and 1,181 in the freeze |
+| With Text, before the warm-up's change | Three runs of 12 s without a fault, two with a profiler | 422; 1,253; 528 | p50 5.2, 6.3 and 7.9 ms; the longest waits were **1,150**, 231 and 503 ms, and the first run refused 59,269 |
+
+Nothing that changed afterwards is known to explain the second row, so such runs can recur.
+
+## Fewer threads
+
+Two runs of 20 s for each row, in turn. Steal differed more than the settings did, so only the cores are a result. The defaults were left alone.
+
+| Venue threads; strategy threads | Steal, ms/s | p50 / p99 to the venue, ms | `egress` p99, ms | The primary's cores |
+|---|---|---|---|---|
+| Up to 4; up to 4, the default | 104; 90 | 1.1 / 7.1; 1.2 / 5.6 | 3.8; 2.7 | 11.3; 11.3 |
+| 1; up to 4 | 1,182; 236 | 1.7 / 22; 1.3 / 27 | 1.5; 1.0 | 8.6; 8.7 |
+| 1; 2 | 1,295; 3 | 2.2 / 6.8; 0.79 / 2.2 | 1.1; 0.5 | 6.7; 6.7 |
+
+One venue thread carries this rate, and had the shorter `egress` tail in all four runs. Four threads each report about 50% working time, and one reports 90 to 96%. So that measure grows with the number of small
+system calls, and `ThreadScaler` seldom merges them.
+
+## The warm-up and the JIT compiler
+
+The same host and load, without faults. Each row is one run of 15 s.
 
 | Requests/s | Build | Steal, ms/s | Engine's working time | p50 / p99 to the venue, ms | Refused |
 |---|---|---|---|---|---|
