@@ -50,7 +50,7 @@ also among the README's known issues. Not every limit is inherent: a row says so
 | The idle spare of a distant FIX venue fetches its busts late | A choice: only a logon fetches them, and a frozen host keeps a logon. A logon in each second blocked the spare 11.7% of the time. See [the attempt](bugs/spare-fetches-busts-late.md). | 3, through the wrong position |
 | With TLS 1.3, a venue on MINA 2.1.4 can leave a Logon unread | The fault is the venue's. The gateway reconnects after 3 s of silence, and cannot tell that from a slow venue sooner. | No; the venue is down |
 | A `--command-id` is reused after 528,384 further commands | Arbitrary IDs cannot be remembered for ever in bounded memory. See [the late retry](bugs/late-command-retry.md). | That a command applies once, beyond the documented bound |
-| The position that is shown after a load and a late execution can be wrong | A file has no execution IDs, so equal inputs have two true positions. The limits count both. See [late executions](bugs/late-execution-after-load.md). | The position in `exposure` |
+| A late execution without a time counts as later than a load's cutoff | Only the venue knows when it made the execution, so equal inputs have two true positions. See [cutoffs](position-cutoffs.md). | 3, if the file includes it |
 | Two hosts run one replica under one address: a virtual machine is cloned with its memory, or a replica that is forced to join takes the address of a host that still runs | A clone has the original's keys, disk, sync marker and open epoch, so no message tells the two apart. A peer admits one process for each ID, but each copy can reach another peer. It takes an operator's action, and is outside the fault model. | No |
 | A flood that sends bytes from the operator's own address evicts some handshakes of a `kill` | Nothing tells them apart before the authentication. The choice is random, so the client's retries get through. | That a kill overtakes handshakes |
 | `keys retire-ca` checks only its own directory | It edits one local file, on a host that may be offline, and tells the operator when to copy it. A gateway that gets the file too early raises an alarm, hands over, and keeps its connections. | No |

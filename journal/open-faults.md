@@ -13,9 +13,7 @@ and [missed targets](missed-targets.md) has the speed targets.
 | A FIX venue that loses both an executed order's number and its report in a crash gets that order again, with PossDupFlag, if it is back within a second or the primary fails too. | `HiddenVenueCrashTest.orderIsNotResentAfterACrashThatLeavesNoEvidence` |
 | A FIX execution without Account, of an order from before the previous trading day, is a venue break and is not booked if its strategy traded several accounts on that session and day, or before version 4 or a restore. | `EarlierOrderReportTest.fillWithoutAccountOfAnOldOrderIsBookedIfItsStrategyTradedSeveral`, `ExecutionByOrderTest.fillWithoutAccountOfAnOrderThatTheHistoryLacksIsBooked` |
 | A removed FIX session gets no busts, with an alarm, while no replica that can be primary has its saved settings, as after disk replacements or a removal before 0.4.0. | `FixAdapterTest.removedSessionConnectsFromAReplicaWithANewDisk` |
-| After a `positions load` or `positions set`, the position that is shown can count a late fill or bust twice, or omit it, with an alarm. The limits count both cases. | `LateExecutionTest.bustThatALoadIncludesBesideAnotherChangeIsCountedOnce`, `LateExecutionTest.bustThatEqualsAnUnrelatedChangeIsAdded`, `LateExecutionTest.bustInAMemberGroupThatALoadIncludesIsCountedOnce`, `SetPositionTest.bustThatTheSetPositionIncludesIsShownOnce` |
-| If a `positions set` from before the activation of version 4 includes an unreported execution of the open day, the position counts it twice, without an alarm. | No test, because the live engine cannot run a command under version 3. |
-| After a `positions set` in an open day, every fill of an order that was working in those positions is in doubt, however late it comes. Beyond 8,192 such positions, the limits count only the position that is shown, with an alarm. | `SetPositionTest.everySetPositionInDoubtIsReserved` |
+| A late fill or bust for which the venue states no time counts as later than the cutoff of `positions load`, with an alarm. If the file includes it, it counts twice. The simulated protocol states no times. | `PositionCutoffTest.bustWithoutATimeThatALoadIncludesIsCountedOnce` |
 | A new client instance without a resume point that retries after the day has rolled trades again, as does an ID that is reused in another group. | `OpenDeliveryIssuesScenarioTest.newInstancesRetryAfterADayRollDoesNotReachTheVenue`, `OpenLimitIssuesTest.idThatAnotherGroupHasAckedIsNotAckedAgain` |
 | A start does not detect another group's `derived-*` file that was copied over its own if an earlier release wrote the manifest without digests, or if the files differ only after a digest that lags. Retries can then trade twice. | `ForeignDerivedFileTest.startDetectsAForeignFileUnderAnEarlierReleasesManifest`, `ForeignDerivedFileTest.startDetectsAForeignFileThatDiffersOnlyAfterItsDigestedPrefix` |
 | After `promote`, the former site can still trade at a FIX venue until the sessions' logon credentials are replaced. | No test. [The promotion's design](promotion.md) describes a simulated run. |
@@ -76,9 +74,8 @@ and [missed targets](missed-targets.md) has the speed targets.
 | In `per-venue`, a broken link between two groups' primaries denies the orders that need a transfer, although the standbys reach both. `status` shows no fault; `transfer-primary` ends it. | `SharedLimitScenarioTest.orderThatFitsIsAckedWhileOnlyTheLinkBetweenThePrimariesIsBroken` |
 | Sells are valued too high after a band rise that is interrupted and not retried. | `OpenCommandIssuesTest.abandonedBandRiseChangesNoValuation` |
 | After all three hosts have rebooted, earlier orders count against the rate limit until the primary's process has run for a second. | `CommitTest.rateWindowOfOneSecondEndsDuringARebootOfEveryHost` |
-| Until `clear-breaks`, exposure stays reserved for a late execution after a `positions load`, a `positions set`, the activation of version 4 or a move to an added group, and for a detached FIX order whose fills the venue does not state after a reset. That can deny an order that fits. | `DoubtfulPositionTest.orderThatFitsTheTruePositionIsAcked`, `DetachedOutcomeTest.unfilledOrderThatTheVenueCallsUnknownIsReleased` |
+| Until `clear-breaks`, exposure stays reserved for a detached FIX order whose fills the venue does not state after a reset. That can deny an order that fits. | `DetachedOutcomeTest.unfilledOrderThatTheVenueCallsUnknownIsReleased` |
 | After a FIX bust, a report that a later fill's report has overtaken can count as a contradiction. That is a venue break, and cancels the order. | `CrossedBustTest.fillThatABustAndAFillHaveOvertakenIsNoContradiction` |
-| After a partial `positions load` or a `positions set`, a late execution stays reserved until `clear-breaks` even if the command did not name its position, or any position of its group. | `DoubtfulPositionTest.bustOfAPositionThatNoLoadHasIsNotInDoubt` |
 | At a FIX venue, a crossing post-only order gets `VENUE_REJECTED` instead of `VENUE_POST_ONLY`. | `OrderStateDecodingTest.rejectOfAPostOnlyOrderHasItsOwnReason` |
 | After a FIX bust or correction, an acked replace is rejected unsent, with `VENUE_QUANTITY_UNKNOWN`, until the venue's reports or its answer to an OrderStatusRequest determine the order's CumQty. | `ReplaceAfterBustTest.ackedReplaceIsSentIfNoReportHasCumQty` |
 | On the day of an upgrade from 0.1.0, a conflict can pass for a retry. | `Version1FingerprintTest.symbolWithTheSameShortHashIsAConflict` |
@@ -131,8 +128,6 @@ All are from builds up to 0.3.0, at up to 200,000 requests/s. None lost or repea
   The comparison with the venues' books covers quantities and filled notional there, but no limit. It skips the filled notional after a lost ledger.
 - The checkers exempt FIX arrivals for 6 s after a broken path, a power loss or a stall without the watchdog. `tools/quickfix-check` checks no wait.
 - The simulator applies the one-second limit to the faults of one replica, but not to a link delay, to slow disks on a whole group, or to its random fault phase.
-- The simulator's operator can make a partial load without rows, which the command refuses. The comparison with the venues' books then allows no reservation, so seed 203456 of `per-account` fails at commit f5c135c8 with `EXPOSURE_MISMATCH`.
-  Seed 2564 of `shared` fails that check at commit e835e55b, with a reservation after a load. Its cause is not established.
 - The simulator's `SLOW_COMMAND` allows a second, and misses the mutation `handshakes-on-admin-thread` in 2,563 seeds. A directed test detects it.
 - The first 2,563 seeds and `FencingScenarioTest.lateReconciliationOfEarlierLogonSendsNothingTwice` miss the mutation `any-reconciliation-permits-sending`. A unit test detects it.
 - The random runs' FIX venue refuses a deposed primary's delayed reset, which is a known issue.

@@ -77,6 +77,7 @@
       <validValue name="IMPORT_EXECUTIONS" description="From version 5. Its rows are StagedExecution">171</validValue>
       <validValue name="QUERY_IMPORT_CHANGES" description="From version 5. As IMPORT_EXECUTIONS, and books nothing">172</validValue>
       <validValue name="QUERY_IMPORT" description="From version 5">173</validValue>
+      <validValue name="QUERY_LATER_EXECUTIONS" description="From version 5. targetName is a cutoff in hexadecimal">230</validValue>
       <validValue name="QUERY_BOOKED_TRANSFER" description="From version 4. targetName is the transfer ID in hexadecimal">161</validValue>
       <validValue name="COPY_ACCOUNT" description="From version 4. targetName is the account">162</validValue>
       <validValue name="RECORD_MOVE_COUNT" description="From version 4. targetName is the account, and targetId its move count">160</validValue>
@@ -569,6 +570,13 @@
     <field name="isKept" id="5" type="uint8" description="Another group books the change, so position is ignored"/>
   </sbe:message>
 
+  <!-- From version 5: the last row of a position load that states which executions it includes. -->
+  <sbe:message name="StagedCutoff" id="230">
+    <field name="timeNs" id="1" type="int64" description="Unix time, by the venues' clocks"/>
+    <field name="queryIndex" id="2" type="int64" description="The rows include the later executions up to this journal index"/>
+    <field name="isComplete" id="3" type="uint8" description="The cutoff is also that of the positions without a row"/>
+  </sbe:message>
+
   <!-- Follows the last staged row. Adds the names and positions that the next rowCount rows need, unless a row is invalid. -->
   <sbe:message name="StagePrepareEntry" id="39">
     <field name="rowCount" id="1" type="uint8"/>
@@ -657,6 +665,7 @@
         <field name="strategyId" id="5" type="uint16"/>
         <field name="isBust" id="6" type="uint8"/>
         <field name="executionId" id="7" type="VenueExecutionId" description="The fill's, also in its bust"/>
+        <field name="venueTimeNs" id="8" type="int64" description="0 if the statement omits it"/>
     </sbe:message>
 
     <!-- What the event history has of the order and the execution in a row of an import. -->

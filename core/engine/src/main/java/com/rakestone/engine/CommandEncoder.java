@@ -183,6 +183,14 @@ public final class CommandEncoder {
             load.positions().forEach(rows::stageCurrentPosition);
             precondition = load.tradingDay();
             return encodeId(CommandType.LOAD_POSITIONS, precondition);
+        } else if (command instanceof Command.LoadPositionsAsOf load) {
+            load.keptPositions().forEach(row -> rows.stageCurrentPosition(new Command.CurrentPosition(row, 0, true)));
+            CommandType type = encodePositions(
+                    load.isClosing() ? CommandType.LOAD_CLOSING_POSITIONS : CommandType.LOAD_POSITIONS,
+                    load.positions(),
+                    load.tradingDay());
+            rows.stageCutoff(load.cutoff());
+            return type;
         } else if (command instanceof Command.ImportExecutions statement) {
             statement.rows().forEach(rows::stageExecution);
             return statement.isDryRun() ? CommandType.QUERY_IMPORT_CHANGES : CommandType.IMPORT_EXECUTIONS;
@@ -310,6 +318,8 @@ public final class CommandEncoder {
             return encodeTarget(CommandType.QUERY_OPEN_ORDERS, query.target());
         } else if (command instanceof Command.QueryTopology) {
             return CommandType.QUERY_TOPOLOGY;
+        } else if (command instanceof Command.QueryLaterExecutions query) {
+            return encodeName(CommandType.QUERY_LATER_EXECUTIONS, HexFormat.of().toHexDigits(query.cutoffNs()));
         } else if (command instanceof Command.QueryImport) {
             return CommandType.QUERY_IMPORT;
         } else if (command instanceof Command.QueryGroupState) {

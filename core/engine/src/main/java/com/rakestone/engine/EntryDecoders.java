@@ -47,6 +47,7 @@ import com.rakestone.protocol.sbe.StageBeginEntryDecoder;
 import com.rakestone.protocol.sbe.StagePrepareEntryDecoder;
 import com.rakestone.protocol.sbe.StagedAccountGroupDecoder;
 import com.rakestone.protocol.sbe.StagedCurrentPositionDecoder;
+import com.rakestone.protocol.sbe.StagedCutoffDecoder;
 import com.rakestone.protocol.sbe.StagedExchangeRateDecoder;
 import com.rakestone.protocol.sbe.StagedExecutionDecoder;
 import com.rakestone.protocol.sbe.StagedKeyDecoder;
@@ -155,6 +156,7 @@ final class EntryDecoders {
                         new StagedLimitsDecoder(),
                         new StagedScopeLimitDecoder(),
                         new StagedExecutionDecoder(),
+                        new StagedCutoffDecoder(),
                         new StagedPositionDecoder(),
                         new StagedCurrentPositionDecoder())
                 .forEach(this::registerDecoder);

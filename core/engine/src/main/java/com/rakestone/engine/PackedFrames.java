@@ -6,6 +6,7 @@ import com.rakestone.engine.state.StagingTable;
 import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.sbe.StagePrepareEntryEncoder;
 import com.rakestone.protocol.sbe.StagedCurrentPositionEncoder;
+import com.rakestone.protocol.sbe.StagedCutoffEncoder;
 import com.rakestone.protocol.sbe.StagedPositionEncoder;
 import com.rakestone.protocol.sbe.StagedSymbolEncoder;
 import com.rakestone.protocol.sbe.StagedValuedSymbolEncoder;
@@ -37,6 +38,8 @@ final class PackedFrames {
             StagedPositionEncoder.BLOCK_LENGTH,
             StagedCurrentPositionEncoder.TEMPLATE_ID,
             StagedCurrentPositionEncoder.BLOCK_LENGTH,
+            StagedCutoffEncoder.TEMPLATE_ID,
+            StagedCutoffEncoder.BLOCK_LENGTH,
             StagePrepareEntryEncoder.TEMPLATE_ID,
             StagePrepareEntryEncoder.BLOCK_LENGTH);
 

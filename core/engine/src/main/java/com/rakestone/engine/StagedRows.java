@@ -20,6 +20,7 @@ import com.rakestone.protocol.sbe.CommandType;
 import com.rakestone.protocol.sbe.StagePrepareEntryEncoder;
 import com.rakestone.protocol.sbe.StagedAccountGroupEncoder;
 import com.rakestone.protocol.sbe.StagedCurrentPositionEncoder;
+import com.rakestone.protocol.sbe.StagedCutoffEncoder;
 import com.rakestone.protocol.sbe.StagedExchangeRateEncoder;
 import com.rakestone.protocol.sbe.StagedExecutionEncoder;
 import com.rakestone.protocol.sbe.StagedKeyEncoder;
@@ -229,6 +230,14 @@ final class StagedRows {
                 .isKept((short) (row.isKept() ? 1 : 0)));
     }
 
+    void stageCutoff(Command.Cutoff cutoff) {
+        stageRow(new StagedCutoffEncoder()
+                .wrap(buffer, 0)
+                .timeNs(cutoff.timeNs())
+                .queryIndex(cutoff.queryIndex())
+                .isComplete((short) (cutoff.isComplete() ? 1 : 0)));
+    }
+
     void stageExecution(Command.ImportedExecution row) {
         if (!InboundMessageCodec.isValidId(row.executionId())) {
             throw new IllegalArgumentException("executionId '" + row.executionId() + "' must have 1 to "
@@ -242,6 +251,7 @@ final class StagedRows {
                 .tradingDay(row.tradingDay())
                 .strategyId(requireId("strategyId", row.strategyId()))
                 .isBust((short) (row.isBust() ? 1 : 0))
+                .venueTimeNs(row.venueTimeNs())
                 .executionId(row.executionId()));
     }
 

@@ -28,7 +28,7 @@ final class Importer {
     static Command.ImportedExecution createRow(
             long orderId, long executionId, boolean isBust, long quantity, long price) {
         return new Command.ImportedExecution(
-                EngineFixture.FIRST_DAY, 1, orderId, Long.toString(executionId), isBust, quantity, price);
+                EngineFixture.FIRST_DAY, 1, orderId, Long.toString(executionId), isBust, quantity, price, 0);
     }
 
     /** Returns each row's status. */

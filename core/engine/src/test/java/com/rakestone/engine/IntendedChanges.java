@@ -2,6 +2,7 @@ package com.rakestone.engine;
 
 import com.rakestone.engine.api.OutboundQueue;
 import com.rakestone.legacy.v4.GoldenJournal.Step;
+import com.rakestone.legacy.v4.OutputLines;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -80,5 +81,16 @@ final class IntendedChanges {
     static boolean isDivergence(Step step, List<String> liveLines, Engine engine) {
         Outcome outcome = new Outcome(step, liveLines, engine);
         return !liveLines.equals(step.lines()) && DIVERGENCES.stream().anyMatch(divergence -> divergence.test(outcome));
+    }
+
+    /**
+     * A late execution puts no position in doubt, and so no load ends a doubt. That changes the state even if the lines are
+     * equal. The entry, which must have changed the positions in doubt, may differ only in its alarms.
+     */
+    static boolean isChangeOfDoubt(Step step, List<String> liveLines) {
+        Predicate<String> isCompared = line -> !line.startsWith("alarm ");
+        return OutputLines.matchLines(
+                liveLines.stream().filter(isCompared).toList(),
+                rewriteLines(step.lines()).stream().filter(isCompared).toList());
     }
 }

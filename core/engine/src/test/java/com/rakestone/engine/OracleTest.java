@@ -49,8 +49,9 @@ class OracleTest {
         frozen = new GoldenReplay(name);
 
         for (Step step : journal.steps()) {
+            List<Long> doubtfulPositions = listDoubtfulPositions();
             frozen.applyStep(step);
-            compareStep(step);
+            compareStep(step, !doubtfulPositions.equals(listDoubtfulPositions()));
             if (frozen.engine.getActiveVersion() != Versions.V4) {
                 continue;
             }
@@ -81,13 +82,18 @@ class OracleTest {
         }
     }
 
-    private void compareStep(Step step) throws IOException {
+    private List<Long> listDoubtfulPositions() {
+        return liveReplays.isEmpty() ? List.of() : Conversions.listFrozenValues(frozen.engine, "doubtful_positions");
+    }
+
+    private void compareStep(Step step, boolean changesDoubt) throws IOException {
         List<String> expected = IntendedChanges.rewriteLines(step.lines());
         List<LiveReplay> continuedReplays = new ArrayList<>();
         long divergedLastIndex = 0;
         for (LiveReplay live : liveReplays) {
             List<String> actual = live.replay().applyStep(step);
-            if (IntendedChanges.isDivergence(step, actual, live.replay().engine.getLiveEngine())) {
+            if (IntendedChanges.isDivergence(step, actual, live.replay().engine.getLiveEngine())
+                    || (changesDoubt && IntendedChanges.isChangeOfDoubt(step, actual))) {
                 divergedLastIndex = Math.max(divergedLastIndex, live.lastIndex());
                 continue;
             }

@@ -112,6 +112,11 @@ public final class VenueReport {
         sideCode = getUnsignedByte(bytes, offset + ExecutionReportEntryDecoder.sideEncodingOffset());
     }
 
+    /** Returns the Unix time that the venue states, or 0. */
+    public long getVenueTimeNs() {
+        return message == null ? 0 : Math.max(0, message.transactTimeNs);
+    }
+
     public EventType getType() {
         return EventType.get((short) typeCode);
     }

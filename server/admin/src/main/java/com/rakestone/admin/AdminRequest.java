@@ -34,6 +34,7 @@ public sealed interface AdminRequest {
                 Command.QueryTransfers.class,
                 Command.QueryBookedTransfer.class,
                 Command.QueryImport.class,
+                Command.QueryLaterExecutions.class,
                 Command.QueryTopology.class);
         private static final Set<Class<?>> RISK_COMMANDS = Set.of(
                 Command.Halt.class,
@@ -49,6 +50,7 @@ public sealed interface AdminRequest {
                 Command.LoadPositions.class,
                 Command.LoadClosingPositions.class,
                 Command.LoadCurrentPositions.class,
+                Command.LoadPositionsAsOf.class,
                 Command.DerivedLoad.class,
                 Command.AdjustPosition.class,
                 Command.EndExecutionTransfer.class,

@@ -88,7 +88,8 @@ class HeldExecutionAuditTest {
         assertThat(findBreaks()).extracting(Break::kind).containsExactly(Break.Kind.REPORT_MISSING_AT_VENUE);
 
         journal.addCommand(new Command.ImportExecutions(
-                List.of(new Command.ImportedExecution(FIRST_DAY, 1, 1, "78", false, 3, JournalScript.PRICE)), false));
+                List.of(new Command.ImportedExecution(FIRST_DAY, 1, 1, "78", false, 3, JournalScript.PRICE, 0)),
+                false));
         journal.addEntry(new ImportLookupEntryEncoder()
                 .wrap(journal.body, 0)
                 .number((long) journal.getLastIndex() * Command.ImportExecutions.MAX_ROW_COUNT)

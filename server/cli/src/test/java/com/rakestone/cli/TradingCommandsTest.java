@@ -223,6 +223,34 @@ class TradingCommandsTest extends ClusterTestBase {
     }
 
     @Test
+    void positionLoadStatesItsCutoff() {
+        Path file = writeFile("as-of.csv", "account,symbol,position\nACCOUNT12,SYM8,7\n");
+
+        run("positions load --partial --as-of 2026-01-08T21:00:00", file)
+                .expectErrorLine(
+                        ExitCodes.BAD_INPUT, "--as-of '2026-01-08T21:00:00' must be a time with its UTC offset");
+        run("positions load --partial --as-of 2200-01-08T21:00:00Z", file)
+                .expectErrorLine(ExitCodes.REFUSED, "is not in the past");
+
+        assertThat(run("positions load --partial --as-of 2026-01-08T21:00:00-05:00 --json", file)
+                        .expectDone()
+                        .getJson("/positions/0/new_position")
+                        .asInt())
+                .isEqualTo(7);
+    }
+
+    @Test
+    void positionWithAWorkingOrderIsSetOnlyWithConfirmation() {
+        run("order submit --strategy 12 --id 901 --venue ALPHA --symbol SYM7 --side BUY --quantity 1 --price 95 --wait 30")
+                .expectDone();
+        String command = "positions set --account ACCOUNT12 --symbol SYM7 --position 5 --command-id 7701";
+
+        run(command).expectErrorLine(ExitCodes.REFUSED, "has a working quantity in SYM7");
+        run(command + " --booked-only").expectDone();
+        run(command).expectDone();
+    }
+
+    @Test
     void retryAfterTransferReturnsOriginalOutcome() {
         submitRestingOrder(7, 1).expectDone();
 

@@ -7,8 +7,8 @@ import com.rakestone.engine.api.KeyIdentity;
 import com.rakestone.engine.api.ResultData;
 import com.rakestone.engine.api.UnsupportedJournalException;
 import com.rakestone.engine.ledger.ImportQueue;
-import com.rakestone.engine.order.DoubtfulPositions;
 import com.rakestone.engine.order.EngineServices;
+import com.rakestone.engine.order.PositionCutoffs;
 import com.rakestone.engine.order.RiskNotifier;
 import com.rakestone.engine.state.EntryContext;
 import com.rakestone.engine.state.StagingTable;
@@ -17,6 +17,7 @@ import com.rakestone.protocol.sbe.CommandEntryDecoder;
 import com.rakestone.protocol.sbe.CommandType;
 import com.rakestone.protocol.sbe.MovedExecutionEntryDecoder;
 import com.rakestone.protocol.sbe.StagedCurrentPositionDecoder;
+import com.rakestone.protocol.sbe.StagedCutoffDecoder;
 import com.rakestone.protocol.sbe.StagedExecutionDecoder;
 import com.rakestone.protocol.sbe.StagedLimitsDecoder;
 import com.rakestone.protocol.sbe.StagedPositionDecoder;
@@ -96,6 +97,8 @@ public final class CommandHandler {
                         limits,
                         StagedCurrentPositionDecoder.TEMPLATE_ID,
                         positions,
+                        StagedCutoffDecoder.TEMPLATE_ID,
+                        positions,
                         StagedExecutionDecoder.TEMPLATE_ID,
                         importedRows,
                         StagedPositionDecoder.TEMPLATE_ID,
@@ -103,7 +106,7 @@ public final class CommandHandler {
         sessions = new SessionCommands(services);
         halts = new HaltCommands(services);
         moves = new AccountMoveCommands(services);
-        queryCommands = new QueryCommands(services.state(), queries, halts);
+        queryCommands = new QueryCommands(services, queries, halts);
         versions = new VersionActivation(services);
         days = new DayCommands(services, logons, staging);
     }
@@ -276,14 +279,18 @@ public final class CommandHandler {
             case RESERVE_SESSION ->
                 CommandEffect.ofCount(moves.reserveSession(entry.targetId(), entry.minKeyGeneration()));
             case REGISTER_GROUP -> CommandEffect.ofCount(moves.registerGroup(entry.targetId()));
-            case UNREGISTER_GROUP -> CommandEffect.ofCount(moves.unregisterGroup(entry.targetId()));
+            case UNREGISTER_GROUP -> {
+                // That group has the times of its former accounts' executions.
+                new PositionCutoffs(services).forgetExecutions();
+                yield CommandEffect.ofCount(moves.unregisterGroup(entry.targetId()));
+            }
             case RESYNC_SESSIONS -> CommandEffect.ofCount(sessions.resyncSessions(entry.targetId()));
             case DETACH_SESSIONS -> CommandEffect.ofCount(sessions.detachSessions(entry.targetId()));
             case SET_SEQUENCE_NUMBERS ->
                 CommandEffect.ofCount(sessions.setSequenceNumbers(entry.targetId(), entry.targetName()));
             case CLEAR_BREAKS -> {
                 sessions.releaseUnreconciledExposure();
-                new DoubtfulPositions(services).releaseAllPositions();
+
                 yield CommandEffect.ofCount(services.alarms().clearAlarms());
             }
             case ACTIVATE_VERSION -> CommandEffect.ofCount(versions.applyCommand(entry.targetId()));

@@ -1,6 +1,7 @@
 package com.rakestone.engine.admin;
 
 import com.rakestone.engine.order.EngineServices;
+import com.rakestone.engine.order.PositionCutoffs;
 import com.rakestone.engine.order.SessionNotifier;
 import com.rakestone.engine.state.AccountTable;
 import com.rakestone.engine.state.DateTable;
@@ -141,10 +142,9 @@ final class DayCommands {
         while (state.replaceChainIndex.hasOrphans()) {
             state.replaceChainIndex.deleteOrphans();
         }
-        // A corrected day continues a closing load of the mistyped one, and follows every other load.
-        int loadedDay = state.group.getInt(GroupTable.LAST_LOADED_DAY);
-        boolean continuesLoad = isCorrection && loadedDay != 0 && loadedDay == state.group.getTradingDay();
-        state.group.set(GroupTable.LAST_LOADED_DAY, continuesLoad ? tradingDay : Math.min(loadedDay, tradingDay - 1));
+        if (isCorrection) {
+            state.cutoffs.renameDay(state.group.getTradingDay(), tradingDay);
+        }
         state.group.set(GroupTable.TRADING_DAY, tradingDay);
         state.group.set(GroupTable.LATE_OPENING_DATE, 0);
         state.group.setFlag(GroupTable.IS_DAY_OPENED_ON_ITS_DATE, dates.isToday(tradingDay));
@@ -240,10 +240,7 @@ final class DayCommands {
         for (int symbolId = 0; symbolId < state.symbols.size(); symbolId++) {
             state.symbols.set(symbolId, SymbolTable.BUST_FACTOR, state.symbols.get(symbolId, SymbolTable.FACTOR));
         }
-        if (state.group.isSet(GroupTable.HAS_SET_POSITION)) {
-            state.group.setFlag(GroupTable.HAS_SET_POSITION, false);
-            state.group.set(GroupTable.LAST_LOADED_DAY, state.group.getTradingDay());
-        }
+        new PositionCutoffs(services).endDay();
         state.positions.carryPositionsOver(state.limits.getActiveOverrides());
         // Prepared rows may refer to the positions that were just deleted.
         staging.discardRows();

@@ -3,14 +3,10 @@ package com.rakestone.engine.admin;
 import static com.rakestone.engine.risk.Amounts.addSaturated;
 
 import com.rakestone.engine.api.EngineSummary;
-import com.rakestone.engine.order.DoubtfulPositions;
 import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.risk.OpenNotionals;
 import com.rakestone.engine.state.AccountTable;
 import com.rakestone.engine.state.Alarms;
-import com.rakestone.engine.state.EntryContext;
-import com.rakestone.engine.state.GroupTable;
-import com.rakestone.engine.state.LoadChangeTable;
 import com.rakestone.engine.state.PositionTable;
 import com.rakestone.engine.state.StagingStatusTable;
 import com.rakestone.engine.state.StagingTable;
@@ -19,8 +15,9 @@ import com.rakestone.engine.table.Column;
 import com.rakestone.engine.table.SlotTable;
 import com.rakestone.protocol.sbe.CommandEntryDecoder;
 import com.rakestone.protocol.sbe.CommandType;
+import com.rakestone.protocol.sbe.StagedCurrentPositionDecoder;
+import com.rakestone.protocol.sbe.StagedCutoffDecoder;
 import com.rakestone.protocol.sbe.StagedPositionDecoder;
-import java.util.BitSet;
 
 /** Loads this group's part of the positions at the start or the end of a trading day. */
 final class PositionCommands implements RowHandler {
@@ -31,41 +28,44 @@ final class PositionCommands implements RowHandler {
             StagingTable.getFieldColumn(StagedPositionDecoder.positionEncodingOffset());
 
     private final State state;
-    private final EntryContext context;
+
     private final StagingTable staging;
     private final OpenNotionals openNotionals;
     private final Alarms alarms;
-    private final DoubtfulPositions doubtfulPositions;
-    private final SetPositions setPositions;
+    private final CutoffCommands cutoffs;
+    private final StagedCurrentPositionDecoder currentDecoder = new StagedCurrentPositionDecoder();
 
     /** Also reads the first fields of a StagedCurrentPosition. */
     private final StagedPositionDecoder decoder = new StagedPositionDecoder();
 
     PositionCommands(EngineServices services) {
         state = services.state();
-        context = services.context();
+
         alarms = services.alarms();
         openNotionals = services.exposure().getOpenNotionals();
-        doubtfulPositions = new DoubtfulPositions(services);
-        setPositions = new SetPositions(services);
+        cutoffs = new CutoffCommands(services);
         staging = state.staging;
     }
 
     @Override
     public void validateRow(int row) {
+        if (isCutoff(row - 1)) {
+            throw new CommandRefusal("row " + row + " follows the cutoff");
+        } else if (isCutoff(row)) {
+            return;
+        }
         staging.decodeRow(row, decoder);
         if (state.positions.findRow(requireAccountId(), requireSymbolId()) == SlotTable.NO_ROW) {
             staging.status.add(StagingStatusTable.NEW_POSITION_COUNT, 1);
         }
         Validation.requireRange("position", decoder.position(), -MAX_OPENING_QUANTITY, MAX_OPENING_QUANTITY);
-        if (setPositions.isCurrentPosition(row)) {
-            Validation.requireRange(
-                    "filledQuantity", setPositions.getFilledQuantity(row), -Long.MAX_VALUE, Long.MAX_VALUE);
-        }
     }
 
     @Override
     public void prepareRow(int row) {
+        if (isCutoff(row)) {
+            return;
+        }
         staging.decodeRow(row, decoder);
         int accountId = requireAccountId();
         staging.set(row, StagingTable.TARGET, Validation.requirePosition(state, accountId, requireSymbolId()));
@@ -79,26 +79,22 @@ final class PositionCommands implements RowHandler {
         boolean isClosingPosition = entry.type() == CommandType.LOAD_CLOSING_POSITIONS;
         requireDay(entry.targetId(), isClosingPosition ? EngineSummary.DayState.CLOSED : EngineSummary.DayState.OPEN);
         Column loadedColumn = isClosingPosition ? PositionTable.NET_QUANTITY : PositionTable.OPENING_QUANTITY;
-        int rowCount = staging.size();
+        int rowCount = countPositionRows();
+        if (rowCount < staging.size()) {
+            cutoffs.recordCutoff(rowCount, Math.max(0, state.group.getTradingDay() - (isClosingPosition ? 0 : 1)));
+        }
         for (int row = 1; row <= rowCount; row++) {
-            if (setPositions.isKept(row)) {
+            if (isKept(row)) {
                 staging.set(
                         row,
                         STAGED_QUANTITY,
                         state.positions.get(staging.getInt(row, StagingTable.TARGET), loadedColumn));
             }
         }
-        RepeatedLoads.reportReplacedExecutions(state, alarms, STAGED_QUANTITY, loadedColumn);
-        recordLoad(loadedColumn, isClosingPosition, !entry.targetName().isEmpty());
+        RepeatedLoads.reportReplacedExecutions(state, alarms, rowCount, STAGED_QUANTITY, loadedColumn);
         for (int row = 1; row <= rowCount; row++) {
             loadPosition(row, loadedColumn, 1);
         }
-        for (int row = 1; row <= rowCount && state.doubtfulPositions.size() > 0; row++) {
-            if (!setPositions.isKept(row)) {
-                doubtfulPositions.releasePosition(staging.getInt(row, StagingTable.TARGET));
-            }
-        }
-        setPositions.markPositions();
         for (int accountId = 0; accountId < state.accounts.size(); accountId++) {
             if (state.accounts.isSet(accountId, AccountTable.HAS_STAGED_CHANGE)) {
                 state.scheduleReview(accountId, AccountTable.HAS_NEW_POSITIONS);
@@ -109,66 +105,40 @@ final class PositionCommands implements RowHandler {
 
     /** Adds the quantity of the one prepared row to its position. */
     long adjustPosition() {
-        Validation.requireRange("rowCount", staging.size(), 1, 1);
+        Validation.requireRange("rowCount", countPositionRows(), 1, 1);
         int position = staging.getInt(1, StagingTable.TARGET);
-        bookMovedExecution(position, staging.get(1, STAGED_QUANTITY));
+        addToPosition(position, staging.get(1, STAGED_QUANTITY));
         return 1;
     }
 
     /** Adds the quantity of each row to its position. */
     long addPositions() {
-        for (int row = 1; row <= staging.size(); row++) {
-            int position = staging.getInt(row, StagingTable.TARGET);
-            changePosition(position, staging.get(row, STAGED_QUANTITY));
-            state.scheduleReview(
-                    state.positions.getInt(position, PositionTable.ACCOUNT_ID), AccountTable.HAS_NEW_POSITIONS);
+        int rowCount = countPositionRows();
+        for (int row = 1; row <= rowCount; row++) {
+            addToPosition(staging.getInt(row, StagingTable.TARGET), staging.get(row, STAGED_QUANTITY));
         }
-        return staging.size();
+        return rowCount;
     }
 
-    /** Such an execution precedes the account's move, and so every load of its position in this group. */
-    void bookMovedExecution(int position, long change) {
-        int accountId = state.positions.getInt(position, PositionTable.ACCOUNT_ID);
-        int symbolId = state.positions.getInt(position, PositionTable.SYMBOL_ID);
-        long includedQuantity = state.loadChanges.addLateExecution(accountId, symbolId, 0, change);
-        if (state.group.isSet(GroupTable.LAST_LOADED_DAY)) {
-            doubtfulPositions.reserveLateExecution(position, change, includedQuantity);
-        }
-        changePosition(position, change - includedQuantity);
-        state.scheduleReview(accountId, AccountTable.HAS_NEW_POSITIONS);
+    /** Books a change from another group. That group has compared an execution with the position's cutoff. */
+    void addToPosition(int position, long change) {
+        changePosition(position, change);
+        state.scheduleReview(
+                state.positions.getInt(position, PositionTable.ACCOUNT_ID), AccountTable.HAS_NEW_POSITIONS);
     }
 
-    /**
-     * The load of an account without a route is a step of its move. It counts only in an added group, which has missed
-     * the loads that the copied position may have had.
-     *
-     * @param isFirmWide whether the operator's command sent this load to every group, even one without a row
-     */
-    private void recordLoad(Column loadedColumn, boolean isClosingPosition, boolean isFirmWide) {
-        int currentDay = state.group.getTradingDay();
-        int lastIncludedDay = Math.max(1, currentDay - (isClosingPosition ? 0 : 1));
-        int lastTradedDay = isClosingPosition ? currentDay : state.group.getInt(GroupTable.PREVIOUS_TRADING_DAY);
-        BitSet routedAccountIds = state.routes.findRoutedAccountIds();
-        boolean mayIncludeExecutions = isFirmWide || currentDay == 0;
-        int changeCount = 0;
-        for (int row = 1; row <= staging.size() && changeCount < LoadChangeTable.MAX_ROW_COUNT; row++) {
-            int position = staging.getInt(row, StagingTable.TARGET);
-            int accountId = state.positions.getInt(position, PositionTable.ACCOUNT_ID);
-            long change = addSaturated(staging.get(row, STAGED_QUANTITY), -state.positions.get(position, loadedColumn));
-            mayIncludeExecutions |= routedAccountIds.get(accountId);
-            if (change != 0 && routedAccountIds.get(accountId)) {
-                int symbolId = state.positions.getInt(position, PositionTable.SYMBOL_ID);
-                state.loadChanges.recordChange(accountId, symbolId, lastTradedDay, lastIncludedDay, change);
-                changeCount++;
-            }
-        }
-        if (isFirmWide && state.group.isSet(GroupTable.IS_RESTORING)) {
-            state.group.set(GroupTable.RESTORE_LOAD_INDEX, context.index);
-        }
-        if (mayIncludeExecutions) {
-            int earlierDay = state.group.getInt(GroupTable.LAST_LOADED_DAY);
-            state.group.set(GroupTable.LAST_LOADED_DAY, Math.max(earlierDay, lastIncludedDay));
-        }
+    private int countPositionRows() {
+        return staging.size() - (isCutoff(staging.size()) ? 1 : 0);
+    }
+
+    private boolean isCutoff(int row) {
+        return row > 0 && staging.getInt(row, StagingTable.ENTRY_TYPE) == StagedCutoffDecoder.TEMPLATE_ID;
+    }
+
+    /** Another group books the change of such a position, and this one records only its cutoff. */
+    private boolean isKept(int row) {
+        return staging.getInt(row, StagingTable.ENTRY_TYPE) == StagedCurrentPositionDecoder.TEMPLATE_ID
+                && staging.decodeRow(row, currentDecoder).isKept() != 0;
     }
 
     private void requireDay(int tradingDay, EngineSummary.DayState expectedState) {

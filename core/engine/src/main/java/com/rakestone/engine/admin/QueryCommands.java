@@ -1,6 +1,7 @@
 package com.rakestone.engine.admin;
 
 import com.rakestone.engine.api.ResultData;
+import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.state.State;
 import com.rakestone.protocol.sbe.CommandEntryDecoder;
 import java.util.function.Function;
@@ -11,9 +12,11 @@ final class QueryCommands {
     private final State state;
     private final Queries queries;
     private final HaltCommands halts;
+    private final CutoffCommands cutoffs;
 
-    QueryCommands(State state, Queries queries, HaltCommands halts) {
-        this.state = state;
+    QueryCommands(EngineServices services, Queries queries, HaltCommands halts) {
+        state = services.state();
+        cutoffs = new CutoffCommands(services);
         this.queries = queries;
         this.halts = halts;
     }
@@ -41,6 +44,7 @@ final class QueryCommands {
                         .isTransferBooked(AccountMoveCommands.parseTransferId(entry.targetName())));
             case QUERY_GROUP_STATE -> queries.getGroupState();
             case QUERY_BOOKED_POSITIONS -> answerPage(entry, true, queries::getBookedPositions);
+            case QUERY_LATER_EXECUTIONS -> cutoffs.listLaterExecutions(entry.targetName());
             default -> null;
         };
     }

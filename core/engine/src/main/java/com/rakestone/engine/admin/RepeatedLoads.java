@@ -15,13 +15,14 @@ final class RepeatedLoads {
     private RepeatedLoads() {}
 
     /** Precedes the load. It skips the accounts without a route, whose loads are the steps of a move. */
-    static void reportReplacedExecutions(State state, Alarms alarms, Column stagedColumn, Column loadedColumn) {
+    static void reportReplacedExecutions(
+            State state, Alarms alarms, int rowCount, Column stagedColumn, Column loadedColumn) {
         if (!state.group.isSet(GroupTable.IS_RESTORE_UNCONFIRMED)) {
             return;
         }
         PositionTable positions = state.positions;
         BitSet changedPositions = new BitSet();
-        for (int row = 1; row <= state.staging.size(); row++) {
+        for (int row = 1; row <= rowCount; row++) {
             int position = state.staging.getInt(row, StagingTable.TARGET);
             changedPositions.set(
                     position, state.staging.get(row, stagedColumn) != positions.get(position, loadedColumn));

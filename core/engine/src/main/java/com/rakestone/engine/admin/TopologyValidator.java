@@ -2,7 +2,6 @@ package com.rakestone.engine.admin;
 
 import com.rakestone.engine.api.EngineSummary;
 import com.rakestone.engine.api.Topology;
-import com.rakestone.engine.state.DoubtfulPositionTable;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.State;
 import java.util.HashMap;
@@ -40,9 +39,7 @@ final class TopologyValidator {
         for (Topology.SharedAccount shared : topology.sharing().accounts()) {
             shared.groupIds().forEach(groupId -> ScopeLimitCommands.validateNewGroup(state, groupId));
         }
-        if (!mayRepeatLostChanges()) {
-            requireRoutesOfDoubtfulPositions();
-        }
+
         if (!isDayClosed) {
             requireRetained("session", listFixedFields(current), Set.copyOf(listFixedFields(topology)));
         }
@@ -58,23 +55,6 @@ final class TopologyValidator {
         return state.group.isSet(GroupTable.IS_RESTORE_UNCONFIRMED)
                 && !state.group.isSet(GroupTable.IS_RESTORING)
                 && !state.group.isSet(GroupTable.OPEN_ORDER_COUNT);
-    }
-
-    /** A move copies only the net quantities. */
-    private void requireRoutesOfDoubtfulPositions() {
-        DoubtfulPositionTable rows = state.doubtfulPositions;
-        Set<String> accounts = rows.streamRows()
-                .mapToObj(row -> state.accounts.getName(rows.getInt(row, DoubtfulPositionTable.ACCOUNT_ID)))
-                .collect(Collectors.toCollection(LinkedHashSet::new));
-        topology.routes().forEach(route -> accounts.remove(route.account()));
-        accounts.stream()
-                .filter(account -> state.hasRoute(state.accounts.findId(account)))
-                .findFirst()
-                .ifPresent(account -> {
-                    throw new CommandRefusal(
-                            "account '" + account
-                                    + "' has a position that is in doubt after a late execution; correct it, or run 'clear-breaks', before the account leaves");
-                });
     }
 
     /** A venue confirms its identity at logon, so another address or key leaves the session's history intact. */

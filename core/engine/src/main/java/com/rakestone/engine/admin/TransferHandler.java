@@ -42,7 +42,7 @@ final class TransferHandler {
         }
         int position = state.positions.findOrAddPosition(
                 state.accounts.findId(entry.account()), state.symbols.findId(entry.symbol()));
-        positions.bookMovedExecution(position, entry.positionChange());
+        positions.addToPosition(position, entry.positionChange());
         appliedCommands.storeTransfer(entry.transferId(), journalIndex);
         publishEvent(entry, position);
         return true;

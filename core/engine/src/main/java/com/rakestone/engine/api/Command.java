@@ -80,7 +80,7 @@ public sealed interface Command {
     /** As {@link LoadPositions}, for positions that include the day's fills. Refused unless the day is closed. */
     record LoadClosingPositions(List<OpeningPosition> positions, int tradingDay) implements Command {}
 
-    /** As {@link LoadPositions}, for positions that may include unreported executions of the open day.  */
+    /** As {@link LoadPositions}, for the adjustment of 'positions set'. */
     record LoadCurrentPositions(List<CurrentPosition> positions, int tradingDay) implements Command {}
 
     /**
@@ -90,6 +90,31 @@ public sealed interface Command {
      * @param isKept whether another group books the change, so that the quantity of {@code opening} is ignored
      */
     record CurrentPosition(OpeningPosition opening, long filledQuantity, boolean isKept) {}
+
+    /**
+     * As {@link LoadPositions} or {@link LoadClosingPositions}. An execution up to {@code cutoff} that arrives later does not
+     * change these positions.
+     *
+     * @param keptPositions positions that only get the cutoff, because another group books their change
+     */
+    record LoadPositionsAsOf(
+            List<OpeningPosition> positions,
+            List<OpeningPosition> keptPositions,
+            int tradingDay,
+            boolean isClosing,
+            Cutoff cutoff)
+            implements Command {}
+
+    /**
+     * The time up to which a load includes the executions of closed days.
+     *
+     * @param queryIndex of the {@link ResultData.LaterExecutions} that the client has added to the load's rows
+     * @param isComplete whether it is also the cutoff of the positions without a row
+     */
+    record Cutoff(long timeNs, long queryIndex, boolean isComplete) {}
+
+    /** Returns {@link ResultData.LaterExecutions}, or is refused if a load could not have this cutoff. 0 stands for none. */
+    record QueryLaterExecutions(long cutoffNs) implements Command {}
 
     /**
      * A command with symbols, limits or positions, whose entries the client has encoded. A gateway journals them as it
@@ -123,6 +148,7 @@ public sealed interface Command {
      *
      * @param clientOrderId any ID of the order, which is of {@code tradingDay}
      * @param executionId the venue's ID of the fill, also in its bust
+     * @param venueTimeNs 0 if the statement omits it
      */
     record ImportedExecution(
             int tradingDay,
@@ -131,7 +157,8 @@ public sealed interface Command {
             String executionId,
             boolean isBust,
             long quantity,
-            long price) {}
+            long price,
+            long venueTimeNs) {}
 
     /** Returns the {@link ResultData.ImportProgress} of the latest {@link ImportExecutions}. */
     record QueryImport() implements Command {}

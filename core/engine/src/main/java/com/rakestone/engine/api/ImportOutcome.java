@@ -33,6 +33,8 @@ public record ImportOutcome(
         /** The order's account has left the group. */
         ACCOUNT_MOVED,
         /** See {@link Command.ImportExecutions#MAX_BOOKED_COUNT}. */
-        CAPACITY
+        CAPACITY,
+        /** Its position has a cutoff, and the statement lacks the time of the execution or of a bust's fill. */
+        TIME_UNKNOWN
     }
 }

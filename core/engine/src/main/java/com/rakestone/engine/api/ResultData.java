@@ -161,6 +161,15 @@ public sealed interface ResultData {
     /** One group's part of a position, at the start of the trading day and now. */
     record BookedPosition(String account, String symbol, long openingQuantity, long netQuantity) {}
 
+    /**
+     * What a load needs to know of a group's executions.
+     *
+     * @param changes the sums of the booked executions after the cutoff that the load would replace
+     * @param unreadSessions describes each session whose venue may hold executions that the group has not received
+     */
+    record LaterExecutions(long journalIndex, List<OpeningPosition> changes, List<String> unreadSessions)
+            implements ResultData {}
+
     record Allocations(List<Allocation> rows, AllocationSummary summary) implements ResultData {}
 
     /**

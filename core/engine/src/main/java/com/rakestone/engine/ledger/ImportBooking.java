@@ -4,6 +4,7 @@ import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
 import com.rakestone.engine.api.ImportOutcome.Status;
 import com.rakestone.engine.order.EngineServices;
+import com.rakestone.engine.order.PositionCutoffs;
 import com.rakestone.engine.state.DetachedOrderTable;
 import com.rakestone.engine.state.DetachedOutcomeTable;
 import com.rakestone.engine.state.OrderTable;
@@ -23,12 +24,14 @@ public final class ImportBooking {
     private final State state;
     private final ExecutionLedger ledger;
     private final ImportRowTable rows;
+    private final PositionCutoffs cutoffs;
 
     public ImportBooking(EngineServices services, ExecutionLedger ledger) {
         this.services = services;
         this.ledger = ledger;
         state = services.state();
         rows = ledger.tables.importRows;
+        cutoffs = new PositionCutoffs(services);
         report.isExecution = true;
         report.isImported = true;
     }
@@ -102,8 +105,18 @@ public final class ImportBooking {
             return Status.ACCOUNT_MOVED;
         } else if (!isFillBooked && findWorkingSession() != 0 && !isPlainFill(message, result)) {
             return Status.ORDER_WORKING;
+        } else if (cutoffs.needsVenueTime(report) && lacksTime(message, isFillBooked)) {
+            return Status.TIME_UNKNOWN;
         }
         return ledger.tables.importedExecutions.hasCapacity(state.group) ? Status.NEW : Status.CAPACITY;
+    }
+
+    /** A bust's row has only its own time. The client books the fills first, so a dry run cannot require that. */
+    private boolean lacksTime(InboundMessage message, boolean isFillBooked) {
+        return message.transactTimeNs <= 0
+                || (message.type == InboundType.BUSTED
+                        && !isFillBooked
+                        && !ledger.tables.importStatus.isSet(ImportStatusTable.IS_DRY_RUN));
     }
 
     /**

@@ -23,6 +23,7 @@ final class ImportRowTable extends ListTable {
     private static final Column EXECUTION_ID = LAYOUT.addLong("execution_id");
     private static final Column QUANTITY = LAYOUT.addLong("quantity");
     private static final Column PRICE = LAYOUT.addLong("price");
+    private static final Column VENUE_TIME_NS = LAYOUT.addLong("venue_time_ns");
     private static final Column TRADING_DAY = LAYOUT.addBits("trading_day", Integer.SIZE);
     private static final Column STRATEGY_ID = LAYOUT.addBits("strategy_id", Short.SIZE);
     private static final Column IS_BUST = LAYOUT.addFlag("is_bust");
@@ -56,6 +57,7 @@ final class ImportRowTable extends ListTable {
         setText(row, VENUE_EXECUTION_ID, staged.executionId());
         set(row, QUANTITY, staged.quantity());
         set(row, PRICE, staged.price());
+        set(row, VENUE_TIME_NS, staged.venueTimeNs());
         set(row, TRADING_DAY, staged.tradingDay());
         set(row, STRATEGY_ID, staged.strategyId());
         setFlag(row, IS_BUST, staged.isBust() != 0);
@@ -76,6 +78,7 @@ final class ImportRowTable extends ListTable {
         message.venueExecutionId = getText(row, VENUE_EXECUTION_ID);
         message.quantity = get(row, QUANTITY);
         message.price = get(row, PRICE);
+        message.transactTimeNs = get(row, VENUE_TIME_NS);
         message.text = "imported from a statement";
         return message;
     }

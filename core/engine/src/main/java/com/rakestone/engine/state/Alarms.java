@@ -115,15 +115,6 @@ public final class Alarms {
                         + " with 'positions set'");
     }
 
-    /** A load may have made the same change for another reason, so the operator must check the position. */
-    public void raiseDoubtfulPosition(int accountId, int symbolId, long reservedBuys, long reservedSells) {
-        raiseAlarm(
-                Alarm.Kind.PREVIOUS_DAY_EXECUTION,
-                "a load may include a late execution: the position of account " + state.accounts.getName(accountId)
-                        + " in " + state.symbols.getName(symbolId) + " may be " + reservedBuys + " higher or "
-                        + reservedSells + " lower until 'clear-breaks'");
-    }
-
     public void raiseOverLimit(int accountId) {
         output.onAlarm(createOverLimitAlarm(accountId));
     }

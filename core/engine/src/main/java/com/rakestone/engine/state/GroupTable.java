@@ -149,17 +149,11 @@ public final class GroupTable extends ScalarTable {
     /** A row of the {@link OrderIdentityTable}. */
     public static final Column LAST_EVICTED_SESSION_ACCOUNT = LAYOUT.addRowNumber("last_evicted_session_account");
 
-    /** The last trading day whose executions a loaded position may include; 0 for none, and before version 4. */
-    public static final Column LAST_LOADED_DAY = LAYOUT.addBits("last_loaded_day", Integer.SIZE);
+    /** The time of the latest execution that the {@link LateExecutionTable} lacks: of the current trading day. */
+    public static final Column LAST_EXECUTION_OF_DAY_NS = LAYOUT.addLong("last_execution_of_day_ns");
 
-    /** Some position has {@link PositionTable#IS_SET_TODAY}. */
-    public static final Column HAS_SET_POSITION = LAYOUT.addFlag("has_set_position");
-
-    /** The index of the operator's latest position load during {@link #IS_RESTORING}. */
-    public static final Column RESTORE_LOAD_INDEX = LAYOUT.addLong("restore_load_index");
-
-    /** A row of the {@link LoadChangeTable}. */
-    static final Column LAST_EVICTED_LOAD_CHANGE = LAYOUT.addRowNumber("last_evicted_load_change");
+    /** As {@link #LAST_EXECUTION_OF_DAY_NS}, for the other days. */
+    public static final Column LAST_EXECUTION_OF_ENDED_DAYS_NS = LAYOUT.addLong("last_execution_of_ended_days_ns");
 
     /** The last journal index of version 4, whose events are not in the event history's index of orders. */
     public static final Column LAST_UNINDEXED_ENTRY = LAYOUT.addLong("last_unindexed_entry");

@@ -98,9 +98,8 @@ public final class HeapEstimate {
             2 * MovedExecutionTable.MAX_ROW_COUNT * SAMPLE.movedExecutions.getBytesPerRow(),
             ReleasedAccountTable.MAX_ROW_COUNT * SAMPLE.releasedAccounts.getBytesPerRow(),
             capacities.maxAccounts() * SAMPLE.formerNotionals.getBytesPerRow(),
-            Math.min(capacities.maxPositions(), LoadChangeTable.MAX_ROW_COUNT) * SAMPLE.loadChanges.getBytesPerRow(),
-            Math.min(capacities.maxPositions(), DoubtfulPositionTable.MAX_ROW_COUNT)
-                    * SAMPLE.doubtfulPositions.getBytesPerRow(),
+            CutoffTable.MAX_ROW_COUNT * SAMPLE.cutoffs.getBytesPerRow(),
+            LateExecutionTable.MAX_ROW_COUNT * SAMPLE.lateExecutions.getBytesPerRow(),
             FormerCommandTable.CAPACITY * SAMPLE.formerCommands.getBytesPerRow(),
             capacities.maxAccounts() * (SAMPLE.accounts.getBytesPerRow() + BYTES_PER_NAME),
             capacities.maxSymbols() * (SAMPLE.symbols.getBytesPerRow() + BYTES_PER_NAME),

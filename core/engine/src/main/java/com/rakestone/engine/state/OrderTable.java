@@ -44,9 +44,6 @@ public final class OrderTable extends KeyedTable {
     /** The code of the {@link Reason} for the pending cancel; 0 if no cancel is pending. */
     public static final Column CANCEL_REASON = LAYOUT.addBits("cancel_reason", Byte.SIZE);
 
-    /** The order was open at a 'positions set' of its position, which may include its unreported fills. */
-    public static final Column PRECEDES_POSITION_SET = LAYOUT.addFlag("precedes_position_set");
-
     public final OrderExtensionTable extensions;
     public final OrderInstructionTable instructions;
 
@@ -258,7 +255,6 @@ public final class OrderTable extends KeyedTable {
                 + POSITION.getDigestTerm(words, offset)
                 + ACCOUNT_ID.getDigestTerm(words, offset)
                 + CANCEL_REASON.getDigestTerm(words, offset)
-                + PRECEDES_POSITION_SET.getDigestTerm(words, offset)
                 + ORDER_ID.getDigestTerm(words, offset)
                 + QUANTITY.getDigestTerm(words, offset)
                 + PRICE.getDigestTerm(words, offset)

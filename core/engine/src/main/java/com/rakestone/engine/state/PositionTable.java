@@ -32,9 +32,6 @@ public final class PositionTable extends KeyedTable {
     /** The position's term of its account's open notional; 0 without {@link AccountTable#HAS_OPEN_NOTIONAL_LIMIT}. */
     public static final Column OPEN_NOTIONAL = LAYOUT.addLong("open_notional");
 
-    /** 'positions set' has replaced the position during the current trading day. */
-    public static final Column IS_SET_TODAY = LAYOUT.addFlag("is_set_today");
-
     private final AccountTable accounts;
 
     PositionTable(int initialCapacity, AccountTable accounts) {
@@ -95,7 +92,7 @@ public final class PositionTable extends KeyedTable {
         forEachRow(position -> {
             if (hasExposure(position) || isSet(position, OPEN_NOTIONAL) || overrides.findOverride(position) != NO_ROW) {
                 set(position, OPENING_QUANTITY, get(position, NET_QUANTITY));
-                setFlag(position, IS_SET_TODAY, false);
+
                 linkPosition(position);
             } else {
                 deleteRow(position);

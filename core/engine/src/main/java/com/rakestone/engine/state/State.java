@@ -55,8 +55,8 @@ public final class State {
     public final ReservedSessionTable reservedSessions = new ReservedSessionTable();
     public final MovedExecutionTable movedExecutions = new MovedExecutionTable();
 
-    public final LoadChangeTable loadChanges = new LoadChangeTable(group);
-    public final DoubtfulPositionTable doubtfulPositions = new DoubtfulPositionTable();
+    public final CutoffTable cutoffs = new CutoffTable();
+    public final LateExecutionTable lateExecutions = new LateExecutionTable();
     public final AlarmTable alarms = new AlarmTable();
     public final ChangedRowTable changedRows = new ChangedRowTable();
     public final ReviewTable review = new ReviewTable();
@@ -130,8 +130,8 @@ public final class State {
                 .addTable("registered_groups", registeredGroups)
                 .addTable("reserved_sessions", reservedSessions)
                 .addTable("moved_executions", movedExecutions)
-                .addTable("load_changes", loadChanges)
-                .addTable("doubtful_positions", doubtfulPositions)
+                .addTable("cutoffs", cutoffs)
+                .addTable("late_executions", lateExecutions)
                 .addTable("alarms", alarms)
                 .addTable("staging", staging)
                 .addTable("staging_status", staging.status)

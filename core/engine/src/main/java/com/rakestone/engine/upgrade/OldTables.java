@@ -46,6 +46,11 @@ final class OldTables {
         return getColumn(tableName, columnName);
     }
 
+    /** Discards a column's values, and lets {@link #copyColumns} free its table. */
+    void dropColumn(String tableName, String columnName) {
+        consumedColumns.add(new ColumnName(tableName, columnName));
+    }
+
     /** As {@link #consumeColumn}, for every column. */
     OldRows consumeTable(String tableName) {
         getTable(tableName).listColumnNames().forEach(name -> consumedColumns.add(new ColumnName(tableName, name)));

@@ -15,6 +15,7 @@ final class StateConversion {
     static final List<Function<OldTables, ConversionStep>> STEPS = List.of(
             ActiveVersionStep::new,
             ObsoleteColumnStep::new,
+            DoubtfulPositionStep::new,
             OutboundSlotStep::new,
             SentRequestStep::new,
             OrderIdentityStep::new);

@@ -10,6 +10,7 @@ import com.rakestone.engine.api.ResultData;
 import com.rakestone.engine.api.VenueQueue;
 import com.rakestone.engine.table.SnapshotCursor;
 import com.rakestone.legacy.v4.FrozenEngine;
+import com.rakestone.legacy.v4.engine.table.TableRows;
 import com.rakestone.protocol.EventHistory;
 import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.LittleEndian;
@@ -20,6 +21,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.PushbackInputStream;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -229,10 +231,13 @@ public final class VersionedEngine {
         }
     }
 
+    Map<String, TableRows> exportFrozenTables() {
+        return Objects.requireNonNull(frozen).exportTables();
+    }
+
     /** The old tables are unreachable when this returns. */
     private void fillLiveEngine() {
-        StateConversion conversion =
-                new StateConversion(Objects.requireNonNull(frozen).exportTables());
+        StateConversion conversion = new StateConversion(exportFrozenTables());
         setFrozenEngine(null);
         live.replaceState(conversion::fillState);
     }

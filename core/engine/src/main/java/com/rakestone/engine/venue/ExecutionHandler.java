@@ -3,9 +3,9 @@ package com.rakestone.engine.venue;
 import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
 import com.rakestone.engine.api.Alarm;
-import com.rakestone.engine.order.DoubtfulPositions;
 import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.order.FormerAccounts;
+import com.rakestone.engine.order.PositionCutoffs;
 import com.rakestone.engine.risk.Amounts;
 import com.rakestone.engine.state.CounterTable;
 import com.rakestone.engine.state.GroupTable;
@@ -31,6 +31,7 @@ public final class ExecutionHandler {
     private final CarriedExposure carriedExposure;
     private final RecoveredFills recoveredFills;
     private final DetachedOutcomes detachedOutcomes;
+    private final PositionCutoffs cutoffs;
     private final OrderTable orders;
 
     public ExecutionHandler(EngineServices services) {
@@ -38,6 +39,7 @@ public final class ExecutionHandler {
 
         state = services.state();
         orders = state.orders;
+        cutoffs = new PositionCutoffs(services);
         carriedExposure = new CarriedExposure(services);
         recoveredFills = new RecoveredFills(services);
         detachedOutcomes = new DetachedOutcomes(services);
@@ -58,8 +60,9 @@ public final class ExecutionHandler {
         int position = state.positions.findOrAddPosition(report.accountId, report.symbolId);
         boolean isFill = report.getType() == EventType.FILLED;
         boolean isCurrentDay = report.tradingDay == state.group.getTradingDay();
-        boolean mayBeLoaded = mayBeInLoadedPosition(report);
-        boolean mayBeSet = !mayBeLoaded && (mayBeInSetPosition(report, position) || followsLoadDuringRestore());
+        long sign = isFill ? 1 : -1;
+        long quantity = report.getSide() == Side.BUY ? report.quantity : -report.quantity;
+        boolean isInLoadedPosition = cutoffs.recordExecution(report, sign * quantity);
         // The reservation is released first, so that the fill is never counted twice in the over-limit review.
         boolean isConsistent = !isFill || !isCurrentDay || report.isCorrection || fillOrder(report, position);
         if (isFill && !report.isCorrection && hasCarriedExposure(report)) {
@@ -68,8 +71,6 @@ public final class ExecutionHandler {
         if (!report.isImported || (isFill && !report.isCorrection)) {
             countTowardOrder(report);
         }
-        long sign = isFill ? 1 : -1;
-        long quantity = report.getSide() == Side.BUY ? report.quantity : -report.quantity;
         long unitValue = state.symbols.convertPrice(
                 report.symbolId, isFill ? SymbolTable.FACTOR : SymbolTable.BUST_FACTOR, Math.abs(report.price));
         boolean isPartOfCurrentDay = state.dates.isPartOfCurrentDay(report.tradingDay);
@@ -77,23 +78,12 @@ public final class ExecutionHandler {
         recoveredFills.recordExecution(report, sign, notional);
         boolean isTransferred = tryKeepForTransfer(report, sign * quantity);
         long positionChange = isTransferred ? 0 : sign * quantity;
-        if (!mayBeLoaded && state.group.getTradingDay() == state.group.getInt(GroupTable.LAST_LOADED_DAY)) {
-            // This fill follows the closing load of its reopened day, and a later bust may be its own.
-            state.loadChanges.forgetChange(report.accountId, report.symbolId);
-        }
-        long lateQuantity = mayBeLoaded || mayBeSet ? computeLateQuantity(report) : 0;
-        if (lateQuantity != 0) {
-            long lateChange = report.getSide() == Side.BUY ? lateQuantity : -lateQuantity;
-            if (mayBeLoaded) {
-                applyLateExecution(report, position, lateChange, isTransferred);
-            } else if (!isTransferred && !state.accounts.hasLeftGroup(report.accountId)) {
-                new DoubtfulPositions(services).reserveCurrentExecution(position, lateChange);
-            }
-        }
-        services.exposure().bookExecution(position, positionChange, sign * notional);
-        if (!isPartOfCurrentDay && state.isEndedDay(report.tradingDay)) {
-            // Loaded opening positions include the executions of earlier days, so they must replace this one.
-            state.positions.add(position, PositionTable.OPENING_QUANTITY, positionChange);
+        // The opening quantity has every execution that is not the current day's, so that a load replaces them.
+        long openingChange = !isPartOfCurrentDay && state.isEndedDay(report.tradingDay) ? positionChange : 0;
+        long loadedChange = isInLoadedPosition ? revertLoadedExecution(report, sign * quantity, isTransferred) : 0;
+        services.exposure().bookExecution(position, positionChange - loadedChange, sign * notional);
+        if (openingChange != loadedChange) {
+            state.positions.add(position, PositionTable.OPENING_QUANTITY, openingChange - loadedChange);
         }
         services.allocations().reviewPosition(position);
         state.counters.incrementCounter(isFill ? CounterTable.FILLS : CounterTable.BUSTS);
@@ -150,61 +140,14 @@ public final class ExecutionHandler {
                 && !state.hasRoute(accountId);
     }
 
-    /** A reopened day can have had a closing load. Its open orders are from after that. */
-    private boolean mayBeInLoadedPosition(VenueReport report) {
-        int loadedDay = state.group.getInt(GroupTable.LAST_LOADED_DAY);
-        if (!state.dates.isPartOfCurrentDay(report.tradingDay)) {
-            return report.tradingDay <= loadedDay;
-        }
-        return state.group.getTradingDay() <= loadedDay && !orders.isSet(findFilledOrder(report), OrderTable.IS_OPEN);
-    }
-
-    /** Only the fill of an order that was admitted after 'positions set' is known to follow it. */
-    private boolean mayBeInSetPosition(VenueReport report, int position) {
-        if (!state.positions.isSet(position, PositionTable.IS_SET_TODAY)) {
-            return false;
-        }
-        int order = findFilledOrder(report);
-        return !orders.isSet(order, OrderTable.IS_OPEN) || orders.isSet(order, OrderTable.PRECEDES_POSITION_SET);
-    }
-
-    /** Such a load may be of any day of the lost history. */
-    private boolean followsLoadDuringRestore() {
-        return state.group.isSet(GroupTable.IS_RESTORING)
-                && state.group.get(GroupTable.RESTORE_LOAD_INDEX) > state.group.get(GroupTable.GENERATION_START_INDEX);
-    }
-
-    /** Returns {@code NO_ROW} for a bust, a correction or another day's execution. */
-    private int findFilledOrder(VenueReport report) {
-        return report.getType() == EventType.FILLED
-                        && !report.isCorrection
-                        && report.tradingDay == state.group.getTradingDay()
-                ? orders.findRow(report.strategyId, report.orderId)
-                : NO_ROW;
-    }
-
-    /** A file has both parts of a correction or neither, so its fill counts for their difference. */
-    private static long computeLateQuantity(VenueReport report) {
-        if (report.getType() == EventType.FILLED) {
-            return report.quantity - report.correctedQuantity;
-        }
-        return report.correctedQuantity == 0 ? -report.quantity : 0;
-    }
-
-    /** Reverts the change of a position load that equals the late executions, and reserves what remains in doubt. */
-    private void applyLateExecution(VenueReport report, int position, long positionChange, boolean isTransferred) {
-        long includedQuantity = state.loadChanges.addLateExecution(
-                report.accountId, report.symbolId, report.tradingDay, positionChange);
-        if (!isTransferred && !state.accounts.hasLeftGroup(report.accountId)) {
-            new DoubtfulPositions(services).reserveLateExecution(position, positionChange, includedQuantity);
-        }
-        // A move has copied the loaded position, so the reversal follows the account like the execution.
-        if (includedQuantity != 0
-                && (!state.accounts.hasLeftGroup(report.accountId)
-                        || !state.movedExecutions.tryAddExecution(report, -includedQuantity, true))) {
-            state.positions.add(position, PositionTable.OPENING_QUANTITY, -includedQuantity);
-            services.exposure().bookExecution(position, -includedQuantity, 0);
-        }
+    /**
+     * Returns what this group must subtract from its position. A move has copied the loaded position, so the reversal of a
+     * transferred execution follows the account too.
+     */
+    private long revertLoadedExecution(VenueReport report, long positionChange, boolean isTransferred) {
+        return isTransferred && state.movedExecutions.tryAddExecution(report, -positionChange, true)
+                ? 0
+                : positionChange;
     }
 
     private boolean hasKnownNames(VenueReport report) {

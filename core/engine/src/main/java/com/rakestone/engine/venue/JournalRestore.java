@@ -168,7 +168,7 @@ public final class JournalRestore {
             sessions.set(report.sessionId, SessionTable.REPLAYED_DAY, report.tradingDay);
         }
         if (state.dates.isLostDay(report.tradingDay) && isFirstAnswerToOrder(report)) {
-            state.replayedDays.recordOrder(report.sessionId, report.tradingDay, getVenueTimeNs(report));
+            state.replayedDays.recordOrder(report.sessionId, report.tradingDay, report.getVenueTimeNs());
             lostDays.inspectOrder(report.sessionId, report.tradingDay);
         }
         if (report.getType() == EventType.DAY_CLOSED
@@ -215,13 +215,9 @@ public final class JournalRestore {
 
     /** FIX has no close. The order of a session's own reports outranks the venues' clocks. */
     private boolean precedesOrderOfCurrentDay(VenueReport report) {
-        return getVenueTimeNs(report) != 0
+        return report.getVenueTimeNs() != 0
                 && !state.replayedDays.containsDay(report.sessionId, group.getTradingDay())
-                && state.replayedDays.hasOrderAfter(group.getTradingDay(), getVenueTimeNs(report));
-    }
-
-    private static long getVenueTimeNs(VenueReport report) {
-        return report.message == null ? 0 : report.message.transactTimeNs;
+                && state.replayedDays.hasOrderAfter(group.getTradingDay(), report.getVenueTimeNs());
     }
 
     /** Returns whether the session has sent an order of an earlier date after it had reached the current day. */

@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** One group's positions. A load replaces the opening quantities while its day is open, and the net ones after that. */
 record GroupPositions(GroupState state, List<BookedPosition> rows) {
@@ -47,27 +46,41 @@ record GroupPositions(GroupState state, List<BookedPosition> rows) {
 
     /** The group refuses the command if its day has changed since {@link #state} was read. */
     Command buildLoad(Map<PositionKey, Long> quantities) {
-        List<OpeningPosition> positions = quantities.entrySet().stream()
-                .map(entry -> entry.getKey().toPosition(entry.getValue()))
-                .toList();
+        List<OpeningPosition> positions = listPositions(quantities);
         return state.isDayOpen()
                 ? new Command.LoadPositions(positions, state.tradingDay())
                 : new Command.LoadClosingPositions(positions, state.tradingDay());
     }
 
-    /** As {@link #buildLoad} for 'positions set' in an open day. Another group books the change of {@code keptKeys}. */
-    Command buildCurrentLoad(Map<PositionKey, Long> quantities, List<PositionKey> keptKeys) {
+    /** As {@link #buildLoad(Map)}. Another group books the change of {@code keptKeys}. */
+    Command buildLoad(Map<PositionKey, Long> quantities, List<PositionKey> keptKeys, Command.Cutoff cutoff) {
+        return new Command.LoadPositionsAsOf(
+                listPositions(quantities),
+                keptKeys.stream().map(key -> key.toPosition(0)).toList(),
+                state.tradingDay(),
+                !state.isDayOpen(),
+                cutoff);
+    }
+
+    /** As {@link #buildLoad(Map)} for 'positions set' in an open day. The journal then shows the fills that it has read. */
+    Command buildAdjustment(Map<PositionKey, Long> quantities) {
         Map<PositionKey, Long> filledQuantities = rows.stream()
                 .collect(
                         Collectors.toMap(PositionKey::of, row -> row.netQuantity() - row.openingQuantity(), Long::sum));
         return new Command.LoadCurrentPositions(
-                Stream.concat(quantities.keySet().stream(), keptKeys.stream())
-                        .map(key -> new Command.CurrentPosition(
-                                key.toPosition(quantities.getOrDefault(key, 0L)),
-                                filledQuantities.getOrDefault(key, 0L),
-                                !quantities.containsKey(key)))
+                quantities.entrySet().stream()
+                        .map(entry -> new Command.CurrentPosition(
+                                entry.getKey().toPosition(entry.getValue()),
+                                filledQuantities.getOrDefault(entry.getKey(), 0L),
+                                false))
                         .toList(),
                 state.tradingDay());
+    }
+
+    private static List<OpeningPosition> listPositions(Map<PositionKey, Long> quantities) {
+        return quantities.entrySet().stream()
+                .map(entry -> entry.getKey().toPosition(entry.getValue()))
+                .toList();
     }
 
     private long getLoadedQuantity(BookedPosition row) {

@@ -8,6 +8,8 @@ import com.rakestone.admin.Outcome;
 import com.rakestone.config.Routes;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.EngineSummary;
+import com.rakestone.engine.api.ResultData;
+import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.reference.LimitTable;
 import com.rakestone.protocol.reference.OpeningPosition;
 import com.rakestone.protocol.reference.SymbolLimits;
@@ -17,11 +19,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Loads firm-wide positions. For an account that spans groups, the members keep their parts and the home group books
@@ -41,7 +45,7 @@ public final class PositionLoad {
         LOAD,
         /** As {@link #LOAD}, and keeps the other positions. */
         PARTIAL_LOAD,
-        /** Current positions, which include the day's fills. Keeps the other positions. */
+        /** Adjusts current positions, which include the day's booked fills. Keeps the other positions, and every cutoff. */
         SET
     }
 
@@ -52,10 +56,12 @@ public final class PositionLoad {
     private final Map<Integer, GroupPositions> positionsByGroupId = new TreeMap<>();
     private final Map<Integer, Map<PositionKey, Long>> newQuantitiesByGroupId = new TreeMap<>();
 
+    private final Map<Integer, ResultData.LaterExecutions> executionsByGroupId = new TreeMap<>();
     private long inputFingerprint;
+    private long cutoffNs;
+    private Mode mode = Mode.LOAD;
 
-    /** The rows of {@link Mode#SET}; empty in the other modes. */
-    private List<PositionKey> setKeys = List.of();
+    private List<PositionKey> rowKeys = List.of();
 
     public PositionLoad(GroupRequests requests) {
         this(requests, false);
@@ -98,11 +104,24 @@ public final class PositionLoad {
                 .toList();
     }
 
-    /** Computes each group's new quantities from {@code positions}, and returns the effect in the groups that answered. An instance serves one call. */
+    /** As {@link #planChanges(List, Mode, long)}, for positions that include exactly the executions that are booked. */
     public List<Change> planChanges(List<OpeningPosition> positions, Mode mode) {
+        return planChanges(positions, mode, 0);
+    }
+
+    /**
+     * Computes each group's new quantities from {@code positions}, and returns the effect in the groups that answered. An
+     * instance serves one call.
+     *
+     * @param cutoffNs the venues' time up to which {@code positions} include the executions of closed days; 0 for none
+     * @throws AdminException if a group refuses the cutoff
+     */
+    public List<Change> planChanges(List<OpeningPosition> positions, Mode mode, long cutoffNs) {
+        this.mode = mode;
+        this.cutoffNs = cutoffNs;
         String input = positions.stream()
                 .map(row -> row.account() + "," + row.symbol() + "," + row.position())
-                .collect(Collectors.joining("\n", mode + "\n", ""));
+                .collect(Collectors.joining("\n", mode + (cutoffNs == 0 ? "" : " " + cutoffNs) + "\n", ""));
         inputFingerprint =
                 UUID.nameUUIDFromBytes(input.getBytes(StandardCharsets.UTF_8)).getMostSignificantBits();
         Map<PositionKey, Long> oldPositions = sumQuantities(GroupPositions::mapNetQuantities);
@@ -117,7 +136,10 @@ public final class PositionLoad {
         if (mode == Mode.LOAD) {
             oldLoadedQuantities.keySet().forEach(key -> quantities.putIfAbsent(key, 0L));
         }
-        setKeys = mode == Mode.SET ? List.copyOf(quantities.keySet()) : List.of();
+        if (cutoffNs != 0) {
+            addLaterExecutions(quantities);
+        }
+        rowKeys = List.copyOf(quantities.keySet());
         assignQuantities(quantities);
         return quantities.entrySet().stream()
                 .filter(entry -> findHolderId(entry.getKey().account())
@@ -163,17 +185,84 @@ public final class PositionLoad {
         return states.mergeFailures(requests.executeCommands(commands, origin));
     }
 
-    /** A set position may include an execution that a member group has yet to receive, so that group gets a row too. */
+    /** Returns whether a group has applied the command, whose repetition then changes nothing there. */
+    public boolean isRetry(long commandId) {
+        return states.getGroupIds().stream()
+                .anyMatch(groupId -> requests.executeStep(groupId, new Command.QueryBookedTransfer(commandId))
+                        .getData(ResultData.BookedTransfer.class)
+                        .isBooked());
+    }
+
+    /**
+     * Describes why the planned positions may include an execution that is not booked yet, and that would then count twice. A
+     * cutoff excludes that.
+     */
+    public Optional<String> findUnbookedSource() {
+        if (cutoffNs != 0) {
+            return Optional.empty();
+        }
+        return states.getGroupIds().stream()
+                .filter(groupId -> states.getState(groupId).activeVersion() > Versions.V4)
+                .flatMap(groupId -> Stream.concat(
+                        queryLaterExecutions(groupId).unreadSessions().stream()
+                                .map(session -> session + " has not delivered its reports"),
+                        mode == Mode.SET ? streamWorkingPositions(groupId) : Stream.empty()))
+                .findFirst();
+    }
+
+    private Stream<String> streamWorkingPositions(int groupId) {
+        Set<PositionKey> keys = Set.copyOf(rowKeys);
+        return requests
+                .executeStep(groupId, new Command.QueryExposure("", true))
+                .getData(ResultData.Exposures.class)
+                .accounts()
+                .stream()
+                .flatMap(account -> account.positions().stream()
+                        .filter(row -> row.workingBuyQuantity() != 0 || row.workingSellQuantity() != 0)
+                        .map(row -> new PositionKey(account.account(), row.symbol())))
+                .filter(keys::contains)
+                .map(key -> "account " + key.account() + " has a working quantity in " + key.symbol());
+    }
+
+    /** An execution's record is in the group whose session has reported it, which may be the account's former one. */
+    private void addLaterExecutions(Map<PositionKey, Long> quantities) {
+        states.requireEveryGroup().requireSameDay("a cutoff");
+        for (int groupId : states.getGroupIds()) {
+            ResultData.LaterExecutions executions = queryLaterExecutions(groupId);
+            executionsByGroupId.put(groupId, executions);
+            for (OpeningPosition change : executions.changes()) {
+                PositionKey key = new PositionKey(change.account(), change.symbol());
+                if (mode == Mode.LOAD || quantities.containsKey(key)) {
+                    quantities.merge(key, change.position(), Long::sum);
+                }
+            }
+        }
+    }
+
+    private ResultData.LaterExecutions queryLaterExecutions(int groupId) {
+        return requests.executeStep(groupId, new Command.QueryLaterExecutions(cutoffNs))
+                .getData(ResultData.LaterExecutions.class);
+    }
+
     private Command buildLoad(int groupId, GroupPositions group) {
         Map<PositionKey, Long> quantities = getNewQuantities(groupId);
-        if (setKeys.isEmpty() || !group.state().isDayOpen()) {
-            return group.buildLoad(quantities);
+        ResultData.LaterExecutions executions = executionsByGroupId.get(groupId);
+        if (executions == null) {
+            return mode == Mode.SET && group.state().isDayOpen()
+                    ? group.buildAdjustment(quantities)
+                    : group.buildLoad(quantities);
         }
-        return group.buildCurrentLoad(
-                quantities,
-                setKeys.stream()
-                        .filter(key -> holders.isSharedWith(key.account(), groupId) && !quantities.containsKey(key))
-                        .toList());
+        boolean isComplete = mode == Mode.LOAD;
+        Set<String> unroutedAccounts = group.state().unroutedAccounts().stream()
+                .map(ResultData.UnroutedAccount::account)
+                .collect(Collectors.toSet());
+        // A member group and a former group can receive an execution of the position too.
+        List<PositionKey> keptKeys = rowKeys.stream()
+                .filter(key -> !isComplete && !quantities.containsKey(key))
+                .filter(key -> holders.isSharedWith(key.account(), groupId) || unroutedAccounts.contains(key.account()))
+                .toList();
+        return group.buildLoad(
+                quantities, keptKeys, new Command.Cutoff(cutoffNs, executions.journalIndex(), isComplete));
     }
 
     private void requireConsistentParts() {

@@ -58,6 +58,7 @@ final class ImportCalls {
                 row.executionId(),
                 row.isBust(),
                 row.quantity(),
-                row.price());
+                row.price(),
+                row.venueTimeNs());
     }
 }

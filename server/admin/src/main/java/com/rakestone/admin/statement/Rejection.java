@@ -22,6 +22,10 @@ public record Rejection(long lineNumber, String column, String value, String pro
                         row,
                         "is still working, and has a bust, an unanswered request or too little open quantity; cancel it, and import again");
             case ACCOUNT_MOVED -> ofOrder(row, "is of an account that has left its group; use 'positions set'");
+            case TIME_UNKNOWN ->
+                ofExecution(
+                        row,
+                        "may precede its position's cutoff, so it needs a venue_time, and a bust needs its fill's row");
             case CAPACITY ->
                 ofExecution(
                         row,

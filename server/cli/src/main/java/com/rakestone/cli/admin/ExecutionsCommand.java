@@ -27,7 +27,7 @@ public final class ExecutionsCommand {
         @CommandLine.Parameters(
                 paramLabel = "[VENUE=]FILE",
                 description =
-                        "CSV with the columns execution_id, cl_ord_id, symbol, side, quantity, price and optionally type (FILLED or BUSTED) and account.")
+                        "CSV with the columns execution_id, cl_ord_id, symbol, side, quantity, price and optionally type (FILLED or BUSTED), account and venue_time.")
         String source = "";
 
         @CommandLine.Option(names = "--dry-run", description = "Only check the rows, and count the new ones.")

@@ -11,6 +11,7 @@ import com.rakestone.cli.Table;
 import com.rakestone.config.AdminRole;
 import com.rakestone.config.InvalidInputException;
 import com.rakestone.config.PositionsFile;
+import com.rakestone.config.csv.Timestamps;
 import com.rakestone.protocol.reference.OpeningPosition;
 import java.nio.file.Path;
 import java.util.List;
@@ -30,6 +31,12 @@ public final class PositionsCommand {
         @Option(names = "--dry-run", description = "Print the resulting positions without changing them.")
         boolean isDryRun;
 
+        @Option(
+                names = "--booked-only",
+                description =
+                        "Confirm that the positions include no execution that the gateway has yet to book. Required if a venue may hold one.")
+        boolean isBookedOnly;
+
         PositionChange() {
             super(AdminRole.RISK);
         }
@@ -38,12 +45,19 @@ public final class PositionsCommand {
         void checkChanges(List<PositionLoad.Change> changes) {}
 
         final int changePositions(
-                AdminSession session, List<OpeningPosition> positions, PositionLoad.Mode mode, Report report) {
+                AdminSession session,
+                List<OpeningPosition> positions,
+                PositionLoad.Mode mode,
+                long cutoffNs,
+                Report report) {
             report.addValue("dry_run", isDryRun);
             CommandOrigin origin = createOrigin(report);
             PositionLoad load = new PositionLoad(session.createRequests(origin), isDryRun);
-            List<PositionLoad.Change> changes = load.planChanges(positions, mode);
+            List<PositionLoad.Change> changes = load.planChanges(positions, mode, cutoffNs);
             checkChanges(changes);
+            if (!isBookedOnly && (commandId == null || !load.isRetry(commandId))) {
+                requireBookedExecutions(load, mode);
+            }
             GroupResults results = new GroupResults(isDryRun ? load.validateChanges() : load.applyChanges(origin));
             int exitCode =
                     isDryRun ? results.reportOutcomes(report) : AllocationTables.awaitCut(session, results, report);
@@ -58,6 +72,18 @@ public final class PositionsCommand {
                         .forEach(row -> table.addRow(row.account(), row.symbol(), row.position()));
             }
             return exitCode;
+        }
+
+        private static void requireBookedExecutions(PositionLoad load, PositionLoad.Mode mode) {
+            load.findUnbookedSource().ifPresent(source -> {
+                throw new AdminException(
+                        Outcome.REFUSED,
+                        source + ", so an execution in these positions could be booked again; "
+                                + (mode == PositionLoad.Mode.SET
+                                        ? "book it with 'executions import'"
+                                        : "state the file's cutoff with --as-of")
+                                + ", or add --booked-only if they have none; nothing was changed");
+            });
         }
 
         private static void reportChanges(List<PositionLoad.Change> changes, Report report) {
@@ -75,6 +101,14 @@ public final class PositionsCommand {
     static final class Load extends PositionChange {
         @Parameters(paramLabel = "FILE", description = "A positions.csv file.")
         Path file = Path.of("");
+
+        @Option(
+                names = "--as-of",
+                paramLabel = "TIME",
+                description =
+                        "The venues' time up to which the file includes the executions of closed days, such as 2027-01-08T21:00:00Z. By default, it includes those that are booked.")
+        @Nullable
+        String cutoff;
 
         @Option(names = "--partial", description = "Keep the positions that the file omits.")
         boolean isPartial;
@@ -107,13 +141,26 @@ public final class PositionsCommand {
                     session,
                     readFile(session, file),
                     isPartial ? PositionLoad.Mode.PARTIAL_LOAD : PositionLoad.Mode.LOAD,
+                    parseCutoffNs(),
                     report);
+        }
+
+        private long parseCutoffNs() {
+            if (cutoff != null && isBookedOnly) {
+                throw new InvalidInputException("expected either --as-of or --booked-only");
+            }
+            try {
+                return cutoff == null ? 0 : Timestamps.parseTimeNs(cutoff);
+            } catch (IllegalArgumentException error) {
+                throw new InvalidInputException("--as-of " + error.getMessage());
+            }
         }
     }
 
     @CommandLine.Command(
             name = "set",
-            description = "Set current positions, which include the day's fills so far, and keep the others.")
+            description =
+                    "Adjust current positions, which include the day's booked fills, and keep the others. To book a venue's execution, use 'executions import'.")
     static final class SetCurrent extends PositionChange {
         static final class RowOptions {
             @Option(names = "--account", required = true, paramLabel = "NAME")
@@ -140,7 +187,7 @@ public final class PositionsCommand {
 
         @Override
         protected int runRequests(AdminSession session, Report report) {
-            return changePositions(session, readPositions(session), PositionLoad.Mode.SET, report);
+            return changePositions(session, readPositions(session), PositionLoad.Mode.SET, 0, report);
         }
 
         private List<OpeningPosition> readPositions(AdminSession session) {

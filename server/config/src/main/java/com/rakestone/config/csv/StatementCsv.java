@@ -10,7 +10,7 @@ import java.util.regex.Pattern;
 /** Reads a venue's export of its executions, which may have further columns. */
 public final class StatementCsv {
     private static final CsvColumns COLUMNS = CsvColumns.of("execution_id", "symbol", "side", "quantity", "price")
-            .withOptional("type", "cl_ord_id", "account")
+            .withOptional("type", "cl_ord_id", "account", "venue_time")
             .withUnknownAllowed();
     private static final List<EventType> TYPES = List.of(EventType.FILLED, EventType.BUSTED);
     private static final List<Side> SIDES = List.of(Side.BUY, Side.SELL, Side.SELL_SHORT);
@@ -30,7 +30,8 @@ public final class StatementCsv {
                         reader.getName("symbol"),
                         reader.getEnum("side", SIDES),
                         reader.getLong("quantity", 1, Long.MAX_VALUE),
-                        reader.getRoundedPrice("price")));
+                        reader.getRoundedPrice("price"),
+                        readVenueTimeNs(reader)));
             }
         }
     }
@@ -44,5 +45,13 @@ public final class StatementCsv {
             throw reader.createError("execution_id", "was rounded by a spreadsheet; use the venue's original file");
         }
         return text;
+    }
+
+    private static long readVenueTimeNs(CsvReader reader) {
+        try {
+            return reader.isEmpty("venue_time") ? 0 : Timestamps.parseTimeNs(reader.getText("venue_time"));
+        } catch (IllegalArgumentException error) {
+            throw reader.createError("venue_time", Timestamps.REQUIREMENT);
+        }
     }
 }

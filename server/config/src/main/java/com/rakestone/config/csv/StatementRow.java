@@ -8,6 +8,7 @@ import com.rakestone.protocol.sbe.Side;
  * @param executionId the fill's, also in its bust
  * @param clOrdId empty if the file omits it, as is {@code account}
  * @param symbol the venue's name
+ * @param venueTimeNs the Unix time of this fill or bust; 0 if the file omits it
  */
 public record StatementRow(
         long lineNumber,
@@ -18,4 +19,5 @@ public record StatementRow(
         String symbol,
         Side side,
         long quantity,
-        long price) {}
+        long price,
+        long venueTimeNs) {}

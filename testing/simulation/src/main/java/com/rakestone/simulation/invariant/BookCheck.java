@@ -30,7 +30,6 @@ public final class BookCheck implements Invariant {
         this.history = history;
         books = new VenueBooks(cluster);
         cluster.addListener(books);
-        cluster.addListener(history.getUnreconciledQuantities());
     }
 
     @Override

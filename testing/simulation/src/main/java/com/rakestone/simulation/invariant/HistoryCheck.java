@@ -64,7 +64,7 @@ public final class HistoryCheck implements Invariant {
         scopeLimits = new ScopeLimitChanges(cluster);
         this.resets = resets;
         this.executions = executions;
-        unreconciledQuantities = new UnreconciledQuantities(cluster, resets, executions, changes);
+        unreconciledQuantities = new UnreconciledQuantities(cluster, resets);
     }
 
     /** Declares that the fault model promised no service from {@code startTimeNs} until now. */

@@ -64,14 +64,6 @@ final class RiskChanges {
         return loads.stream().anyMatch(load -> load.tradingDay() == tradingDay);
     }
 
-    /** Returns whether {@code execution} may have been booked after a load that covers its trading day. */
-    boolean mayLoadInclude(Executions.Execution execution) {
-        return loads.stream()
-                .anyMatch(load -> load.includesDay(execution.tradingDay())
-                        && (!load.before().hasGroup(execution.delivery().groupId)
-                                || load.before().precedesEvent(execution.delivery())));
-    }
-
     PositionModel createModel(String account, String symbol, List<Executions.Execution> executions) {
         return new PositionModel(account, symbol, loads, executions);
     }

@@ -85,6 +85,7 @@ final class StatementImports {
                 venueSymbols.getOrDefault(venue.getSymbol(row), venue.getSymbol(row)),
                 row.getSide(),
                 row.getQuantity(),
-                row.getPrice());
+                row.getPrice(),
+                0);
     }
 }

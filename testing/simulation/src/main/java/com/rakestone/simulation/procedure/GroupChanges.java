@@ -1,6 +1,5 @@
 package com.rakestone.simulation.procedure;
 
-import com.rakestone.admin.AdminException;
 import com.rakestone.admin.GroupCommands;
 import com.rakestone.admin.GroupResult;
 import com.rakestone.admin.change.ConfigurationChange;
@@ -34,20 +33,19 @@ import java.util.stream.Stream;
 /** Moves accounts, adds and removes groups, and replaces sessions. The day must be closed. */
 final class GroupChanges {
     private static final int MAX_GROUP_COUNT = 3;
-    private static final int MAX_ATTEMPT_COUNT = 10;
+
     private static final int PORTS_PER_GROUP = 1000;
 
     private final SimulatedCluster cluster;
     private final RandomGenerator random;
     private final Consumer<String> counter;
-    private final Runnable doubtfulPositionHandler;
+
     private final Map<Integer, Integer> groupIdsBySessionId = new TreeMap<>();
     private final Set<Integer> removedGroupIds = new HashSet<>();
     private final int initialSessionCount;
     private int lastGroupId;
 
-    GroupChanges(SimulatedCluster cluster, Consumer<String> counter, Runnable doubtfulPositionHandler) {
-        this.doubtfulPositionHandler = doubtfulPositionHandler;
+    GroupChanges(SimulatedCluster cluster, Consumer<String> counter) {
         this.cluster = cluster;
         this.counter = counter;
         random = cluster.getRandom();
@@ -151,24 +149,7 @@ final class GroupChanges {
         applyConfiguration(removedGroupIds);
     }
 
-    /** A late execution can put a position in doubt at any time. Its account moves only after {@code clear-breaks}. */
     private void applyConfiguration(Set<Integer> abandonedGroupIds) {
-        for (int attemptCount = 1; ; attemptCount++) {
-            try {
-                attemptConfigurationChange(abandonedGroupIds);
-                return;
-            } catch (AdminException refusal) {
-                if (attemptCount == MAX_ATTEMPT_COUNT
-                        || !String.valueOf(refusal.getMessage()).contains("in doubt after a late execution")) {
-                    throw refusal;
-                }
-                counter.accept("MOVE_OF_DOUBTFUL_POSITION");
-                doubtfulPositionHandler.run();
-            }
-        }
-    }
-
-    private void attemptConfigurationChange(Set<Integer> abandonedGroupIds) {
         Operator operator = cluster.getOperator();
         new ConfigurationChange(operator.createRequests(cluster.getConfiguration()), abandonedGroupIds)
                 .applyChange(operator.createOrigin())

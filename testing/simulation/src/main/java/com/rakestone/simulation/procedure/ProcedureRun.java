@@ -103,7 +103,7 @@ public final class ProcedureRun implements ClusterListener {
         limits = new LedgerLimits(cluster, books);
         notionals = new FilledNotionals(books, cluster.getSymbols());
         days = new DayProcedures(cluster);
-        groups = new GroupChanges(cluster, this.counter, this::clearDoubtfulPositions);
+        groups = new GroupChanges(cluster, this.counter);
         venueChanges = new VenueChanges(cluster, books, limits, this.counter);
         reconciler = new Reconciler(
                 new BookComparison(cluster, books, notionals, traders), days, groups, venueChanges, this.counter);
@@ -259,10 +259,6 @@ public final class ProcedureRun implements ClusterListener {
                 days.openNextDay();
             });
         }
-    }
-
-    private void clearDoubtfulPositions() {
-        reconciler.clearDoubtfulPositions();
     }
 
     private void changeRate() {

@@ -92,19 +92,6 @@ final class Reconciler {
         return setsPositions;
     }
 
-    /** Runs {@code clear-breaks} in each group that has the alarm of a late execution. */
-    void clearDoubtfulPositions() {
-        for (ReplicaGroup group : cluster.getGroups()) {
-            cluster.runUntil(() -> group.findPrimary().isPresent());
-            List<Alarm.Kind> kinds =
-                    listAlarmKinds(group.findPrimary().orElseThrow().getEngine().getSummary());
-            if (kinds.contains(Alarm.Kind.PREVIOUS_DAY_EXECUTION)) {
-                hasResetAlarm |= kinds.contains(Alarm.Kind.RECONCILIATION_NEEDED) && hasResettingVenue();
-                operator.executeCommand(group.id(), new Command.ClearBreaks());
-            }
-        }
-    }
-
     void awaitNoMismatch(Supplier<Optional<String>> mismatchFinder) {
         requireNoMismatch(pollMismatch(mismatchFinder));
     }
@@ -176,7 +163,7 @@ final class Reconciler {
             operator.executeCommand(group.id(), new Command.ClearBreaks());
             return true;
         }
-        // The reservation for a late execution can itself exceed a limit.
+        // A late execution can itself exceed a limit.
         if (kinds.stream()
                 .filter(kind -> kind != Alarm.Kind.OVER_LIMIT)
                 .toList()

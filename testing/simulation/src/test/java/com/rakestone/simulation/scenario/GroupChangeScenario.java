@@ -144,7 +144,8 @@ abstract class GroupChangeScenario extends ClusterScenario {
                     session.id(),
                     session.venue(),
                     session.group(),
-                    session.group() == groupId ? List.of(ownAccount, "ACCOUNT1") : List.of(ownAccount)));
+                    session.group() == groupId ? List.of(ownAccount, "ACCOUNT1") : List.of(ownAccount),
+                    session.fix()));
         }
         return buildConfiguration(cluster.getConfiguration().groups(), sessions);
     }

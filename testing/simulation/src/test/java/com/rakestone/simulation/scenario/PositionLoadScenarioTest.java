@@ -12,9 +12,11 @@ import com.rakestone.config.Layout;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.ResultData;
 import com.rakestone.protocol.reference.OpeningPosition;
+import com.rakestone.simulation.cluster.VenueNode;
 import com.rakestone.venue.ledger.LedgerRowType;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -110,26 +112,10 @@ class PositionLoadScenarioTest extends GroupChangeScenario {
         assertThat(loadAndQueryPosition(20)).isEqualTo(20);
     }
 
-    /** The operator copies the position from the venue, whose report of the fill is still on its way. */
-    @Test
-    void unreportedFillThatASetPositionIncludesIsCountedOnceOrRaisesAnAlarm() {
-        startUncheckedCluster();
-        group.replicas().forEach(replica -> cluster.getLink(venue, replica).setDelayNs(50_000_000));
-        sendOrder(strategy, venue, CROSSING_PRICE);
-        cluster.runUntil(() -> !venue.listRows(LedgerRowType.FILLED).isEmpty());
-
-        applyPositions(createPositions(QUANTITY), Mode.SET);
-        cluster.runFor(Duration.ofSeconds(1));
-
-        if (primary.getEngine().getSummary().alarms().isEmpty()) {
-            assertThat(queryFirmPosition()).as("the position without an alarm").isEqualTo(QUANTITY);
-        }
-    }
-
-    /** In {@code PER_VENUE}, a member group receives the fill. */
+    /** The operator copies the position from the venue, whose report is on its way. In {@code PER_VENUE}, a member gets it. */
     @ParameterizedTest
     @EnumSource(Layout.class)
-    void unreportedFillIsReservedByTheGroupOfItsVenue(Layout layout) {
+    void adjustmentThatMayIncludeAnUnreportedFillIsRefused(Layout layout) {
         options.builder.layout(layout);
         startUncheckedCluster();
         cluster.getGroups()
@@ -138,11 +124,73 @@ class PositionLoadScenarioTest extends GroupChangeScenario {
         sendOrder(strategy, otherVenue, CROSSING_PRICE);
         cluster.runUntil(() -> !otherVenue.listRows(LedgerRowType.FILLED).isEmpty());
 
-        applyPositions(createPositions(QUANTITY), Mode.SET);
-        cluster.runFor(Duration.ofSeconds(1));
+        assertThat(findUnbookedSource(Mode.SET)).contains("account ACCOUNT1 has a working quantity in AAA");
 
-        assertThat(sumWorkingSells()).isEqualTo(QUANTITY);
-        assertThat(queryFirmPosition()).isEqualTo(2 * QUANTITY);
+        cluster.runFor(Duration.ofSeconds(1));
+        assertThat(findUnbookedSource(Mode.SET)).isEmpty();
+        assertThat(queryFirmPosition()).isEqualTo(QUANTITY);
+    }
+
+    @Test
+    void loadWithoutACutoffIsRefusedWhileAVenueMayHoldABust() {
+        startWithFills(Layout.SHARED);
+        closeDay();
+        assertThat(findUnbookedSource(Mode.LOAD)).isEmpty();
+
+        cluster.setPartitioned(venue, cluster.getNodes(), true);
+        cluster.runFor(Duration.ofSeconds(5));
+
+        assertThat(findUnbookedSource(Mode.LOAD).orElseThrow())
+                .contains(venue.getName(), "has not delivered its reports");
+    }
+
+    /** Each FIX venue busts its fill, one before the file's cutoff and one after it. The file has 100 from elsewhere. */
+    @ParameterizedTest
+    @CsvSource({
+        "SHARED, LOAD, true",
+        "SHARED, PARTIAL_LOAD, false",
+        "PER_VENUE, LOAD, true",
+        "PER_VENUE, LOAD, false",
+        "PER_VENUE, PARTIAL_LOAD, true",
+        "PER_VENUE, PARTIAL_LOAD, false"
+    })
+    void positionIsTheFilePlusTheLaterBust(Layout layout, Mode mode, boolean areBustsReported) {
+        for (boolean isHomeBustFirst : List.of(false, true)) {
+            startWithFixFills(layout);
+            closeDay();
+            cluster.getVenues().forEach(node -> cluster.setPartitioned(node, cluster.getNodes(), !areBustsReported));
+            bustFill(isHomeBustFirst ? venue : otherVenue);
+            long cutoffNs = cluster.getWallClockTimeNs();
+            bustFill(isHomeBustFirst ? otherVenue : venue);
+
+            loadAsOf(100 + QUANTITY, mode, cutoffNs);
+            loadAsOf(100 + QUANTITY, mode, cutoffNs);
+            cluster.getVenues().forEach(node -> cluster.setPartitioned(node, cluster.getNodes(), false));
+            awaitBusts(2);
+
+            assertThat(queryFirmPosition()).isEqualTo(100);
+            assertThat(sumWorkingSells()).isZero();
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"LOAD, true", "LOAD, false", "PARTIAL_LOAD, true", "PARTIAL_LOAD, false"})
+    void formerGroupComparesABustWithTheCutoffOfItsMovedAccount(Mode mode, boolean areBustsReported) {
+        startWithFixFills(Layout.PER_ACCOUNT);
+        closeDay();
+        moveAccount(2);
+        cluster.getVenues().forEach(node -> cluster.setPartitioned(node, cluster.getNodes(), !areBustsReported));
+        bustFill(venue);
+        long cutoffNs = cluster.getWallClockTimeNs();
+        bustFill(otherVenue);
+
+        PositionLoad load = new PositionLoad(createRequests(buildMove(2), this::createOrigin));
+        load.planChanges(createPositions(100 + QUANTITY), mode, cutoffNs);
+        load.applyChanges(createOrigin()).forEach(GroupResult::requireDone);
+        cluster.getVenues().forEach(node -> cluster.setPartitioned(node, cluster.getNodes(), false));
+        awaitBusts(2);
+
+        assertThat(queryPosition(2)).isEqualTo(100);
     }
 
     @ParameterizedTest
@@ -156,6 +204,43 @@ class PositionLoadScenarioTest extends GroupChangeScenario {
 
         assertThat(sumWorkingSells()).isZero();
         assertThat(queryFirmPosition()).isEqualTo(15 + 2 * QUANTITY);
+    }
+
+    private Optional<String> findUnbookedSource(Mode mode) {
+        PositionLoad load = new PositionLoad(createRequests());
+        load.planChanges(createPositions(QUANTITY), mode);
+        return load.findUnbookedSource();
+    }
+
+    private void startWithFixFills(Layout layout) {
+        options.builder.layout(layout).fixVenues(name -> true, List.of("sequence_reset=never"));
+        startUncheckedCluster();
+        fillOrder(venue);
+        fillOrder(otherVenue);
+    }
+
+    private void bustFill(VenueNode node) {
+        cluster.runFor(Duration.ofMillis(20));
+        node.bustFill(node.listRows(LedgerRowType.FILLED).get(0));
+        cluster.runFor(Duration.ofMillis(20));
+    }
+
+    /** Also waits for their transfer to another group. */
+    private void awaitBusts(int count) {
+        cluster.runUntil(() -> cluster.getGroups().stream()
+                        .flatMap(replicas -> replicas.findPrimary().stream())
+                        .mapToLong(
+                                node -> node.getEngine().getSummary().counters().bustCount())
+                        .sum()
+                >= count);
+        cluster.runFor(Duration.ofSeconds(1));
+    }
+
+    private void loadAsOf(long quantity, Mode mode, long cutoffNs) {
+        PositionLoad load = new PositionLoad(createRequests());
+        load.planChanges(createPositions(quantity), mode, cutoffNs);
+        assertThat(load.findUnbookedSource()).isEmpty();
+        load.applyChanges(createOrigin()).forEach(GroupResult::requireDone);
     }
 
     private long sumWorkingSells() {
