@@ -220,7 +220,8 @@ public final class EntryPrefetcher {
     private void addAnswers(byte[] bytes, int offset, int length) {
         answerReader.startRun(bytes, offset, length);
         while (answerReader.nextRecord()) {
-            if (!answerReader.isAcceptance()) {
+            if (!answerReader.hasType(InboundType.ACCEPTED)) {
+                answerReader.readIds();
                 addTarget(answerReader.getStrategyId(), answerReader.getClientOrderId(), false);
                 countEntry();
             }

@@ -5,22 +5,35 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.rakestone.engine.upgrade.Conversions;
 import com.rakestone.legacy.v4.GoldenJournal;
 import com.rakestone.legacy.v4.GoldenJournal.Step;
+import com.rakestone.protocol.AnswerRunWriter;
+import com.rakestone.protocol.Frame;
+import com.rakestone.protocol.InboundMessage;
+import com.rakestone.protocol.InboundMessageCodec;
 import com.rakestone.protocol.Versions;
+import com.rakestone.protocol.sbe.InboundReportEntryDecoder;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** An engine with a report observer books every FIX report by the general path, as an audit does. */
+/** Only a record of a run can take the plain path, and the journals of version 4 have an entry for each report. */
 class PlainAnswerTest {
-    private final AtomicLong observedCount = new AtomicLong();
+    private static final AtomicLong RUN_COUNT = new AtomicLong();
+
+    /** Some journals have a venue whose reports no run can hold. */
+    @AfterAll
+    static void checkRunCount() {
+        assertThat(RUN_COUNT).hasValueGreaterThan(1000);
+    }
 
     @ParameterizedTest
     @MethodSource("listFixJournalNames")
-    void bothPathsGiveEqualStatesInRareCases(String name) throws IOException {
+    void bothPathsGiveEqualOutputsInRareCases(String name) throws IOException {
         GoldenReplay frozen = new GoldenReplay(name);
         List<GoldenReplay> replays = new ArrayList<>();
 
@@ -29,22 +42,33 @@ class PlainAnswerTest {
                 frozen.applyStep(step);
                 if (frozen.engine.getActiveVersion() == Versions.V4) {
                     replays.addAll(List.of(convertState(frozen), convertState(frozen)));
-                    replays.get(1).engine.setReportObserver(report -> observedCount.incrementAndGet());
                 }
             } else {
-                assertThat(replays.get(0).applyStep(step))
+                assertThat(replays.get(0).applyStep(convertToRun(step)))
+                        .as("outputs at index %d", step.index())
                         .isEqualTo(replays.get(1).applyStep(step));
-                assertThat(replays.get(0).engine.getDigest())
-                        .as("digest at index %d", step.index())
-                        .isEqualTo(replays.get(1).engine.getDigest());
             }
         }
-
-        assertThat(observedCount).hasPositiveValue();
     }
 
     static Stream<String> listFixJournalNames() throws IOException {
         return GoldenJournal.listNamesOfVersion(Versions.V4).filter(name -> name.contains("fix"));
+    }
+
+    private Step convertToRun(Step step) {
+        int type = Frame.getType(step.frame(), 0);
+        if (type != InboundReportEntryDecoder.TEMPLATE_ID) {
+            return step;
+        }
+        InboundMessage message = new InboundMessage();
+        int sessionId = new InboundMessageCodec()
+                .decodeBody(type, new UnsafeBuffer(step.frame()), Frame.HEADER_LENGTH, message);
+        if (!AnswerRunWriter.isEncodable(message)) {
+            return step;
+        }
+        RUN_COUNT.incrementAndGet();
+        byte[] frame = SequencedLink.encodeEntry(sessionId, message);
+        return new Step(step.epoch(), step.index(), step.journalTimeNs(), step.wallClockNs(), frame, step.lines());
     }
 
     private static GoldenReplay convertState(GoldenReplay frozen) throws IOException {

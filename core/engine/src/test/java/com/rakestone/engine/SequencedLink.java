@@ -128,6 +128,11 @@ final class SequencedLink {
     }
 
     List<Event> applyMessage(InboundMessage message) {
+        return fixture.applyFrame(encodeEntry(sessionId, message));
+    }
+
+    /** Returns the entry that a gateway journals for {@code message} alone. */
+    static byte[] encodeEntry(int sessionId, InboundMessage message) {
         AnswerRunWriter run = new AnswerRunWriter(sessionId);
         if (AnswerRunWriter.isEncodable(message) && run.tryAppendMessage(message)) {
             UnsafeBuffer frame = new UnsafeBuffer(new byte[Frame.HEADER_LENGTH + run.getLength()]);
@@ -136,13 +141,13 @@ final class SequencedLink {
                     run.getBytes(),
                     0,
                     run.getLength());
-            return fixture.applyFrame(frame.byteArray());
+            return frame.byteArray();
         }
         int bodyLength = InboundMessageCodec.computeBodyLength(message);
         UnsafeBuffer frame = new UnsafeBuffer(new byte[Frame.HEADER_LENGTH + bodyLength]);
         int bodyOffset = Frame.putHeader(frame, 0, InboundMessageCodec.getEntryType(message), bodyLength);
         new InboundMessageCodec().encodeBody(sessionId, message, frame, bodyOffset);
-        return fixture.applyFrame(frame.byteArray());
+        return frame.byteArray();
     }
 
     /** {@code argument} is the client order ID of strategy 1 if {@code type} names an order. */

@@ -35,6 +35,12 @@ public final class AnswerRunReader {
     private int detailsOffset;
     private int nextOffset;
     private int endOffset;
+    private long requestId;
+    private long originalId;
+    private long orderQuantity;
+    private long orderPrice;
+    private long cumulativeQuantity;
+    private long leavesQuantity;
 
     /** Returns the fields of each well-formed message in the entry at {@code frameOffset}, for people. */
     public static List<Map<String, Object>> describeMessages(DirectBuffer frames, int frameOffset) {
@@ -98,15 +104,79 @@ public final class AnswerRunReader {
         return (char) header;
     }
 
-    public boolean isAcceptance() {
-        return getCode(AnswerRunFormat.TYPE_SHIFT) == InboundType.ACCEPTED.value();
+    public int getTradingDay() {
+        return tradingDay;
+    }
+
+    /** Returns the MsgSeqNum of the record that {@link #nextRecord} moves to. */
+    public long getNextSequenceNumber() {
+        return sequenceNumber + 1;
+    }
+
+    public boolean hasType(InboundType type) {
+        return getCode(AnswerRunFormat.TYPE_SHIFT) == type.value();
+    }
+
+    /** Makes {@link #getRequestId}, {@link #getOriginalId} and {@link #getClientOrderId} valid for the current record. */
+    public void readIds() {
+        valueOffset = recordOffset + Long.BYTES;
+        requestId = readValue(0);
+        long difference = readValue(1);
+        originalId = (header & HAS_ORIGINAL_FLAG) == 0 ? 0 : difference ^ requestId;
+    }
+
+    /** As {@link #readIds}, and for the quantities too. */
+    public void readValues() {
+        readIds();
+        orderQuantity = readAmount(2);
+        orderPrice = readAmount(3);
+        cumulativeQuantity = readAmount(4);
+        leavesQuantity = readAmount(5);
+    }
+
+    public long getRequestId() {
+        return requestId;
+    }
+
+    public boolean hasGatewayRequestId() {
+        return (header & GATEWAY_ID_FLAG) != 0;
+    }
+
+    public long getOriginalId() {
+        return originalId;
+    }
+
+    public boolean hasOriginalId() {
+        return (header & HAS_ORIGINAL_FLAG) != 0;
     }
 
     /** Returns the record's {@link InboundMessage#clientOrderId}. */
     public long getClientOrderId() {
-        valueOffset = recordOffset + Long.BYTES;
-        long requestId = readValue(0);
-        return (header & NAMES_ORIGINAL_FLAG) == 0 ? requestId : readOriginalId(requestId);
+        return (header & NAMES_ORIGINAL_FLAG) == 0 ? requestId : originalId;
+    }
+
+    public long getCumulativeQuantity() {
+        return cumulativeQuantity;
+    }
+
+    public long getLeavesQuantity() {
+        return leavesQuantity;
+    }
+
+    /** As {@link InboundMessage#hasWorkingQuantity}. */
+    public boolean hasWorkingQuantity() {
+        return leavesQuantity > 0
+                && InboundMessage.isOpenStatus(VenueOrderStatus.get(getCode(AnswerRunFormat.STATUS_SHIFT)));
+    }
+
+    /** Returns false if a text exceeds its limit, which no writer's record does. */
+    public boolean hasValidDetails() {
+        return VenueDetails.hasValidLengths(bytes, detailsOffset);
+    }
+
+    /** The details must be valid. */
+    public void copyDetails(VenueDetails target) {
+        target.copyFrom(bytes, detailsOffset, nextOffset - detailsOffset);
     }
 
     /** The texts of {@code message} are views of the body. */
@@ -121,10 +191,8 @@ public final class AnswerRunReader {
         message.hasOrderState = true;
         message.tradingDay = tradingDay;
         message.strategyId = getStrategyId();
-        valueOffset = recordOffset + Long.BYTES;
-        long requestId = readValue(0);
-        long originalId = readOriginalId(requestId);
-        message.clientOrderId = (header & NAMES_ORIGINAL_FLAG) == 0 ? requestId : originalId;
+        readValues();
+        message.clientOrderId = getClientOrderId();
         message.requestId.setId(
                 tradingDay,
                 (header & GATEWAY_ID_FLAG) == 0 ? getStrategyId() : FixOrderId.GATEWAY_STRATEGY_ID,
@@ -132,10 +200,10 @@ public final class AnswerRunReader {
         if ((header & HAS_ORIGINAL_FLAG) != 0) {
             message.originalId.setId(tradingDay, getStrategyId(), originalId);
         }
-        message.orderQuantity = readAmount(2);
-        message.orderPrice = readAmount(3);
-        message.cumulativeQuantity = readAmount(4);
-        message.leavesQuantity = readAmount(5);
+        message.orderQuantity = orderQuantity;
+        message.orderPrice = orderPrice;
+        message.cumulativeQuantity = cumulativeQuantity;
+        message.leavesQuantity = leavesQuantity;
         message.averagePrice = readAmount(6);
         message.transactTimeNs = LittleEndian.getLong(bytes, detailsOffset);
         int orderIdOffset = detailsOffset + VenueDetails.HEADER_LENGTH;
@@ -178,11 +246,6 @@ public final class AnswerRunReader {
 
     private short getCode(int shift) {
         return (short) ((header >>> shift) & 0xFF);
-    }
-
-    private long readOriginalId(long requestId) {
-        long difference = readValue(1);
-        return (header & HAS_ORIGINAL_FLAG) == 0 ? 0 : difference ^ requestId;
     }
 
     private long readAmount(int valueIndex) {

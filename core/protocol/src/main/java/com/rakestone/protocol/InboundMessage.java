@@ -217,7 +217,11 @@ public final class InboundMessage {
 
     /** Returns whether {@link #orderStatus} says that the order can still fill. */
     public boolean hasOpenStatus() {
-        return switch (orderStatus) {
+        return isOpenStatus(orderStatus);
+    }
+
+    static boolean isOpenStatus(VenueOrderStatus status) {
+        return switch (status) {
             case PENDING_NEW, WORKING, PENDING_CANCEL, PENDING_REPLACE -> true;
             default -> false;
         };

@@ -94,6 +94,17 @@ public final class VenueDetails {
                 + getStringLength(bytes, offset, TEXT_INDEX);
     }
 
+    static boolean hasValidLengths(byte[] bytes, int offset) {
+        return getStringLength(bytes, offset, ORDER_ID_INDEX) <= MAX_ID_LENGTH
+                && getStringLength(bytes, offset, EXECUTION_ID_INDEX) <= MAX_ID_LENGTH
+                && getStringLength(bytes, offset, TEXT_INDEX) <= MAX_TEXT_LENGTH;
+    }
+
+    /** Overwrites the viewed bytes with an encoding of {@code length} bytes. */
+    void copyFrom(byte[] source, int sourceOffset, int length) {
+        System.arraycopy(source, sourceOffset, bytes, offset, length);
+    }
+
     /** Events and the audit trail have only printable ASCII. */
     void replaceUnprintableCharacters() {
         int endOffset = offset + getEncodedLength();

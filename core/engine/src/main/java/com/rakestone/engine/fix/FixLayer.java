@@ -119,8 +119,8 @@ public final class FixLayer implements SessionLayer {
     }
 
     @Override
-    public void forgetRequest(int layerRow) {
-        fix.sentRequests.removeRequest(layerRow);
+    public void forgetRequest(int request) {
+        fix.sentRequests.forgetRequest(request);
     }
 
     @Override

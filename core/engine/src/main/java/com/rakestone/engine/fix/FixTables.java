@@ -28,7 +28,7 @@ class FixTables {
     /** Adds the tables to the state's digest and snapshots. */
     FixTables(State state, LedgerTables ledger) {
         this.state = state;
-        sentRequests = new SentRequestTable(state.orders, state.requests, state.replaceChains);
+        sentRequests = new SentRequestTable(this);
         fillAdjustments = new FillAdjustmentTable(state.orders, this::hasRoomForRareRow);
         absentOrders = new AbsentOrderTable(state.orders, this::hasRoomForRareRow);
         deferredEnds = new DeferredEndTable(state.orders, this::hasRoomForRareRow);

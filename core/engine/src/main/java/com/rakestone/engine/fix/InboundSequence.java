@@ -36,7 +36,6 @@ final class InboundSequence {
     private final Connections connections;
     private final NumberingResets resets;
     private final SequencedReports reports;
-    private final PlainAnswers plainAnswers;
     private final MissedFills missedFills;
     private final Resends resends;
     private final RecoveryCancels recoveryCancels;
@@ -62,7 +61,6 @@ final class InboundSequence {
         recoveryCancels = new RecoveryCancels(fix, connections);
         unidentifiedReplays = new UnidentifiedReplays(fix, message);
         heldExecutions = new HeldExecutions(fix);
-        plainAnswers = new PlainAnswers(fix, message, reportEntries);
         missedFills = new MissedFills(fix, reportEntries, restore);
         resets = new NumberingResets(fix, message, connections);
         reports = new SequencedReports(fix, message, reportEntries, restore);
@@ -180,18 +178,23 @@ final class InboundSequence {
             default -> {
                 if (message.isReport() && !pollRepeatedReport(sessionId)) {
                     missedFills.bookMissedQuantity(sessionId, message);
-                    if (!plainAnswers.tryApplyReport(sessionId)) {
-                        reports.applyReport(sessionId);
-                    }
-                    // A venue with other traffic sends no Heartbeat.
-                    if (!message.isPossibleDuplicate
-                            && resends.pollStall(sessionId)
-                            && !layers.isSet(sessionId, SequencedSessionTable.HAS_SEARCH_BACKLOG)) {
-                        connections.endConnection(sessionId);
+                    reports.applyReport(sessionId);
+                    if (!message.isPossibleDuplicate) {
+                        tryEndStalledConnection(sessionId);
                     }
                 }
             }
         }
+    }
+
+    /** Follows a new report, because a venue with other traffic sends no Heartbeat. */
+    boolean tryEndStalledConnection(int sessionId) {
+        boolean isStalled =
+                resends.pollStall(sessionId) && !layers.isSet(sessionId, SequencedSessionTable.HAS_SEARCH_BACKLOG);
+        if (isStalled) {
+            connections.endConnection(sessionId);
+        }
+        return isStalled;
     }
 
     /** The message may have been a report. During a reset, the venue may already expect the new numbering. */

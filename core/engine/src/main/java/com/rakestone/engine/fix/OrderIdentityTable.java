@@ -1,11 +1,11 @@
 package com.rakestone.engine.fix;
 
+import static com.rakestone.engine.state.Strides.ORDERS;
 import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
 import com.rakestone.engine.state.DetachedOrderTable;
 import com.rakestone.engine.state.OrderInstructionTable;
 import com.rakestone.engine.state.OrderTable;
-import com.rakestone.engine.state.RequestTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.table.Column;
 import com.rakestone.engine.table.Hashes;
@@ -90,23 +90,18 @@ public final class OrderIdentityTable extends RingTable {
                 true);
     }
 
-    /** Records the ClOrdID in the last slot of a replace or a cancel. A repeated cancel has an ID of the gateway. */
-    void recordRequest(int sentRequest, int sessionId) {
-        SentRequestTable sentRequests = fix.sentRequests;
-        int order = sentRequests.getOrder(sentRequest);
-        long slot = sentRequests.get(sentRequest, SentRequestTable.LAST_SLOT);
-        long requestId = slot == sentRequests.get(sentRequest, SentRequestTable.FIRST_SLOT)
-                ? state.getRequestId(sentRequests.getRequest(sentRequest))
-                : 0;
-        int strategyId = state.orders.getInt(order, OrderTable.STRATEGY_ID);
+    /** Records the ClOrdID of a replace or a cancel. {@code requestId} is 0 if {@code slot} has an ID of the gateway. */
+    void recordRequest(int sessionId, long slot, long requestId, int order, boolean isCancel) {
+        long[] words = state.orders.getWords();
+        int strategyId = OrderTable.STRATEGY_ID.getInt(words, ORDERS.getOffset(order));
         putId(
                 requestId == 0 ? FixOrderId.GATEWAY_STRATEGY_ID : strategyId,
                 computeKey(
                         state.group.getTradingDay(),
                         requestId == 0 ? fix.sequencedSessions.computeCancelId(sessionId, slot) : requestId),
                 strategyId,
-                state.orders.get(order, OrderTable.ORDER_ID),
-                sentRequests.getKind(sentRequest) == RequestTable.CANCEL);
+                OrderTable.ORDER_ID.get(words, ORDERS.getOffset(order)),
+                isCancel);
     }
 
     /** Must precede the deletion of {@code order}. */

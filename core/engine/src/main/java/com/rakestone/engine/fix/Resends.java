@@ -114,7 +114,7 @@ final class Resends {
                 slot < layers.get(sessionId, NEXT_SLOT);
                 slot++) {
             int sentRequest = fix.sentRequests.findByNumber(
-                    sessionId, rows.get(rows.findRow(sessionId, slot), OutboundSlotTable.REQUEST_NUMBER));
+                    sessionId, rows.get(slots.findRow(sessionId, slot), OutboundSlotTable.REQUEST_NUMBER));
             if (sentRequest != NO_ROW) {
                 fix.sentRequests.setFlag(sentRequest, SentRequestTable.MAY_BE_GAP_FILLED, true);
             }

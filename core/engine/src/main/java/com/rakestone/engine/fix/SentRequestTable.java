@@ -8,7 +8,8 @@ import com.rakestone.engine.table.KeyedTable;
 import com.rakestone.engine.table.RowLayout;
 
 /**
- * The unanswered requests that have a slot. A request's row in the {@link RequestTable} refers to its row here. For a
+ * The unanswered requests that have a slot, except the {@link ImpliedRequests}, which each search here adds. A request's
+ * row in the {@link RequestTable} refers to its row here. For a
  * report, which names only an order, a row is also keyed by its kind and the row of its order or, if it is a replace,
  * of its alias.
  */
@@ -52,22 +53,24 @@ final class SentRequestTable extends KeyedTable {
     /** The row of each order's latest replace with a slot, keyed by the order's row. */
     final KeyedTable latestReplaces = new KeyedTable(LATEST_LAYOUT, 0);
 
+    final ImpliedRequests implied;
+
     private final OrderTable orders;
     private final RequestTable requests;
     private final ReplaceChainTable aliases;
 
-    SentRequestTable(OrderTable orders, RequestTable requests, ReplaceChainTable aliases) {
+    SentRequestTable(FixTables fix) {
         super(LAYOUT, 0);
-        this.orders = orders;
-        this.requests = requests;
-        this.aliases = aliases;
+        orders = fix.state.orders;
+        requests = fix.state.requests;
+        aliases = fix.state.replaceChains;
+        implied = new ImpliedRequests(fix, this);
     }
 
-    /** Adds the row of an unanswered request of an order, which is about to get {@code slot}, and returns it. */
-    int addRequest(int request, long slot) {
+    /** Adds the row of an unanswered request of an order, whose slot names {@code previousId}, and returns it. */
+    int addRequest(int request, long slot, long previousId) {
         int order = requests.getInt(request, RequestTable.ORDER);
         int kind = requests.getInt(request, RequestTable.KIND);
-        long previousId = findLatestId(order);
         long key = kind == RequestTable.REPLACE ? requests.get(request, RequestTable.ARGUMENT) : order;
         int row = reserveIndexedRow(kind, key);
         long offset = beginWrite(row);
@@ -82,7 +85,7 @@ final class SentRequestTable extends KeyedTable {
                         + FIRST_SLOT.add(words, offset, slot)
                         + LAST_SLOT.add(words, offset, slot)
                         + PREVIOUS_ID.add(words, offset, previousId));
-        requests.setLayerRow(request, row);
+        requests.setLayerData(request, row);
         if (kind == RequestTable.REPLACE) {
             latestReplaces.set(latestReplaces.findOrInsertRow(0, order), LATEST_REPLACE, row);
         } else if (kind == RequestTable.CANCEL && previousId != orders.getCurrentId(order)) {
@@ -96,8 +99,15 @@ final class SentRequestTable extends KeyedTable {
         if (getKind(row) == RequestTable.REPLACE) {
             removeReplace(getOrder(row), row);
         }
-        requests.setLayerRow(getRequest(row), NO_ROW);
+        requests.setLayerData(getRequest(row), 0);
         deleteRow(row);
+    }
+
+    /** Precedes the removal of a sent request. Its slot stays until it is confirmed, so an implied one gets its row. */
+    void forgetRequest(int request) {
+        if (!implied.isConfirmed(request)) {
+            removeRequest(implied.storeRequest(request));
+        }
     }
 
     private void removeReplace(int order, int row) {
@@ -128,16 +138,18 @@ final class SentRequestTable extends KeyedTable {
         }
     }
 
-    /** Returns {@code NO_ROW} unless the request is unanswered and has a row. */
+    /** Returns {@code NO_ROW} unless the request is unanswered and has a slot. */
     int findByNumber(int sessionId, long number) {
-        return requests.getInt(requests.locateRow(sessionId, number), RequestTable.LAYER_ROW);
+        return implied.storeRequest(requests.locateRow(sessionId, number));
     }
 
     int findNewOrder(int order) {
+        implied.storeOrderRequests(order);
         return findRow(RequestTable.NEW, order);
     }
 
     int findCancel(int order) {
+        implied.storeOrderRequests(order);
         return findRow(RequestTable.CANCEL, order);
     }
 
@@ -145,15 +157,18 @@ final class SentRequestTable extends KeyedTable {
         if (orders.getPendingReplaceCount(order) == 0) {
             return NO_ROW;
         }
+        implied.storeOrderRequests(order);
         int row = findRow(
                 RequestTable.REPLACE, aliases.findRow(orders.getInt(order, OrderTable.STRATEGY_ID), clientOrderId));
         return getOrder(row) == order ? row : NO_ROW;
     }
 
     private int findLatestReplace(int order) {
-        return orders.getPendingReplaceCount(order) == 0
-                ? NO_ROW
-                : latestReplaces.getInt(latestReplaces.findRow(0, order), LATEST_REPLACE);
+        if (orders.getPendingReplaceCount(order) == 0) {
+            return NO_ROW;
+        }
+        implied.storeOrderRequests(order);
+        return latestReplaces.getInt(latestReplaces.findRow(0, order), LATEST_REPLACE);
     }
 
     /** Returns the ID that the order has at the venue if every replace that the venue has received succeeds. */

@@ -1,5 +1,6 @@
 package com.rakestone.engine.fix;
 
+import static com.rakestone.engine.state.Strides.REQUESTS;
 import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
 import com.rakestone.engine.api.OutboundQueue;
@@ -19,6 +20,7 @@ final class SequencedQueue implements OutboundQueue {
     private final State state;
     private final SequencedSessionTable layers;
     private final OutboundSlotTable slots;
+    private final ImpliedRequests implied;
     private final SessionQueue requests;
     private final HeldExecutions heldExecutions;
     private final int sessionId;
@@ -29,6 +31,7 @@ final class SequencedQueue implements OutboundQueue {
         state = fix.state;
         layers = fix.sequencedSessions;
         slots = fix.outboundSlots;
+        implied = fix.sentRequests.implied;
         requests = new SessionQueue(fix.services, sessionId);
         heldExecutions = new HeldExecutions(fix);
     }
@@ -132,6 +135,23 @@ final class SequencedQueue implements OutboundQueue {
 
     @Override
     public void copySlot(long slot, boolean isResent, OutboundMessage target) {
+        int request = implied.findBySlot(sessionId, slot);
+        if (request == NO_ROW) {
+            copyStoredSlot(slot, isResent, target);
+            return;
+        }
+        long[] words = state.requests.getWords();
+        target.reset(
+                ImpliedRequests.getMessageType(RequestTable.KIND.getInt(words, REQUESTS.getOffset(request))),
+                slot,
+                state.orders.getCurrentId(RequestTable.ORDER.getInt(words, REQUESTS.getOffset(request))),
+                implied.getWallClockNs(sessionId, request),
+                isResent);
+        target.setResetCount(layers.get(sessionId, SequencedSessionTable.INTRADAY_RESET_COUNT));
+        copyRequest(request, slot, isResent, target);
+    }
+
+    private void copyStoredSlot(long slot, boolean isResent, OutboundMessage target) {
         int row = slots.findRow(sessionId, slot);
         long number = slots.get(row, OutboundSlotTable.REQUEST_NUMBER);
         int request = number == 0 ? NO_ROW : state.requests.findRow(sessionId, number);
@@ -160,7 +180,14 @@ final class SequencedQueue implements OutboundQueue {
         if (request == NO_ROW) {
             return;
         }
-        requests.copyRequest(number, target.getWords(), target.getOffset());
+        copyRequest(request, slot, isResent, target);
+        if (slots.isSet(row, OutboundSlotTable.IS_RETRY)) {
+            RequestRecord.clearClientOrderId(target.getWords(), target.getOffset());
+        }
+    }
+
+    private void copyRequest(int request, long slot, boolean isResent, OutboundMessage target) {
+        requests.copyRow(request, state.requests.getNumber(request), target.getWords(), target.getOffset());
         if (target.getType() == OutboundMessage.Type.REPLACE || target.getType() == OutboundMessage.Type.CANCEL) {
             int order = state.requests.getInt(request, RequestTable.ORDER);
             copyInstructions(order, target.getWords(), target.getOffset());
@@ -168,9 +195,6 @@ final class SequencedQueue implements OutboundQueue {
             if (state.orders.getFilledQuantity(order) > 0) {
                 putOrderQuantity(order, target);
             }
-        }
-        if (slots.isSet(row, OutboundSlotTable.IS_RETRY)) {
-            RequestRecord.clearClientOrderId(target.getWords(), target.getOffset());
         }
         if (isResent && !mayResend(request, slot, target.getType())) {
             RequestRecord.markWithheld(target.getWords(), target.getOffset());

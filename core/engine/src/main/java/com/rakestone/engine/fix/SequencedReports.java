@@ -125,7 +125,7 @@ final class SequencedReports {
 
     /** Returns false unless the rejected slot has an unanswered request. */
     boolean tryApplyMessageReject(int sessionId) {
-        int row = fix.outboundSlots.findRow(sessionId, message.argument);
+        int row = fix.slots.findRow(sessionId, message.argument);
         if (detachedOrders.tryApplyMessageReject(sessionId, row, message.argument)) {
             return true;
         }

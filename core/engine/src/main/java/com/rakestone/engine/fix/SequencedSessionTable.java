@@ -61,6 +61,15 @@ public final class SequencedSessionTable extends SmallTable {
 
     /** The requests above this number have no slot, so no primary has sent them. */
     public static final Column LAST_ASSIGNED_NUMBER = LAYOUT.addLong("last_assigned_number");
+    /** No request below this number is one of the {@link ImpliedRequests}. */
+    static final Column FIRST_IMPLIED_NUMBER = LAYOUT.addLong("first_implied_number");
+
+    /** An implied request's slot minus its number. */
+    static final Column IMPLIED_SLOT_OFFSET = LAYOUT.addLong("implied_slot_offset");
+
+    /** The Unix time from which the times of the implied slots count. */
+    static final Column IMPLIED_TIME_NS = LAYOUT.addLong("implied_time_ns");
+
     /** The latest slot of a request in the current numbering. */
     public static final Column LAST_REQUEST_SLOT = LAYOUT.addLong("last_request_slot");
 
@@ -220,7 +229,16 @@ public final class SequencedSessionTable extends SmallTable {
     }
 
     public boolean isLoggedOn(int sessionId) {
-        return getPhase(sessionId) == Phase.RECOVERING || getPhase(sessionId) == Phase.OPEN;
+        return isLoggedOn(getWords(), getOffset(sessionId));
+    }
+
+    static boolean isLoggedOn(long[] words, long offset) {
+        return hasPhase(words, offset, Phase.OPEN) || hasPhase(words, offset, Phase.RECOVERING);
+    }
+
+    @SuppressWarnings("EnumOrdinal") // The enum states that its order is stored.
+    static boolean hasPhase(long[] words, long offset, Phase phase) {
+        return PHASE.get(words, offset) == phase.ordinal();
     }
 
     boolean hasResetPolicy(int sessionId, SequenceResetPolicy policy) {

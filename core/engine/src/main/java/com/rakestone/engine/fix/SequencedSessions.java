@@ -36,6 +36,7 @@ public final class SequencedSessions {
     private final LostRequests lostRequests;
     private final Connections connections;
     private final InboundSequence inbound;
+    private final PlainAnswers plainAnswers;
     private final SequencedTimers timers;
     private final SpareSessions spares;
     private final SequencedExecutions executions;
@@ -53,6 +54,7 @@ public final class SequencedSessions {
         refusedResends = new RefusedResends(fix, connections);
         operatorNumbers = new OperatorNumbers(fix, connections);
         inbound = new InboundSequence(fix, message, reports, restore, connections);
+        plainAnswers = new PlainAnswers(fix, runReader, message, reports);
         executions = new SequencedExecutions(fix, message, reports);
         spares = new SpareSessions(fix, connections);
         timers = new SequencedTimers(fix, sessionHandler, restore, connections);
@@ -98,9 +100,16 @@ public final class SequencedSessions {
     /** Returns false if the run is malformed. The messages before the first malformed one are applied. */
     public boolean tryApplyRun(byte[] bytes, int bodyOffset, int bodyLength) {
         int sessionId = runReader.startRun(bytes, bodyOffset, bodyLength);
+        boolean isPlain = plainAnswers.isPlainRun(sessionId);
         while (runReader.nextRecord()) {
-            runReader.decodeMessage(message);
-            applyMessage(sessionId);
+            if (isPlain && plainAnswers.tryApplyRecord(sessionId)) {
+                isPlain = !inbound.tryEndStalledConnection(sessionId);
+                sendWaitingRequests(sessionId);
+            } else {
+                runReader.decodeMessage(message);
+                applyMessage(sessionId);
+                isPlain = plainAnswers.isPlainRun(sessionId);
+            }
         }
         return runReader.isAtEnd();
     }

@@ -8,6 +8,9 @@ import static com.rakestone.engine.fix.SequencedSessionTable.NEXT_SLOT;
 import static com.rakestone.engine.fix.SequencedSessionTable.STALE_DEADLINE_NS;
 import static com.rakestone.engine.fix.SequencedSessionTable.STALE_END_SLOT;
 import static com.rakestone.engine.fix.SequencedSessionTable.STALE_FIRST_SLOT;
+import static com.rakestone.engine.state.Strides.ORDERS;
+import static com.rakestone.engine.state.Strides.REQUESTS;
+import static com.rakestone.engine.state.Strides.SESSIONS;
 import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
 import com.rakestone.engine.api.OutboundQueue.Phase;
@@ -44,6 +47,7 @@ final class Slots {
     private final SequencedSessionTable layers;
     private final OutboundSlotTable rows;
     private final SentRequestTable sentRequests;
+    private final ImpliedRequests implied;
     private final UnsentRequests unsentRequests;
     private final OrderStatusRequests statusRequests;
 
@@ -54,8 +58,15 @@ final class Slots {
         layers = fix.sequencedSessions;
         rows = fix.outboundSlots;
         sentRequests = fix.sentRequests;
+        implied = sentRequests.implied;
         unsentRequests = new UnsentRequests(fix.services);
         statusRequests = new OrderStatusRequests(fix, this);
+    }
+
+    /** Returns the row of a slot that may be a request's, or {@code NO_ROW} for a gap fill. */
+    int findRow(int sessionId, long slot) {
+        implied.storeRequest(implied.findBySlot(sessionId, slot));
+        return rows.findRow(sessionId, slot);
     }
 
     /** Returns the slot's row. */
@@ -110,7 +121,7 @@ final class Slots {
     /** Returns whether a slot from {@code firstSlot} to before {@code endSlot} has a new order or a replace. */
     boolean hasOrder(int sessionId, long firstSlot, long endSlot) {
         return LongStream.range(firstSlot, Math.min(endSlot, firstSlot + MAX_UNCONFIRMED_COUNT))
-                .mapToObj(slot -> rows.getType(rows.findRow(sessionId, slot)))
+                .mapToObj(slot -> rows.getType(findRow(sessionId, slot)))
                 .anyMatch(type -> type == OutboundMessage.Type.NEW_ORDER || type == OutboundMessage.Type.REPLACE);
     }
 
@@ -131,33 +142,47 @@ final class Slots {
 
     /** Gives slots to the waiting requests, in order, while the session is open and the window has room. */
     void assignRequestSlots(int sessionId) {
-        if (layers.get(sessionId, LAST_ASSIGNED_NUMBER)
-                        != state.sessions.get(sessionId, SessionTable.LAST_REQUEST_NUMBER)
-                && (layers.getPhase(sessionId) == Phase.OPEN || isRecoveryPaused(sessionId))) {
+        long[] words = layers.getWords();
+        long layer = layers.getOffset(sessionId);
+        if (LAST_ASSIGNED_NUMBER.get(words, layer)
+                        != SessionTable.LAST_REQUEST_NUMBER.get(
+                                state.sessions.getWords(), SESSIONS.getOffset(sessionId))
+                && (SequencedSessionTable.hasPhase(words, layer, Phase.OPEN) || isRecoveryPaused(sessionId))) {
             assignRequestSlotsUpTo(sessionId, Long.MAX_VALUE);
         }
     }
 
     /** The session must be logged on. */
     void assignRequestSlotsUpTo(int sessionId, long lastNumber) {
-
+        long[] words = layers.getWords();
+        long layer = layers.getOffset(sessionId);
+        boolean isFirstOfDay = LAST_REQUEST_DAY.get(words, layer) != state.group.getTradingDay();
         // With a spare, a detached session can have requests, which move to the spare.
-        if (isDailyResetDue(sessionId) || state.sessions.isSet(sessionId, SessionTable.IS_DETACHED)) {
+        if ((isFirstOfDay && isDailyResetDue(sessionId))
+                || SessionTable.IS_DETACHED.isSet(state.sessions.getWords(), SESSIONS.getOffset(sessionId))) {
             return;
         }
-        long endSlot = layers.get(sessionId, CONFIRMED_SLOT) + computeWindow(sessionId);
-        for (long number = state.requests.findNextNumber(sessionId, layers.get(sessionId, LAST_ASSIGNED_NUMBER));
-                number != VenueQueue.NO_REQUEST && number <= lastNumber && layers.get(sessionId, NEXT_SLOT) <= endSlot;
-                number = state.requests.findNextNumber(sessionId, number)) {
-            int request = state.requests.findRow(sessionId, number);
-            int kind = state.requests.getInt(request, RequestTable.KIND);
-            int order = state.requests.getInt(request, RequestTable.ORDER);
-            if ((kind != RequestTable.NEW && fix.venueOrderIds.isAwaited(sessionId, order))
+        long endSlot = CONFIRMED_SLOT.get(words, layer) + computeWindow(sessionId);
+        RequestTable requests = state.requests;
+        long number = LAST_ASSIGNED_NUMBER.get(words, layer);
+        while ((number = requests.findNextNumber(sessionId, number)) != VenueQueue.NO_REQUEST
+                && number <= lastNumber
+                && NEXT_SLOT.get(words, layer) <= endSlot) {
+            int request = requests.locateRow(sessionId, number);
+            int kind = RequestTable.KIND.getInt(requests.getWords(), REQUESTS.getOffset(request));
+            int order = RequestTable.ORDER.getInt(requests.getWords(), REQUESTS.getOffset(request));
+            if ((SequencedSessionTable.SENDS_ORDER_IDS.isSet(words, layer)
+                            && kind != RequestTable.NEW
+                            && fix.venueOrderIds.isAwaited(sessionId, order))
                     || (kind == RequestTable.REPLACE && statusRequests.pollPendingStatus(sessionId, number, order))) {
                 return;
             }
-            layers.set(sessionId, LAST_ASSIGNED_NUMBER, number);
-            assignRequestSlot(sessionId, request, kind);
+            LAST_ASSIGNED_NUMBER.set(words, layer, number);
+            layers.markChanged(sessionId);
+            if (kind != RequestTable.END_OF_DAY
+                    && !(isSlotHistoryComplete(sessionId) && unsentRequests.tryDropRequest(request))) {
+                assignRequestSlot(sessionId, number, request, kind, order);
+            }
         }
     }
 
@@ -178,8 +203,11 @@ final class Slots {
         sentRequests.setFlag(
                 sentRequest, SentRequestTable.FOLLOWS_REPLACE, previousId != state.orders.getCurrentId(order));
         sentRequests.set(sentRequest, SentRequestTable.LAST_SLOT, layers.get(sessionId, NEXT_SLOT));
-        rows.setFlag(
-                sendRequest(sessionId, sentRequest, OutboundMessage.Type.CANCEL), OutboundSlotTable.IS_RETRY, true);
+        long slot = layers.get(sessionId, NEXT_SLOT);
+        layers.set(sessionId, SequencedSessionTable.LAST_REQUEST_SLOT, slot);
+        fix.orderIdentities.recordRequest(sessionId, slot, 0, order, true);
+        int row = assignSlot(sessionId, OutboundMessage.Type.CANCEL, previousId, sentRequests.getNumber(sentRequest));
+        rows.setFlag(row, OutboundSlotTable.IS_RETRY, true);
     }
 
     /** Ends the requests that have no slot and must not be sent any more. */
@@ -239,14 +267,19 @@ final class Slots {
 
     /** Records that the venue has processed the request in these slots. */
     void confirmAnswer(int sessionId, long firstSlot, long lastSlot) {
+        SequencedSessionTable.LAST_ANSWERED_SLOT.set(layers.getWords(), layers.getOffset(sessionId), lastSlot);
         confirmSlot(sessionId, firstSlot);
-        layers.set(sessionId, SequencedSessionTable.LAST_ANSWERED_SLOT, lastSlot);
     }
 
     /** Records that the venue has consumed every number up to {@code slot}. */
     void confirmSlot(int sessionId, long slot) {
-        while (layers.get(sessionId, CONFIRMED_SLOT) < slot) {
-            rows.removeSlot(sessionId, layers.add(sessionId, CONFIRMED_SLOT, 1));
+        long[] words = layers.getWords();
+        long layer = layers.getOffset(sessionId);
+        long confirmedSlot = CONFIRMED_SLOT.get(words, layer);
+        CONFIRMED_SLOT.set(words, layer, Math.max(slot, confirmedSlot));
+        layers.markChanged(sessionId);
+        while (confirmedSlot < slot && !rows.isEmpty()) {
+            rows.removeSlot(sessionId, ++confirmedSlot);
         }
     }
 
@@ -325,6 +358,7 @@ final class Slots {
 
     /** Forgets every slot, so that none is resent. Their requests stay unanswered. */
     void continueAt(int sessionId, long nextSlot) {
+        implied.storeSessionRequests(sessionId);
         if (nextSlot <= layers.get(sessionId, CONFIRMED_SLOT)
                 && layers.isSet(sessionId, LAST_REQUEST_DAY)
                 && layers.get(sessionId, LAST_REQUEST_DAY) == state.group.getTradingDay()) {
@@ -351,53 +385,52 @@ final class Slots {
         }
     }
 
-    private void assignRequestSlot(int sessionId, int request, int kind) {
-        if (kind == RequestTable.END_OF_DAY
-                || (isSlotHistoryComplete(sessionId) && unsentRequests.tryDropRequest(request))) {
+    private void assignRequestSlot(int sessionId, long number, int request, int kind, int order) {
+        long[] words = layers.getWords();
+        long layer = layers.getOffset(sessionId);
+        long slot = NEXT_SLOT.get(words, layer);
+        if (kind == RequestTable.NEW) {
+            recordAccount(sessionId, order);
+        } else {
+            fix.orderIdentities.recordRequest(
+                    sessionId, slot, state.getRequestId(request), order, kind == RequestTable.CANCEL);
+        }
+        LAST_REQUEST_DAY.set(words, layer, state.group.getTradingDay());
+        SequencedSessionTable.LAST_REQUEST_SLOT.set(words, layer, slot);
+        if (!implied.canImplyRequest(kind, order)) {
+            long previousId = sentRequests.findLatestId(order);
+            sentRequests.addRequest(request, slot, previousId);
+            assignSlot(sessionId, ImpliedRequests.getMessageType(kind), previousId, number);
             return;
         }
-        int sentRequest = sentRequests.addRequest(request, layers.get(sessionId, NEXT_SLOT));
-        if (kind == RequestTable.NEW) {
-            recordAccount(sessionId, sentRequests.getOrder(sentRequest));
+        implied.addRequest(sessionId, number, request, slot, context.wallClockNs);
+        SequencedSessionTable.LAST_SLOT_TIME_NS.set(words, layer, context.journalTimeNs);
+        NEXT_SLOT.add(words, layer, 1);
+        if (slot < STALE_END_SLOT.get(words, layer)) {
+            skipStaleSlots(sessionId);
         }
-        layers.set(sessionId, LAST_REQUEST_DAY, state.group.getTradingDay());
-
-        sendRequest(
-                sessionId,
-                sentRequest,
-                kind == RequestTable.NEW
-                        ? OutboundMessage.Type.NEW_ORDER
-                        : kind == RequestTable.CANCEL ? OutboundMessage.Type.CANCEL : OutboundMessage.Type.REPLACE);
     }
 
     private void recordAccount(int sessionId, int order) {
-        if (layers.get(sessionId, LAST_REQUEST_DAY) != state.group.getTradingDay()) {
-            layers.setFlag(sessionId, SequencedSessionTable.RECORDS_ACCOUNTS, true);
+        long[] words = layers.getWords();
+        long layer = layers.getOffset(sessionId);
+        if (LAST_REQUEST_DAY.get(words, layer) != state.group.getTradingDay()) {
+            SequencedSessionTable.RECORDS_ACCOUNTS.set(words, layer, 1);
         }
-        if (layers.isSet(sessionId, SequencedSessionTable.RECORDS_ACCOUNTS)) {
+        if (SequencedSessionTable.RECORDS_ACCOUNTS.isSet(words, layer)) {
+            long[] orderWords = state.orders.getWords();
             fix.sessionAccounts.recordOrder(
                     sessionId,
-                    state.orders.getInt(order, OrderTable.STRATEGY_ID),
-                    state.orders.getInt(order, OrderTable.ACCOUNT_ID));
+                    OrderTable.STRATEGY_ID.getInt(orderWords, ORDERS.getOffset(order)),
+                    OrderTable.ACCOUNT_ID.getInt(orderWords, ORDERS.getOffset(order)));
         }
-    }
-
-    private int sendRequest(int sessionId, int sentRequest, OutboundMessage.Type type) {
-        if (type != OutboundMessage.Type.NEW_ORDER) {
-            fix.orderIdentities.recordRequest(sentRequest, sessionId);
-        }
-        layers.set(sessionId, SequencedSessionTable.LAST_REQUEST_SLOT, layers.get(sessionId, NEXT_SLOT));
-        return assignSlot(
-                sessionId,
-                type,
-                sentRequests.get(sentRequest, SentRequestTable.PREVIOUS_ID),
-                sentRequests.getNumber(sentRequest));
     }
 
     /** After a cold start or a break, a lost part of the journal may have given a waiting request a slot. */
     boolean isSlotHistoryComplete(int sessionId) {
-        return !state.sessions.isSet(sessionId, SessionTable.HAS_BREAK)
-                && !state.sessions.isSet(sessionId, SessionTable.FIRST_UNKNOWN_NUMBER);
+        long[] words = state.sessions.getWords();
+        return !SessionTable.HAS_BREAK.isSet(words, SESSIONS.getOffset(sessionId))
+                && !SessionTable.FIRST_UNKNOWN_NUMBER.isSet(words, SESSIONS.getOffset(sessionId));
     }
 
     private long computeWindow(int sessionId) {

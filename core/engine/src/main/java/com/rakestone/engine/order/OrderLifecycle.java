@@ -336,8 +336,8 @@ public final class OrderLifecycle {
     public void retireRequest(int request) {
         int order = RequestTable.ORDER.getInt(requests.getWords(), REQUESTS.getOffset(request));
         int kind = RequestTable.KIND.getInt(requests.getWords(), REQUESTS.getOffset(request));
-        if (RequestTable.LAYER_ROW.isSet(requests.getWords(), REQUESTS.getOffset(request))) {
-            state.layers.getOrderLayer(order).forgetRequest(requests.getInt(request, RequestTable.LAYER_ROW));
+        if (RequestTable.LAYER_DATA.isSet(requests.getWords(), REQUESTS.getOffset(request))) {
+            state.layers.getOrderLayer(order).forgetRequest(request);
         }
         if (kind == RequestTable.REPLACE) {
             state.replaceChainIndex.settleAlias(requests.getInt(request, RequestTable.ARGUMENT));

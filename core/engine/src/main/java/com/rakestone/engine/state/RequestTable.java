@@ -40,8 +40,8 @@ public final class RequestTable extends PagedTable {
     /** NEW: the send deadline. CANCEL: the client order ID. REPLACE: the row in the {@link ReplaceChainTable}. */
     public static final Column ARGUMENT = LAYOUT.addLong("argument");
 
-    /** The row that the session's layer keeps for a request that it has sent; otherwise {@code NO_ROW}. */
-    public static final Column LAYER_ROW = LAYOUT.addRowNumber("layer_row");
+    /** Belongs to the session's layer, and is 0 until that has sent the request. */
+    public static final Column LAYER_DATA = LAYOUT.addBits("layer_data", 30);
 
     private final SessionTable sessions;
     private final RequestPageOrder pageOrder;
@@ -83,15 +83,32 @@ public final class RequestTable extends PagedTable {
         return enqueuedSessions;
     }
 
-    public void setLayerRow(int request, int row) {
+    public void setLayerData(int request, long data) {
         preserveRow(request);
-        endWrite(request, LAYER_ROW.set(getWords(), REQUESTS.getOffset(request), row));
+        endWrite(request, LAYER_DATA.set(getWords(), REQUESTS.getOffset(request), data));
     }
 
-    /** The request must have no {@link #LAYER_ROW}. */
+    public int getSessionId(int request) {
+        return pages.getInt(request >>> PAGE_SHIFT, KeyedTable.OWNER);
+    }
+
+    /** Returns the first request of {@code order} from {@code firstNumber} to {@code lastNumber}, or {@code NO_ROW}. */
+    public int findOrderRequest(int sessionId, int order, long firstNumber, long lastNumber) {
+        long[] words = getWords();
+        for (long number = firstNumber; number <= lastNumber; number = (number | ROW_MASK) + 1) {
+            int firstRequest = locateRow(sessionId, number);
+            int lastRequest = firstRequest + (int) (Math.min(number | ROW_MASK, lastNumber) - number);
+            for (int request = firstRequest; request <= lastRequest; request++) {
+                if (ORDER.getInt(words, REQUESTS.getOffset(request)) == order) {
+                    return request;
+                }
+            }
+        }
+        return NO_ROW;
+    }
+
     public void removeRequest(int request) {
-        int page = request >>> PAGE_SHIFT;
-        int sessionId = pages.getInt(page, KeyedTable.OWNER);
+        int sessionId = getSessionId(request);
         long number = getNumber(request);
 
         long[] sessionWords = sessions.getWords();
@@ -171,7 +188,8 @@ public final class RequestTable extends PagedTable {
                 request,
                 KIND.set(words, offset, kind)
                         + ORDER.set(words, offset, order)
-                        + ARGUMENT.set(words, offset, argument));
+                        + ARGUMENT.set(words, offset, argument)
+                        + LAYER_DATA.set(words, offset, 0));
     }
 
     private boolean isPageEmpty(int page) {

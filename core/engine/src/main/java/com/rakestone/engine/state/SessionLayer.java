@@ -30,8 +30,8 @@ public interface SessionLayer {
         return true;
     }
 
-    /** Precedes the removal of a request with this {@link RequestTable#LAYER_ROW}, which it must clear. */
-    default void forgetRequest(int layerRow) {}
+    /** Precedes the removal of a request that has {@link RequestTable#LAYER_DATA}. */
+    default void forgetRequest(int request) {}
 
     /** Precedes the deletion of an order's row. */
     default void recordDeletedOrder(int order) {}

@@ -87,7 +87,7 @@ final class SentRequestStep implements ConversionStep {
                 "first_slot",
                 "last_slot",
                 "previous_id");
-        state.requests.setLayerRow(request, targetRow);
+        state.requests.setLayerData(request, targetRow);
     }
 
     private void convertLatestReplace(State state, int row) {

@@ -42,7 +42,11 @@ public final class SessionQueue implements VenueQueue {
 
     @Override
     public void copyRequest(long requestNumber, long[] words, int offset) {
-        int request = requireRequest(requestNumber);
+        copyRow(requireRequest(requestNumber), requestNumber, words, offset);
+    }
+
+    /** As {@link #copyRequest}, for a caller that has the request's row. */
+    public void copyRow(int request, long requestNumber, long[] words, int offset) {
         long[] requestWords = requests.getWords();
         int kind = RequestTable.KIND.getInt(requestWords, REQUESTS.getOffset(request));
         int order = RequestTable.ORDER.getInt(requestWords, REQUESTS.getOffset(request));
