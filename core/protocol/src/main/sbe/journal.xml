@@ -218,6 +218,7 @@
   </sbe:message>
 
   <!-- Changes the total quantity and the price of one order. -->
+  <!-- From version 5, the code of a Scale other than the default follows it or an ExpiredReplaceEntry, as one byte. -->
   <sbe:message name="ReplaceEntry" id="4">
     <field name="clientOrderId" id="1" type="int64"/>
     <field name="strategyId" id="2" type="uint16"/>
@@ -535,6 +536,34 @@
     <field name="multiplier" id="6" type="int64" offset="56" description="In units of 0.0001"/>
     <field name="exchangeRate" id="7" type="int64" description="In units of 0.00000001"/>
     <field name="currency" id="8" type="Name" description="Empty for the currency of the limits"/>
+  </sbe:message>
+
+  <!-- As StagedValuedSymbol, for a symbol with SymbolTerms. A multiplier of 0 states no valuation. From version 5. -->
+  <sbe:message name="StagedExtendedSymbol" id="213">
+    <field name="symbol" id="1" type="Name"/>
+    <field name="tickSize" id="2" type="int64"/>
+    <field name="lotSize" id="3" type="int64"/>
+    <field name="referencePrice" id="4" type="int64"/>
+    <field name="priceBandBasisPoints" id="5" type="int32"/>
+    <field name="multiplier" id="6" type="int64" offset="56"/>
+    <field name="exchangeRate" id="7" type="int64"/>
+    <field name="currency" id="8" type="Name"/>
+    <field name="priceBandAmount" id="9" type="int64"/>
+    <field name="firstTickRow" id="10" type="int32" description="The number of an earlier row, which starts the tick table"/>
+    <field name="tickRowCount" id="11" type="uint8"/>
+    <field name="scale" id="12" type="uint8"/>
+    <field name="allowsNegativePrices" id="13" type="uint8"/>
+  </sbe:message>
+
+  <!-- One range of a tick table, which any number of later StagedExtendedSymbol rows can share. From version 5. -->
+  <sbe:message name="StagedTickRange" id="214">
+    <field name="minPrice" id="1" type="int64"/>
+    <field name="tickSize" id="2" type="int64"/>
+  </sbe:message>
+
+  <!-- From version 5: a report with more decimal places than the default scale has. The body of an InboundReportEntry follows. -->
+  <sbe:message name="ScaledReportEntry" id="215">
+    <field name="scale" id="1" type="uint8" description="The code of the Scale of the report's amounts"/>
   </sbe:message>
 
   <!-- The one row of SET_EXCHANGE_RATE. -->

@@ -11,7 +11,7 @@
       <type name="clientOrderId" primitiveType="int64"/>
       <type name="quantity" primitiveType="int64"/>
       <type name="price" primitiveType="int64"/>
-      <type name="venueId" primitiveType="uint16" description="Set in SESSION_DOWN and SESSION_UP only"/>
+      <type name="venueId" primitiveType="uint16" description="In SESSION_DOWN and SESSION_UP, the venue. In any other event, from protocol version 5, the code of its Scale"/>
       <ref name="type" type="EventType"/>
       <ref name="reason" type="Reason"/>
     </composite>
@@ -32,7 +32,7 @@
   <sbe:message name="NewOrder" id="2">
     <field name="clientOrderId" id="1" type="int64"/>
     <field name="quantity" id="2" type="int64"/>
-    <field name="price" id="3" type="int64" description="In units of 0.0001"/>
+    <field name="price" id="3" type="int64" description="In the scale of the instructions; without them, in units of 0.0001"/>
     <field name="sendDeadlineNs" id="4" type="int64" description="Unix time; 0 for none"/>
     <field name="account" id="5" type="Name"/>
     <field name="symbol" id="6" type="Name"/>
@@ -49,7 +49,7 @@
     <field name="origClientOrderId" id="2" type="int64"/>
   </sbe:message>
 
-  <!-- Strategy to primary. -->
+  <!-- Strategy to primary. From protocol version 5, the code of a Scale other than the default follows, as one byte. -->
   <sbe:message name="ReplaceOrder" id="4">
     <field name="clientOrderId" id="1" type="int64"/>
     <field name="origClientOrderId" id="2" type="int64"/>
@@ -128,7 +128,7 @@
     <field name="side" id="5" type="Side"/>
   </sbe:message>
 
-  <!-- ACKED, for an observer with the cache flag. The fields have a new order's quantity, price and venueId. -->
+  <!-- ACKED, for an observer with the cache flag. The fields have a new order's quantity, price and venueId. A scale follows as in ReplaceOrder. -->
   <sbe:message name="NamedAckEvent" id="35">
     <field name="fields" id="1" type="EventFields"/>
     <field name="orderId" id="2" type="int64" description="Of the order that a cancel or replace names; 0 for a new order"/>
@@ -206,7 +206,7 @@
     <field name="timeInForce" id="10" type="TimeInForce"/>
   </sbe:message>
 
-  <!-- One non-zero position of an account that the strategy may trade. -->
+  <!-- One non-zero position of an account that the strategy may trade. A scale follows as in ReplaceOrder. -->
   <sbe:message name="ImagePosition" id="27">
     <field name="position" id="1" type="int64"/>
     <field name="account" id="2" type="Name"/>
@@ -243,5 +243,22 @@
   <!-- Every halt and limit that applies to the strategy has been sent since LogonAccepted. -->
   <sbe:message name="RiskStatusEnd" id="33">
     <field name="wallClockOffsetNs" id="1" type="int64" description="Unix time minus journal time"/>
+  </sbe:message>
+
+  <!-- Strategy to replica, from protocol version 5. It needs no logon. -->
+  <sbe:message name="SymbolQuery" id="210">
+    <field name="symbol" id="1" type="Name"/>
+  </sbe:message>
+
+  <!-- The answer to a SymbolQuery. -->
+  <sbe:message name="SymbolRules" id="211">
+    <field name="symbol" id="1" type="Name"/>
+    <field name="tickSize" id="2" type="int64" description="0 if the symbol is unknown"/>
+    <field name="lotSize" id="3" type="int64"/>
+    <field name="scale" id="4" type="uint8"/>
+    <group name="tickRanges" id="5" description="In ascending order">
+      <field name="minPrice" id="6" type="int64"/>
+      <field name="tickSize" id="7" type="int64"/>
+    </group>
   </sbe:message>
 </sbe:messageSchema>

@@ -32,7 +32,8 @@
     <type name="algorithmTag" primitiveType="char" length="16" characterEncoding="US-ASCII"/>
     <type name="userTag" primitiveType="char" length="16" characterEncoding="US-ASCII"/>
     <type name="postOnly" primitiveType="uint8" description="1: the venue rejects a version that would execute on arrival"/>
-    <type name="spare" primitiveType="uint8" length="15" description="Must be zero. A new field takes its first bytes."/>
+    <type name="scale" primitiveType="uint8" description="The code of the Scale of the order's amounts, which must be its symbol's"/>
+    <type name="spare" primitiveType="uint8" length="14" description="Must be zero. A new field takes its first bytes."/>
   </composite>
   <enum name="Role" encodingType="uint8">
     <validValue name="REPLICA">1</validValue>

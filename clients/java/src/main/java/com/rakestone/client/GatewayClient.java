@@ -3,6 +3,10 @@ package com.rakestone.client;
 import static com.rakestone.protocol.LittleEndian.putLong;
 
 import com.rakestone.protocol.Event;
+import com.rakestone.protocol.Names;
+import com.rakestone.protocol.Scale;
+import com.rakestone.protocol.ScaleSuffix;
+import com.rakestone.protocol.reference.TradingRules;
 import com.rakestone.protocol.sbe.CancelAllEncoder;
 import com.rakestone.protocol.sbe.CancelOrderEncoder;
 import com.rakestone.protocol.sbe.EventType;
@@ -15,7 +19,9 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
@@ -144,6 +150,24 @@ public final class GatewayClient implements AutoCloseable {
     /** Queues a replace with a creation time, which has the meaning of {@link NewOrder#setCreationTimeNs}. */
     public SendResult replaceOrder(
             String venue, long clientOrderId, long origClientOrderId, long quantity, long price, long creationTimeNs) {
+        return replaceOrder(venue, clientOrderId, origClientOrderId, quantity, price, Scale.DEFAULT, creationTimeNs);
+    }
+
+    /** Queues a replace of an order whose symbol has {@code scale}. The gateway denies one that states another. */
+    public SendResult replaceOrder(
+            String venue, long clientOrderId, long origClientOrderId, long quantity, long price, Scale scale) {
+        return replaceOrder(venue, clientOrderId, origClientOrderId, quantity, price, scale, 0);
+    }
+
+    /** Queues a replace with a scale and a creation time. */
+    public SendResult replaceOrder(
+            String venue,
+            long clientOrderId,
+            long origClientOrderId,
+            long quantity,
+            long price,
+            Scale scale,
+            long creationTimeNs) {
         hasListenerFailed = false;
         long resolvedTimeNs = resolveCreationTime(creationTimeNs);
         GroupSession session = getRoute(venue).session();
@@ -151,14 +175,28 @@ public final class GatewayClient implements AutoCloseable {
         SendResult result = beginAmendment(session, clientOrderId, targetId, quantity, false);
         if (result == SendResult.QUEUED && !tryShedAmendment(session, clientOrderId, targetId)) {
             int offset = addRequest(
-                    session, clientOrderId, ReplaceOrderEncoder.TEMPLATE_ID, ReplaceOrderEncoder.BLOCK_LENGTH);
+                    session,
+                    clientOrderId,
+                    ReplaceOrderEncoder.TEMPLATE_ID,
+                    ReplaceOrderEncoder.BLOCK_LENGTH + ScaleSuffix.getLength(scale.getCode()));
             byte[] bytes = session.getPendingRequests().getFrameBytes();
             putLong(bytes, offset + ReplaceOrderEncoder.origClientOrderIdEncodingOffset(), targetId);
             putLong(bytes, offset + ReplaceOrderEncoder.quantityEncodingOffset(), quantity);
             putLong(bytes, offset + ReplaceOrderEncoder.priceEncodingOffset(), price);
             putLong(bytes, offset + ReplaceOrderEncoder.creationTimeNsEncodingOffset(), resolvedTimeNs);
+            ScaleSuffix.putCode(bytes, offset + ReplaceOrderEncoder.BLOCK_LENGTH, scale.getCode());
         }
         return result;
+    }
+
+    /**
+     * Asks the group of {@code venue} for a symbol's scale, tick sizes and lot size. A later {@link #poll} completes the result,
+     * which is empty for an unknown symbol. It fails with {@link UnsupportedOperationException} if the gateway is of release 0.4.0 or
+     * earlier, and is canceled if the client closes first.
+     */
+    public CompletableFuture<Optional<TradingRules>> queryRules(String venue, String symbol) {
+        Names.requireValid("symbol", symbol);
+        return getRoute(venue).session().ruleQueries.addQuery(symbol);
     }
 
     /** Queues a cancel of all the strategy's orders, in every group or in none. Each group gives its own outcome. */

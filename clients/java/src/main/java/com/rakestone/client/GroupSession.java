@@ -38,6 +38,8 @@ final class GroupSession implements AutoCloseable {
         CLOSED
     }
 
+    final RuleQueries ruleQueries = new RuleQueries();
+
     private final GroupRoute route;
     private final NanoClock clock;
 
@@ -93,6 +95,9 @@ final class GroupSession implements AutoCloseable {
         if (state != State.CLOSED) {
             followPrimary();
             shedder.queueDueRun(nowNs);
+            if (state == State.READY && logonLink != null) {
+                ruleQueries.sendQueries(logonLink.getConnection());
+            }
             replicas.maintainLinks(nowNs, logonLink, state == State.LOGGING_ON, isReady() && isAwaitingAnswer());
         }
 
@@ -225,6 +230,7 @@ final class GroupSession implements AutoCloseable {
     public void close() {
         state = State.CLOSED;
         replicas.close();
+        ruleQueries.cancelQueries();
         if (cache != null) {
             cache.isClosed = true;
         }
@@ -240,6 +246,7 @@ final class GroupSession implements AutoCloseable {
                 case ROLE_ANNOUNCEMENT -> replicas.onRoleAnnouncement(link, frame.announcement.primaryEpoch());
                 case CLOCK_PROBE -> link.answerClockProbe(frame.clockProbe.gatewayTimeNs());
                 case LOGOUT -> onLogout(link, frame.logout);
+                case SYMBOL_RULES -> ruleQueries.onAnswer(frame.symbolRules);
                 default -> onLogonFrame(link);
             }
             endLogonIfEpochChanged(link);
@@ -362,6 +369,7 @@ final class GroupSession implements AutoCloseable {
         }
         highestClientOrderId = reply.highestClientOrderId();
         pendingRequests.rewindSendPosition();
+        ruleQueries.rewindQueries();
         writePacer.discardRequests();
         if (identity.needsStateImage()) {
             state = State.RECEIVING_IMAGE;
@@ -375,7 +383,7 @@ final class GroupSession implements AutoCloseable {
         switch (frame.getKind()) {
             case IMAGE_ORDER -> builder.addOrder(frame.imageOrder, frame.getBodyLength());
             case IMAGE_REPLACE -> builder.addReplace(frame.imageReplace);
-            case IMAGE_POSITION -> builder.addPosition(frame.imagePosition);
+            case IMAGE_POSITION -> builder.addPosition(frame.imagePosition, frame.getBodyLength());
             case IMAGE_END -> {
                 state = State.RECEIVING_HISTORY;
                 deliverCompleteImage();

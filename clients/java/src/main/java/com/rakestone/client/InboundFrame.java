@@ -20,6 +20,7 @@ import com.rakestone.protocol.sbe.RiskStatusEndDecoder;
 import com.rakestone.protocol.sbe.RoleAnnouncementDecoder;
 import com.rakestone.protocol.sbe.ScopeLimitNoticeDecoder;
 import com.rakestone.protocol.sbe.SendWindowDecoder;
+import com.rakestone.protocol.sbe.SymbolRulesDecoder;
 import com.rakestone.protocol.sbe.WallClockOffsetDecoder;
 import com.rakestone.transport.FrameHandler;
 import org.agrona.DirectBuffer;
@@ -42,6 +43,7 @@ final class InboundFrame implements FrameHandler {
         LOGON_ACCEPTED,
         LOGOUT,
         SEND_WINDOW,
+        SYMBOL_RULES,
         HALT_NOTICE,
         LIMITS_NOTICE,
         SCOPE_LIMIT_NOTICE,
@@ -72,6 +74,7 @@ final class InboundFrame implements FrameHandler {
     final RiskStatusEndDecoder riskStatusEnd = new RiskStatusEndDecoder();
     final WallClockOffsetDecoder wallClockOffset = new WallClockOffsetDecoder();
     final NamedAckEventDecoder namedAck = new NamedAckEventDecoder();
+    final SymbolRulesDecoder symbolRules = new SymbolRulesDecoder();
     final Event event = new Event();
 
     private final EventCodec eventCodec = new EventCodec();
@@ -110,6 +113,7 @@ final class InboundFrame implements FrameHandler {
             case ImageOrderDecoder.TEMPLATE_ID -> wrapBody(imageOrder, buffer, offset, Kind.IMAGE_ORDER);
             case ImagePositionDecoder.TEMPLATE_ID -> wrapBody(imagePosition, buffer, offset, Kind.IMAGE_POSITION);
             case HaltNoticeDecoder.TEMPLATE_ID -> wrapBody(haltNotice, buffer, offset, Kind.HALT_NOTICE);
+            case SymbolRulesDecoder.TEMPLATE_ID -> wrapSymbolRules(buffer, offset);
             case LimitsNoticeDecoder.TEMPLATE_ID -> wrapLimitsNotice(buffer, offset);
             case ScopeLimitNoticeDecoder.TEMPLATE_ID ->
                 wrapBody(scopeLimitNotice, buffer, offset, Kind.SCOPE_LIMIT_NOTICE);
@@ -142,6 +146,14 @@ final class InboundFrame implements FrameHandler {
         int minLength = LimitsNoticeDecoder.BLOCK_LENGTH + LimitsNoticeDecoder.LimitsDecoder.sbeHeaderSize();
         return bodyLength >= minLength && bodyLength >= limitsNotice.sbeDecodedLength()
                 ? Kind.LIMITS_NOTICE
+                : Kind.MALFORMED;
+    }
+
+    private Kind wrapSymbolRules(DirectBuffer buffer, int offset) {
+        symbolRules.wrap(buffer, offset, SymbolRulesDecoder.BLOCK_LENGTH, SymbolRulesDecoder.SCHEMA_VERSION);
+        int minLength = SymbolRulesDecoder.BLOCK_LENGTH + SymbolRulesDecoder.TickRangesDecoder.sbeHeaderSize();
+        return bodyLength >= minLength && bodyLength >= symbolRules.sbeDecodedLength()
+                ? Kind.SYMBOL_RULES
                 : Kind.MALFORMED;
     }
 

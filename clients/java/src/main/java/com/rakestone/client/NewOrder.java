@@ -8,6 +8,7 @@ import com.rakestone.protocol.OrderInstructions;
 import com.rakestone.protocol.OrderInstructions.Field;
 import com.rakestone.protocol.OrderState;
 import com.rakestone.protocol.OrderTerms;
+import com.rakestone.protocol.Scale;
 import com.rakestone.protocol.sbe.NewOrderEncoder;
 import com.rakestone.protocol.sbe.Side;
 import com.rakestone.protocol.sbe.TimeInForce;
@@ -57,7 +58,17 @@ public final class NewOrder {
         return this;
     }
 
-    /** Sets the limit price, in units of 0.0001. See {@link com.rakestone.protocol.Prices}. */
+    /**
+     * States the scale of the order's quantities and prices, which must be its symbol's; see {@link GatewayClient#queryRules}.
+     * Like every field, it stays set for the next order.
+     */
+    public NewOrder setScale(Scale scale) {
+        instructions[OrderInstructions.SCALE_OFFSET] = (byte) scale.getCode();
+        hasInstructions = !OrderInstructions.isDefault(instructions);
+        return this;
+    }
+
+    /** Sets the limit price, in units of 0.0001 unless the order has {@link #setScale another scale}. */
     public NewOrder setPrice(long price) {
         this.price = price;
         return this;
@@ -109,7 +120,7 @@ public final class NewOrder {
         return this;
     }
 
-    /** Sets every optional term, for example to those of a cached order or to {@link OrderInstructions#NONE}. */
+    /** Sets the scale and every optional term, for example to those of a cached order or to {@link OrderInstructions#NONE}. */
     public NewOrder setInstructions(OrderInstructions source) {
         source.copyTo(instructions, 0);
         hasInstructions = !source.isEmpty();

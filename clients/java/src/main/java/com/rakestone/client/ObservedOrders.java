@@ -3,11 +3,12 @@ package com.rakestone.client;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.OrderInstructions;
 import com.rakestone.protocol.OrderState;
+import com.rakestone.protocol.Scale;
 import com.rakestone.protocol.sbe.NamedAckEventDecoder;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** With an observer key: one group's orders, as their acks state them. An ack has no instructions. */
+/** With an observer key: one group's orders, as their acks state them. Of the instructions, an ack has only the scale. */
 final class ObservedOrders {
     final CachedOrders orders = new CachedOrders();
     final WallClockOffsets offsets = new WallClockOffsets();
@@ -31,7 +32,9 @@ final class ObservedOrders {
                     ack.symbol(),
                     ack.side(),
                     ack.timeInForce(),
-                    OrderInstructions.NONE,
+                    event.scaleCode == Scale.DEFAULT_CODE
+                            ? OrderInstructions.NONE
+                            : OrderInstructions.NONE.withScale(event.getScale()),
                     event.quantity,
                     event.price,
                     0,

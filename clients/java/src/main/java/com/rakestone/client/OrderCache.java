@@ -1,9 +1,7 @@
 package com.rakestone.client;
 
-import com.rakestone.client.GroupCache.PositionKey;
 import com.rakestone.protocol.OrderState;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -17,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * <p>After a client has ended, for example with the trading day, the next one can take the same cache over.
  */
 public final class OrderCache {
-    private final Map<PositionKey, Long> ownPositions = new LinkedHashMap<>();
+    private final PositionSums ownPositions = new PositionSums();
     private final Map<Integer, GroupCache> groupsById = new TreeMap<>();
     private Map<Integer, ResumePoint> startPoints;
 
@@ -28,7 +26,7 @@ public final class OrderCache {
 
     /** Creates a cache whose own positions continue from {@code checkpoint}. */
     public OrderCache(PositionCheckpoint checkpoint) {
-        GroupCache.addPositions(checkpoint.positions(), ownPositions);
+        checkpoint.positions().forEach(ownPositions::addPosition);
         startPoints = checkpoint.resumePoints();
     }
 
@@ -50,9 +48,12 @@ public final class OrderCache {
                 .toList();
     }
 
-    /** Returns the strategy's own position: its fills minus its busted fills. It is negative if short. */
+    /** Returns the strategy's own position: its fills minus its busted fills. It is negative if short, and in the scale of the last fill. */
     public long getPosition(String account, String symbol) {
-        return ownPositions.getOrDefault(new PositionKey(account, symbol), 0L);
+        return ownPositions
+                .findPosition(account, symbol)
+                .map(StateImage.Position::quantity)
+                .orElse(0L);
     }
 
     /**
@@ -60,9 +61,9 @@ public final class OrderCache {
      * strategies and operators have changed since.
      */
     public long getAccountPosition(String account, String symbol) {
-        PositionKey key = new PositionKey(account, symbol);
+
         return groupsById.values().stream()
-                .mapToLong(group -> group.getAccountPosition(key))
+                .mapToLong(group -> group.getAccountPosition(account, symbol))
                 .sum();
     }
 
@@ -86,13 +87,7 @@ public final class OrderCache {
         Map<Integer, ResumePoint> resumePoints = new HashMap<>(startPoints);
         groupsById.forEach((groupId, group) -> resumePoints.put(groupId, group.identity.getCachePoint()));
         resumePoints.values().removeIf(ResumePoint.START_OF_DAY::equals);
-        return new PositionCheckpoint(
-                ownPositions.entrySet().stream()
-                        .filter(entry -> entry.getValue() != 0)
-                        .map(entry -> new StateImage.Position(
-                                entry.getKey().account(), entry.getKey().symbol(), entry.getValue()))
-                        .toList(),
-                resumePoints);
+        return new PositionCheckpoint(ownPositions.listOpenPositions(), resumePoints);
     }
 
     /** Discards the state of the previous client, except for the own positions. */

@@ -1,6 +1,7 @@
 package com.rakestone.client;
 
 import com.rakestone.protocol.OrderInstructions;
+import com.rakestone.protocol.Scale;
 import com.rakestone.protocol.sbe.Side;
 import com.rakestone.protocol.sbe.TimeInForce;
 import java.util.List;
@@ -29,10 +30,19 @@ public record StateImage(ResumePoint resumePoint, List<OpenOrder> openOrders, Li
             long filledQuantity,
             long price,
             TimeInForce timeInForce,
-            OrderInstructions instructions) {}
+            OrderInstructions instructions) {
+        /** Returns the scale of the quantities and the price. */
+        public Scale getScale() {
+            return instructions.getScale();
+        }
+    }
 
     /** A position; {@code quantity} is negative if it is short. */
-    public record Position(String account, String symbol, long quantity) {}
+    public record Position(String account, String symbol, long quantity, Scale scale) {
+        public Position(String account, String symbol, long quantity) {
+            this(account, symbol, quantity, Scale.DEFAULT);
+        }
+    }
 
     /** Returns the placeholder for a venue whose name is not known, such as {@code venue 3}. */
     public static String formatUnknownVenue(int venueId) {

@@ -1,6 +1,8 @@
 package com.rakestone.client;
 
 import com.rakestone.protocol.OrderInstructions;
+import com.rakestone.protocol.Scale;
+import com.rakestone.protocol.ScaleSuffix;
 import com.rakestone.protocol.sbe.ImageOrderDecoder;
 import com.rakestone.protocol.sbe.ImagePositionDecoder;
 import com.rakestone.protocol.sbe.ImageReplaceDecoder;
@@ -44,8 +46,11 @@ final class StateImageBuilder {
                 new Replace(replace.orderId(), replace.clientOrderId(), replace.isPending() != 0, replace.quantity()));
     }
 
-    void addPosition(ImagePositionDecoder position) {
-        positions.add(new StateImage.Position(position.account(), position.symbol(), position.position()));
+    void addPosition(ImagePositionDecoder position, int bodyLength) {
+        int scaleCode = ScaleSuffix.getCode(
+                position.buffer(), position.offset(), bodyLength, ImagePositionDecoder.BLOCK_LENGTH);
+        positions.add(new StateImage.Position(
+                position.account(), position.symbol(), position.position(), Scale.ofCode(scaleCode)));
     }
 
     StateImage build(ResumePoint resumePoint) {

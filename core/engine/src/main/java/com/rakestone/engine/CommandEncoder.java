@@ -13,6 +13,8 @@ import com.rakestone.protocol.Names;
 import com.rakestone.protocol.reference.LimitTable;
 import com.rakestone.protocol.reference.OpeningPosition;
 import com.rakestone.protocol.reference.SymbolDefinition;
+import com.rakestone.protocol.reference.SymbolScales;
+import com.rakestone.protocol.reference.SymbolTerms;
 import com.rakestone.protocol.sbe.CommandEntryEncoder;
 import com.rakestone.protocol.sbe.CommandType;
 import com.rakestone.protocol.sbe.HaltScope;
@@ -153,8 +155,10 @@ public final class CommandEncoder {
             apply.symbols().forEach(rows::stageSymbol);
             return CommandType.APPLY_SYMBOLS;
         } else if (command instanceof Command.SetReferencePrices set) {
+            SymbolScales scales = SymbolScales.of(set.scalesBySymbol());
             set.pricesBySymbol()
-                    .forEach((symbol, price) -> rows.stageSymbol(new SymbolDefinition(symbol, price, 0, 0, 0)));
+                    .forEach((symbol, price) -> rows.stageSymbol(new SymbolDefinition(symbol, price, 0, 0, 0)
+                            .withTerms(SymbolTerms.ofScale(scales.getScale(symbol)))));
             return CommandType.SET_REFERENCE_PRICES;
         } else if (command instanceof Command.SetLimits set) {
             rows.stageLimits(set.limits());

@@ -352,7 +352,10 @@ public final class Engine {
     public LimitValues getEffectiveLimits(String account, String symbol) {
         int accountId = state.accounts.findId(account);
         int position = state.positions.findRow(accountId, state.symbols.findId(symbol));
-        return LimitValues.of(account, symbol, type -> state.limits.getPositionLimit(accountId, position, type));
+        return LimitValues.of(
+                account,
+                symbol,
+                type -> state.limits.getPositionLimit(accountId, state.symbols.findId(symbol), position, type));
     }
 
     /** Captures the state between two batches without copying it. Abandons a snapshot that is still in progress. */

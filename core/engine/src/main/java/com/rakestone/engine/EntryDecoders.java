@@ -37,6 +37,7 @@ import com.rakestone.protocol.sbe.ReplaceEntryDecoder;
 import com.rakestone.protocol.sbe.ReportRunEntryDecoder;
 import com.rakestone.protocol.sbe.RestoreEntryDecoder;
 import com.rakestone.protocol.sbe.RetryCountsEntryDecoder;
+import com.rakestone.protocol.sbe.ScaledReportEntryDecoder;
 import com.rakestone.protocol.sbe.SessionBreakEntryDecoder;
 import com.rakestone.protocol.sbe.SessionControlEntryDecoder;
 import com.rakestone.protocol.sbe.SessionDownEntryDecoder;
@@ -50,6 +51,7 @@ import com.rakestone.protocol.sbe.StagedCurrentPositionDecoder;
 import com.rakestone.protocol.sbe.StagedCutoffDecoder;
 import com.rakestone.protocol.sbe.StagedExchangeRateDecoder;
 import com.rakestone.protocol.sbe.StagedExecutionDecoder;
+import com.rakestone.protocol.sbe.StagedExtendedSymbolDecoder;
 import com.rakestone.protocol.sbe.StagedKeyDecoder;
 import com.rakestone.protocol.sbe.StagedLimitsDecoder;
 import com.rakestone.protocol.sbe.StagedPermissionDecoder;
@@ -62,6 +64,7 @@ import com.rakestone.protocol.sbe.StagedSessionDecoder;
 import com.rakestone.protocol.sbe.StagedSettingsDecoder;
 import com.rakestone.protocol.sbe.StagedSharingDecoder;
 import com.rakestone.protocol.sbe.StagedSymbolDecoder;
+import com.rakestone.protocol.sbe.StagedTickRangeDecoder;
 import com.rakestone.protocol.sbe.StagedValuedSymbolDecoder;
 import com.rakestone.protocol.sbe.TickEntryDecoder;
 import com.rakestone.protocol.sbe.UnknownNameOrderEntryDecoder;
@@ -136,6 +139,7 @@ final class EntryDecoders {
                         new AnswerRunEntryDecoder(),
                         new InboundMessageEntryDecoder(),
                         new InboundReportEntryDecoder(),
+                        new ScaledReportEntryDecoder(),
                         new TickEntryDecoder(),
                         new ColdStartEntryDecoder(),
                         new RestoreEntryDecoder(),
@@ -152,6 +156,8 @@ final class EntryDecoders {
                         new StagedSendDeadlineDecoder(),
                         new StagedSymbolDecoder(),
                         new StagedValuedSymbolDecoder(),
+                        new StagedExtendedSymbolDecoder(),
+                        new StagedTickRangeDecoder(),
                         new StagedExchangeRateDecoder(),
                         new StagedLimitsDecoder(),
                         new StagedScopeLimitDecoder(),
@@ -189,7 +195,8 @@ final class EntryDecoders {
         return (type == ReportRunEntryDecoder.TEMPLATE_ID || type == AnswerRunEntryDecoder.TEMPLATE_ID)
                 ? length >= blockLengthsByType[type]
                 : length == blockLengthsByType[type]
-                        || (length == blockLengthsByType[type] + OrderInstructions.LENGTH && isNewOrder(type));
+                        || (length == blockLengthsByType[type] + OrderInstructions.LENGTH && isNewOrder(type))
+                        || (length == blockLengthsByType[type] + Byte.BYTES && isReplace(type));
     }
 
     private boolean isValidBody(int type, DirectBuffer buffer, int offset, int length) {
@@ -199,6 +206,10 @@ final class EntryDecoders {
         return CommandFrames.isCommand(type)
                 ? isValidCommand(type, buffer, offset, length)
                 : isValidLength(type, length) || StagedLimitsLayout.isValidEntry(type, length);
+    }
+
+    private static boolean isReplace(int type) {
+        return type == ReplaceEntryDecoder.TEMPLATE_ID || type == ExpiredReplaceEntryDecoder.TEMPLATE_ID;
     }
 
     private static boolean isNewOrder(int type) {

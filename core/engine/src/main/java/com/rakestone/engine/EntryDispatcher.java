@@ -61,6 +61,7 @@ import com.rakestone.protocol.sbe.ReplaceEntryDecoder;
 import com.rakestone.protocol.sbe.ReportRunEntryDecoder;
 import com.rakestone.protocol.sbe.RestoreEntryDecoder;
 import com.rakestone.protocol.sbe.RetryCountsEntryDecoder;
+import com.rakestone.protocol.sbe.ScaledReportEntryDecoder;
 import com.rakestone.protocol.sbe.SessionBreakEntryDecoder;
 import com.rakestone.protocol.sbe.SessionControlEntryDecoder;
 import com.rakestone.protocol.sbe.SessionDownEntryDecoder;
@@ -270,14 +271,20 @@ final class EntryDispatcher implements RequestProcessor {
                         isIdKnownUnused);
             case CancelEntryDecoder.TEMPLATE_ID -> requests.applyCancel(request.decodeCancel(bytes, offset));
             case ReplaceEntryDecoder.TEMPLATE_ID ->
-                requests.applyReplace(request.decodeReplace(bytes, offset), isIdKnownUnused);
+                requests.applyReplace(
+                        request.decodeReplace(bytes, offset)
+                                .decodeScale(bytes, offset, length, ReplaceEntryDecoder.BLOCK_LENGTH),
+                        isIdKnownUnused);
             case ExpiredOrderEntryDecoder.TEMPLATE_ID ->
                 requests.applyNewOrder(
                         request.decodeExpiredOrder(bytes, offset)
                                 .decodeInstructions(bytes, offset, length, ExpiredOrderEntryDecoder.BLOCK_LENGTH),
                         false);
             case ExpiredReplaceEntryDecoder.TEMPLATE_ID ->
-                requests.applyReplace(request.decodeExpiredReplace(bytes, offset), false);
+                requests.applyReplace(
+                        request.decodeExpiredReplace(bytes, offset)
+                                .decodeScale(bytes, offset, length, ExpiredReplaceEntryDecoder.BLOCK_LENGTH),
+                        false);
             case CancelAllEntryDecoder.TEMPLATE_ID ->
                 requests.applyCancelAll(request.decodeCommonFields(bytes, offset));
             case ShedRunEntryDecoder.TEMPLATE_ID ->
@@ -351,7 +358,8 @@ final class EntryDispatcher implements RequestProcessor {
             case OrderWithheldEntryDecoder.TEMPLATE_ID -> applyOrderWithheld(decoders.orderWithheld);
             case SessionControlEntryDecoder.TEMPLATE_ID,
                     InboundMessageEntryDecoder.TEMPLATE_ID,
-                    InboundReportEntryDecoder.TEMPLATE_ID -> applySequencedEntry(buffer, frameOffset);
+                    InboundReportEntryDecoder.TEMPLATE_ID,
+                    ScaledReportEntryDecoder.TEMPLATE_ID -> applySequencedEntry(buffer, frameOffset);
             case TickEntryDecoder.TEMPLATE_ID -> {
                 timers.resumeTimers();
                 commands.continueCommands();

@@ -2,10 +2,10 @@ package com.rakestone.engine;
 
 import com.rakestone.protocol.AnswerRunReader;
 import com.rakestone.protocol.Frame;
+import com.rakestone.protocol.InboundMessageCodec;
 import com.rakestone.protocol.ReportRunReader;
 import com.rakestone.protocol.sbe.AnswerRunEntryDecoder;
 import com.rakestone.protocol.sbe.InboundMessageEntryDecoder;
-import com.rakestone.protocol.sbe.InboundReportEntryDecoder;
 import com.rakestone.protocol.sbe.ReportRunEntryDecoder;
 import java.util.regex.Pattern;
 import org.agrona.DirectBuffer;
@@ -36,7 +36,7 @@ public final class EntryFormatter {
             return "EpochStarted";
         }
         String text = PREFIX.matcher(decoder.toString()).replaceFirst("$1 ")
-                + (type == InboundReportEntryDecoder.TEMPLATE_ID ? formatMessageFields(buffer, frameOffset) : "")
+                + (InboundMessageCodec.isReportEntry(type) ? formatMessageFields(buffer, frameOffset) : "")
                 + CommandFrames.decodeKey(buffer, frameOffset)
                         .map(key -> "|key=" + key)
                         .orElse("")
@@ -50,7 +50,9 @@ public final class EntryFormatter {
     }
 
     private static String formatMessageFields(DirectBuffer buffer, int frameOffset) {
-        int offset = frameOffset + Frame.HEADER_LENGTH + InboundReportEntryDecoder.BLOCK_LENGTH;
+        int offset = frameOffset
+                + Frame.HEADER_LENGTH
+                + InboundMessageCodec.getPrefixLength(Frame.getType(buffer, frameOffset));
         InboundMessageEntryDecoder decoder =
                 new InboundMessageEntryDecoder().wrap(buffer, offset, InboundMessageEntryDecoder.BLOCK_LENGTH, 0);
         return PREFIX.matcher(decoder.toString()).replaceFirst("|");

@@ -15,6 +15,8 @@ import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.reference.OpeningPosition;
 import com.rakestone.protocol.reference.ScopeLimitType;
 import com.rakestone.protocol.reference.SymbolDefinition;
+import com.rakestone.protocol.reference.SymbolTerms;
+import com.rakestone.protocol.reference.TickRange;
 import com.rakestone.protocol.reference.Valuation;
 import com.rakestone.protocol.sbe.CommandType;
 import com.rakestone.protocol.sbe.StagePrepareEntryEncoder;
@@ -23,6 +25,7 @@ import com.rakestone.protocol.sbe.StagedCurrentPositionEncoder;
 import com.rakestone.protocol.sbe.StagedCutoffEncoder;
 import com.rakestone.protocol.sbe.StagedExchangeRateEncoder;
 import com.rakestone.protocol.sbe.StagedExecutionEncoder;
+import com.rakestone.protocol.sbe.StagedExtendedSymbolEncoder;
 import com.rakestone.protocol.sbe.StagedKeyEncoder;
 import com.rakestone.protocol.sbe.StagedLimitsEncoder;
 import com.rakestone.protocol.sbe.StagedPermissionEncoder;
@@ -35,10 +38,13 @@ import com.rakestone.protocol.sbe.StagedSessionEncoder;
 import com.rakestone.protocol.sbe.StagedSettingsEncoder;
 import com.rakestone.protocol.sbe.StagedSharingEncoder;
 import com.rakestone.protocol.sbe.StagedSymbolEncoder;
+import com.rakestone.protocol.sbe.StagedTickRangeEncoder;
 import com.rakestone.protocol.sbe.StagedValuedSymbolEncoder;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.agrona.collections.Hashing;
 import org.agrona.collections.LongHashSet;
@@ -59,6 +65,8 @@ final class StagedRows {
 
     /** The rows of limits, symbols or positions, each as the IDs of its two names. */
     private final LongHashSet fileRowKeys = new LongHashSet();
+
+    private final Map<List<TickRange>, Integer> firstRowsByTickTable = new HashMap<>();
 
     int getRowCount() {
         return frames.size();
@@ -162,6 +170,10 @@ final class StagedRows {
 
     void stageSymbol(SymbolDefinition rules) {
         requireNewKey(LimitValues.ALL_SYMBOLS, rules.symbol());
+        List<TickRange> tickTable = rules.getTerms().tickTable();
+        int firstTickRow =
+                tickTable.isEmpty() ? 0 : firstRowsByTickTable.computeIfAbsent(tickTable, this::stageTickTable);
+        buffer.setMemory(0, StagedExtendedSymbolEncoder.BLOCK_LENGTH, (byte) 0);
         StagedSymbolEncoder row = new StagedSymbolEncoder()
                 .wrap(buffer, 0)
                 .symbol(rules.symbol())
@@ -169,15 +181,39 @@ final class StagedRows {
                 .lotSize(rules.lotSize())
                 .referencePrice(rules.referencePrice())
                 .priceBandBasisPoints(rules.priceBandBasisPoints());
-        stageRow(rules.valuation().map(this::extendSymbolRow).orElse(row));
+        MessageEncoderFlyweight valuedRow =
+                rules.valuation().map(this::extendSymbolRow).orElse(row);
+        stageRow(
+                rules.terms().map(terms -> extendSymbolRow(terms, firstTickRow)).orElse(valuedRow));
+    }
+
+    /** Returns the number of its first row. */
+    private int stageTickTable(List<TickRange> ranges) {
+        int firstRow = frames.size() + 1;
+        ranges.forEach(range -> stageRow(new StagedTickRangeEncoder()
+                .wrap(buffer, 0)
+                .minPrice(range.minPrice())
+                .tickSize(range.tickSize())));
+        return firstRow;
+    }
+
+    /** The buffer must start with the fields of a StagedValuedSymbol. */
+    private MessageEncoderFlyweight extendSymbolRow(SymbolTerms terms, int firstTickRow) {
+        terms.findProblem().ifPresent(problem -> {
+            throw new IllegalArgumentException(problem);
+        });
+        return new StagedExtendedSymbolEncoder()
+                .wrap(buffer, 0)
+                .priceBandAmount(terms.priceBandAmount())
+                .firstTickRow(firstTickRow)
+                .tickRowCount((short) terms.tickTable().size())
+                .scale((short) terms.scale().getCode())
+                .allowsNegativePrices((short) (terms.allowsNegativePrices() ? 1 : 0));
     }
 
     /** The buffer must start with the fields of a StagedSymbol. */
     private MessageEncoderFlyweight extendSymbolRow(Valuation valuation) {
-        buffer.setMemory(
-                StagedSymbolEncoder.BLOCK_LENGTH,
-                StagedValuedSymbolEncoder.BLOCK_LENGTH - StagedSymbolEncoder.BLOCK_LENGTH,
-                (byte) 0);
+
         return new StagedValuedSymbolEncoder()
                 .wrap(buffer, 0)
                 .multiplier(valuation.multiplier())

@@ -9,6 +9,7 @@ import com.rakestone.engine.api.ResultData;
 import com.rakestone.protocol.reference.Valuation;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 class ReferencePriceTest {
@@ -21,8 +22,9 @@ class ReferencePriceTest {
 
         assertThat(fixture.applyCommand(new Command.QuerySymbols("")).data())
                 .isEqualTo(new ResultData.SymbolRows(List.of(
-                        new ResultData.SymbolRow("XYZ", 40, 20, 60, 1, 1, Valuation.IDENTITY, 5000),
-                        new ResultData.SymbolRow("ABC", 20, 10, 30, 1, 1, Valuation.IDENTITY, 5000))));
+                        new ResultData.SymbolRow("XYZ", 40, 20, 60, 1, 1, Valuation.IDENTITY, 5000, Optional.empty()),
+                        new ResultData.SymbolRow(
+                                "ABC", 20, 10, 30, 1, 1, Valuation.IDENTITY, 5000, Optional.empty()))));
         assertThat(fixture.getExposure().workingNotional()).isEqualTo(600);
     }
 

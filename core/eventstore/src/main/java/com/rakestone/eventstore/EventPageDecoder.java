@@ -117,7 +117,7 @@ final class EventPageDecoder {
         event.usedAmount = isDenial ? usedAmountOrDayCode : 0;
         event.setOrderDayCode(isDenial ? 0 : (int) usedAmountOrDayCode);
         event.requestedAmount = readDetail();
-        event.venueId = (int) readDetail();
+        EventRecord.setVenueIdOrScale(event, (int) readDetail());
         event.venueDetails = sequence == venueDetailsSequence ? venueDetails : null;
         return event;
     }

@@ -121,7 +121,7 @@ final class HistoryModel {
                 event.price = generateAmount(random);
                 EventRecord.setThirdValue(event, generateAmount(random));
             }
-            event.venueId = random.nextInt(2) * 65_535;
+            EventRecord.setVenueIdOrScale(event, random.nextInt(2) * 65_535);
         }
     }
 
@@ -155,6 +155,7 @@ final class HistoryModel {
                 event.usedAmount,
                 event.requestedAmount,
                 event.venueId,
+                event.scaleCode,
                 String.valueOf(event.venueDetails));
     }
 }

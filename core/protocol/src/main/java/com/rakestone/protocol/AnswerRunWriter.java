@@ -41,6 +41,7 @@ public final class AnswerRunWriter {
                 && message.sequenceNumber > 0
                 && message.sequenceNumber <= InboundMessageCodec.MAX_SEQUENCE_NUMBER
                 && message.side == Side.NULL_VAL
+                && message.scaleCode == Scale.DEFAULT_CODE
                 && message.rejectCode <= ABSENT
                 && message.unknownAccount.isEmpty()
                 && message.unknownSymbol.isEmpty()

@@ -27,7 +27,7 @@ public final class Event {
     /** FILLED and BUSTED: the executed quantity. REPLACED: the new total. CANCELED: the quantity that was open. */
     public long quantity;
 
-    /** FILLED and BUSTED: the execution price. REPLACED: the new limit price. See {@link Prices}. */
+    /** FILLED and BUSTED: the execution price. REPLACED: the new limit price. */
     public long price;
 
     public long executionId;
@@ -47,11 +47,14 @@ public final class Event {
     /** DENIED: how much the request would have added. */
     public long requestedAmount;
 
-    /** DENIED: whether the three amounts are notional (see {@link Prices}) instead of counts. */
+    /** DENIED: whether the three amounts are notional amounts or prices, instead of counts. See {@link #formatAmount}. */
     public boolean isNotional;
 
     /** SESSION_DOWN and SESSION_UP: the venue. */
     public int venueId;
+
+    /** The code of {@link #getScale}. */
+    public int scaleCode;
 
     /** FILLED and BUSTED, with a reason or a cache. Null if the gateway does not know the names. */
     public @Nullable ExecutedOrder executedOrder;
@@ -124,6 +127,7 @@ public final class Event {
         requestedAmount = 0;
         isNotional = false;
         venueId = 0;
+        scaleCode = Scale.DEFAULT_CODE;
         return this;
     }
 
@@ -134,6 +138,16 @@ public final class Event {
 
     public static boolean isOutcome(EventType type) {
         return type == EventType.ACKED || type == EventType.DENIED;
+    }
+
+    /** Returns the scale of the event's prices and quantities. An event that has none has the default. */
+    public Scale getScale() {
+        return Scale.ofCode(scaleCode);
+    }
+
+    /** Returns one of the three amounts of a denial as a decimal. */
+    public String formatAmount(long amount) {
+        return FixedPoint.formatDecimal(amount, DenialCauses.getDecimalPlaces(this));
     }
 
     /** Returns the cause of a denial in the user's units, or an empty string if its reason has no description. */
@@ -158,6 +172,7 @@ public final class Event {
         requestedAmount = source.requestedAmount;
         isNotional = source.isNotional;
         venueId = source.venueId;
+        scaleCode = source.scaleCode;
         executedOrder = source.executedOrder;
         venueDetails = source.venueDetails == null ? null : source.venueDetails.copy();
         orderKey = source.orderKey;
@@ -177,15 +192,15 @@ public final class Event {
         appendIfSet(text, "sequence", sequence);
         appendIfSet(text, "client_order_id", clientOrderId);
         appendIfSet(text, "order_id", order == null ? orderId : order.orderId());
-        appendIfSet(text, "quantity", quantity);
-        appendIfSet(text, "price", price, true);
+        appendIfSet(text, "quantity", quantity, getScale().quantityDecimals());
+        appendIfSet(text, "price", price, getScale().priceDecimals());
         appendIfSet(text, "execution_id", executionId);
         if (reason != Reason.NONE) {
             text.append(" reason=").append(reason);
         }
-        appendIfSet(text, "limit", limitAmount, isNotional);
-        appendIfSet(text, "used", usedAmount, isNotional);
-        appendIfSet(text, "requested", requestedAmount, isNotional);
+        appendIfSet(text, "limit", limitAmount, DenialCauses.getDecimalPlaces(this));
+        appendIfSet(text, "used", usedAmount, DenialCauses.getDecimalPlaces(this));
+        appendIfSet(text, "requested", requestedAmount, DenialCauses.getDecimalPlaces(this));
         if (!describeCause().isEmpty()) {
             text.append(" cause=\"").append(describeCause()).append('"');
         }
@@ -211,20 +226,17 @@ public final class Event {
         if (executedOrder == null) {
             text.append(" account=" + state.account() + " symbol=" + state.symbol() + " side=" + state.side());
         }
-        text.append(" venue=" + state.venue() + " filled=" + state.filledQuantity() + " remaining="
-                + state.getRemainingQuantity());
+        text.append(" venue=" + state.venue() + " filled=" + state.getScale().formatQuantity(state.filledQuantity())
+                + " remaining=" + state.getScale().formatQuantity(state.getRemainingQuantity()));
     }
 
     private static void appendIfSet(StringBuilder text, String fieldName, long value) {
-        appendIfSet(text, fieldName, value, false);
+        appendIfSet(text, fieldName, value, 0);
     }
 
-    private static void appendIfSet(StringBuilder text, String fieldName, long value, boolean isDecimal) {
+    private static void appendIfSet(StringBuilder text, String fieldName, long value, int decimalPlaces) {
         if (value != 0) {
-            text.append(' ')
-                    .append(fieldName)
-                    .append('=')
-                    .append(isDecimal ? Prices.format(value) : Long.toString(value));
+            text.append(' ').append(fieldName).append('=').append(FixedPoint.formatDecimal(value, decimalPlaces));
         }
     }
 }

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** Converts between an {@link Event} and its wire messages. An instance belongs to one thread. */
 public final class EventCodec {
     /** Without {@link VenueDetails}. */
-    public static final int MAX_FRAME_LENGTH = Frame.HEADER_LENGTH + NamedAckEventEncoder.BLOCK_LENGTH;
+    public static final int MAX_FRAME_LENGTH = Frame.HEADER_LENGTH + NamedAckEventEncoder.BLOCK_LENGTH + Byte.BYTES;
 
     /** The first strategy protocol version that has NamedExecutionEvent. */
     public static final int NAMED_EXECUTION_VERSION = 3;
@@ -81,8 +81,9 @@ public final class EventCodec {
     public static int encodeNamedAck(Event event, Event.@Nullable ExecutedOrder order, byte[] bytes, int frameOffset) {
         Arrays.fill(bytes, frameOffset, frameOffset + MAX_FRAME_LENGTH, (byte) 0);
         encodeFrame(event, bytes, frameOffset);
-        int offset = Frame.putHeader(
-                bytes, frameOffset, NamedAckEventEncoder.TEMPLATE_ID, NamedAckEventEncoder.BLOCK_LENGTH);
+        int bodyLength = NamedAckEventEncoder.BLOCK_LENGTH + ScaleSuffix.getLength(event.scaleCode);
+        int offset = Frame.putHeader(bytes, frameOffset, NamedAckEventEncoder.TEMPLATE_ID, bodyLength);
+        ScaleSuffix.putCode(bytes, offset + NamedAckEventEncoder.BLOCK_LENGTH, event.scaleCode);
         putLong(bytes, offset + NamedAckEventEncoder.orderIdEncodingOffset(), event.orderId);
         putLong(
                 bytes,
@@ -98,7 +99,7 @@ public final class EventCodec {
             bytes[offset + NamedAckEventEncoder.timeInForceEncodingOffset()] =
                     (byte) OrderKeys.getTimeInForce(event.getOrderKey()).value();
         }
-        return MAX_FRAME_LENGTH;
+        return Frame.HEADER_LENGTH + bodyLength;
     }
 
     /** Extends the event frame at {@code frameOffset} with {@code details}, and returns the added length. */
@@ -112,6 +113,13 @@ public final class EventCodec {
     /** Returns whether the event frame at {@code frameOffset} ends with {@link VenueDetails}. */
     public static boolean hasVenueDetails(DirectBuffer buffer, int frameOffset) {
         return Frame.getBodyLength(buffer, frameOffset) > getBodyLength(Frame.getType(buffer, frameOffset));
+    }
+
+    /** Returns whether a result of {@link #encodeFrame} has amounts in another scale than the default. */
+    public static boolean hasScale(DirectBuffer buffer, int frameOffset) {
+        int offset = frameOffset + Frame.HEADER_LENGTH;
+        return buffer.getShort(offset + EventFieldsEncoder.venueIdEncodingOffset()) != 0
+                && !EventRecord.isSessionEvent(buffer.getByte(offset + EventFieldsEncoder.typeEncodingOffset()));
     }
 
     /** Returns whether the frame at {@code frameOffset} is an ack. */
@@ -200,7 +208,7 @@ public final class EventCodec {
         event.journalTimeNs = getLong(body, EventFieldsEncoder.journalTimeNsEncodingOffset());
         event.quantity = getLong(body, EventFieldsEncoder.quantityEncodingOffset());
         event.price = getLong(body, EventFieldsEncoder.priceEncodingOffset());
-        event.venueId = getUnsignedShort(body, EventFieldsEncoder.venueIdEncodingOffset());
+        EventRecord.setVenueIdOrScale(event, getUnsignedShort(body, EventFieldsEncoder.venueIdEncodingOffset()));
         if (frameType == ExecutionEventEncoder.TEMPLATE_ID) {
             event.executionId = getLong(body, ExecutionEventEncoder.executionIdEncodingOffset());
         } else if (frameType == DenialEventEncoder.TEMPLATE_ID) {
@@ -220,6 +228,8 @@ public final class EventCodec {
                 event.replaceQuantity = event.quantity;
                 event.quantity = 0;
             }
+            event.scaleCode = ScaleSuffix.getCode(body, 0, length, bodyLength);
+            return true;
         }
         if (length == bodyLength) {
             return true;

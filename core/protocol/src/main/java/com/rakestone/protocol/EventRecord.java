@@ -8,7 +8,7 @@ import com.rakestone.protocol.sbe.Reason;
  * threads. It is neither stored nor sent, so a new field only needs another word.
  *
  * <pre>
- * header bits  0-7 type, 8-15 reason, 16-17 flags, 18-31 orderDayCode, 32-47 venueId, 48-63 strategyId
+ * header bits  0-7 type, 8-15 reason, 16-17 flags, 18-31 orderDayCode, 32-47 venueId or scaleCode, 48-63 strategyId
  * values       DENIED: limitAmount, usedAmount, requestedAmount
  *              REPLACED: quantity, price, orderId
  *              ACKED of a new order: quantity, price, its {@link OrderKeys key}
@@ -57,9 +57,29 @@ public final class EventRecord {
 
     public static long createHeader(int strategyId, Event event) {
         return createHeader(strategyId, event.type.value(), event.reason.value())
-                | ((long) event.venueId << VENUE_SHIFT)
+                | ((long) (hasVenueId(event) ? event.venueId : event.scaleCode) << VENUE_SHIFT)
                 | ((long) event.getOrderDayCode() << ORDER_DAY_SHIFT)
                 | (event.isNotional ? NOTIONAL_FLAG : 0);
+    }
+
+    /** {@code header} must not be that of an event that has a venue ID. */
+    public static long addScale(long header, int scaleCode) {
+        return header | ((long) scaleCode << VENUE_SHIFT);
+    }
+
+    /** Sets the one of the two fields that the event has. Its type and quantity must be set. */
+    public static void setVenueIdOrScale(Event event, int value) {
+        event.venueId = hasVenueId(event) ? value : 0;
+        event.scaleCode = value - event.venueId;
+    }
+
+    /** The ack of a new order has its symbol, which implies the scale. */
+    private static boolean hasVenueId(Event event) {
+        return isSessionEvent(event.type.value()) || (event.type == EventType.ACKED && event.quantity != 0);
+    }
+
+    static boolean isSessionEvent(int typeCode) {
+        return typeCode == EventType.SESSION_DOWN.value() || typeCode == EventType.SESSION_UP.value();
     }
 
     /** Returns a non-zero code that differs between any two trading days within ten years. It is stored. */
@@ -71,8 +91,9 @@ public final class EventRecord {
         return (int) (header >>> ORDER_DAY_SHIFT) & MAX_ORDER_DAY_CODE;
     }
 
-    public static long createAckHeader(int strategyId, int venueId) {
-        return createHeader(strategyId, ACKED, Reason.NONE.value()) | ((long) venueId << VENUE_SHIFT);
+    /** A new order's ack has its venue ID, and any other its scale. */
+    public static long createAckHeader(int strategyId, int venueIdOrScale) {
+        return createHeader(strategyId, ACKED, Reason.NONE.value()) | ((long) venueIdOrScale << VENUE_SHIFT);
     }
 
     public static int getTypeCode(long header) {
@@ -155,7 +176,7 @@ public final class EventRecord {
         event.sequence = words[offset + SEQUENCE];
         event.journalIndex = words[offset + JOURNAL_INDEX];
         event.journalTimeNs = words[offset + JOURNAL_TIME_NS];
-        event.venueId = getVenueId(header);
+
         event.setOrderDayCode(getOrderDayCode(header));
         event.setOrderKey(isExecution(getTypeCode(header)) ? words[offset + FINGERPRINT] : OrderKeys.NONE);
         event.isNotional = (header & NOTIONAL_FLAG) != 0;
@@ -168,6 +189,7 @@ public final class EventRecord {
             event.price = words[offset + SECOND_VALUE];
             setThirdValue(event, words[offset + THIRD_VALUE]);
         }
+        setVenueIdOrScale(event, getVenueId(header));
         return event;
     }
 

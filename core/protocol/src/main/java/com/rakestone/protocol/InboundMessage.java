@@ -57,6 +57,9 @@ public final class InboundMessage {
     public long quantity;
 
     public long price;
+    /** The code of the {@link Scale} of every price and quantity. Only a report with an order state has another than the default. */
+    public int scaleCode;
+
     public int accountId;
     public int symbolId;
     public Side side = Side.NULL_VAL;
@@ -190,6 +193,7 @@ public final class InboundMessage {
         referencedExecutionId = 0;
         quantity = 0;
         price = 0;
+        scaleCode = Scale.DEFAULT_CODE;
         accountId = UNKNOWN_ID;
         symbolId = UNKNOWN_ID;
         transactTimeNs = 0;

@@ -8,6 +8,8 @@ import com.rakestone.protocol.sbe.InboundMessageEntryEncoder;
 import com.rakestone.protocol.sbe.InboundReportEntryDecoder;
 import com.rakestone.protocol.sbe.InboundReportEntryEncoder;
 import com.rakestone.protocol.sbe.InboundType;
+import com.rakestone.protocol.sbe.ScaledReportEntryDecoder;
+import com.rakestone.protocol.sbe.ScaledReportEntryEncoder;
 import com.rakestone.protocol.sbe.VenueOrderStatus;
 import org.agrona.AsciiSequenceView;
 import org.agrona.DirectBuffer;
@@ -40,17 +42,30 @@ public final class InboundMessageCodec {
     }
 
     public static int getEntryType(InboundMessage message) {
-        return message.hasOrderState ? InboundReportEntryEncoder.TEMPLATE_ID : InboundMessageEntryEncoder.TEMPLATE_ID;
+        if (!message.hasOrderState) {
+            return InboundMessageEntryEncoder.TEMPLATE_ID;
+        }
+        return message.scaleCode == Scale.DEFAULT_CODE
+                ? InboundReportEntryEncoder.TEMPLATE_ID
+                : ScaledReportEntryEncoder.TEMPLATE_ID;
     }
 
     public static boolean isMessageEntry(int entryType) {
-        return entryType == InboundMessageEntryDecoder.TEMPLATE_ID
-                || entryType == InboundReportEntryDecoder.TEMPLATE_ID;
+        return entryType == InboundMessageEntryDecoder.TEMPLATE_ID || isReportEntry(entryType);
+    }
+
+    public static boolean isReportEntry(int entryType) {
+        return entryType == InboundReportEntryDecoder.TEMPLATE_ID || entryType == ScaledReportEntryDecoder.TEMPLATE_ID;
+    }
+
+    /** Returns the length of what precedes the fields of an InboundReportEntry in a body of {@code entryType}. */
+    private static int getScaleLength(int entryType) {
+        return entryType == ScaledReportEntryDecoder.TEMPLATE_ID ? ScaledReportEntryDecoder.BLOCK_LENGTH : 0;
     }
 
     /** Returns the length of what precedes the fields of an InboundMessageEntry in a body of {@code entryType}. */
     public static int getPrefixLength(int entryType) {
-        return entryType == InboundReportEntryDecoder.TEMPLATE_ID ? InboundReportEntryDecoder.BLOCK_LENGTH : 0;
+        return isReportEntry(entryType) ? getScaleLength(entryType) + InboundReportEntryDecoder.BLOCK_LENGTH : 0;
     }
 
     public static int computeBodyLength(InboundMessage message) {
@@ -85,7 +100,7 @@ public final class InboundMessageCodec {
             }
             end += Short.BYTES + getLength(buffer, offset + end);
         }
-        if (entryType == InboundReportEntryDecoder.TEMPLATE_ID && hasSuffix(buffer, bodyOffset, offset)) {
+        if (isReportEntry(entryType) && hasSuffix(buffer, bodyOffset + getScaleLength(entryType), offset)) {
             return end < length
                     && end + 1 + (buffer.getByte(offset + end) == 0 ? 0 : OrderInstructions.LENGTH) == length;
         }
@@ -96,7 +111,9 @@ public final class InboundMessageCodec {
     public void encodeBody(int sessionId, InboundMessage message, MutableDirectBuffer buffer, int offset) {
         boolean isInRange = message.sequenceNumber > 0 && message.sequenceNumber <= MAX_SEQUENCE_NUMBER;
         if (message.hasOrderState) {
-            encodeOrderState(message, buffer, offset);
+            // In a report without a scale, the order's state overwrites this byte.
+            buffer.putByte(offset, (byte) message.scaleCode);
+            encodeOrderState(message, buffer, offset + getScaleLength(getEntryType(message)));
         }
         encoder.wrap(buffer, offset + getPrefixLength(getEntryType(message)))
                 .argument(
@@ -140,8 +157,9 @@ public final class InboundMessageCodec {
     public int decodeBody(int entryType, DirectBuffer buffer, int offset, InboundMessage message) {
         decoder.wrap(buffer, offset + getPrefixLength(entryType), InboundMessageEntryDecoder.BLOCK_LENGTH, 0);
         message.resetNumbers(decoder.sequenceNumber(), decoder.isPossibleDuplicate() != 0);
-        if (entryType == InboundReportEntryDecoder.TEMPLATE_ID) {
-            decodeOrderState(buffer, offset, message);
+        if (isReportEntry(entryType)) {
+            message.scaleCode = ScaleSuffix.getCode(buffer, offset, getScaleLength(entryType), 0);
+            decodeOrderState(buffer, offset + getScaleLength(entryType), message);
         }
         message.setEnums(
                 decoder.type(),
@@ -245,7 +263,7 @@ public final class InboundMessageCodec {
     }
 
     private static int getMaxTextLength(InboundMessage message) {
-        return MAX_TEXT_LENGTH - getSuffixLength(message);
+        return MAX_TEXT_LENGTH - getSuffixLength(message) - getScaleLength(getEntryType(message));
     }
 
     private static boolean hasTerms(InboundMessage message) {

@@ -11,6 +11,9 @@ public final class InvalidOrders {
     public static final int NO_ROUTE = 3;
     public static final int UNDEFINED_CODE = 4;
 
+    /** The requested amount is the code of the symbol's {@link Scale}. */
+    public static final int WRONG_SCALE = 20;
+
     /** The used amount of a quantity that is not a multiple of the limit amount. */
     public static final int OFF_LOT = -1;
 
@@ -24,12 +27,14 @@ public final class InvalidOrders {
         if (event.clientOrderId < 1) {
             return "the client order ID is below 1";
         }
-        if (event.limitAmount == 0) {
+        if (event.limitAmount == 0 && !event.isNotional) {
             return switch ((int) event.usedAmount) {
                 case UNKNOWN_ACCOUNT -> "the account is unknown";
                 case UNKNOWN_SYMBOL -> "the symbol is unknown";
                 case NO_ROUTE -> "the account has no route to the venue";
                 case UNDEFINED_CODE -> "the active version lacks the side, time in force or instruction";
+                case WRONG_SCALE ->
+                    "the symbol has " + Scale.ofCode((int) event.requestedAmount) + ", which the request must state";
                 default -> "";
             };
         }
@@ -41,9 +46,9 @@ public final class InvalidOrders {
                 event.requestedAmount < event.limitAmount ? "below the band's bottom" : "above the band's top";
         return "price %s is %s %s"
                 .formatted(
-                        Prices.format(event.requestedAmount),
+                        event.formatAmount(event.requestedAmount),
                         event.usedAmount == 0 ? relation : "not a multiple of the tick size",
-                        Prices.format(event.limitAmount));
+                        event.formatAmount(event.limitAmount));
     }
 
     private static String describeQuantity(Event event) {
@@ -51,11 +56,13 @@ public final class InvalidOrders {
             return "the quantity or price is not positive";
         }
         if (event.requestedAmount <= event.usedAmount) {
-            return "quantity " + event.requestedAmount + " is not above the filled quantity " + event.usedAmount;
+            return "quantity " + event.formatAmount(event.requestedAmount) + " is not above the filled quantity "
+                    + event.formatAmount(event.usedAmount);
         }
         // Before version 3, a denial of a price has such amounts too.
         return event.usedAmount == OFF_LOT
-                ? "quantity " + event.requestedAmount + " is not a multiple of the lot size " + event.limitAmount
+                ? "quantity " + event.formatAmount(event.requestedAmount) + " is not a multiple of the lot size "
+                        + event.formatAmount(event.limitAmount)
                 : "";
     }
 }

@@ -18,6 +18,8 @@ public final class OrderInstructions {
     public static final OrderInstructions NONE = new OrderInstructions(new byte[LENGTH]);
     public static final List<Field> FIELDS = List.of(Field.values());
 
+    public static final int SCALE_OFFSET = OrderInstructionsDecoder.scaleEncodingOffset();
+
     private static final byte[] DEFINED_BITS = computeDefinedBits();
 
     /** The fields of the composite. The audit export has a column for each. */
@@ -144,6 +146,17 @@ public final class OrderInstructions {
         return new OrderInstructions(changedBytes);
     }
 
+    public OrderInstructions withScale(Scale scale) {
+        byte[] changedBytes = bytes.clone();
+        changedBytes[SCALE_OFFSET] = (byte) scale.getCode();
+        return new OrderInstructions(changedBytes);
+    }
+
+    /** Returns the scale of the order's prices and quantities. */
+    public Scale getScale() {
+        return Scale.ofCode(bytes[SCALE_OFFSET]);
+    }
+
     public boolean hasFlag(Field field) {
         return field.isSet(bytes);
     }
@@ -194,6 +207,7 @@ public final class OrderInstructions {
         for (Field field : FIELDS) {
             Arrays.fill(bits, field.offset, field.offset + field.length, (byte) (field.isFlag() ? 1 : -1));
         }
+        bits[SCALE_OFFSET] = -1;
         return bits;
     }
 }

@@ -44,4 +44,9 @@ public record OrderState(
     public long getRemainingQuantity() {
         return isOpen() ? Math.max(0, quantity - filledQuantity) : 0;
     }
+
+    /** Returns the scale of the quantities and the price. */
+    public Scale getScale() {
+        return instructions.getScale();
+    }
 }

@@ -2,7 +2,7 @@ package com.rakestone.protocol;
 
 import java.math.BigDecimal;
 
-/** Prices and notional amounts are integers in units of 0.0001. */
+/** Notional amounts, and the prices of a symbol with the default {@link Scale}, are integers in units of 0.0001. */
 public final class Prices {
     public static final int DECIMAL_PLACES = 4;
     public static final long SCALE = 10_000;
@@ -15,13 +15,7 @@ public final class Prices {
      * @throws IllegalArgumentException if {@code text} is not a decimal, needs rounding or overflows
      */
     public static long parse(String text) {
-        try {
-            return new BigDecimal(text).scaleByPowerOfTen(DECIMAL_PLACES).longValueExact();
-        } catch (NumberFormatException | ArithmeticException cause) {
-            throw new IllegalArgumentException(
-                    "'" + text + "' is not a decimal with at most 4 decimal places and a magnitude below 9.2e14",
-                    cause);
-        }
+        return FixedPoint.parseDecimal(text, DECIMAL_PLACES);
     }
 
     public static BigDecimal toDecimal(long price) {
@@ -29,6 +23,6 @@ public final class Prices {
     }
 
     public static String format(long price) {
-        return toDecimal(price).stripTrailingZeros().toPlainString();
+        return FixedPoint.formatDecimal(price, DECIMAL_PLACES);
     }
 }

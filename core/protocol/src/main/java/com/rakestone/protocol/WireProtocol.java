@@ -8,7 +8,7 @@ import java.util.Locale;
  * selects the protocol, and the handshake selects the highest version that both ends speak.
  */
 public enum WireProtocol {
-    STRATEGY(1, 4),
+    STRATEGY(1, 5),
     VENUE(2, 3),
     REPLICATION(2, 4),
     GROUP(2, 3),

@@ -4,6 +4,7 @@ import com.rakestone.config.csv.CsvColumns;
 import com.rakestone.config.csv.CsvReader;
 import com.rakestone.config.csv.CsvWriter;
 import com.rakestone.protocol.Prices;
+import com.rakestone.protocol.Scale;
 import com.rakestone.protocol.reference.SymbolDefinition;
 import com.rakestone.protocol.reference.Valuation;
 import java.nio.file.Path;
@@ -114,7 +115,7 @@ public final class SymbolsFile {
                 ? Valuation.UNIT
                 : reader.getScaled("exchange_rate", Valuation.RATE_DECIMAL_PLACES);
         Valuation valuation = new Valuation(multiplier, currency, rate);
-        valuation.findProblem().ifPresent(problem -> {
+        valuation.findProblem(Scale.DEFAULT).ifPresent(problem -> {
             throw reader.createError(
                     reader.isEmpty("exchange_rate") ? "multiplier" : "exchange_rate", "is invalid: " + problem);
         });

@@ -19,14 +19,12 @@ import java.util.Map;
 final class CarriedRevaluation {
     private final State state;
     private final CarriedExposureTable rows;
-    private final long[] sellPrices;
-    private final long[] factors;
+    private final Map<Integer, ValuationRise> rises;
 
-    /** The arrays are those of {@link OrderRevaluation#startRevaluation}. */
-    CarriedRevaluation(State state, long[] sellPrices, long[] factors) {
+    /** {@code rises} are by symbol ID. */
+    CarriedRevaluation(State state, Map<Integer, ValuationRise> rises) {
         this.state = state;
-        this.sellPrices = sellPrices;
-        this.factors = factors;
+        this.rises = rises;
         rows = state.carriedExposure;
     }
 
@@ -53,20 +51,25 @@ final class CarriedRevaluation {
             state.accounts.add(
                     getPositionValue(row, PositionTable.ACCOUNT_ID), AccountTable.WORKING_NOTIONAL, increase);
             rows.add(row, NOTIONAL, increase);
-            rows.set(row, FACTOR, Math.max(getFactor(row), getRisingValue(factors, row)));
+            rows.set(row, FACTOR, Math.max(getFactor(row), getRise(row).buyFactor()));
         });
     }
 
     /** A row has no prices, so it grows by the ratio of the factors. */
     private long computeNotional(int row) {
         long notional = BigDecimal.valueOf(rows.get(row, NOTIONAL))
-                .multiply(BigDecimal.valueOf(Math.max(getFactor(row), getRisingValue(factors, row))))
+                .multiply(
+                        BigDecimal.valueOf(Math.max(getFactor(row), getRise(row).buyFactor())))
                 .divide(BigDecimal.valueOf(getFactor(row)), 0, RoundingMode.CEILING)
                 .min(BigDecimal.valueOf(Amounts.SATURATED))
                 .longValueExact();
-        long bandTopValue = rows.isSell(row) ? getRisingValue(sellPrices, row) : 0;
+        int symbolId = getPositionValue(row, PositionTable.SYMBOL_ID);
+        long bandTopValue = rows.isSell(row) || state.symbols.allowsNegativePrices(symbolId)
+                ? getRise(row).sellPrice()
+                : 0;
         return Math.max(
-                notional, Amounts.multiplySaturated(rows.get(row, CarriedExposureTable.QUANTITY), bandTopValue));
+                notional,
+                state.symbols.computeNotional(symbolId, rows.get(row, CarriedExposureTable.QUANTITY), bandTopValue));
     }
 
     /** Returns a factor at which the row's orders are valued at least. */
@@ -76,9 +79,8 @@ final class CarriedRevaluation {
                 state.symbols.getFactor(getPositionValue(row, PositionTable.SYMBOL_ID), SymbolTable.BUY_FACTOR));
     }
 
-    private long getRisingValue(long[] valuesBySymbol, int row) {
-        int symbolId = getPositionValue(row, PositionTable.SYMBOL_ID);
-        return symbolId < valuesBySymbol.length ? valuesBySymbol[symbolId] : 0;
+    private ValuationRise getRise(int row) {
+        return rises.getOrDefault(getPositionValue(row, PositionTable.SYMBOL_ID), ValuationRise.NONE);
     }
 
     private int getPositionValue(int row, Column column) {

@@ -19,9 +19,11 @@ import com.rakestone.protocol.sbe.MovedExecutionEntryDecoder;
 import com.rakestone.protocol.sbe.StagedCurrentPositionDecoder;
 import com.rakestone.protocol.sbe.StagedCutoffDecoder;
 import com.rakestone.protocol.sbe.StagedExecutionDecoder;
+import com.rakestone.protocol.sbe.StagedExtendedSymbolDecoder;
 import com.rakestone.protocol.sbe.StagedLimitsDecoder;
 import com.rakestone.protocol.sbe.StagedPositionDecoder;
 import com.rakestone.protocol.sbe.StagedSymbolDecoder;
+import com.rakestone.protocol.sbe.StagedTickRangeDecoder;
 import com.rakestone.protocol.sbe.StagedValuedSymbolDecoder;
 import java.util.EnumSet;
 import java.util.Map;
@@ -54,7 +56,8 @@ public final class CommandHandler {
     private final AppliedCommands appliedCommands;
     private final TopologyCommands topology;
     private final KeyCommands keys;
-    private final SymbolCommands symbols;
+    private final StagedSymbols symbols;
+    private final SymbolCommands symbolCommands;
     private final LimitCommands limits;
     private final PositionCommands positions;
     private final HaltCommands halts;
@@ -81,7 +84,8 @@ public final class CommandHandler {
         keys = new KeyCommands(services, logons);
         positionRevaluation = new PositionRevaluation(services);
         revaluation = new OrderRevaluation(services, positionRevaluation);
-        symbols = new SymbolCommands(services, revaluation, positionRevaluation);
+        symbols = new StagedSymbols(services.state());
+        symbolCommands = new SymbolCommands(services, revaluation, positionRevaluation);
         limits = new LimitCommands(
                 services.state(), notifier, services.exposure().getOpenNotionals());
         positions = new PositionCommands(services);
@@ -92,6 +96,10 @@ public final class CommandHandler {
                         StagedSymbolDecoder.TEMPLATE_ID,
                         symbols,
                         StagedValuedSymbolDecoder.TEMPLATE_ID,
+                        symbols,
+                        StagedExtendedSymbolDecoder.TEMPLATE_ID,
+                        symbols,
+                        StagedTickRangeDecoder.TEMPLATE_ID,
                         symbols,
                         StagedLimitsDecoder.TEMPLATE_ID,
                         limits,
@@ -195,8 +203,8 @@ public final class CommandHandler {
             // A feed would displace the operators' commands from the applied commands.
             return createSuccess(
                     entry,
-                    CommandEffect.ofCount(staging.requirePreparedRows(entry.commandId(), symbols)
-                            .setReferencePrices()));
+                    CommandEffect.ofCount(symbolCommands.setReferencePrices(
+                            staging.requirePreparedRows(entry.commandId(), symbols))));
         }
         if (entry.type() == CommandType.IMPORT_EXECUTIONS || entry.type() == CommandType.QUERY_IMPORT_CHANGES) {
             staging.requireValidRows(entry.commandId(), importedRows);
@@ -238,9 +246,8 @@ public final class CommandHandler {
             case APPLY_KEYS -> CommandEffect.ofCount(keys.applyKeys(entry));
             case REPLACE_KEY -> CommandEffect.ofCount(keys.replaceKey(entry));
             case APPLY_SYMBOLS ->
-                CommandEffect.ofCount(
-                        staging.requirePreparedRows(commandId, symbols).applySymbols());
-            case SET_EXCHANGE_RATE -> symbols.setExchangeRate(entry);
+                CommandEffect.ofCount(symbolCommands.applySymbols(staging.requirePreparedRows(commandId, symbols)));
+            case SET_EXCHANGE_RATE -> symbolCommands.setExchangeRate(entry, symbols);
             case SET_LIMITS -> staging.requireValidRows(commandId, limits).setLimits(attribution);
             case SET_SCOPE_LIMITS -> new ScopeLimitCommands(services).setLimits(entry, attribution);
             case APPLY_LIMITS ->

@@ -100,7 +100,11 @@ public final class ExposureScan {
         for (int typeIndex = 0; typeIndex < LIMIT_TYPES.length; typeIndex++) {
             double ratio = ExposureReport.computeRatio(
                     (double) exposure.getPositionUsage(position, LIMIT_TYPES[typeIndex]),
-                    state.limits.getPositionLimit(accountId, position, LIMIT_TYPES[typeIndex]));
+                    state.limits.getPositionLimit(
+                            accountId,
+                            state.positions.getInt(position, PositionTable.SYMBOL_ID),
+                            position,
+                            LIMIT_TYPES[typeIndex]));
             magnitude = Math.max(magnitude, Math.abs(ratio));
             if (ratio > highestRatios[typeIndex][accountId]) {
                 highestRatios[typeIndex][accountId] = ratio;

@@ -6,6 +6,7 @@ import com.rakestone.engine.api.ResultData;
 import com.rakestone.engine.state.OrderTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.state.SymbolTable;
+import com.rakestone.protocol.reference.SymbolTerms;
 import com.rakestone.protocol.sbe.HaltScope;
 import java.util.ArrayList;
 import java.util.List;
@@ -57,7 +58,7 @@ public final class ListQueries {
         int endId = Math.min(state.symbols.size(), cursor + MAX_ROW_COUNT);
         return createPage(
                 new ResultData.SymbolRows(IntStream.range(cursor, endId)
-                        .filter(symbolId -> state.symbols.isSet(symbolId, SymbolTable.MAX_PRICE))
+                        .filter(symbolId -> !state.symbols.isPlaceholder(symbolId))
                         .mapToObj(this::describeSymbol)
                         .toList()),
                 endId,
@@ -95,6 +96,7 @@ public final class ListQueries {
                 symbols.get(symbolId, SymbolTable.TICK_SIZE),
                 symbols.get(symbolId, SymbolTable.LOT_SIZE),
                 symbols.getValuation(symbolId),
-                symbols.getInt(symbolId, SymbolTable.BAND_BASIS_POINTS));
+                symbols.getInt(symbolId, SymbolTable.BAND_BASIS_POINTS),
+                Optional.of(symbols.getTerms(symbolId)).filter(terms -> !terms.equals(SymbolTerms.DEFAULT)));
     }
 }

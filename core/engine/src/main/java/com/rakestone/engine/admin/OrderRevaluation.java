@@ -14,6 +14,7 @@ import com.rakestone.engine.state.SymbolTable;
 import com.rakestone.protocol.reference.Valuation;
 import com.rakestone.protocol.sbe.HaltScope;
 import java.util.BitSet;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -38,23 +39,14 @@ final class OrderRevaluation {
         symbols = state.symbols;
     }
 
-    /** Takes the first step. The arrays have the new values of the columns by symbol ID, and 0 where one does not rise. */
-    void startRevaluation(long[] sellPrices, long[] buyFactors, long[] maxPrices) {
-        if (mayOverflow(sellPrices, buyFactors)) {
-            validateNotionals(sellPrices, buyFactors);
+    /** Takes the first step. {@code rises} are by symbol ID. */
+    void startRevaluation(Map<Integer, ValuationRise> rises) {
+        if (mayOverflow(rises)) {
+            validateNotionals(rises);
         }
-        new CarriedRevaluation(state, sellPrices, buyFactors).revalueRows();
-        for (int symbolId = 0; symbolId < sellPrices.length; symbolId++) {
-            if (sellPrices[symbolId] != 0) {
-                symbols.set(symbolId, SymbolTable.SELL_VALUATION_PRICE, sellPrices[symbolId]);
-            }
-            if (maxPrices[symbolId] != 0) {
-                symbols.set(symbolId, SymbolTable.RAISED_MAX_PRICE, maxPrices[symbolId]);
-            }
-            if (buyFactors[symbolId] != 0) {
-                symbols.setFactor(symbolId, SymbolTable.BUY_FACTOR, buyFactors[symbolId]);
-            }
-        }
+        new CarriedRevaluation(state, rises).revalueRows();
+        rises.forEach((symbolId, rise) ->
+                symbols.raiseWorkingValuation(symbolId, rise.sellPrice(), rise.buyFactor(), rise.bandTop()));
         state.group.set(NEXT_REVALUED_ORDER, NO_ROW + 1);
         continueRevaluation();
     }
@@ -68,8 +60,8 @@ final class OrderRevaluation {
             return;
         }
         int[] rows = new int[MAX_ORDERS_PER_STEP];
-        int rowCount =
-                state.orderScopes.findOpenOrders(HaltScope.FIRM, 0, state.group.getInt(NEXT_REVALUED_ORDER), rows);
+        int rowCount = state.orderScopes.findOpenOrders(
+                symbols.getRaisedSymbolIds(), state.group.getInt(NEXT_REVALUED_ORDER), rows);
         state.group.set(NEXT_REVALUED_ORDER, rowCount == rows.length ? rows[rowCount - 1] + 1 : NO_ROW);
         for (int index = 0; index < rowCount; index++) {
             if (!tryRevalueOrder(rows[index])) {
@@ -86,16 +78,16 @@ final class OrderRevaluation {
     /** Returns false if orders admitted since the validation make the working notional overflow. */
     private boolean tryRevalueOrder(int order) {
         int symbolId = state.getSymbolId(order);
-        long price = orders.isSell(order)
+        long price = state.isValuedAtBandTop(order)
                 ? Math.max(
                         symbols.get(symbolId, SymbolTable.SELL_VALUATION_PRICE),
                         scaleSellPrice(order, symbols.getFactor(symbolId, SymbolTable.BUY_FACTOR)))
                 : symbols.convertPrice(symbolId, SymbolTable.BUY_FACTOR, state.getHighestPrice(order));
-        long bandTop = orders.isSell(order)
+        long bandTop = state.isValuedAtBandTop(order)
                 ? Math.max(orders.getHighestBandTop(order, symbols), symbols.getWorkingBandTop(symbolId))
                 : 0;
-        long increase = getNotionalIncrease(order, price);
-        if (increase > 0) {
+        if (price > orders.get(order, OrderTable.VALUATION_PRICE)) {
+            long increase = getNotionalIncrease(order, price);
             int accountId = orders.getInt(order, OrderTable.ACCOUNT_ID);
             if (addSaturated(getWorkingNotional(accountId), increase) == SATURATED) {
                 return false;
@@ -103,7 +95,7 @@ final class OrderRevaluation {
             state.accounts.add(accountId, AccountTable.WORKING_NOTIONAL, increase);
             services.lifecycle().revalueOrder(order, price);
         }
-        if (orders.isSell(order)) {
+        if (state.isValuedAtBandTop(order)) {
             orders.setHighestBandTop(order, bandTop);
         }
         return true;
@@ -118,49 +110,46 @@ final class OrderRevaluation {
     /** The command's retry then validates its bands again. */
     private void abortRevaluation() {
         state.group.set(NEXT_REVALUED_ORDER, NO_ROW);
-        for (int symbolId = 0; symbolId < symbols.size(); symbolId++) {
-            symbols.resetWorkingValuation(symbolId);
-        }
-        BitSet symbolIds = new BitSet();
-        symbolIds.set(0, symbols.size());
+        BitSet symbolIds = (BitSet) symbols.getRaisedSymbolIds().clone();
+        symbolIds.stream().forEach(symbols::resetWorkingValuation);
         positionRevaluation.startRevaluation(symbolIds, false);
         positionRevaluation.reviewAccounts();
     }
 
     /** No order is valued below what is in force, so no working notional grows by a larger ratio than a band or a factor. */
-    private boolean mayOverflow(long[] prices, long[] factors) {
+    private boolean mayOverflow(Map<Integer, ValuationRise> rises) {
         long maxRatio = 0;
-        for (int symbolId = 0; symbolId < prices.length; symbolId++) {
-            if (prices[symbolId] != 0) {
-                maxRatio = Math.max(maxRatio, prices[symbolId] / symbols.getBandTopValue(symbolId));
-            }
-            maxRatio = Math.max(maxRatio, factors[symbolId] / symbols.getFactor(symbolId, SymbolTable.FACTOR));
+        for (Map.Entry<Integer, ValuationRise> entry : rises.entrySet()) {
+            maxRatio = Math.max(maxRatio, entry.getValue().sellPrice() / symbols.getBandTopValue(entry.getKey()));
+            maxRatio = Math.max(
+                    maxRatio, entry.getValue().buyFactor() / symbols.getFactor(entry.getKey(), SymbolTable.FACTOR));
         }
         long maxNotional = LongStream.of(copyWorkingNotionals()).max().orElse(0);
         return multiplySaturated(maxNotional, addSaturated(maxRatio, 1)) == SATURATED;
     }
 
     /** Working notional must stay exact, because each order later subtracts what it added. */
-    private void validateNotionals(long[] prices, long[] factors) {
+    private void validateNotionals(Map<Integer, ValuationRise> rises) {
         long[] notionals = copyWorkingNotionals();
         state.orderScopes.findOpenOrders(HaltScope.FIRM, 0).stream().forEach(order -> {
             int accountId = orders.getInt(order, OrderTable.ACCOUNT_ID);
-            int symbolId = state.getSymbolId(order);
-            long price = orders.isSell(order)
-                    ? Math.max(prices[symbolId], scaleSellPrice(order, factors[symbolId]))
-                    : Valuation.convertPrice(state.getHighestPrice(order), factors[symbolId]);
+            ValuationRise rise = rises.getOrDefault(state.getSymbolId(order), ValuationRise.NONE);
+            long price = state.isValuedAtBandTop(order)
+                    ? Math.max(rise.sellPrice(), scaleSellPrice(order, rise.buyFactor()))
+                    : Valuation.convertPrice(state.getHighestPrice(order), rise.buyFactor());
             notionals[accountId] = addSaturated(notionals[accountId], getNotionalIncrease(order, price));
             if (notionals[accountId] == SATURATED) {
                 throw PositionKey.ofPosition(state, orders.getInt(order, OrderTable.POSITION))
-                        .createRefusal("the new " + (factors[symbolId] == 0 ? "price band" : "valuation")
+                        .createRefusal("the new " + (rise.buyFactor() == 0 ? "price band" : "valuation")
                                 + " overflows the working notional");
             }
         });
     }
 
     private long getNotionalIncrease(int order, long price) {
-        long priceIncrease = price - orders.get(order, OrderTable.VALUATION_PRICE);
-        return multiplySaturated(orders.get(order, OrderTable.RESERVED_QUANTITY), Math.max(0, priceIncrease));
+        long notional = symbols.computeNotional(
+                state.getSymbolId(order), orders.get(order, OrderTable.RESERVED_QUANTITY), price);
+        return Math.max(0, notional - state.getReservedNotional(order));
     }
 
     private long[] copyWorkingNotionals() {

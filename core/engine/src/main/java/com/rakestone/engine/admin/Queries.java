@@ -308,8 +308,16 @@ public final class Queries {
                         positions.get(position, PositionTable.NET_QUANTITY),
                         positions.get(position, PositionTable.WORKING_BUYS),
                         positions.get(position, PositionTable.WORKING_SELLS),
-                        limits.getPositionLimit(accountId, position, LimitType.MAX_LONG_POSITION),
-                        limits.getPositionLimit(accountId, position, LimitType.MAX_SHORT_POSITION)))
+                        limits.getPositionLimit(
+                                accountId,
+                                positions.getInt(position, PositionTable.SYMBOL_ID),
+                                position,
+                                LimitType.MAX_LONG_POSITION),
+                        limits.getPositionLimit(
+                                accountId,
+                                positions.getInt(position, PositionTable.SYMBOL_ID),
+                                position,
+                                LimitType.MAX_SHORT_POSITION)))
                 .toList();
     }
 

@@ -2,46 +2,31 @@ package com.rakestone.engine.admin;
 
 import static com.rakestone.engine.admin.Validation.requireRange;
 
-import com.rakestone.engine.api.LimitValues;
 import com.rakestone.engine.api.ResultData;
 import com.rakestone.engine.order.EngineServices;
-import com.rakestone.engine.risk.Amounts;
 import com.rakestone.engine.state.AccountTable;
-import com.rakestone.engine.state.StagingStatusTable;
 import com.rakestone.engine.state.StagingTable;
+import com.rakestone.engine.state.SymbolExtensionTable;
 import com.rakestone.engine.state.SymbolTable;
-import com.rakestone.engine.table.Column;
 import com.rakestone.protocol.reference.Valuation;
 import com.rakestone.protocol.sbe.CommandEntryDecoder;
 import com.rakestone.protocol.sbe.StagedExchangeRateDecoder;
-import com.rakestone.protocol.sbe.StagedSymbolDecoder;
-import com.rakestone.protocol.sbe.StagedValuedSymbolDecoder;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** Adds symbols, and changes their price bands and valuations. */
-final class SymbolCommands implements RowHandler {
-    private static final long BASIS_POINTS_PER_UNIT = 10_000;
-    private static final Column TICK_SIZE = StagingTable.getFieldColumn(StagedSymbolDecoder.tickSizeEncodingOffset());
-    private static final Column LOT_SIZE = StagingTable.getFieldColumn(StagedSymbolDecoder.lotSizeEncodingOffset());
-    private static final Column REFERENCE_PRICE =
-            StagingTable.getFieldColumn(StagedSymbolDecoder.referencePriceEncodingOffset());
-    private static final Column BAND_BASIS_POINTS =
-            StagingTable.getFieldColumn(StagedSymbolDecoder.priceBandBasisPointsEncodingOffset());
-
+/** Adds symbols, and changes their price bands and valuations. A change of prices costs in proportion to its rows. */
+final class SymbolCommands {
     private final EngineServices services;
     private final OrderRevaluation revaluation;
     private final PositionRevaluation positionRevaluation;
     private final StagingTable staging;
     private final SymbolTable symbols;
-    /** Also reads a StagedSymbol, which the staging table pads with zeros. */
-    private final StagedValuedSymbolDecoder decoder = new StagedValuedSymbolDecoder();
 
     SymbolCommands(EngineServices services, OrderRevaluation revaluation, PositionRevaluation positionRevaluation) {
         this.positionRevaluation = positionRevaluation;
@@ -51,57 +36,42 @@ final class SymbolCommands implements RowHandler {
         symbols = services.state().symbols;
     }
 
-    @Override
-    public void validateRow(int row) {
-        int symbolId = findSymbolId(row);
-        if (staging.getInt(row, StagingTable.ENTRY_TYPE) == StagedValuedSymbolDecoder.TEMPLATE_ID) {
-            validateValuation(
-                    decoder.symbol(), new Valuation(decoder.multiplier(), decoder.currency(), decoder.exchangeRate()));
+    /** Returns the number of symbols in the prepared {@code rows}. */
+    long applySymbols(StagedSymbols rows) {
+        int[] symbolRows = rows.listSymbolRows();
+        int[] definitionRows =
+                IntStream.of(symbolRows).filter(row -> !rows.isPriceUpdate(row)).toArray();
+        BitSet rescaledIds = new TermChanges(services.state(), rows).validateRows(definitionRows);
+        Map<Integer, Valuation> valuations = collectValuations(rows, definitionRows, rescaledIds);
+        revalueOrders(rows, symbolRows, valuations, rescaledIds);
+        rescaledIds.stream()
+                .filter(symbolId -> !symbols.isPlaceholder(symbolId))
+                .forEach(symbolId -> symbols.extensions.setValue(
+                        symbolId,
+                        SymbolExtensionTable.RESCALE_DAY,
+                        services.state().group.getTradingDay()));
+        for (int row : definitionRows) {
+            rows.storeDefinition(row);
         }
-        if (isPriceUpdate(row)) {
-            validatePriceUpdate(row, symbolId);
-            return;
-        }
-        if (symbolId < 0) {
-            if (Validation.requireName("symbol", decoder.symbol()).equals(LimitValues.ALL_SYMBOLS)) {
-                throw new CommandRefusal("symbol '" + LimitValues.ALL_SYMBOLS + "' is reserved");
-            }
-            staging.status.add(StagingStatusTable.NEW_SYMBOL_COUNT, 1);
-        }
-        try {
-            long price = requireRange("referencePrice", decoder.referencePrice(), 1, Long.MAX_VALUE);
-            requireRange("priceBandBasisPoints", decoder.priceBandBasisPoints(), 0, Long.MAX_VALUE / price);
-            requireRange("tickSize", decoder.tickSize(), 1, Long.MAX_VALUE);
-            requireRange("lotSize", decoder.lotSize(), 1, Long.MAX_VALUE);
-        } catch (CommandRefusal refusal) {
-            throw new CommandRefusal("symbol '" + decoder.symbol() + "': " + refusal.getDetail());
-        }
-    }
-
-    @Override
-    public void prepareRow(int row) {
-        int symbolId = findSymbolId(row);
-        staging.set(row, StagingTable.TARGET, symbolId >= 0 ? symbolId : symbols.addPlaceholder(decoder.symbol()));
-    }
-
-    /** Returns the number of prepared rows. */
-    long applySymbols() {
-        long rowCount = storeRows(collectValuations());
+        symbols.finishDefinitions();
+        storeValues(rows, symbolRows, valuations, rescaledIds);
         services.output().onReferenceDataChanged(services.state().copyReferenceData());
-        return rowCount;
+        return symbolRows.length;
     }
 
-    /** As {@link #applySymbols}, for rows that add no name to the reference data. */
-    long setReferencePrices() {
-        for (int row = 1; row <= staging.size(); row++) {
-            if (!isPriceUpdate(row)) {
+    /** As {@link #applySymbols}, for rows that do not change the reference data. */
+    long setReferencePrices(StagedSymbols rows) {
+        int[] symbolRows = rows.listSymbolRows();
+        for (int row : symbolRows) {
+            if (!rows.isPriceUpdate(row)) {
                 throw new CommandRefusal("row " + row + " must have only a symbol and a referencePrice");
             }
         }
-        return storeRows(Map.of());
+        changeValues(rows, symbolRows, Map.of());
+        return symbolRows.length;
     }
 
-    CommandEffect setExchangeRate(CommandEntryDecoder entry) {
+    CommandEffect setExchangeRate(CommandEntryDecoder entry, StagedSymbols rows) {
         requireRange("rowCount", entry.rowCount(), 1, 1);
         List<Long> rates = staging.decodeRows(new StagedExchangeRateDecoder(), StagedExchangeRateDecoder::exchangeRate);
         requireRange("exchange rate row count", rates.size(), 1, 1);
@@ -110,37 +80,31 @@ final class SymbolCommands implements RowHandler {
         if (valuations.isEmpty()) {
             throw new CommandRefusal("no symbol has currency '" + currency + "'");
         }
-        changeSymbols(0, valuations);
+        changeValues(rows, new int[0], valuations);
         return new CommandEffect(
                 valuations.size(),
                 new ResultData.ExchangeRate(
                         Valuation.IDENTITY.withExchangeRate(rates.get(0)).formatRate()));
     }
 
-    /** Returns the valuations that the staged rows change, by symbol ID. A rate also applies to the other symbols in its currency. */
-    private Map<Integer, Valuation> collectValuations() {
+    /** Returns the valuations whose factors the rows change, by symbol ID. A rate also applies to the other symbols in its currency. */
+    private Map<Integer, Valuation> collectValuations(StagedSymbols rows, int[] definitionRows, BitSet rescaledIds) {
         Map<Integer, Valuation> valuations = new TreeMap<>();
         Map<String, Long> ratesByCurrency = new HashMap<>();
-        for (int row = 1; row <= staging.size(); row++) {
-            int symbolId = staging.getInt(row, StagingTable.TARGET);
-            staging.decodeRow(row, decoder);
-            Valuation valuation = decoder.multiplier() == 0
-                    ? Valuation.IDENTITY
-                    : new Valuation(decoder.multiplier(), decoder.currency(), decoder.exchangeRate());
-            if (isPriceUpdate(row)) {
-                continue;
-            }
+        for (int row : definitionRows) {
+            int symbolId = rows.getSymbolId(row);
+            Valuation valuation = rows.getValuation(row);
             if (!valuation.currency().isEmpty()
                     && ratesByCurrency.computeIfAbsent(valuation.currency(), currency -> valuation.exchangeRate())
                             != valuation.exchangeRate()) {
-                throw new CommandRefusal("symbol '" + decoder.symbol() + "': currency " + valuation.currency()
-                        + " has another exchange_rate in an earlier row");
+                throw rows.createRefusal(
+                        row, ": currency " + valuation.currency() + " has another exchange_rate in an earlier row");
             }
-            if (!valuation.equals(symbols.getValuation(symbolId))) {
-                if (decoder.multiplier() == 0) {
-                    throw new CommandRefusal("symbol '" + decoder.symbol()
-                            + "' has a multiplier or a currency, which its row must keep or replace");
-                }
+            boolean isChanged = !valuation.equals(symbols.getValuation(symbolId));
+            if (isChanged && !rows.hasValuation(row)) {
+                throw rows.createRefusal(row, " has a multiplier or a currency, which its row must keep or replace");
+            }
+            if (isChanged || rescaledIds.get(symbolId)) {
                 valuations.put(symbolId, valuation);
             }
         }
@@ -154,76 +118,41 @@ final class SymbolCommands implements RowHandler {
             Valuation valuation = symbols.getValuation(symbolId);
             Long rate = ratesByCurrency.get(valuation.currency());
             if (rate != null && !changed.containsKey(symbolId)) {
-                valuations.put(
-                        symbolId, validateValuation(symbols.getName(symbolId), valuation.withExchangeRate(rate)));
+                valuations.put(symbolId, validateValuation(symbolId, valuation.withExchangeRate(rate)));
             }
         }
         return valuations;
     }
 
-    private long storeRows(Map<Integer, Valuation> valuations) {
-        changeSymbols(staging.size(), valuations);
-        return staging.size();
-    }
-
-    /** Stores the first {@code rowCount} staged symbols and {@code valuations}, once the working orders allow for them. */
-    private void changeSymbols(int rowCount, Map<Integer, Valuation> valuations) {
-        // By symbol ID; 0 for a symbol that does not change.
-        long[] maxPrices = new long[symbols.size()];
-        valuations.keySet().forEach(symbolId -> maxPrices[symbolId] = symbols.get(symbolId, SymbolTable.MAX_PRICE));
-        for (int row = 1; row <= rowCount; row++) {
-            int symbolId = staging.getInt(row, StagingTable.TARGET);
-            maxPrices[symbolId] = getMaxPrice(row, symbolId);
-        }
-        revalueOrders(maxPrices, valuations);
-        long[] oldValues = new long[symbols.size()];
-        Arrays.setAll(oldValues, this::getUnitValue);
-        boolean hasFilledNotional = !valuations.isEmpty() && hasFilledNotional();
-        valuations.forEach((symbolId, valuation) -> storeValuation(symbolId, valuation, hasFilledNotional));
-        for (int row = 1; row <= rowCount; row++) {
-            storeRow(row);
-        }
-        positionRevaluation.startRevaluation(
-                selectSymbols(symbolId -> getUnitValue(symbolId) != oldValues[symbolId]), false);
-        positionRevaluation.reviewAccounts();
-    }
-
-    private long getUnitValue(int symbolId) {
-        return symbols.get(symbolId, SymbolTable.SELL_VALUATION_PRICE);
-    }
-
-    private BitSet selectSymbols(IntPredicate filter) {
-        BitSet symbolIds = new BitSet(symbols.size());
-        for (int symbolId = 0; symbolId < symbols.size(); symbolId++) {
-            if (filter.test(symbolId)) {
-                symbolIds.set(symbolId);
-            }
-        }
-        return symbolIds;
+    private void changeValues(StagedSymbols rows, int[] symbolRows, Map<Integer, Valuation> valuations) {
+        revalueOrders(rows, symbolRows, valuations, new BitSet());
+        storeValues(rows, symbolRows, valuations, new BitSet());
     }
 
     /** Refuses the command for now, unless every working order and position is valued at least as high as the change requires. */
-    private void revalueOrders(long[] maxPrices, Map<Integer, Valuation> valuations) {
-        long[] raisedPrices = new long[maxPrices.length];
-        long[] raisedFactors = new long[maxPrices.length];
-        long[] raisedTops = new long[maxPrices.length];
-        boolean isRaised = false;
-        for (int symbolId = 0; symbolId < maxPrices.length; symbolId++) {
-            if (maxPrices[symbolId] != 0 && symbols.isSet(symbolId, SymbolTable.MAX_PRICE)) {
-                Valuation valuation = valuations.isEmpty() ? null : valuations.get(symbolId);
-                long factor =
-                        valuation == null ? symbols.getFactor(symbolId, SymbolTable.FACTOR) : valuation.computeFactor();
-                long price = Valuation.convertPrice(maxPrices[symbolId], factor);
-                raisedPrices[symbolId] = price > symbols.get(symbolId, SymbolTable.SELL_VALUATION_PRICE) ? price : 0;
-                raisedFactors[symbolId] = factor > symbols.getFactor(symbolId, SymbolTable.BUY_FACTOR) ? factor : 0;
-                raisedTops[symbolId] =
-                        maxPrices[symbolId] > symbols.getWorkingBandTop(symbolId) ? maxPrices[symbolId] : 0;
-                isRaised |= (raisedPrices[symbolId] | raisedFactors[symbolId] | raisedTops[symbolId]) != 0;
+    private void revalueOrders(
+            StagedSymbols rows, int[] symbolRows, Map<Integer, Valuation> valuations, BitSet rescaledIds) {
+        Map<Integer, ValuationRise> rises = new LinkedHashMap<>();
+        // A rescaled symbol has no order and no position, and its old and new values do not compare.
+        BitSet visitedIds = (BitSet) rescaledIds.clone();
+        for (int row : symbolRows) {
+            int symbolId = rows.getSymbolId(row);
+            if (!visitedIds.get(symbolId)) {
+                visitedIds.set(symbolId);
+                collectRise(
+                        rises, symbolId, rows.getBandTop(row), valuations.isEmpty() ? null : valuations.get(symbolId));
             }
         }
-        if (isRaised) {
-            revaluation.startRevaluation(raisedPrices, raisedFactors, raisedTops);
-            positionRevaluation.startRevaluation(selectSymbols(symbolId -> raisedPrices[symbolId] != 0), true);
+        valuations.forEach((symbolId, valuation) -> {
+            if (!visitedIds.get(symbolId)) {
+                collectRise(rises, symbolId, symbols.getBandTop(symbolId), valuation);
+            }
+        });
+        if (!rises.isEmpty()) {
+            revaluation.startRevaluation(rises);
+            BitSet raisedIds = new BitSet();
+            rises.forEach((symbolId, rise) -> raisedIds.set(symbolId, rise.sellPrice() != 0));
+            positionRevaluation.startRevaluation(raisedIds, true);
         }
         if (revaluation.isPending() || positionRevaluation.isRaising()) {
             throw CommandRefusal.ofTemporary(
@@ -231,8 +160,52 @@ final class SymbolCommands implements RowHandler {
         }
     }
 
+    /** {@code valuation} is null if the symbol keeps its own. */
+    private void collectRise(
+            Map<Integer, ValuationRise> rises, int symbolId, long bandTop, @Nullable Valuation valuation) {
+        if (symbols.isPlaceholder(symbolId)) {
+            return;
+        }
+        long factor = valuation == null
+                ? symbols.getFactor(symbolId, SymbolTable.FACTOR)
+                : valuation.computeFactor(symbols.getScale(symbolId));
+        long price = Valuation.convertPrice(bandTop, factor);
+        ValuationRise rise = new ValuationRise(
+                price > getUnitValue(symbolId) ? price : 0,
+                factor > symbols.getFactor(symbolId, SymbolTable.BUY_FACTOR) ? factor : 0,
+                bandTop > symbols.getWorkingBandTop(symbolId) ? bandTop : 0);
+        if (!rise.equals(ValuationRise.NONE)) {
+            rises.put(symbolId, rise);
+        }
+    }
+
+    private void storeValues(
+            StagedSymbols rows, int[] symbolRows, Map<Integer, Valuation> valuations, BitSet rescaledIds) {
+        long[] oldRowValues = IntStream.of(symbolRows)
+                .mapToLong(row -> getUnitValue(rows.getSymbolId(row)))
+                .toArray();
+        BitSet changedIds = new BitSet();
+        boolean hasFilledNotional = !valuations.isEmpty() && hasFilledNotional();
+        valuations.forEach((symbolId, valuation) -> {
+            long oldValue = getUnitValue(symbolId);
+            storeValuation(symbolId, valuation, hasFilledNotional && !rescaledIds.get(symbolId));
+            changedIds.set(symbolId, getUnitValue(symbolId) != oldValue);
+        });
+        for (int index = 0; index < symbolRows.length; index++) {
+            int symbolId = rows.getSymbolId(symbolRows[index]);
+            rows.storeBand(symbolRows[index]);
+            changedIds.set(symbolId, getUnitValue(symbolId) != oldRowValues[index]);
+        }
+        positionRevaluation.startRevaluation(changedIds, false);
+        positionRevaluation.reviewAccounts();
+    }
+
+    private long getUnitValue(int symbolId) {
+        return symbols.get(symbolId, SymbolTable.SELL_VALUATION_PRICE);
+    }
+
     private void storeValuation(int symbolId, Valuation valuation, boolean hasFilledNotional) {
-        boolean mayHaveFills = symbols.isSet(symbolId, SymbolTable.MAX_PRICE) && hasFilledNotional;
+        boolean mayHaveFills = !symbols.isPlaceholder(symbolId) && hasFilledNotional;
         symbols.setValuation(symbolId, valuation);
         symbols.resetWorkingValuation(symbolId);
         long factor = symbols.getFactor(symbolId, SymbolTable.FACTOR);
@@ -248,62 +221,10 @@ final class SymbolCommands implements RowHandler {
                 .anyMatch(accountId -> accounts.isSet(accountId, AccountTable.FILLED_NOTIONAL));
     }
 
-    private static Valuation validateValuation(String symbol, Valuation valuation) {
-        valuation.findProblem().ifPresent(problem -> {
-            throw new CommandRefusal("symbol '" + symbol + "': " + problem);
+    private Valuation validateValuation(int symbolId, Valuation valuation) {
+        valuation.findProblem(symbols.getScale(symbolId)).ifPresent(problem -> {
+            throw new CommandRefusal("symbol '" + symbols.getName(symbolId) + "': " + problem);
         });
         return valuation;
-    }
-
-    /** Returns whether the row keeps the symbol's tick size, lot size and band width. */
-    private boolean isPriceUpdate(int row) {
-        return staging.get(row, TICK_SIZE) == 0 && staging.get(row, LOT_SIZE) == 0;
-    }
-
-    private void validatePriceUpdate(int row, int symbolId) {
-        if (symbolId < 0) {
-            throw new CommandRefusal("unknown symbol '" + decoder.symbol() + "'");
-        }
-        if (!symbols.isSet(symbolId, SymbolTable.REFERENCE_PRICE)) {
-            throw new CommandRefusal("symbol '" + decoder.symbol()
-                    + "' has no stored band width; run 'symbols apply' once with version 3 active");
-        }
-        requireRange(
-                "referencePrice",
-                staging.get(row, REFERENCE_PRICE),
-                1,
-                Long.MAX_VALUE / Math.max(1, getBasisPoints(row, symbolId)));
-    }
-
-    private int findSymbolId(int row) {
-        return symbols.findId(staging.decodeRow(row, decoder).buffer(), StagedSymbolDecoder.symbolEncodingOffset());
-    }
-
-    private void storeRow(int row) {
-        int symbolId = staging.getInt(row, StagingTable.TARGET);
-        long price = staging.get(row, REFERENCE_PRICE);
-        if (!isPriceUpdate(row)) {
-            symbols.set(symbolId, SymbolTable.TICK_SIZE, staging.get(row, TICK_SIZE));
-            symbols.set(symbolId, SymbolTable.LOT_SIZE, staging.get(row, LOT_SIZE));
-        }
-        symbols.set(symbolId, SymbolTable.REFERENCE_PRICE, price);
-        symbols.set(symbolId, SymbolTable.BAND_BASIS_POINTS, getBasisPoints(row, symbolId));
-        symbols.set(symbolId, SymbolTable.MIN_PRICE, Math.max(1, price - getBandDistance(row, symbolId)));
-        symbols.set(symbolId, SymbolTable.MAX_PRICE, getMaxPrice(row, symbolId));
-        symbols.resetWorkingValuation(symbolId);
-    }
-
-    private long getMaxPrice(int row, int symbolId) {
-        return Amounts.addSaturated(staging.get(row, REFERENCE_PRICE), getBandDistance(row, symbolId));
-    }
-
-    private long getBandDistance(int row, int symbolId) {
-        return staging.get(row, REFERENCE_PRICE) * getBasisPoints(row, symbolId) / BASIS_POINTS_PER_UNIT;
-    }
-
-    private long getBasisPoints(int row, int symbolId) {
-        return isPriceUpdate(row)
-                ? symbols.get(symbolId, SymbolTable.BAND_BASIS_POINTS)
-                : staging.getInt(row, BAND_BASIS_POINTS);
     }
 }

@@ -64,6 +64,7 @@ final class TransferHandler {
         event.executionId = entry.executionId();
         event.quantity = Math.abs(entry.positionChange());
         event.price = entry.price();
+        event.scaleCode = state.symbols.getScaleCode(state.positions.getInt(position, PositionTable.SYMBOL_ID));
         events.publishEvent(entry.strategyId(), event);
     }
 }

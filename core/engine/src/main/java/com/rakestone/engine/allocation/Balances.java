@@ -45,7 +45,7 @@ final class Balances {
 
     /** Returns the firm-wide limit as this group knows it, or {@code UNSET}. */
     long getLimit(int accountId, LimitType type, int symbolId) {
-        return limits.getPositionLimit(accountId, findPosition(accountId, symbolId), type);
+        return limits.getPositionLimit(accountId, symbolId, findPosition(accountId, symbolId), type);
     }
 
     long getLimit(int row) {
@@ -60,7 +60,7 @@ final class Balances {
     }
 
     private long getCappedLimit(int accountId, LimitType type, int symbolId, int position) {
-        long limit = limits.getPositionLimit(accountId, position, type);
+        long limit = limits.getPositionLimit(accountId, symbolId, position, type);
         return caps.isCapped(accountId, type) ? Math.min(limit, caps.computeCap(accountId, symbolId, position)) : limit;
     }
 

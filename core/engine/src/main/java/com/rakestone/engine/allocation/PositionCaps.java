@@ -98,8 +98,10 @@ final class PositionCaps {
         int groupCount = state.shared.accountGroups.countGroups(accountId);
         long headroom = Math.min(
                 openNotionals.getAccountHeadroom(accountId), openNotionals.getFirmHeadroom() / state.accounts.size());
+        int symbolId = allocations.getSymbolId(row);
+        long price = Math.max(1, state.symbols.get(symbolId, SymbolTable.SELL_VALUATION_PRICE));
         long notional = Math.max(getTerm(row), headroom / state.symbols.size()) / SURPLUS_DIVISOR / groupCount;
-        return Math.max(shortfall, notional / openNotionals.computeNotional(allocations.getSymbolId(row), 1));
+        return Math.max(shortfall, state.symbols.findHighestQuantity(symbolId, notional, price));
     }
 
     /** Tells the group {@code groupId} the limit that has the least headroom, or none unless the cap is below the position limit. */
@@ -138,7 +140,10 @@ final class PositionCaps {
         long price = symbolId == NO_SYMBOL ? 0 : state.symbols.get(symbolId, SymbolTable.SELL_VALUATION_PRICE);
         return headroom < 0 || price == 0
                 ? 0
-                : addSaturated(headroom, state.positions.get(position, PositionTable.OPEN_NOTIONAL)) / price;
+                : state.symbols.findHighestQuantity(
+                        symbolId,
+                        addSaturated(headroom, state.positions.get(position, PositionTable.OPEN_NOTIONAL)),
+                        price);
     }
 
     private long getTerm(int row) {

@@ -1,5 +1,6 @@
 package com.rakestone.engine.api;
 
+import com.rakestone.protocol.Scale;
 import com.rakestone.protocol.reference.LimitTable;
 import com.rakestone.protocol.reference.OpeningPosition;
 import com.rakestone.protocol.reference.ScopeLimitType;
@@ -38,7 +39,12 @@ public sealed interface Command {
     record ApplySymbols(List<SymbolDefinition> symbols) implements Command {}
 
     /** Moves the price bands of known symbols. It is idempotent, so the group does not remember its command ID. */
-    record SetReferencePrices(Map<String, Long> pricesBySymbol) implements Command {}
+    record SetReferencePrices(Map<String, Long> pricesBySymbol, Map<String, Scale> scalesBySymbol) implements Command {
+        /** A price without an entry in {@code scalesBySymbol} has the default scale, and is converted to its symbol's. */
+        public SetReferencePrices(Map<String, Long> pricesBySymbol) {
+            this(pricesBySymbol, Map.of());
+        }
+    }
 
     /** Changes the {@link Valuation#exchangeRate} of every symbol in this currency. The affected count is their number. */
     record SetExchangeRate(String currency, long exchangeRate) implements Command {}

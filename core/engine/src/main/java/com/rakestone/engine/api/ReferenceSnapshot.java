@@ -1,6 +1,8 @@
 package com.rakestone.engine.api;
 
 import com.rakestone.protocol.NameTable;
+import com.rakestone.protocol.Names;
+import com.rakestone.protocol.Scale;
 import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.Role;
 import java.util.List;
@@ -24,7 +26,8 @@ public record ReferenceSnapshot(
         long journalGeneration,
         boolean hasStaleKeys,
         int activeVersion,
-        List<Permission> permissions) {
+        List<Permission> permissions,
+        SymbolCatalog catalog) {
     /** An empty {@code account} stands for any account that the strategy may have lost in the trading day. */
     public record Permission(int strategyId, String account) {}
 
@@ -76,7 +79,13 @@ public record ReferenceSnapshot(
                 journalGeneration,
                 hasStaleKeys,
                 activeVersion,
-                List.of());
+                List.of(),
+                SymbolCatalog.EMPTY);
+    }
+
+    /** Returns the default scale for an unknown name. */
+    public Scale getScale(String symbol) {
+        return catalog.hasScales() && Names.isValid(symbol) ? catalog.getScale(symbols.findId(symbol)) : Scale.DEFAULT;
     }
 
     /** This includes the accounts that a strategy with events has lost in the trading day. */

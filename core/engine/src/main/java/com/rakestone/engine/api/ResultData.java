@@ -4,6 +4,7 @@ import com.rakestone.protocol.reference.ExposureAmounts;
 import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.reference.OpeningPosition;
 import com.rakestone.protocol.reference.ScopeLimitType;
+import com.rakestone.protocol.reference.SymbolTerms;
 import com.rakestone.protocol.reference.Valuation;
 import com.rakestone.protocol.sbe.Side;
 import java.util.List;
@@ -74,7 +75,12 @@ public sealed interface ResultData {
             long tickSize,
             long lotSize,
             Valuation valuation,
-            int priceBandBasisPoints) {}
+            int priceBandBasisPoints,
+            Optional<SymbolTerms> terms) {
+        public SymbolTerms getTerms() {
+            return terms.orElse(SymbolTerms.DEFAULT);
+        }
+    }
 
     /** The new rate as a decimal, for the audit trail. */
     record ExchangeRate(String rate) implements ResultData {}

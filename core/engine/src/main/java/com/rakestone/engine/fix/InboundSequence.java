@@ -37,6 +37,7 @@ final class InboundSequence {
     private final NumberingResets resets;
     private final SequencedReports reports;
     private final MissedFills missedFills;
+    private final ReportScaling scaling;
     private final Resends resends;
     private final RecoveryCancels recoveryCancels;
     private final UnidentifiedReplays unidentifiedReplays;
@@ -61,6 +62,7 @@ final class InboundSequence {
         recoveryCancels = new RecoveryCancels(fix, connections);
         unidentifiedReplays = new UnidentifiedReplays(fix, message);
         heldExecutions = new HeldExecutions(fix);
+        scaling = new ReportScaling(fix, message);
         missedFills = new MissedFills(fix, reportEntries, restore);
         resets = new NumberingResets(fix, message, connections);
         reports = new SequencedReports(fix, message, reportEntries, restore);
@@ -176,7 +178,7 @@ final class InboundSequence {
             }
             case UNEXPECTED -> applyUndecodedMessage(sessionId);
             default -> {
-                if (message.isReport() && !pollRepeatedReport(sessionId)) {
+                if (message.isReport() && scaling.tryConvertMessage(sessionId) && !pollRepeatedReport(sessionId)) {
                     missedFills.bookMissedQuantity(sessionId, message);
                     reports.applyReport(sessionId);
                     if (!message.isPossibleDuplicate) {

@@ -10,6 +10,8 @@ import com.rakestone.engine.state.State;
 import com.rakestone.engine.venue.JournalRestore;
 import com.rakestone.engine.venue.ReportEntries;
 import com.rakestone.protocol.InboundMessage;
+import com.rakestone.protocol.OrderKeys;
+import com.rakestone.protocol.Scale;
 import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.VenueOrderStatus;
 
@@ -54,13 +56,15 @@ final class MissedFills {
         long quantity = getEarlierFilledQuantity(order, report) - bookedQuantity;
         long limitPrice = order == NO_ROW && report.orderPrice > 0 ? report.orderPrice : executedOrders.price;
         boolean hasAveragePrice = report.averagePrice > 0 && (executedOrders.filledQuantity == 0 || limitPrice <= 0);
-        if (quantity <= 0 || (!hasAveragePrice && limitPrice <= 0)) {
+        int symbolId = OrderKeys.getSymbolId(executedOrders.orderKey);
+        if (quantity <= 0 || (!hasAveragePrice && limitPrice <= 0 && !state.symbols.allowsNegativePrices(symbolId))) {
             return;
         }
         fill.reset(InboundType.FILLED, report.sequenceNumber, false);
         fill.tradingDay = report.tradingDay;
         fill.strategyId = report.strategyId;
         fill.clientOrderId = report.clientOrderId;
+        fill.scaleCode = state.symbols.getScaleCode(symbolId);
         fill.quantity = quantity;
         fill.price = hasAveragePrice ? report.averagePrice : limitPrice;
         fill.venueOrderId = report.venueOrderId;
@@ -68,8 +72,9 @@ final class MissedFills {
         services.alarms()
                 .raiseReconciliationNeeded(
                         sessionId,
-                        "quantity " + quantity + " of order " + report.clientOrderId + " of strategy "
-                                + report.strategyId + " is booked for " + fill.text);
+                        "quantity " + Scale.ofCode(fill.scaleCode).formatQuantity(quantity) + " of order "
+                                + report.clientOrderId + " of strategy " + report.strategyId + " is booked for "
+                                + fill.text);
         reports.applyReport(sessionId);
         services.events().discardVenueDetails();
     }

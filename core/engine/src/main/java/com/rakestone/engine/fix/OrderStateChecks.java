@@ -7,6 +7,7 @@ import com.rakestone.engine.order.OrderLifecycle;
 import com.rakestone.engine.risk.Amounts;
 import com.rakestone.engine.state.OrderExtensionTable;
 import com.rakestone.engine.state.OrderTable;
+import com.rakestone.engine.state.State;
 import com.rakestone.protocol.FixOrderId;
 import com.rakestone.protocol.InboundMessage;
 import com.rakestone.protocol.OrderTerms;
@@ -21,6 +22,7 @@ import com.rakestone.protocol.sbe.VenueOrderStatus;
  * releases exposure only if it names the current version and its CumQty matches the booked fills.
  */
 final class OrderStateChecks {
+    private final State state;
     private final OrderTable orders;
     private final SentRequestTable sentRequests;
     private final DeferredEndTable deferredEnds;
@@ -35,7 +37,8 @@ final class OrderStateChecks {
     OrderStateChecks(FixServices fix, InboundMessage message, ReportBooking booking) {
         this.message = message;
         this.booking = booking;
-        orders = fix.state.orders;
+        state = fix.state;
+        orders = state.orders;
         sentRequests = fix.sentRequests;
         deferredEnds = fix.deferredEnds;
         fillAdjustments = fix.fillAdjustments;
@@ -142,7 +145,11 @@ final class OrderStateChecks {
         long oldQuantity = orders.get(order, OrderTable.QUANTITY);
         long oldPrice = orders.get(order, OrderTable.PRICE);
         long quantity = computeRestatedQuantity(order);
-        long price = message.price > 0 ? message.price : oldPrice;
+        // An omitted price is 0 too, but only a stated one is also the report's orderPrice.
+        boolean hasPrice = message.price > 0
+                || (state.symbols.allowsNegativePrices(state.getSymbolId(order))
+                        && (message.price < 0 || message.orderPrice == 0));
+        long price = hasPrice ? message.price : oldPrice;
         if (quantity > oldQuantity || (orders.isSell(order) ? price < oldPrice : price > oldPrice)) {
             booking.disputeOrder(
                     order,

@@ -15,6 +15,8 @@ import com.rakestone.engine.state.State;
 import com.rakestone.engine.venue.ReportEntries;
 import com.rakestone.protocol.AnswerRunReader;
 import com.rakestone.protocol.InboundMessage;
+import com.rakestone.protocol.OrderTerms;
+import com.rakestone.protocol.Scale;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.Reason;
@@ -114,12 +116,14 @@ final class PlainAnswers {
         return true;
     }
 
-    /** A bust, a correction or a deferred end changes what the order's quantities must be. */
+    /** A bust, a correction or a deferred end changes what the order's quantities must be. A record has the default scale. */
     private boolean isPlainOrder(int order) {
         long[] words = orders.getWords();
         long offset = ORDERS.getOffset(order);
         return OrderTable.IS_OPEN.isSet(words, offset)
                 && OrderTable.STRATEGY_ID.get(words, offset) == record.getStrategyId()
+                && state.symbols.getScaleCode(OrderTerms.getSymbolId(OrderTable.ATTRIBUTES.get(words, offset)))
+                        == Scale.DEFAULT_CODE
                 && record.getCumulativeQuantity() == orders.getFilledQuantity(order)
                 && record.hasValidDetails()
                 && (record.getCumulativeQuantity() == 0 || fix.fillAdjustments.findAdjustment(order) == NO_ROW)

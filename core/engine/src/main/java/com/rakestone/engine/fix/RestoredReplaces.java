@@ -49,10 +49,14 @@ final class RestoredReplaces {
         long price = message.orderPrice > 0 ? message.orderPrice : oldPrice;
         long valuationPrice = Math.max(
                 orders.get(order, OrderTable.VALUATION_PRICE),
-                state.symbols.convertPrice(state.getSymbolId(order), SymbolTable.BUY_FACTOR, price));
+                state.symbols.convertPrice(state.getSymbolId(order), SymbolTable.BUY_FACTOR, Math.abs(price)));
         boolean fits = services.exposure()
                 .canAddReservation(
-                        accountId, Math.max(quantity, orders.get(order, OrderTable.RESERVED_QUANTITY)), valuationPrice);
+                        accountId,
+                        state.symbols.computeNotional(
+                                state.getSymbolId(order),
+                                Math.max(quantity, orders.get(order, OrderTable.RESERVED_QUANTITY)),
+                                valuationPrice));
         services.lifecycle()
                 .adoptReplace(order, message.clientOrderId, fits ? quantity : oldQuantity, fits ? price : oldPrice);
         services.exposure().reviewPosition(position);

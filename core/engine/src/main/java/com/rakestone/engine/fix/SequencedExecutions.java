@@ -33,6 +33,7 @@ final class SequencedExecutions {
     private final ReportEntries reports;
     private final ExecutedOrders executedOrder;
     private final HeldExecutions heldExecutions;
+    private final ReportScaling scaling;
 
     /** The order is known, and each of its executions that matters to the message is in the table. */
     private boolean isHistoryComplete;
@@ -46,6 +47,7 @@ final class SequencedExecutions {
         executions = fix.recentExecutions;
         executedOrder = new ExecutedOrders(fix);
         heldExecutions = new HeldExecutions(fix);
+        scaling = new ReportScaling(fix, message);
         ledger = new ReportedExecutions(fix.ledger, services.alarms(), message);
         report = ledger.report;
     }
@@ -80,7 +82,7 @@ final class SequencedExecutions {
     /** Books the first held execution. A result for another one is ignored. */
     void applyLookup(ExecutionLookupEntryDecoder result) {
         int sessionId = heldExecutions.takeMessage(result, message);
-        if (!fix.isFixSession(sessionId)) {
+        if (!fix.isFixSession(sessionId) || !scaling.tryConvertMessage(sessionId)) {
             return;
         }
         int order = executedOrder.findLiveOrder(sessionId, message);

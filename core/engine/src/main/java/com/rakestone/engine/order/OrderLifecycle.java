@@ -65,7 +65,7 @@ public final class OrderLifecycle {
                 candidate.position,
                 candidate.attributes,
                 candidate.quantity,
-                candidate.quantity * candidate.valuationPrice);
+                state.symbols.computeNotional(candidate.symbolId, candidate.quantity, candidate.valuationPrice));
         state.ownBooks.updateOrder(candidate.accountId, order);
         queueRequest(order, RequestTable.NEW, sendDeadlineNs);
     }
@@ -98,8 +98,7 @@ public final class OrderLifecycle {
                     orders.get(order, OrderTable.ORDER_ID));
         }
         events.publishRecord(
-                EventRecord.createHeader(
-                        orders.getInt(order, OrderTable.STRATEGY_ID), EventRecord.REPLACED, Reason.NONE.value()),
+                createEventHeader(order, EventRecord.REPLACED, Reason.NONE),
                 clientOrderId,
                 quantity,
                 price,
@@ -134,8 +133,14 @@ public final class OrderLifecycle {
         refreshOrder(order);
     }
 
+    private long createEventHeader(int order, int typeCode, Reason reason) {
+        return EventRecord.addScale(
+                EventRecord.createHeader(orders.getInt(order, OrderTable.STRATEGY_ID), typeCode, reason.value()),
+                state.symbols.getScaleCode(state.getSymbolId(order)));
+    }
+
     private void recordBandTop(int order) {
-        if (orders.isSell(order)) {
+        if (state.isValuedAtBandTop(order)) {
             orders.setHighestBandTop(order, state.symbols.getWorkingBandTop(state.getSymbolId(order)));
         }
     }
@@ -241,11 +246,12 @@ public final class OrderLifecycle {
         orders.extensions.setFlag(order, OrderExtensionTable.IS_DISPUTED, true);
         long buyValue = orders.isSell(order)
                 ? 0
-                : state.symbols.convertPrice(state.getSymbolId(order), SymbolTable.BUY_FACTOR, price);
+                : state.symbols.convertPrice(state.getSymbolId(order), SymbolTable.BUY_FACTOR, Math.abs(price));
         long valuationPrice = Math.max(buyValue, orders.get(order, OrderTable.VALUATION_PRICE));
         long reservedQuantity = Math.max(quantity, orders.get(order, OrderTable.RESERVED_QUANTITY));
         int accountId = orders.getInt(order, OrderTable.ACCOUNT_ID);
-        if (exposure.canAddReservation(accountId, reservedQuantity, valuationPrice)) {
+        if (exposure.canAddReservation(
+                accountId, state.symbols.computeNotional(state.getSymbolId(order), reservedQuantity, valuationPrice))) {
             setReservation(order, reservedQuantity, valuationPrice);
             exposure.reviewPosition(orders.getInt(order, OrderTable.POSITION));
             exposure.reviewAccount(accountId);
@@ -293,7 +299,7 @@ public final class OrderLifecycle {
     /** Finishes an open order with a CANCELED or REJECTED event. */
     public void endOrder(int order, EventType type, Reason reason) {
         events.publishRecord(
-                EventRecord.createHeader(orders.getInt(order, OrderTable.STRATEGY_ID), type.value(), reason.value()),
+                createEventHeader(order, type.value(), reason),
                 orders.getCurrentId(order),
                 type == EventType.CANCELED ? orders.getOpenQuantity(order) : 0,
                 0,
@@ -316,7 +322,10 @@ public final class OrderLifecycle {
                 OrderTable.POSITION.getInt(words, offset),
                 OrderTable.ATTRIBUTES.get(words, offset),
                 -quantity,
-                -quantity * OrderTable.VALUATION_PRICE.get(words, offset));
+                -state.symbols.computeNotional(
+                        OrderTerms.getSymbolId(OrderTable.ATTRIBUTES.get(words, offset)),
+                        quantity,
+                        OrderTable.VALUATION_PRICE.get(words, offset)));
         if (OrderTable.UNANSWERED_COUNT.isSet(words, offset)) {
             orders.closeOrder(order);
         } else {
@@ -366,7 +375,7 @@ public final class OrderLifecycle {
         setReservation(
                 order,
                 Math.max(0, quantity - orders.getFilledQuantity(order)),
-                orders.isSell(order)
+                state.isValuedAtBandTop(order)
                         ? orders.get(order, OrderTable.VALUATION_PRICE)
                         : state.symbols.convertPrice(
                                 state.getSymbolId(order), SymbolTable.BUY_FACTOR, state.getHighestPrice(order)));
@@ -379,7 +388,8 @@ public final class OrderLifecycle {
                 orders.getInt(order, OrderTable.POSITION),
                 orders.getAttributes(order),
                 quantity - oldQuantity,
-                quantity * valuationPrice - oldQuantity * orders.get(order, OrderTable.VALUATION_PRICE));
+                state.symbols.computeNotional(state.getSymbolId(order), quantity, valuationPrice)
+                        - state.getReservedNotional(order));
         orders.setReservation(order, quantity, valuationPrice);
         state.ownBooks.updateOrder(orders.getInt(order, OrderTable.ACCOUNT_ID), order);
     }

@@ -14,6 +14,7 @@ import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.LittleEndian;
 import com.rakestone.protocol.OrderInstructions;
 import com.rakestone.protocol.OrderTerms;
+import com.rakestone.protocol.ScaleSuffix;
 import com.rakestone.protocol.sbe.ImageEndEncoder;
 import com.rakestone.protocol.sbe.ImageOrderEncoder;
 import com.rakestone.protocol.sbe.ImagePositionEncoder;
@@ -98,7 +99,12 @@ final class StateImageWriter {
     void writePosition(int position, long connectionToken) {
         positionEncoder.position(state.positions.get(position, PositionTable.NET_QUANTITY));
         state.putNames(position, frame.byteArray(), HEADER_LENGTH + ImagePositionEncoder.accountEncodingOffset());
-        emitFrame(connectionToken, ImagePositionEncoder.TEMPLATE_ID, ImagePositionEncoder.BLOCK_LENGTH);
+        int scaleCode = state.symbols.getScaleCode(state.positions.getInt(position, PositionTable.SYMBOL_ID));
+        ScaleSuffix.putCode(frame.byteArray(), HEADER_LENGTH + ImagePositionEncoder.BLOCK_LENGTH, scaleCode);
+        emitFrame(
+                connectionToken,
+                ImagePositionEncoder.TEMPLATE_ID,
+                ImagePositionEncoder.BLOCK_LENGTH + ScaleSuffix.getLength(scaleCode));
     }
 
     private void emitFrame(long connectionToken, int type, int bodyLength) {

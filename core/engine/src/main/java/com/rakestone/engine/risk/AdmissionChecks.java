@@ -43,6 +43,10 @@ public final class AdmissionChecks {
         }
         long[] words = state.symbols.getWords();
         long symbol = SYMBOLS.getOffset(candidate.symbolId);
+        long scaleCode = SymbolTable.SCALE.get(words, symbol);
+        if (candidate.scaleCode != scaleCode) {
+            return outcome.deny(Reason.INVALID_ORDER, 0, InvalidOrders.WRONG_SCALE, scaleCode);
+        }
         long lotSize = SymbolTable.LOT_SIZE.get(words, symbol);
         if (candidate.quantity <= candidate.filledQuantity || candidate.quantity % lotSize != 0) {
             return denyQuantity(lotSize, candidate.filledQuantity, candidate.quantity);
@@ -56,7 +60,7 @@ public final class AdmissionChecks {
         if (price < minPrice || price > maxPrice) {
             return denyPrice(price < minPrice ? minPrice : maxPrice, 0, price);
         }
-        long tickSize = SymbolTable.TICK_SIZE.get(words, symbol);
+        long tickSize = state.symbols.findTickSize(candidate.symbolId, price);
         return price % tickSize == 0 || denyPrice(tickSize, price % tickSize, price);
     }
 

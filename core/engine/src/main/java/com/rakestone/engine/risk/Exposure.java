@@ -65,9 +65,8 @@ public final class Exposure {
         return addSaturated(workingQuantity, PositionTable.NET_QUANTITY.get(words, offset) * (sellMask | 1));
     }
 
-    /** Returns whether the account's working notional can take {@code quantity} at {@code valuationPrice}. */
-    public boolean canAddReservation(int accountId, long quantity, long valuationPrice) {
-        long notional = Amounts.multiplySaturated(quantity, valuationPrice);
+    /** Returns whether the account's working notional can take {@code notional}. */
+    public boolean canAddReservation(int accountId, long notional) {
         return addSaturated(accounts.get(accountId, WORKING_NOTIONAL), notional) != Amounts.SATURATED;
     }
 
@@ -144,7 +143,10 @@ public final class Exposure {
     /** A fill in another group can offset a position, so only the home group's allocations show a shared excess. */
     private boolean exceedsPositionLimit(int accountId, int position, LimitType type) {
         return !accounts.isSet(accountId, AccountTable.IS_SHARED)
-                && isExcess(getPositionUsage(position, type), limits.getConfiguredLimit(accountId, position, type));
+                && isExcess(
+                        getPositionUsage(position, type),
+                        limits.getConfiguredLimit(
+                                accountId, positions.getInt(position, PositionTable.SYMBOL_ID), position, type));
     }
 
     /** A missing limit counts as 0. */

@@ -1,6 +1,5 @@
 package com.rakestone.engine.risk;
 
-import static com.rakestone.engine.risk.Amounts.multiplySaturated;
 import static com.rakestone.engine.state.Strides.ACCOUNTS;
 import static com.rakestone.engine.state.Strides.POSITIONS;
 
@@ -13,6 +12,7 @@ import com.rakestone.engine.state.PositionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.state.SymbolTable;
 import com.rakestone.protocol.OrderTerms;
+import com.rakestone.protocol.Scale;
 import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.sbe.Reason;
 
@@ -50,23 +50,31 @@ public final class LimitChecks {
             return checkReduction(candidate);
         }
         int accountId = candidate.accountId;
+        int symbolId = candidate.symbolId;
+        SymbolTable symbols = state.symbols;
         long oldQuantity = candidate.reservedQuantity;
         long oldPrice = candidate.reservedPrice;
         long newQuantity = Math.max(oldQuantity, candidate.quantity - candidate.filledQuantity);
         long newPrice = Math.max(oldPrice, candidate.valuationPrice);
-        long addedNotional = multiplySaturated(newQuantity, newPrice) - oldQuantity * oldPrice;
+        long addedNotional = symbols.computeNotional(symbolId, newQuantity, newPrice)
+                - symbols.computeNotional(symbolId, oldQuantity, oldPrice);
         long[] words = state.accounts.getWords();
         long account = ACCOUNTS.getOffset(accountId);
-        if (!outcome.checkLimit(Reason.ORDER_LIMIT, MAX_ORDER_QUANTITY.get(words, account), 0, candidate.quantity)) {
+        if (!outcome.checkLimit(
+                Reason.ORDER_LIMIT,
+                toQuantity(MAX_ORDER_QUANTITY.get(words, account), candidate),
+                0,
+                candidate.quantity)) {
             return false;
         }
         if (!outcome.checkLimit(
                 Reason.ORDER_LIMIT,
                 MAX_ORDER_NOTIONAL.get(words, account),
                 0,
-                multiplySaturated(
+                symbols.computeNotional(
+                        symbolId,
                         candidate.quantity,
-                        state.symbols.convertPrice(candidate.symbolId, SymbolTable.FACTOR, candidate.price)))) {
+                        symbols.convertPrice(symbolId, SymbolTable.FACTOR, Math.abs(candidate.price))))) {
             return outcome.markNotional();
         }
         if (AccountTable.HAS_OPTIONAL_LIMIT.isSet(words, account)
@@ -76,10 +84,13 @@ public final class LimitChecks {
         if (AccountTable.IS_SHARED.isSet(words, account)) {
             return sharedChecks.checkCandidate(candidate, newQuantity - oldQuantity, addedNotional, outcome);
         }
-        long positionLimit = PositionTable.mayHaveOverride(
-                        state.positions.getWords(), POSITIONS.getOffset(candidate.position))
-                ? getOverriddenLimit(candidate)
-                : candidate.selectBySide(MAX_LONG_POSITION.get(words, account), MAX_SHORT_POSITION.get(words, account));
+        long positionLimit =
+                PositionTable.mayHaveOverride(state.positions.getWords(), POSITIONS.getOffset(candidate.position))
+                        ? getOverriddenLimit(candidate)
+                        : toQuantity(
+                                candidate.selectBySide(
+                                        MAX_LONG_POSITION.get(words, account), MAX_SHORT_POSITION.get(words, account)),
+                                candidate);
         if (!outcome.checkLimit(
                 Reason.POSITION_LIMIT,
                 positionLimit,
@@ -115,9 +126,17 @@ public final class LimitChecks {
                 1);
     }
 
+    /** An account's limits on quantities count whole units. */
+    private static long toQuantity(long limit, Candidate candidate) {
+        return candidate.scaleCode == Scale.DEFAULT_CODE
+                ? limit
+                : Scale.ofCode(candidate.scaleCode).fromWholeQuantity(limit);
+    }
+
     private long getOverriddenLimit(Candidate candidate) {
         return limits.getPositionLimit(
                 candidate.accountId,
+                candidate.symbolId,
                 candidate.position,
                 candidate.isSell() ? LimitType.MAX_SHORT_POSITION : LimitType.MAX_LONG_POSITION);
     }

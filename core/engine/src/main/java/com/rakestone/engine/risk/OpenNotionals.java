@@ -1,7 +1,6 @@
 package com.rakestone.engine.risk;
 
 import static com.rakestone.engine.risk.Amounts.addSaturated;
-import static com.rakestone.engine.risk.Amounts.multiplySaturated;
 import static com.rakestone.engine.state.AllocationTable.NO_SYMBOL;
 import static com.rakestone.engine.state.Strides.POSITIONS;
 import static com.rakestone.engine.state.Strides.SYMBOLS;
@@ -136,7 +135,8 @@ public final class OpenNotionals {
 
     /** A symbol without a band counts too, so that its position's row outlives the day. */
     public long computeNotional(int symbolId, long quantity) {
-        return multiplySaturated(
+        return symbols.computeNotional(
+                symbolId,
                 quantity,
                 Math.max(1, SymbolTable.SELL_VALUATION_PRICE.get(symbols.getWords(), SYMBOLS.getOffset(symbolId))));
     }

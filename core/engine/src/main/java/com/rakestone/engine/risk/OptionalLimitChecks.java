@@ -38,7 +38,8 @@ final class OptionalLimitChecks {
         long crossedPrice =
                 AccountTable.PREVENTS_SELF_TRADES.isSet(words, account) ? ownBooks.findCrossedPrice(candidate) : 0;
         if (crossedPrice != 0) {
-            return outcome.deny(Reason.SELF_TRADE, crossedPrice, 0, candidate.price) || outcome.markNotional();
+            long price = crossedPrice - ownBooks.getPriceOffset(candidate.symbolId);
+            return outcome.deny(Reason.SELF_TRADE, price, 0, candidate.price) || outcome.markNotional();
         }
         // The allocations enforce a shared account's reduce-only mode and open notional, as position limits.
         if (addedQuantity <= 0 || AccountTable.IS_SHARED.isSet(words, account)) {

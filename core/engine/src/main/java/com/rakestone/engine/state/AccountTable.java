@@ -11,7 +11,6 @@ import com.rakestone.protocol.reference.LimitType;
 /** Accounts, by the ID of their name. */
 public final class AccountTable extends NamedTable {
     private static final RowLayout LAYOUT = new RowLayout();
-    private static final Column NAME_HASH = LAYOUT.addBits("name_hash", Integer.SIZE);
 
     /** The head of the account's list of positions; see {@link PositionTable#NEXT_POSITION}. */
     public static final Column FIRST_POSITION = LAYOUT.addRowNumber("first_position");
@@ -83,7 +82,7 @@ public final class AccountTable extends NamedTable {
     public static final Column MOVE_COUNT = LAYOUT.addBits("move_count", 24);
 
     AccountTable(int initialCapacity) {
-        super(LAYOUT, NAME, NAME_HASH, initialCapacity);
+        super(LAYOUT, NAME, initialCapacity);
     }
 
     public boolean hasLeftGroup(int accountId) {

@@ -32,6 +32,9 @@ public final class Candidate {
     /** The value of one unit at the highest price at which the candidate can fill, in the currency of the limits. */
     public long valuationPrice;
 
+    /** The code of the scale that the request states. */
+    public int scaleCode;
+
     /** A replace that only lowers the quantity of its order's newest version. */
     public boolean isReducing;
 

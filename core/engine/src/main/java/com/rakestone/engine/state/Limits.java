@@ -35,17 +35,23 @@ public final class Limits {
     }
 
     /** As {@link #getConfiguredLimit}, but a reduce-only account's position limits are 0. */
-    public long getPositionLimit(int accountId, int position, LimitType type) {
-        long limit = getConfiguredLimit(accountId, position, type);
+    public long getPositionLimit(int accountId, int symbolId, int position, LimitType type) {
+        long limit = getConfiguredLimit(accountId, symbolId, position, type);
         return isZeroedByReduceOnly(accountId, type) ? Math.min(limit, 0) : limit;
     }
 
-    /** Returns the override of {@code position}, which may be {@code NO_ROW}, or else the account's default. */
-    public long getConfiguredLimit(int accountId, int position, LimitType type) {
+    /** Returns the override of {@code position}, which may be {@code NO_ROW}, or else the account's default, in the symbol's scale. */
+    public long getConfiguredLimit(int accountId, int symbolId, int position, LimitType type) {
         long override = PositionTable.mayHaveOverride(state.positions.getWords(), state.positions.getOffset(position))
                 ? getActiveOverrides().getLimit(position, type)
                 : UNSET;
-        return override != UNSET ? override : getAccountLimit(accountId, type);
+        if (override != UNSET) {
+            return override;
+        }
+        long limit = getAccountLimit(accountId, type);
+        return type.isQuantity() && state.symbols.hasScales()
+                ? state.symbols.getScale(symbolId).fromWholeQuantity(limit)
+                : limit;
     }
 
     public LimitValues getAccountRow(int accountId) {

@@ -1,7 +1,6 @@
 package com.rakestone.engine.state;
 
 import com.rakestone.engine.table.BytesColumn;
-import com.rakestone.engine.table.Column;
 import com.rakestone.engine.table.RowLayout;
 import com.rakestone.engine.table.RowTable;
 import com.rakestone.protocol.NameTable;
@@ -11,18 +10,19 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** A table whose row number is the ID that a {@link NameTable} gives to the row's name. Names are never removed. */
 public class NamedTable extends RowTable {
     private final BytesColumn nameColumn;
-    private final Column hashColumn;
+
     private final List<String> namesById = new ArrayList<>();
     private NameTable names = new NameTable();
+    private @Nullable NameTable namesCopy;
 
-    NamedTable(RowLayout layout, BytesColumn nameColumn, Column hashColumn, int initialCapacity) {
+    NamedTable(RowLayout layout, BytesColumn nameColumn, int initialCapacity) {
         super(layout, initialCapacity);
         this.nameColumn = nameColumn;
-        this.hashColumn = hashColumn;
     }
 
     public final int size() {
@@ -51,8 +51,9 @@ public class NamedTable extends RowTable {
             // Growth rebuilds the name index from the rows, which do not hold this name yet.
             ensureRow(id);
             setText(id, nameColumn, name);
-            set(id, hashColumn, names.getHash(names.intern(name)));
+            names.intern(name);
             namesById.add(name);
+            namesCopy = null;
         }
         return id;
     }
@@ -73,12 +74,17 @@ public class NamedTable extends RowTable {
         getBytes(id, nameColumn, bytes, offset);
     }
 
+    /** The copy is shared until a name is added, so nobody may modify it. */
     final NameTable copyNames() {
-        return names.copy();
+        if (namesCopy == null) {
+            namesCopy = names.copy();
+        }
+        return namesCopy;
     }
 
     @Override
-    protected final void rebuildIndexes() {
+    protected void rebuildIndexes() {
+        namesCopy = null;
         names = new NameTable();
         namesById.clear();
         UnsafeBuffer encodedName = new UnsafeBuffer(new byte[Names.LENGTH]);

@@ -89,6 +89,40 @@ public final class OrderScopeIndex {
         return count;
     }
 
+    /** As {@link #findOpenOrders(HaltScope, int, int, int[])}, for the orders in any of {@code symbolIds}. */
+    public int findOpenOrders(BitSet symbolIds, int firstRow, int[] rows) {
+        long[] tagBits = new long[(1 << ID_BITS) / Long.SIZE];
+        boolean mayMatch = false;
+        for (int symbolId = symbolIds.nextSetBit(0); symbolId >= 0; symbolId = symbolIds.nextSetBit(symbolId + 1)) {
+            int countIndex = getCountIndex(toTag(HaltScope.SYMBOL, symbolId), FIELD_COUNT - 1);
+            mayMatch |= countIndex < tagCounts.length && tagCounts[countIndex] > 0;
+            tagBits[(int) (symbolId & ID_MASK) / Long.SIZE] |= 1L << symbolId;
+        }
+        int endRow = mayMatch ? Math.min(tagsByOrder.length, state.orders.getRowLimit()) : 0;
+        int count = 0;
+        for (int row = firstRow; row < endRow && count < rows.length; row += Long.SIZE) {
+            for (long bits = matchSymbolTags(tagBits, row, endRow);
+                    bits != 0 && count < rows.length;
+                    bits &= bits - 1) {
+                int order = row + Long.numberOfTrailingZeros(bits);
+                if (tagsByOrder[order] != 0 && (hasExactTags() || symbolIds.get(state.getSymbolId(order)))) {
+                    rows[count++] = order;
+                }
+            }
+        }
+        return count;
+    }
+
+    /** As {@link #matchOrders}. A row without an open order has the tag of symbol 0. */
+    private long matchSymbolTags(long[] tagBits, int firstRow, int endRow) {
+        long matches = 0;
+        for (int order = firstRow; order < Math.min(endRow, firstRow + Long.SIZE); order++) {
+            int symbolTag = (int) (tagsByOrder[order] >>> (Long.SIZE - ID_BITS));
+            matches |= ((tagBits[symbolTag / Long.SIZE] >>> symbolTag) & 1) << (order - firstRow);
+        }
+        return matches;
+    }
+
     public boolean isInScope(int order, HaltScope scope, int targetId) {
         return getTargetId(order, scope) == targetId;
     }

@@ -34,7 +34,7 @@ public final class OrderTable extends KeyedTable {
     public static final Column PRICE = LAYOUT.addLong("price");
     public static final Column ATTRIBUTES = LAYOUT.addLong("attributes");
 
-    /** The order's share of its account's working notional is RESERVED_QUANTITY times VALUATION_PRICE. */
+    /** The order's share of its account's working notional is that of RESERVED_QUANTITY at VALUATION_PRICE. */
     public static final Column RESERVED_QUANTITY = LAYOUT.addLong("reserved_quantity");
 
     public static final Column VALUATION_PRICE = LAYOUT.addLong("valuation_price");

@@ -7,6 +7,7 @@ import com.rakestone.engine.table.KeyedTable;
 import com.rakestone.engine.table.RowLayout;
 import com.rakestone.protocol.OrderTerms;
 import com.rakestone.protocol.reference.LimitType;
+import com.rakestone.protocol.reference.SymbolTerms;
 import com.rakestone.protocol.sbe.HaltScope;
 import com.rakestone.protocol.sbe.TimeInForce;
 import java.util.BitSet;
@@ -23,7 +24,7 @@ public final class OwnBooks {
     private static final RowLayout ROOT_LAYOUT = KeyedTable.createKeyedLayout();
     static final Column ROOT = ROOT_LAYOUT.addRowNumber("root");
 
-    /** A buy's priority is its price, and a sell's is its negated price. */
+    /** A buy's priority is its price plus {@link #getPriceOffset}, and a sell's is the negation of that sum. */
     final RestingOrderTable heaps;
 
     /** Keyed by the venue ID and {@link #toKey}. */
@@ -41,7 +42,12 @@ public final class OwnBooks {
         roots = new KeyedTable(ROOT_LAYOUT, initialCapacity);
     }
 
-    /** Returns the price of the account's best order on the other side if the candidate crosses it; otherwise 0. */
+    /** Returns what makes every price of the symbol positive, because a priority has its side as its sign. */
+    public long getPriceOffset(int symbolId) {
+        return state.symbols.allowsNegativePrices(symbolId) ? 2 * SymbolTerms.MAX_SIGNED_PRICE : 0;
+    }
+
+    /** Returns the offset price of the account's best order on the other side if the candidate crosses it; otherwise 0. */
     public long findCrossedPrice(Candidate candidate) {
         int book = roots.findRow(
                 OrderTerms.getVenueId(candidate.attributes), toKey(candidate.position, !candidate.isSell()));
@@ -66,8 +72,9 @@ public final class OwnBooks {
                 rows.findRow(sessionId, toKey(candidate.position, !candidate.isSell())), CarriedExposureTable.PRIORITY);
     }
 
-    private static long getCrossedPrice(long priority, Candidate candidate) {
-        return priority + candidate.selectBySide(candidate.price, -candidate.price) >= 0 ? Math.abs(priority) : 0;
+    private long getCrossedPrice(long priority, Candidate candidate) {
+        long price = candidate.price + getPriceOffset(candidate.symbolId);
+        return priority + candidate.selectBySide(price, -price) >= 0 ? Math.abs(priority) : 0;
     }
 
     /** Follows the admission of an order, and each change of its versions. */
@@ -110,24 +117,26 @@ public final class OwnBooks {
         return AccountTable.PREVENTS_SELF_TRADES.isSet(accounts.getWords(), Strides.ACCOUNTS.getOffset(accountId));
     }
 
-    /** Returns a buy's most aggressive price, or a sell's negated; 0 if the order does not count. */
+    /** Returns a buy's most aggressive offset price, or a sell's negated; 0 if the order does not count. */
     public long computePriority(int order) {
         long attributes = OrderTerms.removeInstructionsFlag(orders.getAttributes(order));
         if (OrderTerms.getTimeInForceCode(attributes) != TimeInForce.DAY.value() && !canBeOvertaken(order)) {
             return 0;
         }
+        long offset = getPriceOffset(OrderTerms.getSymbolId(attributes));
         if (!OrderTerms.isSell(attributes)) {
-            return state.getHighestPrice(order);
+            return offset + state.getHighestPrice(order);
         }
         PendingAliases pending = state.replaceChainIndex.pending;
         int pendingCount = orders.getPendingReplaceCount(order);
         long oldPriority = heaps.getPriority(order);
         if (pendingCount > MAX_SCANNED_REPLACE_COUNT && oldPriority != 0) {
             return Math.max(
-                    oldPriority, -state.replaceChains.get(pending.findNewestAlias(order), ReplaceChainTable.PRICE));
+                    oldPriority,
+                    -offset - state.replaceChains.get(pending.findNewestAlias(order), ReplaceChainTable.PRICE));
         }
         long price = orders.get(order, OrderTable.PRICE);
-        return pendingCount == 0 ? -price : -Math.min(price, pending.findMinPrice(order));
+        return -offset - (pendingCount == 0 ? price : Math.min(price, pending.findMinPrice(order)));
     }
 
     private boolean canBeOvertaken(int order) {

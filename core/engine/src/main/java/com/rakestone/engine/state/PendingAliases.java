@@ -107,10 +107,9 @@ public final class PendingAliases {
     }
 
     private long getMaxValue(int order, Column value, Column maxAlias) {
-        return Math.max(
-                replaceChains.get(findMaxAlias(extensions.getInt(order, PENDING_ALIASES), value, maxAlias), value),
-                replaceChains.get(
-                        findMaxAlias(extensions.getInt(order, OLDER_PENDING_ALIASES), value, maxAlias), value));
+        int newer = findMaxAlias(extensions.getInt(order, PENDING_ALIASES), value, maxAlias);
+        int older = findMaxAlias(extensions.getInt(order, OLDER_PENDING_ALIASES), value, maxAlias);
+        return replaceChains.get(selectLarger(newer, older, value), value);
     }
 
     private int findMaxAlias(int top, Column value, Column maxAlias) {
@@ -124,7 +123,11 @@ public final class PendingAliases {
         return result;
     }
 
+    /** {@code NO_ROW} has the value 0, which would exceed a negative price. */
     private int selectLarger(int left, int right, Column value) {
+        if (left == NO_ROW || right == NO_ROW) {
+            return left == NO_ROW ? right : left;
+        }
         return replaceChains.get(left, value) >= replaceChains.get(right, value) ? left : right;
     }
 

@@ -147,6 +147,8 @@ public final class State {
                 .addTable("strategies", strategies)
                 .addTable("accounts", accounts)
                 .addTable("symbols", symbols)
+                .addTable("symbol_extensions", symbols.extensions)
+                .addTable("tick_ranges", symbols.tickRanges)
                 .addTable("positions", positions)
                 .addTable("orders", orders)
                 .addExtension("orders", orders.extensions)
@@ -299,6 +301,19 @@ public final class State {
                 : price;
     }
 
+    /** Returns the order's share of its account's working notional. */
+    public long getReservedNotional(int order) {
+        return symbols.computeNotional(
+                getSymbolId(order),
+                orders.get(order, OrderTable.RESERVED_QUANTITY),
+                orders.get(order, OrderTable.VALUATION_PRICE));
+    }
+
+    /** Returns whether an order can fill at a higher magnitude than its limit price has, so that its band bounds its value. */
+    public boolean isValuedAtBandTop(int order) {
+        return orders.isSell(order) || symbols.allowsNegativePrices(getSymbolId(order));
+    }
+
     public int getVenueId(int order) {
         return OrderTerms.getVenueId(orders.getAttributes(order));
     }
@@ -331,6 +346,7 @@ public final class State {
                 group.get(GroupTable.JOURNAL_GENERATION),
                 group.isSet(GroupTable.HAS_STALE_KEYS),
                 group.getActiveVersion(),
-                permissions.listPermissions(formerPermissions, strategies, accounts));
+                permissions.listPermissions(formerPermissions, strategies, accounts),
+                symbols.copyCatalog());
     }
 }

@@ -1,22 +1,40 @@
 package com.rakestone.engine.state;
 
+import com.rakestone.engine.api.SymbolCatalog;
+import com.rakestone.engine.risk.Amounts;
 import com.rakestone.engine.table.BytesColumn;
 import com.rakestone.engine.table.Column;
 import com.rakestone.engine.table.RowLayout;
+import com.rakestone.protocol.FixedPoint;
 import com.rakestone.protocol.Names;
+import com.rakestone.protocol.Prices;
+import com.rakestone.protocol.Scale;
+import com.rakestone.protocol.reference.SymbolTerms;
+import com.rakestone.protocol.reference.TradingRules;
 import com.rakestone.protocol.reference.Valuation;
 import java.math.BigInteger;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Symbols, by the ID of their name. */
 public final class SymbolTable extends NamedTable {
     private static final RowLayout LAYOUT = new RowLayout();
-    private static final Column NAME_HASH = LAYOUT.addBits("name_hash", Integer.SIZE);
+    /** The code of the {@link Scale}. */
+    public static final Column SCALE = LAYOUT.addBits("scale", Byte.SIZE);
+
+    public static final Column ALLOWS_NEGATIVE_PRICES = LAYOUT.addFlag("allows_negative_prices");
+
+    /** An ID in {@link #tickRanges}, or 0. */
+    public static final Column TICK_TABLE = LAYOUT.addBits("tick_table", Short.SIZE);
 
     public static final Column BAND_BASIS_POINTS = LAYOUT.addBits("band_basis_points", Integer.SIZE);
     public static final Column TICK_SIZE = LAYOUT.addLong("tick_size");
     public static final Column LOT_SIZE = LAYOUT.addLong("lot_size");
 
-    /** The price band, both ends included. The minimum is at least 1. */
+    /** The price band, both ends included. The minimum is at least 1, unless the symbol {@link #allowsNegativePrices}. */
     public static final Column MIN_PRICE = LAYOUT.addLong("min_price");
 
     public static final Column MAX_PRICE = LAYOUT.addLong("max_price");
@@ -47,8 +65,19 @@ public final class SymbolTable extends NamedTable {
     private static final Column EXCHANGE_RATE = LAYOUT.addLong("exchange_rate");
     private static final BytesColumn CURRENCY = LAYOUT.addBytes("currency", Valuation.MAX_CURRENCY_LENGTH);
 
+    public final SymbolExtensionTable extensions = new SymbolExtensionTable();
+    public final TickRangeTable tickRanges = new TickRangeTable();
+
+    /** The column {@link #SCALE} up to its last value other than 0, so that a cancel or a fill loads no row for it. */
+    private byte[] scaleCodes = {};
+
+    private @Nullable SymbolCatalog catalog;
+
+    /** The symbols whose working orders are valued above the band or the factor in force. It is derived from the rows. */
+    private final BitSet raisedSymbolIds = new BitSet();
+
     SymbolTable(int initialCapacity) {
-        super(LAYOUT, NAME, NAME_HASH, initialCapacity);
+        super(LAYOUT, NAME, initialCapacity);
     }
 
     /** Adds a symbol whose band, from 1 to 0, admits no price. Returns its ID. */
@@ -60,12 +89,145 @@ public final class SymbolTable extends NamedTable {
         return symbolId;
     }
 
-    /** A defined symbol's band has a positive top. */
-    boolean isPlaceholder(int symbolId) {
-        return !isSet(symbolId, MAX_PRICE);
+    /** A defined symbol's band has a price other than 0. */
+    public boolean isPlaceholder(int symbolId) {
+        return getBandTop(symbolId) == 0;
     }
 
-    /** Returns the value of one unit at {@code price}, in the currency of the limits. */
+    public boolean allowsNegativePrices(int symbolId) {
+        return ALLOWS_NEGATIVE_PRICES.isSet(getWords(), getOffset(symbolId));
+    }
+
+    /** Returns the top of the band, which is the highest magnitude of its prices. */
+    public long getBandTop(int symbolId) {
+        long offset = getOffset(symbolId);
+        return Math.max(MAX_PRICE.get(getWords(), offset), -MIN_PRICE.get(getWords(), offset));
+    }
+
+    /** Returns the default scale's code for an unknown ID. */
+    public int getScaleCode(int symbolId) {
+        return symbolId >= 0 && symbolId < scaleCodes.length
+                ? Byte.toUnsignedInt(scaleCodes[symbolId])
+                : Scale.DEFAULT_CODE;
+    }
+
+    public Scale getScale(int symbolId) {
+        return Scale.ofCode(getScaleCode(symbolId));
+    }
+
+    /** Returns whether any symbol has another scale than the default. */
+    public boolean hasScales() {
+        return scaleCodes.length > 0;
+    }
+
+    /**
+     * Returns the notional of {@code quantity} at a result of {@link #convertPrice}, in units of 0.0001, rounded up. It
+     * saturates. Neither factor may be negative.
+     */
+    public long computeNotional(int symbolId, long quantity, long value) {
+        return getScaleCode(symbolId) == Scale.DEFAULT_CODE
+                ? Amounts.multiplySaturated(quantity, value)
+                : Amounts.multiplyAndDivideUp(quantity, value, getNotionalDivisor(symbolId));
+    }
+
+    /** Returns the highest quantity whose {@link #computeNotional notional} at the positive {@code value} is at most {@code notional}. */
+    public long findHighestQuantity(int symbolId, long notional, long value) {
+        if (getScaleCode(symbolId) == Scale.DEFAULT_CODE || notional <= 0) {
+            return notional / value;
+        }
+        return BigInteger.valueOf(notional)
+                .multiply(BigInteger.valueOf(getNotionalDivisor(symbolId)))
+                .divide(BigInteger.valueOf(value))
+                .min(BigInteger.valueOf(Long.MAX_VALUE))
+                .longValueExact();
+    }
+
+    private long getNotionalDivisor(int symbolId) {
+        Scale scale = getScale(symbolId);
+        return FixedPoint.getPowerOfTen(
+                Math.max(0, scale.priceDecimals() - Prices.DECIMAL_PLACES) + scale.quantityDecimals());
+    }
+
+    /** Returns the tick size that applies at {@code price}. */
+    public long findTickSize(int symbolId, long price) {
+        long offset = getOffset(symbolId);
+        long tickSize = TICK_SIZE.get(getWords(), offset);
+        int tableId = TICK_TABLE.getInt(getWords(), offset);
+        return tableId == 0 ? tickSize : tickRanges.findTickSize(tableId, price, tickSize);
+    }
+
+    public boolean hasDefaultTerms(int symbolId) {
+        return !isSet(symbolId, SCALE)
+                && !isSet(symbolId, TICK_TABLE)
+                && extensions.getValue(symbolId, SymbolExtensionTable.BAND_AMOUNT) == 0;
+    }
+
+    public SymbolTerms getTerms(int symbolId) {
+        return new SymbolTerms(
+                getScale(symbolId),
+                allowsNegativePrices(symbolId),
+                extensions.getValue(symbolId, SymbolExtensionTable.BAND_AMOUNT),
+                tickRanges.getRanges(getInt(symbolId, TICK_TABLE)));
+    }
+
+    /** {@link #setValuation} must follow a change of the scale, and {@link #finishDefinitions} the last symbol. */
+    public void setDefinition(int symbolId, long tickSize, long lotSize, SymbolTerms terms) {
+        set(symbolId, TICK_SIZE, tickSize);
+        set(symbolId, LOT_SIZE, lotSize);
+        set(symbolId, SCALE, terms.scale().getCode());
+        setFlag(symbolId, ALLOWS_NEGATIVE_PRICES, terms.allowsNegativePrices());
+        set(symbolId, TICK_TABLE, tickRanges.internTable(terms.tickTable()));
+        extensions.setValue(symbolId, SymbolExtensionTable.BAND_AMOUNT, terms.priceBandAmount());
+    }
+
+    /** Derives the scales' index from the rows. */
+    public void finishDefinitions() {
+        int length = size();
+        while (length > 0 && !isSet(length - 1, SCALE)) {
+            length--;
+        }
+        scaleCodes = new byte[length];
+        for (int symbolId = 0; symbolId < length; symbolId++) {
+            scaleCodes[symbolId] = (byte) get(symbolId, SCALE);
+        }
+        catalog = null;
+    }
+
+    /** Symbols with equal rules share one object. */
+    SymbolCatalog copyCatalog() {
+        if (catalog == null) {
+            @Nullable TradingRules[] rules = new TradingRules[size()];
+            Map<TradingRules, TradingRules> distinctRules = new HashMap<>();
+            for (int symbolId = 0; symbolId < rules.length; symbolId++) {
+                if (!isPlaceholder(symbolId)) {
+                    TradingRules value = new TradingRules(
+                            getScale(symbolId),
+                            get(symbolId, TICK_SIZE),
+                            get(symbolId, LOT_SIZE),
+                            tickRanges.getRanges(getInt(symbolId, TICK_TABLE)));
+                    rules[symbolId] = distinctRules.computeIfAbsent(value, Function.identity());
+                }
+            }
+            catalog = new SymbolCatalog(scaleCodes, rules);
+        }
+        return catalog;
+    }
+
+    @Override
+    protected void rebuildIndexes() {
+        super.rebuildIndexes();
+        finishDefinitions();
+        raisedSymbolIds.clear();
+        for (int symbolId = 0; symbolId < size(); symbolId++) {
+            raisedSymbolIds.set(
+                    symbolId,
+                    isSet(symbolId, RAISED_MAX_PRICE)
+                            || get(symbolId, BUY_FACTOR) != get(symbolId, FACTOR)
+                            || get(symbolId, SELL_VALUATION_PRICE) != getBandTopValue(symbolId));
+        }
+    }
+
+    /** Returns the value of one whole unit at {@code price}, in the currency of the limits, with the price's decimal places but at least 4. */
     public long convertPrice(int symbolId, Column factorColumn, long price) {
         long storedFactor = factorColumn.get(getWords(), getOffset(symbolId));
         return storedFactor == 0 ? price : Valuation.convertPrice(price, storedFactor + Valuation.UNIT);
@@ -73,8 +235,7 @@ public final class SymbolTable extends NamedTable {
 
     /** Returns the band top whose value is {@link #SELL_VALUATION_PRICE}. */
     public long getWorkingBandTop(int symbolId) {
-        long offset = getOffset(symbolId);
-        return Math.max(MAX_PRICE.get(getWords(), offset), RAISED_MAX_PRICE.get(getWords(), offset));
+        return Math.max(getBandTop(symbolId), RAISED_MAX_PRICE.get(getWords(), getOffset(symbolId)));
     }
 
     /** Returns whether a new sell's valuation price differs from the band top. */
@@ -94,7 +255,7 @@ public final class SymbolTable extends NamedTable {
     }
 
     public long getBandTopValue(int symbolId) {
-        return convertPrice(symbolId, FACTOR, get(symbolId, MAX_PRICE));
+        return convertPrice(symbolId, FACTOR, getBandTop(symbolId));
     }
 
     public long getFactor(int symbolId, Column factorColumn) {
@@ -110,6 +271,20 @@ public final class SymbolTable extends NamedTable {
         set(symbolId, SELL_VALUATION_PRICE, getBandTopValue(symbolId));
         set(symbolId, BUY_FACTOR, get(symbolId, FACTOR));
         set(symbolId, RAISED_MAX_PRICE, 0);
+        raisedSymbolIds.clear(symbolId);
+    }
+
+    /** A value of 0 leaves its column. Any other must exceed the column's. */
+    public void raiseWorkingValuation(int symbolId, long sellPrice, long buyFactor, long bandTop) {
+        set(symbolId, SELL_VALUATION_PRICE, Math.max(sellPrice, get(symbolId, SELL_VALUATION_PRICE)));
+        set(symbolId, RAISED_MAX_PRICE, Math.max(bandTop, get(symbolId, RAISED_MAX_PRICE)));
+        setFactor(symbolId, BUY_FACTOR, Math.max(buyFactor, getFactor(symbolId, BUY_FACTOR)));
+        raisedSymbolIds.set(symbolId);
+    }
+
+    /** The caller must not modify the result. */
+    public BitSet getRaisedSymbolIds() {
+        return raisedSymbolIds;
     }
 
     public Valuation getValuation(int symbolId) {
@@ -123,6 +298,6 @@ public final class SymbolTable extends NamedTable {
         set(symbolId, MULTIPLIER, isIdentity ? 0 : valuation.multiplier());
         set(symbolId, EXCHANGE_RATE, isIdentity ? 0 : valuation.exchangeRate());
         setText(symbolId, CURRENCY, valuation.currency());
-        setFactor(symbolId, FACTOR, valuation.computeFactor());
+        setFactor(symbolId, FACTOR, valuation.computeFactor(Scale.ofCode(getInt(symbolId, SCALE))));
     }
 }

@@ -7,6 +7,7 @@ import com.rakestone.protocol.LittleEndian;
 import com.rakestone.protocol.NameTable;
 import com.rakestone.protocol.OrderInstructions;
 import com.rakestone.protocol.OrderTerms;
+import com.rakestone.protocol.Scale;
 import com.rakestone.protocol.sbe.CancelAllEntryDecoder;
 import com.rakestone.protocol.sbe.CancelEntryDecoder;
 import com.rakestone.protocol.sbe.NewOrderEntryDecoder;
@@ -43,6 +44,11 @@ public final class Fingerprints {
             hash = combineHash(hash, LittleEndian.getLong(bytes, offset + index * Long.BYTES));
         }
         return toFingerprint(hash);
+    }
+
+    /** Extends a result of {@link #hashReplace}. */
+    public static long addScale(long fingerprint, int scaleCode) {
+        return scaleCode == Scale.DEFAULT_CODE ? fingerprint : toFingerprint(combineHash(fingerprint, scaleCode));
     }
 
     /** Version 1 used the 31 bits of {@link NameTable#computeHash}, which collide among some 50,000 names. */

@@ -217,9 +217,15 @@ final class OrderAdmission {
         candidate.price = entry.price;
         candidate.attributes = attributes;
         candidate.symbolId = OrderTerms.getSymbolId(attributes);
-        candidate.valuationPrice = candidate.selectBySide(
-                state.symbols.convertPrice(candidate.symbolId, SymbolTable.BUY_FACTOR, Math.max(0, entry.price)),
-                SymbolTable.SELL_VALUATION_PRICE.get(state.symbols.getWords(), SYMBOLS.getOffset(candidate.symbolId)));
+        candidate.scaleCode = entry.scaleCode;
+        long bandTopValue =
+                SymbolTable.SELL_VALUATION_PRICE.get(state.symbols.getWords(), SYMBOLS.getOffset(candidate.symbolId));
+        candidate.valuationPrice = state.symbols.allowsNegativePrices(candidate.symbolId)
+                ? bandTopValue
+                : candidate.selectBySide(
+                        state.symbols.convertPrice(
+                                candidate.symbolId, SymbolTable.BUY_FACTOR, Math.max(0, entry.price)),
+                        bandTopValue);
     }
 
     private int addPosition() {

@@ -7,6 +7,8 @@ import static com.rakestone.protocol.LittleEndian.getUnsignedShort;
 import com.rakestone.protocol.NameTable;
 import com.rakestone.protocol.OrderInstructions;
 import com.rakestone.protocol.OrderTerms;
+import com.rakestone.protocol.Scale;
+import com.rakestone.protocol.ScaleSuffix;
 import com.rakestone.protocol.sbe.CancelAllEntryDecoder;
 import com.rakestone.protocol.sbe.CancelEntryDecoder;
 import com.rakestone.protocol.sbe.DeadlineOrderEntryDecoder;
@@ -28,6 +30,9 @@ public final class RequestEntry {
 
     /** See {@link OrderTerms}. */
     public long attributes;
+
+    /** Of a new order or a replace: the code of the scale that it states. */
+    public int scaleCode;
 
     /** Whether the entry of a new order ends with {@link #instructions}. */
     boolean hasInstructions;
@@ -66,6 +71,7 @@ public final class RequestEntry {
         attributes = getLong(bytes, offset + NewOrderEntryDecoder.symbolIdEncodingOffset());
         sendDeadlineNs = 0;
         hasInstructions = false;
+        scaleCode = Scale.DEFAULT_CODE;
         accountHash = 0;
         symbolHash = 0;
         return decodeCommonFields(bytes, offset);
@@ -90,7 +96,14 @@ public final class RequestEntry {
         if (length > blockLength) {
             hasInstructions = true;
             System.arraycopy(bytes, offset + blockLength, instructions, 0, OrderInstructions.LENGTH);
+            scaleCode = Byte.toUnsignedInt(instructions[OrderInstructions.SCALE_OFFSET]);
         }
+        return this;
+    }
+
+    /** Follows the decoding of a replace's first {@code blockLength} bytes. */
+    public RequestEntry decodeScale(byte[] bytes, int offset, int length, int blockLength) {
+        scaleCode = ScaleSuffix.getCode(bytes, offset, length, blockLength);
         return this;
     }
 

@@ -16,6 +16,7 @@ import com.rakestone.engine.state.StrategyTable;
 import com.rakestone.protocol.EventRecord;
 import com.rakestone.protocol.OrderKeys;
 import com.rakestone.protocol.OrderTerms;
+import com.rakestone.protocol.Scale;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.protocol.sbe.RetryCountsEntryDecoder;
@@ -61,7 +62,7 @@ public final class RequestHandler {
             } else {
                 admission.admitNewOrder(entry);
             }
-            publishOutcome(entry, true, 0);
+            publishOutcome(entry, true, 0, entry.scaleCode);
         }
     }
 
@@ -74,10 +75,11 @@ public final class RequestHandler {
     }
 
     public void applyReplace(RequestEntry entry, boolean isIdKnownUnused) {
-        long hash = Fingerprints.hashReplace(entry.origClientOrderId, entry.quantity, entry.price);
+        long hash = Fingerprints.addScale(
+                Fingerprints.hashReplace(entry.origClientOrderId, entry.quantity, entry.price), entry.scaleCode);
         if (beginRequest(entry, hash, isIdKnownUnused) && !answerShedAmendment(entry)) {
             amendment.replaceOrder(entry);
-            publishOutcome(entry, false, entry.quantity);
+            publishOutcome(entry, false, entry.quantity, entry.scaleCode);
         }
     }
 
@@ -244,15 +246,16 @@ public final class RequestHandler {
     }
 
     private void publishOutcome(RequestEntry entry) {
-        publishOutcome(entry, false, 0);
+        publishOutcome(entry, false, 0, Scale.DEFAULT_CODE);
     }
 
-    private void publishOutcome(RequestEntry entry, boolean isNewOrder, long replaceQuantity) {
+    private void publishOutcome(RequestEntry entry, boolean isNewOrder, long replaceQuantity, int scaleCode) {
         if (outcome.isDeferred()) {
             return;
         }
         if (outcome.isDenied()) {
             state.counters.countOutcome(outcome.getDenial().reason);
+            outcome.getDenial().scaleCode = scaleCode;
             events.publishEvent(entry.strategyId, outcome.getDenial(), fingerprint);
             breaker.recordDenial(entry.strategyId, outcome.getDenial().reason);
             return;
@@ -261,7 +264,8 @@ public final class RequestHandler {
 
         long orderIdDelta = entry.clientOrderId - outcome.getOrderId();
         events.publishRecord(
-                EventRecord.createAckHeader(entry.strategyId, isNewOrder ? OrderTerms.getVenueId(entry.attributes) : 0),
+                EventRecord.createAckHeader(
+                        entry.strategyId, isNewOrder ? OrderTerms.getVenueId(entry.attributes) : scaleCode),
                 entry.clientOrderId,
                 isNewOrder ? entry.quantity : 0,
                 isNewOrder ? entry.price : replaceQuantity,

@@ -1,5 +1,6 @@
 package com.rakestone.engine.upgrade;
 
+import com.rakestone.engine.api.SymbolCatalog;
 import com.rakestone.protocol.InboundMessage;
 import com.rakestone.protocol.NameTable;
 import com.rakestone.protocol.VenueReport;
@@ -17,8 +18,17 @@ import org.agrona.concurrent.UnsafeBuffer;
 /** Converts the frozen engine's results to the live types. Records, their components and enum constants go by name. */
 final class FrozenValues {
     /** The value of each component that a frozen record lacks, by a key such as {@code OrderRow.priceScale}. */
-    static final Map<String, Object> ADDED_COMPONENTS =
-            Map.of("Session.isVenueClosed", false, "Session.nextOutboundNumber", 0L, "Session.nextInboundNumber", 0L);
+    static final Map<String, Object> ADDED_COMPONENTS = Map.of(
+            "ReferenceSnapshot.catalog",
+            SymbolCatalog.EMPTY,
+            "SymbolRow.terms",
+            Optional.empty(),
+            "Session.isVenueClosed",
+            false,
+            "Session.nextOutboundNumber",
+            0L,
+            "Session.nextInboundNumber",
+            0L);
 
     private static final ClassValue<RecordComponent[]> COMPONENTS = new ClassValue<>() {
         @Override

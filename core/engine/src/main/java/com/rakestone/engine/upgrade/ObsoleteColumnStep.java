@@ -7,6 +7,8 @@ final class ObsoleteColumnStep implements ConversionStep {
     ObsoleteColumnStep(OldTables oldTables) {
         oldTables.consumeColumn("group", "event_hash");
         oldTables.consumeColumn("group", "has_break");
+        oldTables.consumeColumn("accounts", "name_hash");
+        oldTables.consumeColumn("symbols", "name_hash");
         oldTables.consumeColumn("strategies", "has_unindexed_alias");
         oldTables.consumeColumn("orders_extension", "is_sell");
         oldTables.consumeColumn("orders_extension", "is_ioc");

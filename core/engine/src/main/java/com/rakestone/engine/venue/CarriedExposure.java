@@ -4,6 +4,7 @@ import static com.rakestone.engine.state.CarriedExposureTable.NOTIONAL;
 import static com.rakestone.engine.state.CarriedExposureTable.QUANTITY;
 
 import com.rakestone.engine.order.EngineServices;
+import com.rakestone.engine.risk.Amounts;
 import com.rakestone.engine.state.AccountTable;
 import com.rakestone.engine.state.CarriedExposureTable;
 import com.rakestone.engine.state.OrderTable;
@@ -12,6 +13,7 @@ import com.rakestone.engine.state.State;
 import com.rakestone.engine.state.SymbolTable;
 import com.rakestone.engine.table.SlotTable;
 import com.rakestone.protocol.OrderTerms;
+import com.rakestone.protocol.Scale;
 import com.rakestone.protocol.VenueReport;
 
 /** Keeps the exposure of a detached session reserved after its orders are deleted. */
@@ -33,7 +35,7 @@ public final class CarriedExposure {
                 orders.getInt(order, OrderTable.SESSION_ID),
                 CarriedExposureTable.toKey(orders.getInt(order, OrderTable.POSITION), orders.getSide(order)));
         long quantity = orders.get(order, OrderTable.RESERVED_QUANTITY);
-        long notional = quantity * orders.get(order, OrderTable.VALUATION_PRICE);
+        long notional = state.getReservedNotional(order);
         rows.raisePriority(row, state.ownBooks.computePriority(order));
         new DetachedOutcomes(services).recordOrder(order);
         services.lifecycle().finishOrder(order);
@@ -47,15 +49,17 @@ public final class CarriedExposure {
      */
     public void addOrder(int sessionId, int accountId, long attributes, long quantity, long price) {
         int symbolId = OrderTerms.getSymbolId(attributes);
-        long valuationPrice = price > 0 && !OrderTerms.isSell(attributes)
-                ? state.symbols.convertPrice(symbolId, SymbolTable.BUY_FACTOR, price)
-                : Math.max(1, state.symbols.get(symbolId, SymbolTable.SELL_VALUATION_PRICE));
-        if (services.exposure().canAddReservation(accountId, quantity, valuationPrice)) {
+        long valuationPrice =
+                price > 0 && !OrderTerms.isSell(attributes) && !state.symbols.allowsNegativePrices(symbolId)
+                        ? state.symbols.convertPrice(symbolId, SymbolTable.BUY_FACTOR, price)
+                        : Math.max(1, state.symbols.get(symbolId, SymbolTable.SELL_VALUATION_PRICE));
+        long notional = state.symbols.computeNotional(symbolId, quantity, valuationPrice);
+        if (services.exposure().canAddReservation(accountId, notional)) {
             int position = state.positions.findOrAddPosition(accountId, symbolId);
             int row = rows.findOrInsertRow(
                     sessionId, CarriedExposureTable.toKey(position, OrderTerms.getSide(attributes)));
             rows.set(row, CarriedExposureTable.FACTOR, 0);
-            addAmounts(row, quantity, quantity * valuationPrice);
+            addAmounts(row, quantity, notional);
             services.allocations().reviewPosition(position);
         }
     }
@@ -68,10 +72,20 @@ public final class CarriedExposure {
         long quantity = rows.get(row, QUANTITY);
         if (fillQuantity < quantity) {
             long maxPrice = state.symbols.convertPrice(fill.symbolId, SymbolTable.FACTOR, Math.abs(fill.price));
-            addAmounts(row, -fillQuantity, -fillQuantity * Math.min(maxPrice, rows.get(row, NOTIONAL) / quantity));
+            long fillNotional = state.symbols.computeNotional(fill.symbolId, fillQuantity, maxPrice);
+            addAmounts(row, -fillQuantity, -Math.min(fillNotional, computeAverageShare(row, fill)));
         } else if (row != SlotTable.NO_ROW) {
             releaseRow(row);
         }
+    }
+
+    /** Rounds down. A fractional unit can be worth less than 0.0001, so its share is not a multiple of an average price. */
+    private long computeAverageShare(int row, VenueReport fill) {
+        long quantity = rows.get(row, QUANTITY);
+        long notional = rows.get(row, NOTIONAL);
+        return state.symbols.getScaleCode(fill.symbolId) == Scale.DEFAULT_CODE || quantity > Long.MAX_VALUE / 2
+                ? fill.quantity * (notional / quantity)
+                : notional - Amounts.multiplyAndDivideUp(notional, quantity - fill.quantity, quantity);
     }
 
     /** Ends the session's deleted orders first. Returns whether the session has no row left. */

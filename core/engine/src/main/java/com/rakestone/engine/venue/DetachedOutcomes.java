@@ -24,6 +24,7 @@ import com.rakestone.engine.table.Column;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.InboundMessage;
 import com.rakestone.protocol.OrderKeys;
+import com.rakestone.protocol.Scale;
 import com.rakestone.protocol.VenueReport;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Reason;
@@ -168,6 +169,7 @@ public final class DetachedOutcomes {
             event.orderId = rows.getOrderId(row);
             event.quantity = quantity;
             event.price = price;
+            event.scaleCode = getScaleCode(row);
             services.events().indexNextEvent(strategyId, state.group.getTradingDay(), event.orderId);
             services.events().publishEvent(strategyId, event);
         }
@@ -247,8 +249,16 @@ public final class DetachedOutcomes {
                             isCurrentDay ? rows.get(row, CURRENT_ID) : -rows.get(row, CURRENT_ID),
                             isCurrentDay ? currentDayReason : Reason.PREVIOUS_DAY);
             event.quantity = rows.getOpenQuantity(row);
+            event.scaleCode = getScaleCode(row);
             services.events().publishEvent(strategyId, event);
         }
         rows.deleteRow(row);
+    }
+
+    private int getScaleCode(int row) {
+        long orderKey = rows.get(row, DetachedOutcomeTable.ORDER_KEY);
+        return orderKey == OrderKeys.NONE
+                ? Scale.DEFAULT_CODE
+                : state.symbols.getScaleCode(OrderKeys.getSymbolId(orderKey));
     }
 }

@@ -6,18 +6,19 @@ import com.rakestone.engine.api.Alarm;
 import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.order.FormerAccounts;
 import com.rakestone.engine.order.PositionCutoffs;
-import com.rakestone.engine.risk.Amounts;
 import com.rakestone.engine.state.CounterTable;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.OrderTable;
 import com.rakestone.engine.state.PositionTable;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
+import com.rakestone.engine.state.SymbolExtensionTable;
 import com.rakestone.engine.state.SymbolTable;
 import com.rakestone.engine.table.SlotTable;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.EventRecord;
 import com.rakestone.protocol.OrderKeys;
+import com.rakestone.protocol.Scale;
 import com.rakestone.protocol.VenueReport;
 import com.rakestone.protocol.sbe.BreakCause;
 import com.rakestone.protocol.sbe.EventType;
@@ -74,7 +75,8 @@ public final class ExecutionHandler {
         long unitValue = state.symbols.convertPrice(
                 report.symbolId, isFill ? SymbolTable.FACTOR : SymbolTable.BUST_FACTOR, Math.abs(report.price));
         boolean isPartOfCurrentDay = state.dates.isPartOfCurrentDay(report.tradingDay);
-        long notional = isPartOfCurrentDay ? Amounts.multiplySaturated(report.quantity, unitValue) : 0;
+        long notional =
+                isPartOfCurrentDay ? state.symbols.computeNotional(report.symbolId, report.quantity, unitValue) : 0;
         recoveredFills.recordExecution(report, sign, notional);
         boolean isTransferred = tryKeepForTransfer(report, sign * quantity);
         long positionChange = isTransferred ? 0 : sign * quantity;
@@ -163,7 +165,22 @@ public final class ExecutionHandler {
                 && report.quantity > 0
                 && report.price != VenueReport.NO_PRICE
                 && report.tradingDay > 0
+                && !precedesScaleChange(report)
                 && state.group.getTradingDay() > 0;
+    }
+
+    /** The stored terms of such an execution's order are in the former scale. */
+    private boolean precedesScaleChange(VenueReport report) {
+        return report.symbolId >= 0
+                && report.tradingDay
+                        < state.symbols.extensions.getValue(report.symbolId, SymbolExtensionTable.RESCALE_DAY);
+    }
+
+    /** A FIX execution of an unknown symbol keeps the scale of its message. */
+    private Scale getScale(VenueReport report) {
+        return report.symbolId < 0 && report.message != null
+                ? Scale.ofCode(report.message.scaleCode)
+                : state.symbols.getScale(report.symbolId);
     }
 
     private boolean hasValidSide(VenueReport report) {
@@ -183,7 +200,8 @@ public final class ExecutionHandler {
         // The text is replicated state, and a build of version 2 has no name for the code of SELL_SHORT.
         Side side = report.getSide() == Side.SELL_SHORT && !hasValidSide(report) ? Side.SBE_UNKNOWN : report.getSide();
         String execution = report.getType() + " with executionId " + report.executionId + ": " + side + " "
-                + report.quantity + " of symbol '" + symbol + "' for account '" + account + "'";
+                + getScale(report).formatQuantity(report.quantity) + " of symbol '" + symbol + "' for account '"
+                + account + "'";
         if (report.message != null) {
             execution += ", in order " + report.clientOrderId + " of strategy " + report.strategyId;
         }
@@ -239,6 +257,7 @@ public final class ExecutionHandler {
             event.executionId = report.executionId;
             event.quantity = report.quantity;
             event.price = report.price;
+            event.scaleCode = getScale(report).getCode();
             if (report.message != null) {
                 services.events().indexNextEvent(report.strategyId, report.tradingDay, report.orderId);
             }

@@ -36,7 +36,7 @@ public final class RecoveredFills {
     void recordExecution(VenueReport report, long sign, long bookedNotional) {
         if (state.group.isSet(GroupTable.IS_RESTORE_UNCONFIRMED)) {
             int row = fills.findOrAddRow(report.tradingDay, report.accountId, report.symbolId);
-            addAmount(row, AMOUNT, sign * Amounts.multiplySaturated(report.quantity, Math.abs(report.price)));
+            addAmount(row, AMOUNT, sign * computeAmount(report));
             addAmount(row, BOOKED_NOTIONAL, sign * bookedNotional);
             long positionChange = sign * (report.getSide() == Side.BUY ? report.quantity : -report.quantity);
             if (sign < 0) {
@@ -59,7 +59,7 @@ public final class RecoveredFills {
         }
         state.streamPossibleAccounts(report.sessionId, report.strategyId).forEach(accountId -> {
             int row = fills.findOrAddRow(report.tradingDay, accountId, report.symbolId);
-            addAmount(row, AMOUNT, Amounts.multiplySaturated(report.quantity, Math.abs(report.price)));
+            addAmount(row, AMOUNT, computeAmount(report));
             if (state.dates.isPartOfCurrentDay(report.tradingDay)) {
                 raiseNotional(row);
             }
@@ -102,6 +102,11 @@ public final class RecoveredFills {
             fills.set(row, RecoveredFillTable.DAY_CHANGE, 0);
             bookNotional(row, 0);
         });
+    }
+
+    /** The factor is applied later, and also extends a price with fewer than 4 decimal places. */
+    private long computeAmount(VenueReport report) {
+        return state.symbols.computeNotional(report.symbolId, report.quantity, Math.abs(report.price));
     }
 
     private void raiseNotional(int row) {

@@ -1,6 +1,7 @@
 package com.rakestone.protocol.reference;
 
 import com.rakestone.protocol.Prices;
+import com.rakestone.protocol.Scale;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
@@ -49,6 +50,11 @@ public enum LimitType {
         return name().endsWith("_NOTIONAL");
     }
 
+    /** Returns whether values are quantities: whole units in an account's row, and in the symbol's scale in an override. */
+    public boolean isQuantity() {
+        return isPerSymbol() || this == MAX_ORDER_QUANTITY;
+    }
+
     /** The first release's files must stay valid, so a later type is an optional column. */
     public boolean isRequired() {
         return compareTo(MAX_ORDER_NOTIONAL) <= 0;
@@ -71,6 +77,11 @@ public enum LimitType {
 
     public long getDisablingValue() {
         return isMode() ? 0 : NONE;
+    }
+
+    /** As {@link #formatValue(long)}, for a limit in a symbol with {@code scale}. */
+    public String formatValue(long value, Scale scale) {
+        return isQuantity() ? scale.formatQuantity(value) : formatValue(value);
     }
 
     /** Returns a value that is set, as a limits file has it. */

@@ -1,6 +1,8 @@
 package com.rakestone.protocol.reference;
 
+import com.rakestone.protocol.FixedPoint;
 import com.rakestone.protocol.Prices;
+import com.rakestone.protocol.Scale;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.Optional;
@@ -41,8 +43,10 @@ public record Valuation(long multiplier, String currency, long exchangeRate) {
         return new Valuation(multiplier, currency, rate);
     }
 
-    /** Returns why the fields are invalid, if they are. */
-    public Optional<String> findProblem() {
+    /** Returns why the fields are invalid for a symbol with {@code scale}, if they are. */
+    public Optional<String> findProblem(Scale scale) {
+        BigDecimal maxFactor =
+                MAX_FACTOR.movePointLeft(countMissingPlaces(scale)).stripTrailingZeros();
         if (!currency.isEmpty() && !isValidCurrency(currency)) {
             return Optional.of(
                     "currency '" + currency + "' must have 3 to " + MAX_CURRENCY_LENGTH + " capital letters");
@@ -50,10 +54,10 @@ public record Valuation(long multiplier, String currency, long exchangeRate) {
         if (currency.isEmpty() && exchangeRate != UNIT) {
             return Optional.of("exchange_rate " + formatRate() + " needs a currency");
         }
-        return multiplier > 0 && exchangeRate > 0 && multiplyFields().compareTo(MAX_FACTOR) <= 0
+        return multiplier > 0 && exchangeRate > 0 && multiplyFields().compareTo(maxFactor) <= 0
                 ? Optional.empty()
                 : Optional.of("multiplier " + Prices.format(multiplier) + " and exchange_rate " + formatRate()
-                        + " must be positive, with a product of at most " + MAX_FACTOR);
+                        + " must be positive, with a product of at most " + maxFactor.toPlainString());
     }
 
     /** Returns the multiplier times the exchange rate, rounded up to the units of the rate. The fields must be valid. */
@@ -64,6 +68,11 @@ public record Valuation(long multiplier, String currency, long exchangeRate) {
                 .longValueExact();
     }
 
+    /** As {@link #computeFactor()}, but the factor also extends a price with fewer decimal places to 4. */
+    public long computeFactor(Scale scale) {
+        return computeFactor() * FixedPoint.getPowerOfTen(countMissingPlaces(scale));
+    }
+
     public String formatRate() {
         return BigDecimal.valueOf(exchangeRate, RATE_DECIMAL_PLACES)
                 .stripTrailingZeros()
@@ -72,5 +81,9 @@ public record Valuation(long multiplier, String currency, long exchangeRate) {
 
     private BigDecimal multiplyFields() {
         return Prices.toDecimal(multiplier).multiply(BigDecimal.valueOf(exchangeRate, RATE_DECIMAL_PLACES));
+    }
+
+    private static int countMissingPlaces(Scale scale) {
+        return Math.max(0, Prices.DECIMAL_PLACES - scale.priceDecimals());
     }
 }

@@ -18,6 +18,7 @@ import com.rakestone.protocol.sbe.InboundReportEntryDecoder;
 import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.OrderReportEntryDecoder;
 import com.rakestone.protocol.sbe.ReportRunEntryDecoder;
+import com.rakestone.protocol.sbe.ScaledReportEntryDecoder;
 import com.rakestone.protocol.sbe.SessionControlEntryDecoder;
 import com.rakestone.protocol.sbe.SessionControlType;
 import com.rakestone.protocol.sbe.StagePrepareEntryDecoder;
@@ -120,7 +121,9 @@ final class TrailBuilder implements ReplayListener {
         return switch (type) {
             case SessionControlEntryDecoder.TEMPLATE_ID ->
                 Replay.decodeEntry(controlEntry, buffer, frameOffset).type() == SessionControlType.TIMER;
-            case InboundMessageEntryDecoder.TEMPLATE_ID, InboundReportEntryDecoder.TEMPLATE_ID ->
+            case InboundMessageEntryDecoder.TEMPLATE_ID,
+                    InboundReportEntryDecoder.TEMPLATE_ID,
+                    ScaledReportEntryDecoder.TEMPLATE_ID ->
                 !RECORDED_MESSAGE_TYPES.contains(Replay.decodeEntry(
                                 messageEntry, buffer, frameOffset + InboundMessageCodec.getPrefixLength(type))
                         .type());

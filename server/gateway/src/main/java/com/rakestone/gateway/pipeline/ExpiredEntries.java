@@ -33,18 +33,18 @@ public final class ExpiredEntries {
     public static DirectBuffer convertFrame(DirectBuffer buffer, int frameOffset, long ageNs, long maxAgeNs) {
         boolean isReplace = Frame.getType(buffer, frameOffset) == ReplaceEntryEncoder.TEMPLATE_ID;
         int bodyLength = Frame.getBodyLength(buffer, frameOffset);
-        int instructionsLength =
-                !isReplace && bodyLength > DeadlineOrderEntryEncoder.BLOCK_LENGTH ? OrderInstructions.LENGTH : 0;
-        int fieldsLength = bodyLength - instructionsLength;
+        int instructionsLength = bodyLength > DeadlineOrderEntryEncoder.BLOCK_LENGTH ? OrderInstructions.LENGTH : 0;
+        int suffixLength = isReplace ? bodyLength - ReplaceEntryEncoder.BLOCK_LENGTH : instructionsLength;
+        int fieldsLength = bodyLength - suffixLength;
         int blockLength = isReplace ? ExpiredReplaceEntryEncoder.BLOCK_LENGTH : ExpiredOrderEntryEncoder.BLOCK_LENGTH;
-        byte[] frame = new byte[Frame.HEADER_LENGTH + blockLength + instructionsLength];
+        byte[] frame = new byte[Frame.HEADER_LENGTH + blockLength + suffixLength];
         int type = isReplace ? ExpiredReplaceEntryEncoder.TEMPLATE_ID : ExpiredOrderEntryEncoder.TEMPLATE_ID;
-        int offset = Frame.putHeader(frame, 0, type, blockLength + instructionsLength);
+        int offset = Frame.putHeader(frame, 0, type, blockLength + suffixLength);
         int sourceOffset = frameOffset + Frame.HEADER_LENGTH;
         // Each expired entry starts with the fields of the others, and ends with the age fields.
         buffer.getBytes(sourceOffset, frame, offset, fieldsLength);
         LittleEndian.putLong(frame, offset + blockLength - Long.BYTES, packAgeFields(ageNs, maxAgeNs));
-        buffer.getBytes(sourceOffset + fieldsLength, frame, offset + blockLength, instructionsLength);
+        buffer.getBytes(sourceOffset + fieldsLength, frame, offset + blockLength, suffixLength);
         return new UnsafeBuffer(frame);
     }
 }

@@ -7,6 +7,7 @@ import com.rakestone.protocol.EventCodec;
 import com.rakestone.protocol.EventRecord;
 import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.OrderKeys;
+import com.rakestone.protocol.Scale;
 import com.rakestone.protocol.VenueDetails;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.ExecutionEventEncoder;
@@ -40,6 +41,7 @@ final class EventStream {
     private final boolean supportsNamedExecutions;
     private final boolean supportsVenueDetails;
     private final boolean supportsReplaceQuantities;
+    private final boolean supportsScales;
     private final LogonScope scope;
     private final FrameOutbox outbox;
     private final DiskRead diskRead;
@@ -59,6 +61,7 @@ final class EventStream {
     private int readCount;
     private int readLength;
     private boolean isExhausted;
+    private boolean hasReadScaledEvent;
 
     EventStream(
             HistoryAccess history,
@@ -72,6 +75,7 @@ final class EventStream {
         supportsNamedExecutions = outbox.getProtocolVersion() >= EventCodec.NAMED_EXECUTION_VERSION;
         supportsReplaceQuantities = outbox.getProtocolVersion() >= FrameOutbox.VERSION_4;
         supportsVenueDetails = outbox.getProtocolVersion() >= EventCodec.VENUE_DETAILS_VERSION;
+        supportsScales = outbox.supportsScales();
         this.scope = scope;
         this.outbox = outbox;
         lastSentSequence = resumeSequence;
@@ -101,6 +105,7 @@ final class EventStream {
                 : EventCodec.isLateExecution(buffer, frameOffset);
         if (isNext
                 && !needsNames
+                && (supportsScales || !EventCodec.hasScale(buffer, frameOffset))
                 && (supportsVenueDetails || !EventCodec.hasVenueDetails(buffer, frameOffset))
                 && outbox.offerFrames(buffer, frameOffset, Frame.getFrameLength(buffer, frameOffset))) {
             lastSentSequence = sequence;
@@ -120,6 +125,11 @@ final class EventStream {
     /** Returns whether the day has ended, and the history has no further event of it. */
     boolean isComplete() {
         return hasDayEnded && !diskRead.isPending() && isExhausted;
+    }
+
+    /** Returns whether the next event has a scale that the connection's protocol version cannot express. */
+    boolean isBlockedByScale() {
+        return !diskRead.isPending() && hasReadScaledEvent && readCount == 0;
     }
 
     boolean hasSent(long sequence) {
@@ -170,10 +180,18 @@ final class EventStream {
         if ((frameOffset > 0 && maxEndOffset > maxReadLength) || event.sequence != lastSentSequence + readCount + 1) {
             return;
         }
-        readCount++;
         if (event.sequence < firstUnfilteredSequence && !EventRecord.isExecution(event.type.value())) {
+            readCount++;
             return;
         }
+        if (event.type == EventType.ACKED) {
+            event.scaleCode = namesEveryAck ? getAckScaleCode(event) : Scale.DEFAULT_CODE;
+        }
+        if (event.scaleCode != Scale.DEFAULT_CODE && !supportsScales) {
+            hasReadScaledEvent = true;
+            return;
+        }
+        readCount++;
         // This grows the array.
         readFrames.checkLimit(maxEndOffset);
         byte[] bytes = readFrames.byteArray();
@@ -192,6 +210,17 @@ final class EventStream {
         if (details != null) {
             readLength += EventCodec.appendVenueDetails(details, bytes, frameOffset);
         }
+    }
+
+    /** The stored ack of a new order has its venue instead of its scale. */
+    private int getAckScaleCode(Event ack) {
+        return ack.getOrderKey() == OrderKeys.NONE
+                ? ack.scaleCode
+                : referenceData
+                        .get()
+                        .catalog()
+                        .getScale(OrderKeys.getSymbolId(ack.getOrderKey()))
+                        .getCode();
     }
 
     private Event.ExecutedOrder resolveNames(Event event) {

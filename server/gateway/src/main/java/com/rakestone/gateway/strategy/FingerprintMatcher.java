@@ -32,8 +32,10 @@ final class FingerprintMatcher {
                     case ReplaceOrderDecoder.TEMPLATE_ID -> {
                         replace.wrap(body, 0, ReplaceOrderDecoder.BLOCK_LENGTH, 0);
                         yield fingerprint
-                                == Fingerprints.hashReplace(
-                                        replace.origClientOrderId(), replace.quantity(), replace.price());
+                                == Fingerprints.addScale(
+                                        Fingerprints.hashReplace(
+                                                replace.origClientOrderId(), replace.quantity(), replace.price()),
+                                        Byte.toUnsignedInt(body.getByte(ReplaceOrderDecoder.BLOCK_LENGTH)));
                     }
                     default -> fingerprint == Fingerprints.CANCEL_ALL;
                 };

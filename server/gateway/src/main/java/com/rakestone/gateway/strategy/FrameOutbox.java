@@ -2,6 +2,7 @@ package com.rakestone.gateway.strategy;
 
 import com.rakestone.gateway.pipeline.RecordBacklog;
 import com.rakestone.protocol.Frame;
+import com.rakestone.protocol.Scale;
 import com.rakestone.protocol.sbe.ImageOrderEncoder;
 import com.rakestone.protocol.sbe.SendWindowEncoder;
 import com.rakestone.protocol.sbe.Side;
@@ -43,6 +44,10 @@ final class FrameOutbox {
 
     int getProtocolVersion() {
         return connection.getProtocolVersion();
+    }
+
+    boolean supportsScales() {
+        return getProtocolVersion() >= Scale.STRATEGY_PROTOCOL_VERSION;
     }
 
     boolean hasBacklog() {

@@ -2,6 +2,7 @@ package com.rakestone.gateway.strategy;
 
 import com.rakestone.protocol.LittleEndian;
 import com.rakestone.protocol.OrderTerms;
+import com.rakestone.protocol.Scale;
 import com.rakestone.protocol.sbe.CancelAllDecoder;
 import com.rakestone.protocol.sbe.CancelOrderDecoder;
 import com.rakestone.protocol.sbe.NewOrderDecoder;
@@ -40,6 +41,7 @@ class Request {
             case CancelOrderDecoder.TEMPLATE_ID -> bodyLength == CancelOrderDecoder.BLOCK_LENGTH;
             case ReplaceOrderDecoder.TEMPLATE_ID ->
                 bodyLength == ReplaceOrderDecoder.BLOCK_LENGTH
+                        || bodyLength == ReplaceOrderDecoder.BLOCK_LENGTH + Byte.BYTES
                         || bodyLength == ReplaceOrderDecoder.creationTimeNsEncodingOffset();
             case CancelAllDecoder.TEMPLATE_ID -> bodyLength == CancelAllDecoder.BLOCK_LENGTH;
             case ShedRunDecoder.TEMPLATE_ID -> bodyLength == ShedRunDecoder.BLOCK_LENGTH;
@@ -50,6 +52,9 @@ class Request {
     final void copyFrom(int frameType, DirectBuffer buffer, int offset, int length) {
         type = frameType;
         buffer.getBytes(offset, bytes, 0, Math.min(length, bytes.length));
+        if (isReplace() && length <= ReplaceOrderDecoder.BLOCK_LENGTH) {
+            bytes[ReplaceOrderDecoder.BLOCK_LENGTH] = Scale.DEFAULT_CODE;
+        }
         hasInstructions = length >= bytes.length
                 && type == NewOrderDecoder.TEMPLATE_ID
                 && (bytes[NewOrderDecoder.timeInForceEncodingOffset()] & OrderTerms.INSTRUCTIONS_FLAG) != 0;
@@ -60,6 +65,7 @@ class Request {
         creationTimeNs = source.creationTimeNs;
         readTimeNs = source.readTimeNs;
         hasInstructions = source.hasInstructions;
+
         System.arraycopy(source.bytes, 0, bytes, 0, source.getLength());
     }
 
@@ -90,6 +96,11 @@ class Request {
     /** A cancel and a replace have their target at the same offset. */
     final long getTargetId() {
         return getLong(CancelOrderDecoder.origClientOrderIdEncodingOffset());
+    }
+
+    /** Returns the code of the scale that a replace states. */
+    final int getScaleCode() {
+        return Byte.toUnsignedInt(bytes[ReplaceOrderDecoder.BLOCK_LENGTH]);
     }
 
     /** A cancel is valid at any age. */

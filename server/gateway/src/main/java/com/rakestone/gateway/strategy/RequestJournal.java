@@ -11,6 +11,7 @@ import com.rakestone.gateway.pipeline.ExpiredEntries;
 import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.Names;
 import com.rakestone.protocol.OrderInstructions;
+import com.rakestone.protocol.ScaleSuffix;
 import com.rakestone.protocol.sbe.CancelAllDecoder;
 import com.rakestone.protocol.sbe.CancelAllEntryEncoder;
 import com.rakestone.protocol.sbe.CancelEntryEncoder;
@@ -57,9 +58,7 @@ final class RequestJournal {
             case NewOrderDecoder.TEMPLATE_ID -> appendNewOrder(scope, request, NOT_EXPIRED);
             case CancelOrderDecoder.TEMPLATE_ID -> appendCancel(scope, request);
             case ReplaceOrderDecoder.TEMPLATE_ID ->
-                putReplaceFields(
-                        request,
-                        claimEntry(scope, request, ReplaceEntryEncoder.TEMPLATE_ID, ReplaceEntryEncoder.BLOCK_LENGTH));
+                appendReplace(scope, request, ReplaceEntryEncoder.TEMPLATE_ID, ReplaceEntryEncoder.BLOCK_LENGTH);
             case ShedRunDecoder.TEMPLATE_ID -> appendShedRun(scope, request);
             default ->
                 claimEntry(scope, request, CancelAllEntryEncoder.TEMPLATE_ID, CancelAllEntryEncoder.BLOCK_LENGTH);
@@ -72,9 +71,8 @@ final class RequestJournal {
         if (request.type == NewOrderDecoder.TEMPLATE_ID) {
             appendNewOrder(scope, request, ageFields);
         } else {
-            int offset = claimEntry(
+            int offset = appendReplace(
                     scope, request, ExpiredReplaceEntryEncoder.TEMPLATE_ID, ExpiredReplaceEntryEncoder.BLOCK_LENGTH);
-            putReplaceFields(request, offset);
             putLong(entries.getBytes(), offset + ExpiredReplaceEntryEncoder.ageMsEncodingOffset(), ageFields);
         }
     }
@@ -219,7 +217,10 @@ final class RequestJournal {
                 request.bytes[ShedRunDecoder.endsWithOrderEncodingOffset()];
     }
 
-    private void putReplaceFields(Request request, int offset) {
+    /** Returns the offset of the body. */
+    private int appendReplace(LogonScope scope, Request request, int entryType, int blockLength) {
+        int offset = claimEntry(scope, request, entryType, blockLength + ScaleSuffix.getLength(request.getScaleCode()));
+        ScaleSuffix.putCode(entries.getBytes(), offset + blockLength, request.getScaleCode());
         copyLong(
                 request,
                 ReplaceOrderDecoder.origClientOrderIdEncodingOffset(),
@@ -230,6 +231,7 @@ final class RequestJournal {
                 offset + ReplaceEntryEncoder.quantityEncodingOffset());
         copyLong(
                 request, ReplaceOrderDecoder.priceEncodingOffset(), offset + ReplaceEntryEncoder.priceEncodingOffset());
+        return offset;
     }
 
     /** Writes the fields that every request entry starts with, and returns the offset of the body. */

@@ -76,6 +76,10 @@ final class StrategyLogon implements RetryFilter.Journal {
         return events.hasDayEnded();
     }
 
+    boolean isBlockedByScale() {
+        return events.isBlockedByScale();
+    }
+
     boolean hasSentLastEventOfDay() {
         return events.isComplete();
     }

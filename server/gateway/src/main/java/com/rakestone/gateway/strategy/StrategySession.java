@@ -24,6 +24,7 @@ import com.rakestone.protocol.sbe.Role;
 import com.rakestone.protocol.sbe.RoleAnnouncementEncoder;
 import com.rakestone.protocol.sbe.ScopeLimitNoticeDecoder;
 import com.rakestone.protocol.sbe.SendWindowDecoder;
+import com.rakestone.protocol.sbe.SymbolQueryDecoder;
 import com.rakestone.protocol.sbe.WallClockOffsetDecoder;
 import com.rakestone.transport.Connection;
 import com.rakestone.transport.DeadlineQueue;
@@ -208,6 +209,9 @@ final class StrategySession implements FrameHandler, AutoCloseable {
         if (logon != null && logon.hasSentLastEventOfDay()) {
             logOut(LogoutReason.WRONG_TRADING_DAY, "trading day " + logon.getTradingDay() + " has no further event");
         }
+        if (logon != null && logon.isBlockedByScale()) {
+            refuseScale();
+        }
         int byteCount = logon == null ? connection.flush() : logon.sendEvents(nowNs);
         hasSentSinceTick |= byteCount > 0;
         if (hasOutput()) {
@@ -241,6 +245,8 @@ final class StrategySession implements FrameHandler, AutoCloseable {
             statedGeneration = new JournalGenerationDecoder()
                     .wrap(buffer, offset, length, 0)
                     .journalGeneration();
+        } else if (type == SymbolQueryDecoder.TEMPLATE_ID && length == SymbolQueryDecoder.BLOCK_LENGTH) {
+            ScaledFrames.sendRules(outbox, stage.context.referenceData().get(), buffer, offset);
         } else {
             connection.refuseFrame(type, length);
         }
@@ -455,6 +461,13 @@ final class StrategySession implements FrameHandler, AutoCloseable {
             }
             return;
         }
+        if (!outbox.supportsScales() && ScaledFrames.hasScale(buffer, frameOffset)) {
+            // The client cannot trade the symbol of such a position, which another strategy of its account may hold.
+            if (type == ImageOrderDecoder.TEMPLATE_ID) {
+                refuseScale();
+            }
+            return;
+        }
         if (type == ImageOrderDecoder.TEMPLATE_ID) {
             outbox.sendImageOrder(buffer, frameOffset);
             return;
@@ -519,6 +532,14 @@ final class StrategySession implements FrameHandler, AutoCloseable {
             stage.announcementEncoder.wrap(connection.getSendBuffer(), offset).primaryEpoch(stage.servingEpoch);
             isAnnouncementDue = false;
         }
+    }
+
+    /** A released client would read the amounts in the default scale. */
+    private void refuseScale() {
+        if (logon != null) {
+            logon.journalDisconnect();
+        }
+        logOut(LogoutReason.PROTOCOL_ERROR, ScaledFrames.UPGRADE_ADVICE);
     }
 
     private void logOut(LogoutReason reason, String detail) {

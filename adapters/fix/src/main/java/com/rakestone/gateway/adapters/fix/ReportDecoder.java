@@ -11,8 +11,6 @@ import com.rakestone.gateway.adapters.fix.wire.TimestampParser;
 import com.rakestone.protocol.FixOrderId;
 import com.rakestone.protocol.InboundMessage;
 import com.rakestone.protocol.Names;
-import com.rakestone.protocol.Prices;
-import com.rakestone.protocol.TextView;
 import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.protocol.sbe.Side;
@@ -72,13 +70,14 @@ final class ReportDecoder {
 
     private final FixOrderId originalId = new FixOrderId();
     private final TimestampParser timestampParser = new TimestampParser();
-    private final StringBuilder roundingNote = new StringBuilder();
+    private final ReportAmounts amounts;
 
     ReportDecoder(ReceivedFields fields, InboundMessage message, SessionProfile profile) {
         FixVenueSettings settings = profile.venue();
         configuredAccounts = profile.accounts();
         this.fields = fields;
         this.message = message;
+        amounts = new ReportAmounts(fields, message);
         names = new VenueNames(settings.getVenueSymbols());
         passThroughTags = new PassThroughTags(settings);
         hasConstantAccount = settings.hasOrderTag(FIX42Tags.Account);
@@ -183,11 +182,7 @@ final class ReportDecoder {
         message.orderStatus = getOrderStatus();
         message.requestId.setId(requestId);
         message.originalId.setId(originalId);
-        message.orderQuantity = findCount(FIX42Tags.OrderQty);
-        message.orderPrice = findPrice(FIX42Tags.Price);
-        message.cumulativeQuantity = findCount(FIX42Tags.CumQty);
-        message.leavesQuantity = findCount(FIX42Tags.LeavesQty);
-        message.averagePrice = findPrice(FIX42Tags.AvgPx);
+        amounts.decodeOrderAmounts();
         message.rejectCode = (int) Math.min(Integer.MAX_VALUE, findCount(rejectCodeTag));
         message.isPossibleResend = fields.hasFlag(FIX42Tags.PossResend);
     }
@@ -209,10 +204,6 @@ final class ReportDecoder {
 
     private long findCount(int tag) {
         return Math.max(InboundMessage.ABSENT, fields.findCount(tag));
-    }
-
-    private long findPrice(int tag) {
-        return Math.max(InboundMessage.ABSENT, fields.findPrice(tag));
     }
 
     private InboundType decodeStatus() throws InvalidFieldException {
@@ -263,11 +254,11 @@ final class ReportDecoder {
 
     private InboundType decodeRestatement() throws InvalidFieldException {
         if (fields.hasTag(FIX42Tags.OrderQty)) {
-            message.quantity = fields.getCount(FIX42Tags.OrderQty);
+            message.quantity = amounts.getQuantity(FIX42Tags.OrderQty);
         } else if (fields.hasTag(FIX42Tags.LeavesQty)) {
-            message.quantity = fields.getCount(FIX42Tags.CumQty) + fields.getCount(FIX42Tags.LeavesQty);
+            message.quantity = amounts.getQuantity(FIX42Tags.CumQty) + amounts.getQuantity(FIX42Tags.LeavesQty);
         }
-        message.price = fields.hasTag(FIX42Tags.Price) ? fields.getPrice(FIX42Tags.Price) : 0;
+        message.price = fields.hasTag(FIX42Tags.Price) ? amounts.getPrice(FIX42Tags.Price) : 0;
         return decodeId(InboundType.RESTATED, selectOrderTag());
     }
 
@@ -279,10 +270,10 @@ final class ReportDecoder {
             message.referencedExecutionId = InboundMessage.toExecutionId(fields.getRequiredText(referenceTag));
         }
         if (type != InboundType.BUSTED || fields.hasTag(FIX42Tags.LastShares)) {
-            message.quantity = fields.getCount(FIX42Tags.LastShares);
+            message.quantity = amounts.getQuantity(FIX42Tags.LastShares);
         }
         if (type != InboundType.BUSTED || fields.hasTag(FIX42Tags.LastPx)) {
-            decodeExecutionPrice();
+            message.price = amounts.getPrice(FIX42Tags.LastPx);
         }
         decodeOrderKey(referenceData);
         if (type != InboundType.FILLED && message.hasWorkingQuantity()) {
@@ -328,19 +319,6 @@ final class ReportDecoder {
         return referenceData.journalGeneration() != 0
                 && !configuredAccounts.contains(
                         fields.getText(FIX42Tags.Account).toString());
-    }
-
-    /** A fill at a finer price than 0.0001, such as a midpoint, must still change the position. */
-    private void decodeExecutionPrice() throws InvalidFieldException {
-        message.price = fields.getPrice(FIX42Tags.LastPx);
-        TextView exactPrice = fields.getText(FIX42Tags.LastPx);
-        if (Decimals.needsRounding(exactPrice, Prices.DECIMAL_PLACES)) {
-            roundingNote.setLength(0);
-            roundingNote.append("rounded from ").append(exactPrice);
-            message.text = message.text.isEmpty()
-                    ? roundingNote
-                    : roundingNote.append("; ").append(message.text);
-        }
     }
 
     /** While a cancel is pending, or after it, some venues put its ID in ClOrdID, and the order's in OrigClOrdID. */

@@ -10,8 +10,8 @@ import com.rakestone.protocol.FixOrderId;
 import com.rakestone.protocol.OrderInstructions;
 import com.rakestone.protocol.OrderTerms;
 import com.rakestone.protocol.OutboundMessage;
-import com.rakestone.protocol.Prices;
 import com.rakestone.protocol.RequestRecord;
+import com.rakestone.protocol.Scale;
 import com.rakestone.protocol.sbe.Side;
 import com.rakestone.protocol.sbe.TimeInForce;
 import java.util.Set;
@@ -74,9 +74,10 @@ final class RequestEncoder {
         putIds(message);
         putOrderKey(words, offset, referenceData);
         writer.putTimestamp(FIX42Tags.TransactTime, transactTime);
-        writer.putCount(FIX42Tags.OrderQty, RequestRecord.getQuantity(words, offset));
+        Scale scale = referenceData.catalog().getScale(OrderTerms.getSymbolId(attributes));
+        writer.putQuantity(FIX42Tags.OrderQty, RequestRecord.getQuantity(words, offset), scale.quantityDecimals());
         if (!isCancel) {
-            putTerms(RequestRecord.getPrice(words, offset), attributes);
+            putTerms(RequestRecord.getPrice(words, offset), attributes, scale);
         }
         (isCancel ? cancelTags : orderTags).putFields(writer, orderInstructions);
     }
@@ -148,12 +149,12 @@ final class RequestEncoder {
         writer.endField(offset + FixOrderId.LENGTH);
     }
 
-    private void putTerms(long limitPrice, long attributes) {
+    private void putTerms(long limitPrice, long attributes, Scale scale) {
         if (!hasConstantHandling) {
             writer.putCode(FIX42Tags.HandlInst, AUTOMATED_HANDLING);
         }
         writer.putCode(FIX42Tags.OrdType, LIMIT_ORDER);
-        writer.putDecimal(FIX42Tags.Price, limitPrice, Prices.DECIMAL_PLACES);
+        writer.putDecimal(FIX42Tags.Price, limitPrice, scale.priceDecimals());
         int timeInForceCode = OrderTerms.getTimeInForceCode(OrderTerms.removeInstructionsFlag(attributes));
         writer.putCode(FIX42Tags.TimeInForce, encodeTimeInForce(TimeInForce.get((short) timeInForceCode)));
     }

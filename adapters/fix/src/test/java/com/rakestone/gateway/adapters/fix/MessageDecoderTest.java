@@ -10,6 +10,7 @@ import com.rakestone.engine.api.ReferenceSnapshot;
 import com.rakestone.gateway.adapters.fix.wire.ReceivedFields;
 import com.rakestone.protocol.InboundMessage;
 import com.rakestone.protocol.OrderInstructions;
+import com.rakestone.protocol.Scale;
 import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.Reason;
@@ -140,11 +141,22 @@ class MessageDecoderTest {
     }
 
     @Test
-    void fillAtAFinerPriceIsBookedWithItsExactPriceInTheText() {
-        InboundMessage fill = decodeMessage(createInbound("8", FILL.replace("99.25", "99.25005")));
+    void fillKeepsTheDecimalPlacesOfItsPriceAndQuantities() {
+        InboundMessage fill =
+                decodeMessage(createInbound("8", "150=F|11=#1|17=A|32=0.0010|31=-1.08496|14=0.001|151=1.5|44=2|"));
 
-        assertThat(fill.price).isEqualTo(992_501);
-        assertThat(fill.text).hasToString("rounded from 99.25005");
+        assertThat(Scale.ofCode(fill.scaleCode)).isEqualTo(new Scale(5, 3));
+        assertThat(List.of(fill.quantity, fill.price, fill.cumulativeQuantity, fill.leavesQuantity, fill.orderPrice))
+                .containsExactly(1L, -108_496L, 1L, 1500L, 200_000L);
+        assertThat(fill.text).isEmpty();
+    }
+
+    @Test
+    void fillAtAPriceFinerThanEveryScaleHasItsExactPriceInTheText() {
+        InboundMessage fill = decodeMessage(createInbound("8", FILL.replace("99.25", "99.2500000000005")));
+
+        assertThat(fill.price).isEqualTo(99_250_000_000_001L);
+        assertThat(fill.text).hasToString("rounded from 99.2500000000005");
     }
 
     @ParameterizedTest
@@ -152,7 +164,7 @@ class MessageDecoderTest {
             8, 150=0|11=MANUAL-1|,                  11=MANUAL-1 is not the ID of an order
             8, 150=Z|11=#1|,                        150=Z is not an ExecType
             8, 150=F|11=#1|32=1|31=1|,              tag 17 is missing
-            8, 150=F|11=#1|17=A|32=1.5|31=1|,       32=1.5 is not a whole number
+            8, 150=F|11=#1|17=A|32=0.0000000001|31=1|, 32=0.0000000001 is not a quantity
             8, 150=F|11=#1|17=A|32=18446744073709551617|31=1|, 32=18446744073709551617 is not
             8, 150=F|11=#1|17=A|32=1|31=1e3|,       31=1e3 is not a price
             8, 150=8|11=#2|41=#1|,                  is not valid in the reject of a new order

@@ -40,7 +40,7 @@ class OrderStateDecodingTest {
 
     @Test
     void omittedOrInvalidFieldsAreAbsent() {
-        InboundMessage message = journalMessage("9", "11=#2|41=NONE|434=1|14=1.5|6=x|", REFERENCE_DATA);
+        InboundMessage message = journalMessage("9", "11=#2|41=NONE|434=1|14=0.0000000001|6=x|", REFERENCE_DATA);
 
         assertThat(message.type).isEqualTo(InboundType.CANCEL_REJECTED);
         assertThat(message.originalId.isPresent()).isFalse();

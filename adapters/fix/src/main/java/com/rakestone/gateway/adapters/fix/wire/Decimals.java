@@ -68,23 +68,28 @@ public final class Decimals {
         return isNegative ? -value : value;
     }
 
-    /** Returns whether {@link #parseScaled} drops a digit other than 0. */
-    public static boolean needsRounding(TextView text, int scale) {
+    /** Returns the decimal places that {@code text} needs, or 0 if they are at most {@code scale}. */
+    public static int countPlacesAbove(TextView text, int scale) {
         int lastIndex = text.length() - 1;
         while (lastIndex >= 0 && text.charAt(lastIndex) == '0') {
             lastIndex--;
         }
         for (int index = lastIndex - scale - 1; index >= 0; index--) {
             if (text.charAt(index) == '.') {
-                return true;
+                return lastIndex - index;
             }
         }
-        return false;
+        return 0;
     }
 
-    /** Returns a whole number that is not negative, such as 12 or 12.00, or {@link #INVALID}. */
-    static long parseCount(TextView text) {
-        long value = needsRounding(text, 0) ? INVALID : parseScaled(text, 0);
+    /** Returns whether {@link #parseScaled} drops a digit other than 0. */
+    public static boolean needsRounding(TextView text, int scale) {
+        return countPlacesAbove(text, scale) != 0;
+    }
+
+    /** As {@link #parseScaled}, but a value that is negative or needs rounding is {@link #INVALID}. */
+    static long parseQuantity(TextView text, int scale) {
+        long value = needsRounding(text, scale) ? INVALID : parseScaled(text, scale);
         return value < 0 ? INVALID : value;
     }
 

@@ -2,6 +2,7 @@ package com.rakestone.gateway.adapters.fix.wire;
 
 import com.rakestone.config.FixField;
 import com.rakestone.protocol.AsciiWords;
+import com.rakestone.protocol.FixedPoint;
 import com.rakestone.protocol.LittleEndian;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -27,6 +28,8 @@ public final class MessageWriter {
 
     private final long secondPrefixWord;
     private final int prefixLength;
+    private final StringBuilder longDecimal = new StringBuilder();
+
     private byte[] bytes = new byte[0];
     private int offset;
 
@@ -104,8 +107,12 @@ public final class MessageWriter {
         endField(putDigits(startField(tag), count));
     }
 
-    /** Writes {@code value} divided by 10 to the power of {@code scale}, which is at most 8, without trailing zeros. */
+    /** Writes {@code value} divided by 10 to the power of {@code scale}, which is at most 16, without trailing zeros. */
     public void putDecimal(int tag, long value, int scale) {
+        if (scale > Long.BYTES) {
+            putLongDecimal(tag, value, scale);
+            return;
+        }
         int valueOffset = startField(tag);
         long unit = Decimals.getPowerOfTen(scale);
         bytes[valueOffset] = '-';
@@ -116,6 +123,20 @@ public final class MessageWriter {
         LittleEndian.putLong(bytes, pointOffset + 1, fraction);
         int fractionLength = AsciiWords.getLength(fraction ^ AsciiWords.ZERO_DIGITS);
         endField(pointOffset + Math.min(1, fractionLength) + fractionLength);
+    }
+
+    /** As {@link #putDecimal}, for a value that is not negative and usually whole. */
+    public void putQuantity(int tag, long quantity, int scale) {
+        if (scale == 0) {
+            putCount(tag, quantity);
+        } else {
+            putDecimal(tag, quantity, scale);
+        }
+    }
+
+    private void putLongDecimal(int tag, long value, int scale) {
+        longDecimal.setLength(0);
+        putText(tag, FixedPoint.appendDecimal(longDecimal, value, scale));
     }
 
     public void putTimestamp(int tag, Timestamp timestamp) {

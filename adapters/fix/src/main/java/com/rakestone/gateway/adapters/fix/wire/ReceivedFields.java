@@ -2,7 +2,6 @@ package com.rakestone.gateway.adapters.fix.wire;
 
 import com.rakestone.protocol.AsciiWords;
 import com.rakestone.protocol.LittleEndian;
-import com.rakestone.protocol.Prices;
 import com.rakestone.protocol.TextView;
 import java.util.Arrays;
 import java.util.stream.Stream;
@@ -127,7 +126,7 @@ public final class ReceivedFields {
         long word = LittleEndian.getLong(bytes, bodyOffset + (range >>> LENGTH_BIT_COUNT));
         return length > 0 && AsciiWords.countDigits(word) == length
                 ? AsciiWords.parseDigits(word, length)
-                : Decimals.parseCount(getText(tag));
+                : Decimals.parseQuantity(getText(tag), 0);
     }
 
     public long getCount(int tag) throws InvalidFieldException {
@@ -138,17 +137,20 @@ public final class ReceivedFields {
         return count;
     }
 
-    /** Returns units of 0.0001, rounded half up, or {@link Decimals#INVALID}. */
-    public long findPrice(int tag) {
-        return Decimals.parseScaled(getText(tag), Prices.DECIMAL_PLACES);
+    /** Returns the value times 10 to the power of {@code scale}, or {@link Decimals#INVALID} if it is negative or needs rounding. */
+    public long findQuantity(int tag, int scale) {
+        return scale == 0 ? findCount(tag) : Decimals.parseQuantity(getText(tag), scale);
     }
 
-    public long getPrice(int tag) throws InvalidFieldException {
-        long price = findPrice(tag);
-        if (price == Decimals.INVALID) {
-            throw createError(tag, "a price");
-        }
-        return price;
+    /** Returns the value times 10 to the power of {@code scale}, rounded half up, or {@link Decimals#INVALID}. */
+    public long findPrice(int tag, int scale) {
+        return Decimals.parseScaled(getText(tag), scale);
+    }
+
+    /** Returns whether the value is so long that it may have more than {@code scale} decimal places. */
+    public boolean mayExceedPlaces(int tag, int scale) {
+        int range = ranges[getIndex(tag)];
+        return range != ABSENT && (range & MAX_VALUE_LENGTH) > scale + 1;
     }
 
     public InvalidFieldException createError(int tag, String expected) {
