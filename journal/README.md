@@ -22,6 +22,7 @@ Each entry gives the problem, the options with their measurements, and what fail
 - [FIX reports in runs, and the plain path](fix-report-runs.md)
 - [Venue breaks and dead venues](venue-breaks.md)
 - [Loading positions, and correcting a day](position-load.md)
+- [Position rows of ended orders](position-rows.md)
 - [The cutoff of a position](position-cutoffs.md)
 - [Moving accounts between groups](account-moves.md)
 - [Orders that must not be sent any more](withheld-orders.md)

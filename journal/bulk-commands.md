@@ -124,3 +124,22 @@ These entries at the usual size and at ten times that, in ms of CPU time, from o
 
 `session detach` is linear in the session's open orders, and would pass the 75 ms failure timeout at about 800,000. It runs only after
 `day close`, so no order waits for it. Steps would need a session state between closing and detached, in which the venue may reconnect.
+
+## Quoting during a cancel-all
+
+A new order was held until the last cancel of its strategy's cancel-all, if its account had any working quantity on the other side. After a cancel-all of 500,000 two-sided
+quotes on one FIX session, 13,519 of the next 28,000 orders were denied as too old, although none crossed an old quote.
+
+| Option | Assessment |
+|---|---|
+| The best working price in each position row | Every plain order would write it, and an order that does cross would still wait for the last cancel. |
+| Cancel the other side of the order's position first, at any price | No search by price, but a requote of every symbol then needs all cancels first. |
+| An index of the covered orders by position, built at the first new order | No wait, but one entry would visit every order, and it needs 4 bytes for each order row. |
+| **One search of the strategy's orders for all held requests, which cancels those that they cross** | Built, as `CrossingOrders`. A step visits 65,536 orders. A request waits for the running search and its own. |
+
+A replace is now held too. An order that passed used to have no covered order on the other side, and now it may be moved across one.
+
+## Many bulk cancels at once
+
+A tick served one strategy, so the cancel-on-disconnect of 600 strategies with 100 orders each took 3.4 s. A tick now continues with the next strategy until one needs a further step.
+Each logon and disconnection also scanned all strategies for the earliest grace period. The stored time is now only a lower bound, at the price of one needless tick.

@@ -142,12 +142,7 @@ final class EntryDispatcher implements RequestProcessor {
         allocations = services.allocations();
         waitingRequests = new WaitingRequests(allocations, this);
         heldRequests = new HeldRequests(
-                services.state().group,
-                services.state().strategies,
-                services.state().positions,
-                services.state().heldRequests,
-                services.bulkCancels(),
-                frame -> dispatchValidEntry(frame, 0));
+                services.state(), services.bulkCancels(), requests, frame -> dispatchValidEntry(frame, 0));
     }
 
     /** Decodes a request or a report in place, unless it may have to wait. */

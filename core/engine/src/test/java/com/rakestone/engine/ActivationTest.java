@@ -3,6 +3,7 @@ package com.rakestone.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.rakestone.engine.api.Alarm;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.UnsupportedJournalException;
 import com.rakestone.legacy.v4.GoldenJournal;
@@ -79,8 +80,11 @@ class ActivationTest {
                 "activation");
         assertThat(replay.engine.getSummary())
                 .usingRecursiveComparison()
-                .ignoringFields("sessions.nextOutboundNumber", "sessions.nextInboundNumber", "digest")
+                .ignoringFields("sessions.nextOutboundNumber", "sessions.nextInboundNumber", "digest", "alarms")
                 .isEqualTo(reference.engine.getSummary());
+        assertThat(replay.engine.getSummary().alarms())
+                .filteredOn(alarm -> alarm.kind() != Alarm.Kind.LOW_CAPACITY)
+                .isEqualTo(reference.engine.getSummary().alarms());
         assertThat(reference.engine.isLive()).isFalse();
         assertThat(replay.transcript.referenceData.activeVersion()).isEqualTo(Versions.V5);
         assertThat(replay.transcript.snapshotRequestCount).isEqualTo(tradingDay == 0 ? 0 : 1);

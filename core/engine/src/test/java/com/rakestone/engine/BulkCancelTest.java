@@ -18,6 +18,8 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BulkCancelTest {
     private static final int ORDER_COUNT = 10_000;
@@ -54,6 +56,93 @@ class BulkCancelTest {
 
         assertThat(venue.listRequests().get(10000).orderId()).isEqualTo(20_001);
         assertThat(finishCancels(Reason.CANCEL_ALL)).hasSize(ORDER_COUNT).doesNotContain(20_001L);
+    }
+
+    @Test
+    void quoteThatCrossesNothingPassesTheRemainingCancels() {
+        venue.confirmRequests();
+        fixture.cancelAll(1, 20_000);
+
+        fixture.applyEntry(fixture.prepareOrder(sell(20_001, 1, 21)));
+        fixture.output.events.clear();
+        fixture.advanceTime(1);
+
+        assertEvents(fixture.output.events, "ACKED 20001");
+        assertThat(venue.queue.getUnansweredCount()).isEqualTo(CANCELS_PER_STEP + CANCELS_PER_PACED_STEP + 1);
+        assertThat(finishCancels(Reason.CANCEL_ALL)).hasSize(ORDER_COUNT).doesNotContain(20_001L);
+    }
+
+    @Test
+    void quoteFollowsOnlyTheCancelsOfTheOrdersThatItCrosses() {
+        startCancelAllWithBestBid();
+
+        fixture.applyEntry(fixture.prepareOrder(sell(20_001, 1, 22)));
+        fixture.advanceTime(1);
+
+        assertThat(listLastOrderIds(3))
+                .containsExactly((long) CANCELS_PER_STEP + CANCELS_PER_PACED_STEP, 10_002L, 20_001L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void replaceFollowsTheCancelOfAnOrderThatItCrosses(boolean isTargetHeld) {
+        startCancelAllWithBestBid();
+        fixture.applyEntry(fixture.prepareOrder(sell(20_001, 1, 23)));
+        if (!isTargetHeld) {
+            fixture.advanceTime(1);
+        }
+
+        fixture.applyEntry(fixture.prepareReplace(sell(20_002, 1, 22), 20_001));
+        fixture.advanceTime(1);
+
+        assertThat(listLastOrderIds(3)).containsSubsequence(10_002L, 20_001L).doesNotContain(10_001L);
+    }
+
+    @Test
+    void heldReplaceCannotMoveACoveredOrderAcrossALaterQuote() {
+        startCancelAllWithBestBid();
+        fixture.applyEntry(fixture.prepareOrder(sell(20_001, 1, 25)));
+        fixture.applyEntry(fixture.prepareReplace(buy(20_002, 1, 24), 10_001));
+        fixture.applyEntry(fixture.prepareOrder(sell(20_003, 1, 24)));
+        fixture.output.events.clear();
+
+        fixture.advanceTime(1);
+
+        assertThat(fixture.output.events)
+                .extracting(event -> event.reason)
+                .containsExactly(Reason.NONE, Reason.CANCEL_PENDING, Reason.NONE);
+    }
+
+    @Test
+    void searchDoesNotServeTheRequestsBehindASecondCancelAll() {
+        startCancelAllWithBestBid();
+        fixture.applyEntry(fixture.prepareOrder(sell(20_001, 1, 25)));
+        fixture.applyEntry(fixture.prepareCancelAll(1, 20_002));
+        fixture.applyEntry(fixture.prepareOrder(buy(20_003, 1, 25)));
+        fixture.advanceTime(1);
+        assertThat(listLastOrderIds(1)).doesNotContain(20_003L);
+
+        fixture.advanceTime(1);
+
+        assertThat(listLastOrderIds(2)).containsExactly(20_001L, 20_003L);
+    }
+
+    @Test
+    void searchOfSeveralStepsContinuesAfterASnapshot() throws IOException {
+        LongStream.rangeClosed(ORDER_COUNT + 1, 70_000).forEach(id -> {
+            fixture.applyEntry(fixture.prepareOrder(buy(id, 1, id == 70_000 ? 22 : 20)));
+            venue.confirmRequests();
+        });
+        fixture.cancelAll(1, 80_000);
+        fixture.applyEntry(fixture.prepareOrder(sell(80_001, 1, 22)));
+        fixture.advanceTime(1);
+        assertThat(listLastOrderIds(2)).doesNotContain(70_000L, 80_001L);
+        Engine restored = restoreSnapshot();
+
+        fixture.advanceTime(1);
+
+        assertThat(listLastOrderIds(2)).containsExactly(70_000L, 80_001L);
+        assertSameDigestAfterReplay(restored);
     }
 
     @Test
@@ -169,6 +258,20 @@ class BulkCancelTest {
         assertEvents(fixture.output.events, "ACKED 20001");
 
         assertSameDigestAfterReplay(restored);
+    }
+
+    /** The cancel-all reaches the two highest bids last: ID 10,001 at 21, and ID 10,002 at 22. */
+    private void startCancelAllWithBestBid() {
+        fixture.submitOrder(buy(10_001, 1, 21));
+        fixture.submitOrder(buy(10_002, 1, 22));
+        venue.confirmRequests();
+        fixture.cancelAll(1, 20_000);
+    }
+
+    private List<Long> listLastOrderIds(int count) {
+        List<Long> orderIds =
+                venue.listRequests().stream().map(request -> request.orderId()).toList();
+        return orderIds.subList(orderIds.size() - count, orderIds.size());
     }
 
     private void restartWithVersion() {

@@ -141,9 +141,9 @@ class LogonTest {
     void logonWithinGracePeriodKeepsOrders() {
         disconnectWithOpenOrder();
         fixture.logOnStrategies();
-        assertThat(fixture.engine.getNextTimerNs()).isEqualTo(Long.MAX_VALUE);
         fixture.advanceTime(2 * SECOND_NS);
         assertThat(venue.listRequests()).isEmpty();
+        assertThat(fixture.engine.getNextTimerNs()).isEqualTo(Long.MAX_VALUE);
     }
 
     @Test

@@ -20,8 +20,10 @@ public final class CapacityPlan {
         long accountCount = workload.limits().accounts().size();
         long symbolCount = workload.symbols().size();
         // A replayed trace gets rows only for its open orders, so that it still shows whether ended orders use them up.
-        long positionCount =
+        long usedPositionCount =
                 Math.min(accountCount * symbolCount, workload.isGenerated() ? trace.countRequests() : openOrderCount);
+        // From 13/16 of the capacity, the gateway deletes unused rows, and later orders must add them again.
+        long positionCount = usedPositionCount * 5 / 4;
         return Stream.of(
                         formatIfHigher("max_open_orders", openOrderCount, defaults.maxOpenOrders()),
                         formatIfHigher(

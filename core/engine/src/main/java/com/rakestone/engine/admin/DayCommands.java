@@ -242,7 +242,8 @@ final class DayCommands {
         }
         new PositionCutoffs(services).endDay();
         state.positions.carryPositionsOver(state.limits.getActiveOverrides());
-        // Prepared rows may refer to the positions that were just deleted.
+        // Prepared rows and the sweep's cursor may refer to the positions that were just deleted.
+        state.review.set(ReviewTable.LAST_SWEPT_POSITION, 0);
         staging.discardRows();
     }
 

@@ -8,6 +8,7 @@ import com.rakestone.engine.api.LimitValues;
 import com.rakestone.engine.api.ResultData;
 import com.rakestone.engine.api.Topology;
 import com.rakestone.engine.order.EngineServices;
+import com.rakestone.engine.risk.CapacityAlarms;
 import com.rakestone.engine.state.AccountTable;
 import com.rakestone.engine.state.Alarms;
 import com.rakestone.engine.state.GroupTable;
@@ -30,6 +31,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.agrona.collections.IntArrayList;
 
 /** Copies state into immutable records. */
@@ -62,7 +64,8 @@ public final class Queries {
                 state.sessions.streamIds().mapToObj(this::describeSession).toList(),
                 state.halts.streamRows().mapToObj(this::describeHalt).toList(),
                 isEveryOrderHalted(),
-                alarms.listActiveAlarms(),
+                Stream.concat(alarms.listActiveAlarms().stream(), CapacityAlarms.streamAlarms(state))
+                        .toList(),
                 alarms.streamOverLimitAccounts()
                         .mapToObj(state.accounts::getName)
                         .toList(),

@@ -53,6 +53,10 @@ final class QueryCommands {
             CommandEntryDecoder entry, boolean includesPositions, Function<AccountPage, ResultData> query) {
         AccountPage page = AccountPage.selectPage(state, entry.targetName(), includesPositions, entry.targetId());
         ResultData rows = query.apply(page);
+        if (page.nextCursor() > 0) {
+            // The next page starts at this row, which must not be reused for another account meanwhile.
+            state.positions.retainPosition(page.nextCursor());
+        }
         return page.nextCursor() == 0 ? rows : new ResultData.Page(rows, page.nextCursor());
     }
 }

@@ -12,7 +12,7 @@ public record Alarm(Kind kind, String detail) {
     public static final String COLD_START_WAIT = "strategies wait for 'accept-journal' or an answer from ";
 
     /**
-     * A break ends after {@link Command.ResyncSessions}, the next three kinds and the last with
+     * A break ends after {@link Command.ResyncSessions}, the next three kinds and RECONCILIATION_NEEDED with
      * {@link Command.ClearBreaks}, and the others with their cause.
      */
     public enum Kind {
@@ -24,7 +24,8 @@ public record Alarm(Kind kind, String detail) {
         SESSION_DOWN,
         LOW_DISK_SPACE,
         HISTORY_IN_DOUBT,
-        RECONCILIATION_NEEDED
+        RECONCILIATION_NEEDED,
+        LOW_CAPACITY
     }
 
     /** A restore has no kind of its own, which earlier builds could not read. */

@@ -103,6 +103,11 @@ public final class BulkCancels {
         }
     }
 
+    /** Cancels an open order ahead of its step, if a later one would. Returns the cost in a step's budget. */
+    public int cancelIfCovered(int order) {
+        return getPendingReason(order) == Reason.NONE ? 0 : pacedCancel.applyAsInt(order);
+    }
+
     private int cancelOrder(int order, int cost) {
         Reason reason = getPendingReason(order);
         if (reason == Reason.NONE) {

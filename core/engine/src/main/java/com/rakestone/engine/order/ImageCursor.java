@@ -117,6 +117,12 @@ final class ImageCursor {
         }
     }
 
+    void skipPosition(int position) {
+        if (position == nextPosition) {
+            nextPosition = state.positions.getInt(position, PositionTable.NEXT_POSITION);
+        }
+    }
+
     private boolean isOrderDue(int order) {
         return state.orders.getInt(order, OrderTable.STRATEGY_ID) == strategyId
                 && remainingOrderCount > 0

@@ -22,7 +22,6 @@ import com.rakestone.protocol.sbe.RiskStatusEndEncoder;
 import com.rakestone.protocol.sbe.ScopeLimitNoticeEncoder;
 import com.rakestone.protocol.sbe.SendWindowEncoder;
 import com.rakestone.protocol.sbe.WallClockOffsetEncoder;
-import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -38,6 +37,7 @@ public final class RiskNotifier {
     private final EntryContext context;
     private final EngineOutput output;
     private final ExpandableArrayBuffer frame = new ExpandableArrayBuffer();
+    private final LimitsNoticeEncoder limitsNotice = new LimitsNoticeEncoder();
 
     public RiskNotifier(EngineServices services) {
         state = services.state();
@@ -47,7 +47,7 @@ public final class RiskNotifier {
 
     public void sendStatus(int strategyId) {
         state.halts.forEachRow(halt -> sendHalt(strategyId, halt, true));
-        sendLimits(permission -> getStrategyId(permission) == strategyId);
+        sendLimits(state.permissions.streamStrategyRows(strategyId));
         for (HaltScope scope : List.of(HaltScope.FIRM, HaltScope.STRATEGY)) {
             ScopeLimitType.ALL.stream()
                     .filter(type -> type.isValidFor(scope))
@@ -93,12 +93,7 @@ public final class RiskNotifier {
 
     /** Must follow a change of permissions or routes. */
     public void notifyTopologyChange() {
-        BitSet loggedOnIds = new BitSet();
-        streamLoggedOnIds().forEach(loggedOnIds::set);
-        state.permissions
-                .streamRows()
-                .filter(permission -> loggedOnIds.get(getStrategyId(permission)))
-                .forEach(this::sendResumeOfAccount);
+        streamLoggedOnPermissions().forEach(this::sendResumeOfAccount);
         streamLoggedOnIds().forEach(this::sendStatus);
     }
 
@@ -123,7 +118,7 @@ public final class RiskNotifier {
     }
 
     public void notifyLimitChange(IntPredicate accountIdFilter) {
-        sendLimits(permission -> accountIdFilter.test(getAccountId(permission)));
+        sendLimits(streamLoggedOnPermissions().filter(permission -> accountIdFilter.test(getAccountId(permission))));
     }
 
     public void notifyScopeLimitChange(HaltTarget target, ScopeLimitType type) {
@@ -144,18 +139,18 @@ public final class RiskNotifier {
                         .typeIndex((short) type.getIndex()));
     }
 
-    private void sendLimits(IntPredicate permissionFilter) {
+    private void sendLimits(IntStream permissions) {
         int revision = state.limitHistory.getRevision();
-        state.permissions.streamRows().filter(permissionFilter).forEach(permission -> {
-            LimitsNoticeEncoder notice = new LimitsNoticeEncoder()
-                    .wrap(frame, HEADER_LENGTH)
-                    .revision(revision)
-                    .account(state.accounts.getName(getAccountId(permission)));
-            LimitsNoticeEncoder.LimitsEncoder limits = notice.limitsCount(LimitType.ALL.size());
-            LimitType.ALL.forEach(
-                    type -> limits.next().amount(state.limits.getAccountLimit(getAccountId(permission), type)));
-            sendMessage(getStrategyId(permission), notice);
-        });
+        permissions.forEach(permission -> sendLimits(getStrategyId(permission), getAccountId(permission), revision));
+    }
+
+    private void sendLimits(int strategyId, int accountId, int revision) {
+        limitsNotice.wrap(frame, HEADER_LENGTH).revision(revision).account(state.accounts.getName(accountId));
+        LimitsNoticeEncoder.LimitsEncoder limits = limitsNotice.limitsCount(LimitType.ALL.size());
+        for (int index = 0; index < LimitType.ALL.size(); index++) {
+            limits.next().amount(state.limits.getAccountLimit(accountId, LimitType.ALL.get(index)));
+        }
+        sendMessage(strategyId, limitsNotice);
     }
 
     private void sendHalt(int strategyId, int halt, boolean isHalted) {
@@ -193,6 +188,10 @@ public final class RiskNotifier {
 
     private IntStream streamLoggedOnIds() {
         return state.strategies.streamIds().filter(this::isLoggedOn);
+    }
+
+    private IntStream streamLoggedOnPermissions() {
+        return streamLoggedOnIds().flatMap(state.permissions::streamStrategyRows);
     }
 
     private boolean isLoggedOn(int strategyId) {

@@ -92,6 +92,13 @@ public final class StateImages implements ImageSource {
         }
     }
 
+    /** Must precede the deletion of a position row. */
+    public void skipPosition(int position) {
+        for (int index = 0; index < images.size(); index++) {
+            images.get(index).skipPosition(position);
+        }
+    }
+
     /** A client logs on again only after NOT_PRIMARY. The gateway journals the end of this logon. */
     private void requestNewLogon(long connectionToken, int strategyId, String detail) {
         output.onLogout(connectionToken, strategyId, LogoutReason.NOT_PRIMARY, detail);

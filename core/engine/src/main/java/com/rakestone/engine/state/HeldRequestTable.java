@@ -9,7 +9,7 @@ import com.rakestone.engine.table.RowLayout;
 import com.rakestone.engine.table.SlotTable;
 import org.agrona.DirectBuffer;
 
-/** Each strategy's FIFO queue of the request entries that wait for the last step of its bulk cancel. */
+/** Each strategy's FIFO queue of the request entries that wait for cancels of its bulk cancel. */
 public final class HeldRequestTable extends SlotTable {
     public static final int FRAME_LENGTH = WaitingRequestTable.FRAME.getLength();
 
@@ -43,11 +43,20 @@ public final class HeldRequestTable extends SlotTable {
         strategies.set(strategyId, NEWEST_HELD_REQUEST, row);
     }
 
+    public int getOldestRow(int strategyId) {
+        return strategies.getInt(strategyId, OLDEST_HELD_REQUEST);
+    }
+
+    /** Copies the request into {@code frame}, and returns the row of the next one in its queue. */
+    public int copyRequest(int row, byte[] frame) {
+        getBytes(row, FRAME, frame, 0);
+        return getInt(row, NEXT);
+    }
+
     /** Moves the strategy's oldest request into {@code frame}. */
     public void removeOldestRequest(int strategyId, byte[] frame) {
-        int row = strategies.getInt(strategyId, OLDEST_HELD_REQUEST);
-        getBytes(row, FRAME, frame, 0);
-        strategies.set(strategyId, OLDEST_HELD_REQUEST, get(row, NEXT));
+        int row = getOldestRow(strategyId);
+        strategies.set(strategyId, OLDEST_HELD_REQUEST, copyRequest(row, frame));
         freeRow(row);
     }
 }

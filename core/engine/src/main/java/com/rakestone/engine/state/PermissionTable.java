@@ -23,12 +23,43 @@ public final class PermissionTable extends KeyedTable {
     private List<Permission> listedFormerPermissions = List.of();
     private long listedDigest;
 
+    // By strategy ID: its first row, and the row after its last. A topology inserts each strategy's rows together.
+    private int[] startRows = {};
+    private int[] endRows = {};
+    private long indexedDigest;
+
     PermissionTable() {
         super(createKeyedLayout(), 0);
     }
 
     public boolean isPermitted(int strategyId, int accountId) {
         return findRow(strategyId, accountId) != NO_ROW;
+    }
+
+    /** Returns the strategy's rows in ascending order, without visiting those of other strategies. */
+    public IntStream streamStrategyRows(int strategyId) {
+        if (indexedDigest != getDigest()) {
+            indexStrategies();
+        }
+        return strategyId >= endRows.length
+                ? IntStream.empty()
+                : IntStream.range(startRows[strategyId], endRows[strategyId])
+                        .filter(row -> getInt(row, STRATEGY_ID) == strategyId);
+    }
+
+    private void indexStrategies() {
+        indexedDigest = getDigest();
+        int maxStrategyId =
+                streamRows().map(row -> getInt(row, STRATEGY_ID)).max().orElse(0);
+        startRows = new int[maxStrategyId + 1];
+        endRows = new int[maxStrategyId + 1];
+        forEachRow(row -> {
+            int strategyId = getInt(row, STRATEGY_ID);
+            if (startRows[strategyId] == NO_ROW) {
+                startRows[strategyId] = row;
+            }
+            endRows[strategyId] = row + 1;
+        });
     }
 
     /** Returns each strategy's accounts, in the order of the rows. */

@@ -32,6 +32,9 @@ public final class PositionTable extends KeyedTable {
     /** The position's term of its account's open notional; 0 without {@link AccountTable#HAS_OPEN_NOTIONAL_LIMIT}. */
     public static final Column OPEN_NOTIONAL = LAYOUT.addLong("open_notional");
 
+    /** Only orders have used the row, so it may be deleted while none of them is open. */
+    private static final Column IS_RECLAIMABLE = LAYOUT.addFlag("is_reclaimable");
+
     private final AccountTable accounts;
 
     PositionTable(int initialCapacity, AccountTable accounts) {
@@ -39,13 +42,48 @@ public final class PositionTable extends KeyedTable {
         this.accounts = accounts;
     }
 
+    /** The row stays until the day ends, so the caller may store its number. */
     public int findOrAddPosition(int accountId, int symbolId) {
         int position = findRow(accountId, symbolId);
         if (position == NO_ROW) {
             position = insertRow(accountId, symbolId);
             linkPosition(position);
+        } else {
+            retainPosition(position);
         }
         return position;
+    }
+
+    /** Adds a row for an order. Its number is valid only while an order of the position is open. */
+    public int addReclaimablePosition(int accountId, int symbolId) {
+        int position = insertRow(accountId, symbolId);
+        setFlag(position, IS_RECLAIMABLE, true);
+        linkPosition(position);
+        return position;
+    }
+
+    /** Keeps the row until the day ends. */
+    public void retainPosition(int position) {
+        if (isSet(position, IS_RECLAIMABLE)) {
+            setFlag(position, IS_RECLAIMABLE, false);
+        }
+    }
+
+    public boolean isUnused(int position) {
+        return isSet(position, IS_RECLAIMABLE)
+                && !hasExposure(position)
+                && !isSet(position, OPEN_NOTIONAL)
+                && !isSet(position, IS_OVER_LIMIT);
+    }
+
+    /** {@code previous} precedes {@code position} in its account's list, or is {@code NO_ROW} for the first. */
+    public void deletePosition(int previous, int position) {
+        if (previous == NO_ROW) {
+            accounts.set(getInt(position, ACCOUNT_ID), AccountTable.FIRST_POSITION, get(position, NEXT_POSITION));
+        } else {
+            set(previous, NEXT_POSITION, get(position, NEXT_POSITION));
+        }
+        deleteRow(position);
     }
 
     /** Writes both sides, because a branch on the side would be mispredicted half of the time. */

@@ -43,6 +43,11 @@ public final class ReviewTable extends ScalarTable {
     /** A band waits for the end of that pass. */
     public static final Column IS_RAISING_POSITIONS = LAYOUT.addFlag("is_raising_positions");
 
+    /** The account whose unused positions are deleted next, and the last one that was kept; 0 at the start of its list. */
+    public static final Column SWEPT_ACCOUNT_ID = LAYOUT.addRowNumber("swept_account_id");
+
+    public static final Column LAST_SWEPT_POSITION = LAYOUT.addRowNumber("last_swept_position");
+
     ReviewTable() {
         super(LAYOUT);
     }

@@ -117,6 +117,14 @@ public final class StrategyTable extends TopologyTable {
     /** That cancel-all can still start, so new orders must be excluded from it. */
     public static final Column HAS_RESERVED_BULK_CANCEL = LAYOUT.addFlag("has_reserved_bulk_cancel");
 
+    /** The oldest held requests that a search for crossed orders serves, and the bulk cancel that it searches. */
+    public static final Column SEARCHED_REQUEST_COUNT = LAYOUT.addRowNumber("searched_request_count");
+
+    public static final Column SEARCHED_BULK_CANCEL_NUMBER = LAYOUT.addLong("searched_bulk_cancel_number");
+
+    /** The order row at which that search continues; 0 once it has ended. */
+    public static final Column NEXT_SEARCHED_ORDER = LAYOUT.addRowNumber("next_searched_order");
+
     StrategyTable(int initialCapacity) {
         super(LAYOUT, initialCapacity + 1);
     }

@@ -10,7 +10,10 @@ import com.rakestone.engine.state.StrategyTable;
 import com.rakestone.protocol.sbe.Reason;
 import java.util.concurrent.TimeUnit;
 
-/** The grace periods of cancel-on-disconnect, in journal time. */
+/**
+ * The grace periods of cancel-on-disconnect, in journal time. NEXT_TIMER_NS is only a lower bound of the deadlines, so a logon
+ * or a disconnection scans no other strategy.
+ */
 public final class DisconnectTimers {
     private static final long NO_DEADLINE = 0;
     private static final long SUSPENDED = Long.MAX_VALUE;
@@ -23,9 +26,6 @@ public final class DisconnectTimers {
     private final EntryContext context;
     private final BulkCancels bulkCancels;
 
-    /** A deadline changed in the current entry, so NEXT_TIMER_NS is stale until {@link #fireDueTimers}. */
-    private boolean hasChanged;
-
     public DisconnectTimers(GroupTable group, StrategyTable strategies, EntryContext context, BulkCancels bulkCancels) {
         this.group = group;
         this.strategies = strategies;
@@ -35,7 +35,7 @@ public final class DisconnectTimers {
 
     /** Must be called at the end of every entry. */
     public void fireDueTimers() {
-        if (hasChanged || isDue(group.get(NEXT_TIMER_NS))) {
+        if (isDue(group.get(NEXT_TIMER_NS))) {
             scanDeadlines();
         }
     }
@@ -47,12 +47,11 @@ public final class DisconnectTimers {
             if (isDue(deadlineNs)) {
                 stopTimer(strategyId);
                 bulkCancels.startCancel(strategyId, Reason.STRATEGY_DISCONNECTED);
-            } else if (deadlineNs != NO_DEADLINE && (nextDeadlineNs == NO_DEADLINE || deadlineNs < nextDeadlineNs)) {
-                nextDeadlineNs = deadlineNs;
+            } else if (deadlineNs != NO_DEADLINE) {
+                nextDeadlineNs = selectEarlierDeadline(nextDeadlineNs, deadlineNs);
             }
         }
         group.set(NEXT_TIMER_NS, nextDeadlineNs);
-        hasChanged = false;
     }
 
     boolean isRunning(int strategyId) {
@@ -64,8 +63,9 @@ public final class DisconnectTimers {
         if (strategies.isSet(strategyId, StrategyTable.CANCELS_ON_DISCONNECT)) {
             long gracePeriodNs =
                     TimeUnit.MILLISECONDS.toNanos(strategies.get(strategyId, StrategyTable.GRACE_PERIOD_MS));
-            strategies.set(strategyId, CANCEL_DEADLINE_NS, Math.max(1, context.journalTimeNs + gracePeriodNs));
-            hasChanged = true;
+            long deadlineNs = Math.max(1, context.journalTimeNs + gracePeriodNs);
+            strategies.set(strategyId, CANCEL_DEADLINE_NS, deadlineNs);
+            group.set(NEXT_TIMER_NS, selectEarlierDeadline(group.get(NEXT_TIMER_NS), deadlineNs));
         }
     }
 
@@ -75,7 +75,6 @@ public final class DisconnectTimers {
         if (strategies.isSet(strategyId, StrategyTable.GRACE_PERIOD_MS)) {
             strategies.set(strategyId, CANCEL_DEADLINE_NS, SUSPENDED);
             group.setFlag(GroupTable.HAS_SUSPENDED_TIMERS, true);
-            hasChanged = true;
         } else {
             startTimer(strategyId);
         }
@@ -106,8 +105,11 @@ public final class DisconnectTimers {
     }
 
     void stopTimer(int strategyId) {
-        hasChanged |= isRunning(strategyId);
         strategies.set(strategyId, CANCEL_DEADLINE_NS, NO_DEADLINE);
+    }
+
+    private static long selectEarlierDeadline(long optionalDeadlineNs, long deadlineNs) {
+        return optionalDeadlineNs == NO_DEADLINE ? deadlineNs : Math.min(optionalDeadlineNs, deadlineNs);
     }
 
     private boolean isDue(long deadlineNs) {

@@ -40,6 +40,7 @@ final class OrderAdmission {
     private final LimitChecks limitChecks;
     private final ScopeLimitChecks scopeChecks;
     private final Breaker breaker;
+    private final PositionRows positionRows;
     private final Candidate candidate = new Candidate();
 
     OrderAdmission(EngineServices services, Breaker breaker, Outcome outcome) {
@@ -49,6 +50,7 @@ final class OrderAdmission {
         orders = state.orders;
         context = services.context();
         lifecycle = services.lifecycle();
+        positionRows = new PositionRows(state, services.images());
         admissionChecks = new AdmissionChecks(state, outcome);
         scopeChecks = new ScopeLimitChecks(state, services.exposure(), outcome);
         limitChecks = new LimitChecks(
@@ -59,7 +61,7 @@ final class OrderAdmission {
         long sendDeadlineNs = entry.sendDeadlineNs != 0 ? entry.sendDeadlineNs : computeDeadline(entry.strategyId);
         if (checkAge(entry) && resolveNewOrder(entry) && checkDeadline(sendDeadlineNs) && admitCandidate()) {
             if (candidate.position == NO_ROW) {
-                candidate.position = addPosition();
+                candidate.position = positionRows.addPosition(candidate);
             }
             lifecycle.openOrder(entry.clientOrderId, candidate, state.group.toStoredDeadline(sendDeadlineNs));
         }
@@ -148,6 +150,9 @@ final class OrderAdmission {
             System.arraycopy(entry.instructions, 0, candidate.instructions, 0, OrderInstructions.LENGTH);
         }
         candidate.position = state.positions.findRow(candidate.accountId, candidate.symbolId);
+        if (candidate.position == NO_ROW) {
+            positionRows.reclaimRows();
+        }
         candidate.sessionId = state.routes.findSessionId(candidate.accountId, OrderTerms.getVenueId(entry.attributes));
 
         return candidate.sessionId != 0 || denyUnresolvedOrder(entry);
@@ -226,10 +231,5 @@ final class OrderAdmission {
                         state.symbols.convertPrice(
                                 candidate.symbolId, SymbolTable.BUY_FACTOR, Math.max(0, entry.price)),
                         bandTopValue);
-    }
-
-    private int addPosition() {
-        state.strategies.add(candidate.strategyId, StrategyTable.ADDED_POSITION_COUNT, 1);
-        return state.positions.findOrAddPosition(candidate.accountId, candidate.symbolId);
     }
 }

@@ -67,6 +67,9 @@ final class EngineProblems {
             case OVER_LIMIT -> new Problem(CRITICAL, description, "rakestone exposure --positions");
             case LOW_DISK_SPACE ->
                 new Problem(CRITICAL, description, "move the archive-*.lz4 files off the primary's disk");
+            case LOW_CAPACITY ->
+                new Problem(
+                        CRITICAL, description, "rakestone exposure; kill a runaway strategy, or raise the capacity");
             case HISTORY_IN_DOUBT -> new Problem(CRITICAL, description, selectHistoryStep(alarm));
             case MOVED_ACCOUNT_EXECUTION ->
                 new Problem(
