@@ -48,7 +48,7 @@ and [missed targets](missed-targets.md) has the speed targets.
 | Correcting a date that was too early, but not past in UTC, renews the day's filled notional if `--correct-date` is omitted. | `OpenAdmissionIssuesTest.correctionOfAFutureDateWithoutTheOptionKeepsTheFilledNotional` |
 | A sell that fills above its price band can exceed `max_gross_notional`. | `OpenAdmissionIssuesTest.sellThatFillsAboveTheBandStaysWithinTheGrossLimit` |
 | If a FIX bust restores LeavesQty and overtakes the reports of fills of the same total quantity, that quantity works unreserved until the order's next report. Its fills can exceed a limit. | `CrossedBustTest.quantityThatAnOvertakingBustRestoresIsReserved` |
-| An idle FIX spare whose logon takes over 8 ms fetches its busts only after 100 times that duration, or a minute, so the position is wrong meanwhile. | `SpareSessionTest.spareOfADistantVenueFetchesItsBustsWithinASecond` |
+| An idle FIX standby session whose logon takes over 8 ms fetches its busts only after 100 times that duration, or a minute, so the position is wrong meanwhile. | `StandbySessionTest.spareOfADistantVenueFetchesItsBustsWithinASecond` |
 | `session resync` releases an earlier day's detached FIX order without proof of its end, if the venue answers neither its cancel nor its status request with one. | `DetachedOutcomeTest.resyncKeepsTheExposureOfAnOrderWithoutAFinalReport` |
 | After a failover or an outage, a venue can receive more than the rate limit in one second. | `OpenLimitIssuesTest.backlogForAVenueStaysWithinTheRateLimit` |
 | After a restart of the whole group, a clock that has gone back by less than the outage extends a send deadline by as much. | `StaleRequestScenarioTest.clockOffsetWithinTheOutageDoesNotChangeADeadline` |
@@ -93,7 +93,7 @@ and [missed targets](missed-targets.md) has the speed targets.
 | While a strategy thread's share of the 64 MiB backlog is full, a cancel waits behind its strategy's orders in the socket. | `OverloadTest.cancelOvertakesMoreOrdersThanTheBacklogHolds` |
 | If every replica's disk is slow, a cancel or replace that names the ID of an unanswered replace waits for the lookup of that ID without a limit. | `RetryFilterTest.cancelThatNamesASlowReplaceWaitsUnderOneSecond` |
 | If every replica's disk is slow, the requests behind a full queue of ID lookups, up to 65,536 old retries, wait without a limit. A cancel with a new ID passes them, unless it follows an old cancel's retry. | `RetryFilterTest.cancelAllWaitsUnderOneSecondBehindAFullQueueOfSlowRetries` |
-| While 4,096 FIX executions await a search of the history, their session is down unless it has a spare, and its other reports wait. | `HeldExecutionOverflowTest.pausedSessionWithoutASpareAcksOrders` |
+| While 4,096 FIX executions await a search of the history, their session is down, and its other reports wait. Only the rest of its pool takes new orders. | `HeldExecutionOverflowTest.pausedSessionWithoutASpareAcksOrders` |
 | A path that accepts TCP connections and carries nothing keeps a FIX session down for 11 s. The orders that are acked in the first 1.2 s of that silence wait as long. | `FixAdapterTest.pathThatCarriesNothingCausesAHandoverWithinOneSecond` |
 | With TLS, a gateway whose clock is beyond the expiry of a peer's certificate, but not of its own, cannot connect to that peer. | `TlsCertificateTest.nodeWhoseClockIsBeyondOnlyItsPeersCertificateAcceptsIt` |
 | After all hosts reboot, a lost primary's delayed Logon that follows a FIX venue's scheduled reset can pass for lost history. The group then waits for `confirm-restore`, and its strategies cannot resume from their sequences. | `SequencedSessionTest.delayedLogonAfterAScheduledResetAndAColdStartShowsNoLostHistory` |

@@ -10,4 +10,4 @@
 
 **Cost:** There, an order that crosses an IOC order in flight is denied even without a fault.
 
-**Test:** `SpareSelfTradeTest`.
+**Test:** `PoolSelfTradeTest`.

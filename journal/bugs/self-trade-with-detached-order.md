@@ -10,4 +10,4 @@
 
 **Cost:** That price counts until the whole sum is released.
 
-**Test:** `SpareSelfTradeTest.spareMayNotCrossADetachedOrder`.
+**Test:** `PoolSelfTradeTest.spareMayNotCrossADetachedOrder`.

@@ -10,7 +10,7 @@
 The adapter counts the ticks, because the state machine cannot tell a silent venue from a request that awaits its commit, or from the gateway's own pause.
 
 Independent testing then found that a spare which was already logged on let the orders pass admission, and that they still went to the silent session. They now go to that spare
-(`SpareSessionTest.openSpareTakesTheNewOrdersWhileItsMainSessionIsSilent`).
+(`StandbySessionTest.openSpareTakesTheNewOrdersWhileItsMainSessionIsSilent`).
 
 **Rejected:** Ending the connection after a second. Every stall of a venue would then cause its cancel-on-disconnect.
 

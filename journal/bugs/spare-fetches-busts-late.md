@@ -10,8 +10,8 @@
 Staying logged on would be simpler, but a frozen host would then hold the spare too, which is the fault that it exists for.
 
 **A failed first attempt:** With a fixed interval and a venue 25 ms away, independent testing found the spare logged on 11.7% of the time, and a host's freeze then blocked it.
-The interval is now at least 100 times the last recovery's duration, so a distant venue's busts still take seconds: `SpareSessionTest.spareOfADistantVenueFetchesItsBustsWithinASecond` is expected to fail.
+The interval is now at least 100 times the last recovery's duration, so a distant venue's busts still take seconds: `StandbySessionTest.spareOfADistantVenueFetchesItsBustsWithinASecond` is expected to fail.
 
 **Cost:** About one logon a second for those two days. A bust on a later day still takes up to a minute. Needs version 4.
 
-**Test:** `SpareSessionTest.spareThatHasAFillFetchesItsBustsWithinASecond` and `SpareBustPollTest`.
+**Test:** `StandbySessionTest.spareThatHasAFillFetchesItsBustsWithinASecond` and `StandbyBustPollTest`.

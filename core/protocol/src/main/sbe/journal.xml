@@ -426,6 +426,14 @@
     <field name="sessionId" id="3" type="uint16"/>
   </sbe:message>
 
+  <!-- A session without this row keeps its pool. -->
+  <sbe:message name="StagedPoolMember" id="220">
+    <field name="sessionId" id="1" type="uint16"/>
+    <field name="poolId" id="2" type="uint16" description="The member that the routes name"/>
+    <field name="isStandby" id="3" type="uint8"/>
+    <field name="isDraining" id="4" type="uint8"/>
+  </sbe:message>
+
   <!-- Advances journal time when a timer is due and no other entry arrives. -->
   <sbe:message name="TickEntry" id="20">
   </sbe:message>
@@ -741,7 +749,7 @@
     <field name="sessionId" id="5" type="uint16"/>
     <field name="type" id="6" type="SessionControlType"/>
     <field name="resetPolicy" id="7" type="SequenceResetPolicy"/>
-    <field name="mainSessionId" id="8" type="uint16" description="0 unless the session is a spare"/>
+    <field name="mainSessionId" id="8" type="uint16" description="Only version 4 reads it"/>
   </sbe:message>
 
   <!-- From version 3. A message from the venue of a sequenced session. InboundMessage describes the fields. -->

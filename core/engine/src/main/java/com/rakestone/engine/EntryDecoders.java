@@ -55,6 +55,7 @@ import com.rakestone.protocol.sbe.StagedExtendedSymbolDecoder;
 import com.rakestone.protocol.sbe.StagedKeyDecoder;
 import com.rakestone.protocol.sbe.StagedLimitsDecoder;
 import com.rakestone.protocol.sbe.StagedPermissionDecoder;
+import com.rakestone.protocol.sbe.StagedPoolMemberDecoder;
 import com.rakestone.protocol.sbe.StagedPositionDecoder;
 import com.rakestone.protocol.sbe.StagedRouteDecoder;
 import com.rakestone.protocol.sbe.StagedScopeLimitDecoder;
@@ -148,6 +149,7 @@ final class EntryDecoders {
                         new StagedSettingsDecoder(),
                         new StagedSessionDecoder(),
                         new StagedSessionAddressDecoder(),
+                        new StagedPoolMemberDecoder(),
                         new StagedSharingDecoder(),
                         new StagedAccountGroupDecoder(),
                         new StagedRouteDecoder(),

@@ -29,6 +29,7 @@ import com.rakestone.protocol.sbe.StagedExtendedSymbolEncoder;
 import com.rakestone.protocol.sbe.StagedKeyEncoder;
 import com.rakestone.protocol.sbe.StagedLimitsEncoder;
 import com.rakestone.protocol.sbe.StagedPermissionEncoder;
+import com.rakestone.protocol.sbe.StagedPoolMemberEncoder;
 import com.rakestone.protocol.sbe.StagedPositionEncoder;
 import com.rakestone.protocol.sbe.StagedRouteEncoder;
 import com.rakestone.protocol.sbe.StagedScopeLimitEncoder;
@@ -85,6 +86,7 @@ final class StagedRows {
         stageSettings(topology.rulesVersion(), topology.capacities());
         stageSharing(topology.sharing());
         topology.sessions().forEach(this::stageSession);
+        topology.poolMembers().forEach(this::stagePoolMember);
         topology.routes().forEach(this::stageRoute);
         topology.strategies().forEach(this::stageStrategy);
     }
@@ -134,6 +136,15 @@ final class StagedRows {
                     .keyGeneration(session.keyGeneration())
                     .sessionId(requireId("sessionId", session.sessionId())));
         }
+    }
+
+    private void stagePoolMember(Topology.PoolMember member) {
+        stageRow(new StagedPoolMemberEncoder()
+                .wrap(buffer, 0)
+                .sessionId(requireId("sessionId", member.sessionId()))
+                .poolId(requireId("poolId", member.poolId()))
+                .isStandby((short) (member.isStandby() ? 1 : 0))
+                .isDraining((short) (member.isDraining() ? 1 : 0)));
     }
 
     private void stageRoute(Topology.Route route) {

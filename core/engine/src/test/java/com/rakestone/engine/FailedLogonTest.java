@@ -73,10 +73,9 @@ class FailedLogonTest {
 
     @Test
     void waitingOrdersReturnFromAFailedSpare() {
-        EngineFixture fixture = new EngineFixture(SpareSessionTest.createTopology());
+        EngineFixture fixture = new EngineFixture(StandbySessionTest.createTopology());
         SequencedLink main = new SequencedLink(fixture);
-        SequencedLink spare = new SequencedLink(fixture, SpareSessionTest.SPARE_ID);
-        spare.mainSessionId = main.sessionId;
+        SequencedLink spare = new SequencedLink(fixture, StandbySessionTest.STANDBY_ID);
         spare.maxRequestsPerSecond = 4;
         main.connect();
         main.fireTimer(200);

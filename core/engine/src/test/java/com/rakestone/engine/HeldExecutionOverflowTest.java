@@ -19,7 +19,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class HeldExecutionOverflowTest {
     private static final int FILL_COUNT = HeldExecutionTable.MAX_ROW_COUNT + 1;
 
-    private final EngineFixture fixture = new EngineFixture(SpareSessionTest.createTopology());
+    private final EngineFixture fixture = new EngineFixture(StandbySessionTest.createTopology());
 
     private final SequencedLink link = new SequencedLink(fixture);
 
@@ -99,8 +99,7 @@ class HeldExecutionOverflowTest {
 
     @Test
     void spareTakesTheOrdersOfAPausedSession() {
-        SequencedLink spare = new SequencedLink(fixture, SpareSessionTest.SPARE_ID);
-        spare.mainSessionId = link.sessionId;
+        SequencedLink spare = new SequencedLink(fixture, StandbySessionTest.STANDBY_ID);
         spare.logOn();
         spare.fireTimer(200);
         spare.applyControl(SessionControlType.DISCONNECT);

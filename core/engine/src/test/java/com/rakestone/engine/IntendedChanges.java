@@ -1,8 +1,12 @@
 package com.rakestone.engine;
 
 import com.rakestone.engine.api.OutboundQueue;
+import com.rakestone.engine.state.GroupTable;
+import com.rakestone.engine.state.SessionTable;
 import com.rakestone.legacy.v4.GoldenJournal.Step;
 import com.rakestone.legacy.v4.OutputLines;
+import com.rakestone.protocol.Frame;
+import com.rakestone.protocol.sbe.SessionControlEntryDecoder;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -30,6 +34,10 @@ final class IntendedChanges {
             outcome -> outcome.formatEntry().contains("|type=HEARTBEAT|")
                     && outcome.isRecoveringWithCancel()
                     && outcome.hasAddedLine("connection,.*,RECOVERING,.*"),
+            // The break with which a restore resets a pool's members is not announced, as for any other session.
+            outcome -> outcome.isPooledSession()
+                    && outcome.engine().getState().group.isSet(GroupTable.IS_RESTORING)
+                    && outcome.hasRemovedLine("event,\\d+,SESSION_DOWN,.*"),
             // An invalid message gets a Reject.
             outcome -> outcome.formatEntry().contains("|type=UNEXPECTED|") && outcome.hasAddedLine("slot,.*,REJECT,.*"),
             // An order that is canceled under its own ClOrdID has the reason of its sent cancel.
@@ -47,6 +55,19 @@ final class IntendedChanges {
 
         boolean isFixTimer() {
             return formatEntry().matches("SessionControlEntry .*\\|type=(SILENT_)?TIMER\\|.*");
+        }
+
+        /** Version 4 takes a spare from its session's first entry, and the live engine a standby from the topology. */
+        boolean pairsSpare() {
+            return Frame.getType(new UnsafeBuffer(step.frame()), 0) == SessionControlEntryDecoder.TEMPLATE_ID
+                    && !formatEntry().endsWith("|mainSessionId=0")
+                    && !isPooledSession();
+        }
+
+        boolean isPooledSession() {
+            Matcher matcher = SESSION_ID.matcher(formatEntry());
+            return matcher.find()
+                    && engine.getState().sessions.isSet(Integer.parseInt(matcher.group(1)), SessionTable.POOL_ID);
         }
 
         boolean isRecoveringWithCancel() {
@@ -80,7 +101,9 @@ final class IntendedChanges {
 
     static boolean isDivergence(Step step, List<String> liveLines, Engine engine) {
         Outcome outcome = new Outcome(step, liveLines, engine);
-        return !liveLines.equals(step.lines()) && DIVERGENCES.stream().anyMatch(divergence -> divergence.test(outcome));
+        return outcome.pairsSpare()
+                || (!liveLines.equals(step.lines())
+                        && DIVERGENCES.stream().anyMatch(divergence -> divergence.test(outcome)));
     }
 
     /**

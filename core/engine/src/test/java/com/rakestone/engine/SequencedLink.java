@@ -33,7 +33,6 @@ final class SequencedLink {
     final OutboundQueue queue;
     SequenceResetPolicy resetPolicy = SequenceResetPolicy.NEVER;
     int maxRequestsPerSecond;
-    int mainSessionId;
     boolean sendsOrderIds;
     int tradingDay = EngineFixture.FIRST_DAY;
 
@@ -96,8 +95,7 @@ final class SequencedLink {
                 .maxRequestsPerSecond(maxRequestsPerSecond)
                 .sessionId(sessionId)
                 .type(type)
-                .resetPolicy(resetPolicy)
-                .mainSessionId(mainSessionId));
+                .resetPolicy(resetPolicy));
     }
 
     List<Event> fireTimer(long elapsedMs) {

@@ -23,16 +23,15 @@ class SessionAvailabilityTest {
     private final SequencedLink spare;
 
     SessionAvailabilityTest() {
-        fixture = new EngineFixture(SpareSessionTest.createTopology());
+        fixture = new EngineFixture(StandbySessionTest.createTopology());
         main = new SequencedLink(fixture);
-        spare = new SequencedLink(fixture, SpareSessionTest.SPARE_ID);
+        spare = new SequencedLink(fixture, StandbySessionTest.STANDBY_ID);
     }
 
     @BeforeEach
     void placeOrder() {
         main.maxRequestsPerSecond = 100;
         spare.maxRequestsPerSecond = 100;
-        spare.mainSessionId = main.sessionId;
         main.logOn();
         spare.fireTimer(0);
         fixture.submitOrder(buy(1, 10, 20));
@@ -74,13 +73,15 @@ class SessionAvailabilityTest {
     }
 
     @Test
-    void breakOfADivertedSessionIsAnnounced() {
+    void breakIsAnnouncedOnceNoOtherMemberTakesOrders() {
         divertToSpare();
         main.connect();
         main.receive(InboundType.LOGON, 0);
 
         main.receive(InboundType.UNEXPECTED, 0);
+        assertThat(listSessionEvents()).isEqualTo("DOWN UP");
 
+        spare.applyControl(SessionControlType.DISCONNECT);
         assertThat(listSessionEvents()).isEqualTo("DOWN UP DOWN");
     }
 

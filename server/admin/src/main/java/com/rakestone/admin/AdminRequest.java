@@ -95,6 +95,9 @@ public sealed interface AdminRequest {
     /** Makes one replica refuse revoked admin keys until it restarts, even if it cannot receive the journal. */
     record AnnounceRevocations(List<Command.RevokeKeys> revocations) implements AdminRequest {}
 
+    /** Makes one replica read from its file the FIX sessions that it has started without. */
+    record LoadSessions() implements AdminRequest {}
+
     /** Makes one replica archive its committed entries. It answers UNKNOWN until {@code index} is archived. */
     record ArchiveJournal(long index) implements AdminRequest {}
 

@@ -55,7 +55,8 @@ public final class GroupCommands {
                 sessions.stream().map(this::buildSession).toList(),
                 groupRoutes,
                 strategies,
-                buildSharing(groupRoutes));
+                buildSharing(groupRoutes),
+                sessions.stream().map(this::buildPoolMember).toList());
     }
 
     /** Describes a route, a strategy or a permission of {@code current} that the configuration no longer gives to this group. */
@@ -145,6 +146,11 @@ public final class GroupCommands {
         return routes.getSessions(account).stream()
                 .filter(session -> session.group() == groupId)
                 .map(session -> new Topology.Route(account, session.id()));
+    }
+
+    private Topology.PoolMember buildPoolMember(SessionConfiguration session) {
+        return new Topology.PoolMember(
+                session.id(), routes.getPoolId(session), session.isStandby(), session.draining());
     }
 
     private Topology.Session buildSession(SessionConfiguration session) {

@@ -68,7 +68,8 @@ public abstract class CommonClusterOptions {
 
     @Option(
             names = "--fix-spares",
-            description = "Give each FIX session a spare, which takes new orders while its logon is blocked.")
+            description =
+                    "Add a standby to each pool of FIX sessions, which takes new orders while the others' logons are blocked.")
     protected boolean hasFixSpares;
 
     protected VenueProtocolOptions createVenueProtocolOptions() {

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.ToIntBiFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -36,6 +37,7 @@ public final class ClusterBuilder {
     private BiFunction<String, List<String>, List<List<String>>> accountSplitter =
             (venue, accounts) -> List.of(accounts);
     private boolean hasFixSpares;
+    private ToIntBiFunction<String, Integer> poolSizes = (venue, groupId) -> 1;
     private final List<String> overrides = new ArrayList<>();
 
     /** Returns strategies 1 to {@code count}. Strategy N trades the account {@code ACCOUNTN}. */
@@ -96,7 +98,7 @@ public final class ClusterBuilder {
         return this;
     }
 
-    /** Gives each FIX session a spare. */
+    /** Gives each pool of FIX sessions a standby. */
     public ClusterBuilder fixSpares(boolean isEnabled) {
         hasFixSpares = isEnabled;
         return this;
@@ -117,6 +119,12 @@ public final class ClusterBuilder {
     /** {@code splitter} maps a venue's name and a group's accounts to the accounts of each session. */
     public ClusterBuilder accountSplitter(BiFunction<String, List<String>, List<List<String>>> splitter) {
         accountSplitter = splitter;
+        return this;
+    }
+
+    /** {@code sizes} maps a venue's name and a group's ID to the active sessions in each of their pools. */
+    public ClusterBuilder poolSizes(ToIntBiFunction<String, Integer> sizes) {
+        poolSizes = sizes;
         return this;
     }
 
@@ -214,22 +222,23 @@ public final class ClusterBuilder {
             List<String> accounts = layout == Layout.PER_ACCOUNT ? getAccountsOfGroup(groupId) : List.of();
             for (String venue : layout == Layout.PER_VENUE ? venueNames.subList(groupId - 1, groupId) : venueNames) {
                 for (List<String> sessionAccounts : splitAccounts(venue, accounts)) {
-                    int sessionId = sessions.size() + 1;
-                    SessionConfiguration session = new SessionConfiguration(sessionId, venue, groupId, sessionAccounts);
-                    boolean isFix = isFixVenue.test(venue);
-                    sessions.add(isFix ? session.withFix(new FixSessionSettings("FIRM" + sessionId)) : session);
-                    if (isFix && hasFixSpares) {
-                        sessions.add(new SessionConfiguration(sessionId + 1, venue, groupId, List.of())
-                                .withFix(new FixSessionSettings(
-                                        "FIRM" + (sessionId + 1),
-                                        Optional.empty(),
-                                        Optional.empty(),
-                                        Optional.of(sessionId))));
-                    }
+                    addPool(sessions, venue, groupId, sessionAccounts);
                 }
             }
         }
         return sessions;
+    }
+
+    private void addPool(List<SessionConfiguration> sessions, String venue, int groupId, List<String> accounts) {
+        boolean isFix = isFixVenue.test(venue);
+        int activeCount = poolSizes.applyAsInt(venue, groupId);
+        for (int index = 0; index < activeCount + (isFix && hasFixSpares ? 1 : 0); index++) {
+            int sessionId = sessions.size() + 1;
+            Optional<FixSessionSettings> fix =
+                    isFix ? Optional.of(new FixSessionSettings("FIRM" + sessionId)) : Optional.empty();
+            sessions.add(
+                    new SessionConfiguration(sessionId, venue, groupId, accounts, index == activeCount, false, fix));
+        }
     }
 
     /** Returns the accounts of each session. If {@code accounts} is empty, the first one takes every unlisted account. */

@@ -132,12 +132,13 @@ final class ConfigurationRules {
                                 == session.getFix().signingKeyFile().isPresent(),
                         keyPath + ".signing_key_file",
                         "must be set if, and only if, venue " + session.venue() + " has a logon_signature");
-                checkSpare(session, keyPath + ".spare_for", sessions.subList(0, index), sessions);
+                checkSpare(session, keyPath + ".spare_for", sessions);
             } else {
                 require(
                         session.fix().isEmpty(),
                         keyPath,
                         "venue " + session.venue() + " does not have protocol = \"fix\"");
+                require(!session.standby(), "sessions[" + index + "].standby", "needs a venue with protocol = \"fix\"");
             }
         }
     }
@@ -149,11 +150,7 @@ final class ConfigurationRules {
                 gateway.watchdogTimeoutMs() + " needs durability = \"disk\", because a kill loses unsynced entries");
     }
 
-    private static void checkSpare(
-            SessionConfiguration spare,
-            String keyPath,
-            List<SessionConfiguration> earlierSessions,
-            List<SessionConfiguration> sessions) {
+    private static void checkSpare(SessionConfiguration spare, String keyPath, List<SessionConfiguration> sessions) {
         if (spare.getMainSessionId().isEmpty()) {
             return;
         }
@@ -167,11 +164,6 @@ final class ConfigurationRules {
                 keyPath,
                 mainId + " is not the ID of a session of group " + spare.group() + " at venue " + spare.venue()
                         + " that is not a spare itself");
-        require(
-                earlierSessions.stream()
-                        .noneMatch(other -> other.getMainSessionId().equals(spare.getMainSessionId())),
-                keyPath,
-                "session " + mainId + " already has a spare");
         require(
                 spare.accounts().isEmpty(),
                 keyPath,

@@ -11,7 +11,7 @@ import java.util.Optional;
  *
  * @param credentialsFile has one {@code TAG=VALUE} on each line, such as {@code 554=password}, for the Logon
  * @param signingKeyFile the key for the venue's {@link FixLogonSignature}
- * @param spareFor the session whose new orders this one takes while that session cannot log on
+ * @param spareFor makes the session a standby in the pool of that session
  */
 public record FixSessionSettings(
         String senderCompId,

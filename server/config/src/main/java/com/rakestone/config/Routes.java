@@ -1,28 +1,53 @@
 package com.rakestone.config;
 
 import com.rakestone.config.toml.InvalidSettingException;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 
-/** The map from (account, venue) to a session. */
+/** The map from (account, venue) to a pool of sessions, which its member with the lowest ID represents. */
 public final class Routes {
     /** Represents every account that no session lists. It is not a valid name. */
     private static final String UNLISTED_ACCOUNT = "";
 
     private final Map<String, Map<String, SessionConfiguration>> sessionsByVenueAndAccount = new LinkedHashMap<>();
 
+    private final Map<Integer, Integer> poolIdsBySession = new HashMap<>();
+
+    private record PoolKey(String venue, int groupId, Set<String> accounts) {}
+
     Routes(List<SessionConfiguration> sessions) {
-        for (int index = 0; index < sessions.size(); index++) {
-            SessionConfiguration session = sessions.get(index);
-            if (session.getMainSessionId().isPresent()) {
-                continue;
+        Map<PoolKey, List<SessionConfiguration>> pools = sessions.stream()
+                .filter(session -> session.getMainSessionId().isEmpty())
+                .collect(Collectors.groupingBy(
+                        session -> new PoolKey(session.venue(), session.group(), Set.copyOf(session.accounts())),
+                        LinkedHashMap::new,
+                        Collectors.toList()));
+        for (List<SessionConfiguration> members : pools.values()) {
+            SessionConfiguration first = Collections.min(members, Comparator.comparingInt(SessionConfiguration::id));
+            String keyPath = "sessions[" + sessions.indexOf(first) + "]";
+            if (members.stream().allMatch(member -> member.standby() || member.draining())) {
+                throw new InvalidSettingException(
+                        keyPath, "every session in the pool of session " + first.id() + " is standby or draining");
             }
-            for (String account : session.accounts().isEmpty() ? List.of(UNLISTED_ACCOUNT) : session.accounts()) {
-                addRoute(account, session, "sessions[" + index + "].accounts");
+            members.forEach(member -> poolIdsBySession.put(member.id(), first.id()));
+            for (String account : first.accounts().isEmpty() ? List.of(UNLISTED_ACCOUNT) : first.accounts()) {
+                addRoute(account, first, keyPath + ".accounts");
             }
         }
+    }
+
+    /** Returns the ID of the session that represents the pool of {@code session}. */
+    public int getPoolId(SessionConfiguration session) {
+        return Objects.requireNonNull(
+                poolIdsBySession.get(session.getMainSessionId().orElse(session.id())));
     }
 
     public Optional<SessionConfiguration> findSession(String account, String venue) {
@@ -60,7 +85,7 @@ public final class Routes {
             String subject = account.equals(UNLISTED_ACCOUNT) ? "every unlisted account" : "account '" + account + "'";
             throw new InvalidSettingException(
                     keyPath,
-                    "sessions %d and %d both route %s to venue %s"
+                    "sessions %d and %d both route %s to venue %s; the sessions of a pool need the same group and accounts"
                             .formatted(previous.id(), session.id(), subject, session.venue()));
         }
     }

@@ -10,16 +10,26 @@ import java.util.Optional;
  *
  * @param venue the name of the venue
  * @param group the ID of the group that serves the session
- * @param accounts the accounts routed to it; if empty, every account that no other session of the venue lists
+ * @param accounts the accounts routed to it; if empty, every account that no other session of the venue lists. A
+ *     venue's sessions with the same accounts form a pool.
+ * @param standby the session is logged on, and takes orders, only while no other session of its pool can
+ * @param draining the session takes no new order
  */
 public record SessionConfiguration(
         @Range(min = 1, max = ClusterConfiguration.MAX_ID) int id,
         String venue,
         int group,
         @Default("[]") List<String> accounts,
+        @Default("false") boolean standby,
+        @Default("false") boolean draining,
         Optional<FixSessionSettings> fix) {
     public SessionConfiguration {
         accounts = List.copyOf(accounts);
+    }
+
+    public SessionConfiguration(
+            int id, String venue, int group, List<String> accounts, Optional<FixSessionSettings> fix) {
+        this(id, venue, group, accounts, false, false, fix);
     }
 
     /** Creates a session of a venue with the simulated protocol. */
@@ -31,12 +41,24 @@ public record SessionConfiguration(
         return fix.orElseThrow(() -> new InvalidInputException("session " + id + " has no [sessions.fix] table"));
     }
 
-    /** Is empty unless this is a spare session, which has no route. */
+    /** Returns the session whose pool this one joins as a standby, instead of listing its accounts. */
     public Optional<Integer> getMainSessionId() {
         return fix.flatMap(FixSessionSettings::spareFor);
     }
 
+    public boolean isStandby() {
+        return standby || getMainSessionId().isPresent();
+    }
+
+    public SessionConfiguration withAccounts(List<String> newAccounts) {
+        return new SessionConfiguration(id, venue, group, newAccounts, standby, draining, fix);
+    }
+
+    public SessionConfiguration withDraining(boolean isDraining) {
+        return new SessionConfiguration(id, venue, group, accounts, standby, isDraining, fix);
+    }
+
     public SessionConfiguration withFix(FixSessionSettings settings) {
-        return new SessionConfiguration(id, venue, group, accounts, Optional.of(settings));
+        return new SessionConfiguration(id, venue, group, accounts, standby, draining, Optional.of(settings));
     }
 }

@@ -71,7 +71,6 @@ class ClusterConfigurationTest {
             name = "BRAVO" | '' | venues[1].name: required key is missing
             127.0.0.1:7006 | 127.0.0.1:7000 | address 127.0.0.1:7000 is used twice
             gateway-1-1 | gateway-1-0 | gateway-1-0 on 127.0.0.1 is used twice
-            venue = "BRAVO" | venue = "ALPHA" | sessions 1 and 2 both route every unlisted account to venue ALPHA
             """)
     void inconsistentTablesAreRefused(String original, String replacement, String expectedMessage) {
         Path file = writeEditedFile(original, replacement);

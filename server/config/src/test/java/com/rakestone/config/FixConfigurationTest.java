@@ -141,7 +141,7 @@ class FixConfigurationTest {
     }
 
     @Test
-    void spareSessionGetsNoRoute() {
+    void standbySessionGetsNoRoute() {
         ClusterConfiguration configuration = ClusterConfigurationTest.build(
                 new ClusterBuilder().fixVenues(name -> true, List.of()).fixSpares(true), directory);
         configuration.write(directory.resolve("copy.toml"));

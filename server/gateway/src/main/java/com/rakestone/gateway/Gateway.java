@@ -46,6 +46,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
 import org.agrona.CloseHelper;
 import org.agrona.concurrent.Agent;
@@ -83,6 +84,7 @@ public final class Gateway implements AutoCloseable {
     private final Replica replica;
     private final CommitLatencyRecorder commitLatency;
     private final StatusCollector statusCollector;
+    private final CopyOnWriteArrayList<Integer> fixSessionIds = new CopyOnWriteArrayList<>();
     private final PipelineControl control;
     private final AdminAgent adminAgent;
 
@@ -110,6 +112,7 @@ public final class Gateway implements AutoCloseable {
         commitLatency = new CommitLatencyRecorder(environment.wallClock());
         engine = createEngineStage();
         replica = createSequencerStage();
+        fixSessionIds.addAll(identity.listFixSessionIds());
         statusCollector = new StatusCollector(
                 channels,
                 replica,
@@ -118,7 +121,7 @@ public final class Gateway implements AutoCloseable {
                 storage,
                 options.replica().versions(),
                 options.state().heap(),
-                identity.listFixSessionIds(),
+                fixSessionIds,
                 identity.countSharingGroups(),
                 environment.hostAlarms());
         control = new PipelineControl(channels, venueStages, replica, statusCollector, createRecoveryAgents());
@@ -303,6 +306,7 @@ public final class Gateway implements AutoCloseable {
                 identity.replicaId(),
                 identity.secret(),
                 environment.initialData(),
+                this::loadAddedSessions,
                 options.state().heap(),
                 options.replica().versions().max());
         AdminAgent agent = new AdminAgent(getTransport(Stage.ADMIN), adminOptions, control, directory);
@@ -312,6 +316,13 @@ public final class Gateway implements AutoCloseable {
         channels.admin().isAdminAcceptFailing = agent::isAcceptFailing;
         channels.admin().isCertificateRefused = environment.isCertificateRefused();
         return agent;
+    }
+
+    /** A process without a FIX session has started no watchdog. */
+    private void loadAddedSessions() {
+        if (!fixSessionIds.isEmpty()) {
+            fixSessionIds.addAllAbsent(environment.venueProtocols().loadAddedSessions());
+        }
     }
 
     private void createStrategyStages() {

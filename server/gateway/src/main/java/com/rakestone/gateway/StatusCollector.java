@@ -133,7 +133,7 @@ record StatusCollector(
                 venueStatus.sessions(),
                 listAlarms(status.peers(), engineStatus),
                 replication,
-                fixSessionIds);
+                List.copyOf(fixSessionIds));
     }
 
     private List<String> listAlarms(List<PeerStatus> peers, EngineStatus engineStatus) {

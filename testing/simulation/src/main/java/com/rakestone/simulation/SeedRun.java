@@ -34,6 +34,7 @@ public final class SeedRun implements ClusterListener {
     private static final Duration SINGLE_FAULT_DURATION = Duration.ofMillis(1500);
 
     private static final long MEMBER_SEED_MASK = 1L << 32;
+    private static final long POOL_SEED_MASK = 0x706F6F6C73L;
     private static final int SEEDS_PER_RESTORE_RUN = 12;
     private static final int SEEDS_PER_PROCEDURE_RUN = 4;
     private static final int SEEDS_PER_SLOW_PRIMARY_RUN = 12;
@@ -90,6 +91,7 @@ public final class SeedRun implements ClusterListener {
             options.variesFixReports = optionsRandom.nextInt(3) == 0;
         }
         drawMemberCounts(seed, options);
+        drawPools(seed, options);
         cluster = new SimulatedCluster(clusterSeed, options);
         random = cluster.getRandom();
         hash = new RunHash(cluster);
@@ -112,6 +114,15 @@ public final class SeedRun implements ClusterListener {
             RandomOptions.drawLatencies(cluster);
         }
         paths.countPath("durability", cluster.getConfiguration().durability().name());
+    }
+
+    private void drawPools(long seed, ClusterOptions options) {
+        RandomGenerator poolRandom = new SplittableRandom(seed ^ POOL_SEED_MASK);
+        if (poolRandom.nextInt(3) == 0) {
+            int maxSize = poolRandom.nextInt(2, 4);
+            options.builder.poolSizes((venue, groupId) -> venue.equals("ALPHA") ? maxSize : maxSize - 1);
+            paths.countPath("sessions", "POOLS");
+        }
     }
 
     /** A generator of its own leaves the runs with three voters and no learner independent of this choice. */

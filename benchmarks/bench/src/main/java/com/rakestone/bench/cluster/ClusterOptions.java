@@ -96,8 +96,8 @@ public record ClusterOptions(
         } else {
             requireGroupCount(layout == Layout.SHARED ? 1 : venues.size());
         }
-        return builder.accountSplitter(
-                new SessionPlan(sessions, venueProtocol, trace, venues, groupIdsByAccount)::splitAccounts);
+        SessionPlan plan = new SessionPlan(sessions, venueProtocol, trace, venues, groupIdsByAccount);
+        return builder.accountSplitter(plan::splitAccounts).poolSizes(plan::getPoolSize);
     }
 
     private void requireGroupCount(int impliedCount) {

@@ -13,7 +13,7 @@ import java.util.function.ToLongFunction;
 /**
  * The venue sessions of a run.
  *
- * @param totalCount the sessions of all venues and groups, without spares; 0 selects the protocol's default
+ * @param totalCount the sessions of all venues and groups, without standbys; 0 selects the protocol's default
  * @param throttle each session's requests per second; 0 for no limit
  */
 public record SessionOptions(int totalCount, int throttle) {

@@ -2,14 +2,12 @@ package com.rakestone.bench.cluster;
 
 import com.rakestone.bench.spool.TraceSummary;
 import com.rakestone.bench.support.Partitions;
-import com.rakestone.config.InvalidInputException;
 import com.rakestone.supervisor.VenueProtocolOptions;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.stream.Collectors;
 
-/** Decides how many sessions each group has at each venue, and which accounts each session serves. */
+/** Decides how many sessions each group has at each venue, and which accounts each serves. The sessions of {@code --sessions} form one pool. */
 final class SessionPlan {
     /** A session has one QuickFIX/J thread. This rate leaves it room for bursts, resends and uneven venues. */
     private static final long RATE_PER_FIX_SESSION = 12_500;
@@ -51,23 +49,16 @@ final class SessionPlan {
         return Partitions.balanceItems(
                 accounts,
                 account -> venue.orderCountsByAccount().getOrDefault(account, 1L),
-                sessionCounts.isEmpty() ? countDefaultSessions(venue) : getSessionCount(venueName, accounts));
+                sessionCounts.isEmpty() ? countDefaultSessions(venue) : 1);
+    }
+
+    int getPoolSize(String venueName, int groupId) {
+        return sessionCounts.getOrDefault(new Route(venueName, groupIdsByAccount.isEmpty() ? ONLY_GROUP : groupId), 1);
     }
 
     private int countDefaultSessions(TraceSummary.Venue venue) {
         long venueRate = venue.requestCount() / trace.countSeconds();
         return protocol.isFix() ? protocol.resolveFixSessionCount(1 + venueRate / RATE_PER_FIX_SESSION) : 1;
-    }
-
-    private int getSessionCount(String venueName, List<String> accounts) {
-        int groupId = accounts.isEmpty() ? ONLY_GROUP : getGroupId(accounts.get(0));
-        int count = Objects.requireNonNull(sessionCounts.get(new Route(venueName, groupId)));
-        if (count > Math.max(1, accounts.size())) {
-            throw new InvalidInputException("--sessions gives " + count + " sessions to " + accounts.size()
-                    + " accounts at venue " + venueName + ", but an account uses only one session of a venue;"
-                    + " lower --sessions, or raise --strategies or --venues");
-        }
-        return count;
     }
 
     /** A trace may omit the account of a cancel, so the venue's requests are divided as its orders are. */

@@ -50,14 +50,25 @@ class ClusterOptionsTest {
         }
     }
 
-    @ParameterizedTest
-    @CsvSource({"1, is less than the 2", "30, an account uses only one session"})
-    void impossibleSessionCountIsRefused(int sessionCount, String expectedMessage) {
+    @Test
+    void fewerSessionsThanVenuesAreRefused() {
         Workload workload = Workload.generate(TRAFFIC, new MarketOptions(3, 10, 2, 0));
 
-        assertThatThrownBy(() -> buildCluster(
-                        workload, VenueProtocolName.FIX, Layout.SHARED, new SessionOptions(sessionCount, 0)))
-                .hasMessageContaining(expectedMessage);
+        assertThatThrownBy(() -> buildCluster(workload, VenueProtocolName.FIX, Layout.SHARED, new SessionOptions(1, 0)))
+                .hasMessageContaining("is less than the 2");
+    }
+
+    @Test
+    void sessionsOfAVenueFormOnePool() {
+        Workload workload = Workload.generate(TRAFFIC, new MarketOptions(3, 10, 1, 70));
+
+        ClusterConfiguration configuration =
+                buildCluster(workload, VenueProtocolName.FIX, Layout.SHARED, new SessionOptions(30, 0));
+
+        assertThat(configuration.sessions())
+                .hasSize(30)
+                .extracting(configuration.buildRoutes()::getPoolId)
+                .containsOnly(1);
     }
 
     @Test

@@ -225,7 +225,8 @@ public final class Queries {
                                 accountsByStrategy.getOrDefault(strategyId, List.of()),
                                 state.strategies.getInt(strategyId, StrategyTable.SEND_DEADLINE_MS)))
                         .toList(),
-                allocations.getSharing());
+                allocations.getSharing(),
+                state.sessions.listPoolMembers());
     }
 
     /** Omits exported accounts. They have no limits, so one that got a late execution is over its limit, and stays. */

@@ -73,21 +73,20 @@ final class SessionChanges {
                         sessions.streamTopologyIds().boxed().filter(sessionId -> !plannedIds.contains(sessionId)),
                         current.routes().stream()
                                 .filter(route -> !plannedRoutes.contains(route))
-                                .map(Topology.Route::sessionId))
+                                .map(Topology.Route::sessionId)
+                                .distinct()
+                                .flatMap(poolId ->
+                                        state.pools.streamMemberIds(poolId).boxed()))
                 .forEach(sessionId -> requireAgreementWithVenue(state, sessionId));
         for (Topology.Route route : current.routes()) {
             if (!plannedRoutes.contains(route)) {
                 String subject = "the route of account '" + route.account() + "'";
-                requireNoCarriedExposure(state, route.sessionId(), plannedIds, subject);
-                requireNoCarriedExposure(
-                        state, sessions.getInt(route.sessionId(), SessionTable.SPARE_SESSION_ID), plannedIds, subject);
+                state.pools
+                        .streamMemberIds(route.sessionId())
+                        .forEach(memberId -> requireNoCarriedExposure(state, memberId, plannedIds, subject));
                 requireNoUnreconciledExposure(state, route.account());
             }
         }
-        sessions.streamTopologyIds()
-                .filter(sessionId ->
-                        sessions.isSet(sessionId, SessionTable.MAIN_SESSION_ID) && !plannedIds.contains(sessionId))
-                .forEach(spareId -> requireNoCarriedExposure(state, spareId, plannedIds, "it"));
     }
 
     private static void requireNoUnreconciledExposure(State state, String account) {
@@ -108,7 +107,7 @@ final class SessionChanges {
                 && state.layers.getSessionLayer(sessionId).hasReopenedOrders(sessionId);
     }
 
-    private static void requireNoCarriedExposure(State state, int sessionId, Set<Integer> plannedIds, String subject) {
+    static void requireNoCarriedExposure(State state, int sessionId, Set<Integer> plannedIds, String subject) {
         if (state.sessions.isSet(sessionId, SessionTable.IS_DETACHED)
                 && (plannedIds.contains(sessionId) || !hasExcusedOrders(state, sessionId))
                 && state.carriedExposure.streamSessionRows(sessionId).findAny().isPresent()) {

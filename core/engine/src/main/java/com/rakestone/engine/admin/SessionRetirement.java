@@ -66,6 +66,7 @@ final class SessionRetirement {
             sessions.removeId(sessionId);
         }
         if (sessionIds.length > 0) {
+            PoolChanges.replaceMembers(services, sessions.listPoolMembers());
             services.output().onReferenceDataChanged(state.copyReferenceData());
         }
         return sessionIds.length;

@@ -61,9 +61,11 @@ final class TopologyCommands {
                 .map(id -> new Topology.Strategy(id, List.of(), deadlinesByStrategy.getOrDefault(id, 0)))
                 .toList();
         Topology.Sharing sharing = decodeSharing();
+        List<Topology.PoolMember> members = PoolChanges.decodeMembers(state, sessions);
         List<Topology> topologies = state.staging.decodeRows(
                 new StagedSettingsDecoder(),
-                row -> new Topology(row.rulesVersion(), decodeCapacities(row), sessions, routes, strategies, sharing));
+                row -> new Topology(
+                        row.rulesVersion(), decodeCapacities(row), sessions, routes, strategies, sharing, members));
         Validation.requireRange("settings row count", topologies.size(), 1, 1);
         TopologyValidator validator = new TopologyValidator(state, topologies.get(0), permissions);
         Topology current = queries.getTopologyWithoutPermissions();
@@ -104,6 +106,7 @@ final class TopologyCommands {
         replaceSessions(topology.sessions());
         replaceRoutes(topology.routes());
         replaceStrategies(topology.strategies(), permissions);
+        PoolChanges.replaceMembers(services, topology.poolMembers());
         allocations.applySharing(topology.sharing());
         output.onReferenceDataChanged(state.copyReferenceData());
     }

@@ -48,6 +48,7 @@ final class TopologyValidator {
             requireRetained("strategy", state.strategies.streamIds().boxed().toList(), strategyIds);
             requireRetained("permission", permissions.findRemoval().stream().toList(), Set.of());
         }
+        PoolChanges.validateChange(state, current, topology);
     }
 
     /** A restore opens the lost day, before which the lost history may have moved or shared an account. */

@@ -15,7 +15,7 @@ public interface OutboundQueue {
 
     boolean hasUnansweredCancel();
 
-    /** Returns whether this is a spare session that is not needed now. */
+    /** Returns whether this is a standby session that is not needed now. */
     boolean isStandingBy();
 
     /** Returns whether the session is down while the trading day is open or closing. */

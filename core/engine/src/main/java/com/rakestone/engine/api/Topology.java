@@ -2,16 +2,41 @@ package com.rakestone.engine.api;
 
 import java.util.List;
 
-/** What one group serves. */
+/**
+ * What one group serves.
+ *
+ * @param poolMembers one for each session; empty in a command of release 0.4.0, which changes no pool
+ */
 public record Topology(
         int rulesVersion,
         Capacities capacities,
         List<Session> sessions,
         List<Route> routes,
         List<Strategy> strategies,
-        Sharing sharing) {
+        Sharing sharing,
+        List<PoolMember> poolMembers) {
     /** The version of the order and risk rules that this build implements. */
     public static final int RULES_VERSION = 1;
+
+    /** Creates a topology without pools. */
+    public Topology(
+            int rulesVersion,
+            Capacities capacities,
+            List<Session> sessions,
+            List<Route> routes,
+            List<Strategy> strategies,
+            Sharing sharing) {
+        this(
+                rulesVersion,
+                capacities,
+                sessions,
+                routes,
+                strategies,
+                sharing,
+                sessions.stream()
+                        .map(session -> new PoolMember(session.sessionId()))
+                        .toList());
+    }
 
     /**
      * A session ID belongs to one venue for the life of the group.
@@ -29,10 +54,24 @@ public record Topology(
         }
     }
 
+    /**
+     * A session's part in its pool.
+     *
+     * @param poolId the member that the routes name
+     * @param isStandby the member takes orders only while no active member can
+     * @param isDraining the member takes no new order
+     */
+    public record PoolMember(int sessionId, int poolId, boolean isStandby, boolean isDraining) {
+        /** Creates the only member of a pool. */
+        public PoolMember(int sessionId) {
+            this(sessionId, sessionId, false, false);
+        }
+    }
+
     /** The strategy may trade the account. */
     public record Permission(int strategyId, String account) {}
 
-    /** The account reaches the session's venue through this session. */
+    /** The account reaches the session's venue through this session, or any other of its pool. */
     public record Route(String account, int sessionId) {}
 
     /**

@@ -137,7 +137,7 @@ final class Connections {
         layers.set(sessionId, SequencedSessionTable.GAP_END_NUMBER, 0);
         layers.set(sessionId, LOGON_SLOT, layers.get(sessionId, SequencedSessionTable.NEXT_SLOT));
         layers.setPhase(sessionId, phase);
-        if (services.state().sessions.isSet(sessionId, SessionTable.MAIN_SESSION_ID)) {
+        if (services.state().sessions.isSet(sessionId, SessionTable.IS_STANDBY)) {
             layers.set(sessionId, SequencedSessionTable.LOGON_TIME_NS, context.journalTimeNs);
         }
         slots.assignSlot(sessionId, OutboundMessage.Type.LOGON, layers.get(sessionId, IS_RESET_PENDING));
@@ -206,7 +206,6 @@ final class Connections {
             if (!layers.isSet(sessionId, SequencedSessionTable.HAS_SEARCH_BACKLOG)) {
                 sessionHandler.markSessionUp(sessionId);
             }
-            sessionHandler.announceSpare(sessionId);
         }
     }
 

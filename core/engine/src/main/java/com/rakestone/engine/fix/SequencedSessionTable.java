@@ -79,17 +79,15 @@ public final class SequencedSessionTable extends SmallTable {
     /** A day's first request has had its slot under version 4, so {@link SessionAccountTable} has every order since. */
     public static final Column RECORDS_ACCOUNTS = LAYOUT.addFlag("records_accounts");
 
-    /** The waiting requests up to this number have been considered for the other session of a pair. */
-    public static final Column LAST_MOVE_CHECK_NUMBER = LAYOUT.addLong("last_move_check_number");
-    /** In a spare session: the trading day on which it last got an execution. */
+    /** In a standby session: the trading day on which it last got an execution. */
     public static final Column LAST_EXECUTION_DAY = LAYOUT.addBits("last_execution_day", Integer.SIZE);
 
-    /** In a spare session: when its last Logon got its slot, and how long that recovery took. */
+    /** In a standby session: when its last Logon got its slot, and how long that recovery took. */
     public static final Column LOGON_TIME_NS = LAYOUT.addLong("logon_time_ns");
 
     public static final Column RECOVERY_DURATION_NS = LAYOUT.addLong("recovery_duration_ns");
 
-    /** A spare session that is not needed, and does not connect. */
+    /** A standby session that is not needed, and does not connect. */
     public static final Column IS_STANDING_BY = LAYOUT.addFlag("is_standing_by");
 
     /** An order or replace in a slot below this one is not resent, because the venue may have forgotten consuming it. */

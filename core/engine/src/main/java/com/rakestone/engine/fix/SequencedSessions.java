@@ -2,9 +2,11 @@ package com.rakestone.engine.fix;
 
 import com.rakestone.engine.order.EventPublisher;
 import com.rakestone.engine.state.GroupTable;
+import com.rakestone.engine.state.SessionPools;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.venue.JournalRestore;
+import com.rakestone.engine.venue.PoolMoves;
 import com.rakestone.engine.venue.ReportEntries;
 import com.rakestone.engine.venue.SessionHandler;
 import com.rakestone.protocol.AnswerRunReader;
@@ -38,7 +40,8 @@ public final class SequencedSessions {
     private final InboundSequence inbound;
     private final PlainAnswers plainAnswers;
     private final SequencedTimers timers;
-    private final SpareSessions spares;
+    private final StandbyLogons standbys;
+    private final PoolMoves poolMoves;
     private final SequencedExecutions executions;
 
     SequencedSessions(FixServices fix, SessionHandler sessionHandler, ReportEntries reports, JournalRestore restore) {
@@ -56,7 +59,8 @@ public final class SequencedSessions {
         inbound = new InboundSequence(fix, message, reports, restore, connections);
         plainAnswers = new PlainAnswers(fix, runReader, message, reports);
         executions = new SequencedExecutions(fix, message, reports);
-        spares = new SpareSessions(fix, connections);
+        standbys = new StandbyLogons(fix, sessionHandler, connections);
+        poolMoves = new PoolMoves(fix.services);
         timers = new SequencedTimers(fix, sessionHandler, restore, connections);
     }
 
@@ -70,7 +74,6 @@ public final class SequencedSessions {
         layers.set(sessionId, SequencedSessionTable.REPORT_TIMEOUT_MS, Math.max(0, entry.reportTimeoutMs()));
         sessions.set(sessionId, SessionTable.MAX_REQUESTS_PER_SECOND, Math.max(0, entry.maxRequestsPerSecond()));
         sessions.setFlag(sessionId, SessionTable.IS_VENUE_CLOSED, entry.type() == SessionControlType.CLOSED_TIMER);
-        spares.pairSessions(sessionId, entry.mainSessionId());
         switch (entry.type()) {
             case CONNECT -> connections.startConnection(sessionId, entry.logonNumber());
             case TIMER -> timers.applyTimer(sessionId, false);
@@ -88,7 +91,13 @@ public final class SequencedSessions {
             case REFUSED -> connections.applyRefusedConnection(sessionId);
             default -> connections.applyLostConnection(sessionId);
         }
-        spares.updateStandby(sessionId);
+        standbys.updateStandbys(sessionId);
+        if (sessions.isSet(sessionId, SessionTable.POOL_ID)) {
+            updatePoolMember(sessionId);
+            if (state.pools.isStandby(sessionId) || standbys.isBlocked(sessionId)) {
+                moveWaitingOrders(sessionId);
+            }
+        }
         sendWaitingRequests(sessionId);
     }
 
@@ -117,7 +126,10 @@ public final class SequencedSessions {
     private void applyMessage(int sessionId) {
         if (sessionHandler.checkConnectionEntry(sessionId) && fix.isFixSession(sessionId)) {
             inbound.applyMessage(sessionId);
-            spares.observeMessage(sessionId, message);
+            if (sessions.isSet(sessionId, SessionTable.POOL_ID)) {
+                standbys.observeMessage(sessionId, message);
+                updatePoolMember(sessionId);
+            }
             events.discardVenueDetails();
             sendWaitingRequests(sessionId);
         }
@@ -141,24 +153,29 @@ public final class SequencedSessions {
             if (sessions.get(sessionId, SessionTable.LAYER_ID) == FixLayer.ID) {
                 connections.abandonConnection(sessionId);
                 layers.set(sessionId, SequencedSessionTable.RECOVERY_DEADLINE_NS, 0);
-                spares.announceAvailability(sessionId);
+                sessionHandler.updatePoolMember(sessionId);
             }
         }
     }
 
     void sendWaitingRequests(int sessionId) {
-        if (!spares.isPaired(sessionId)) {
-            slots.assignRequestSlots(sessionId);
-            return;
-        }
-        if (layers.isSet(sessionId, SequencedSessionTable.HAS_SEARCH_BACKLOG)
-                || sessions.isSet(sessionId, SessionTable.IS_DOWN)) {
-            // The session still assigns slots, so its spare must take the new orders first.
-            spares.moveWaitingOrders(sessionId);
-        }
         slots.assignRequestSlots(sessionId);
-        spares.moveWaitingOrders(sessionId);
-        spares.announceAvailability(sessionId);
+    }
+
+    /** After a takeover the active members open within milliseconds, so their first does not take the others' orders. */
+    private void updatePoolMember(int sessionId) {
+        SessionPools pools = state.pools;
+        if (sessionHandler.updatePoolMember(sessionId) && pools.isOpenMember(sessionId)) {
+            pools.streamMemberIds(sessionId)
+                    .filter(memberId -> pools.isStandby(sessionId) || pools.isStandby(memberId))
+                    .forEach(this::moveWaitingOrders);
+        }
+    }
+
+    private void moveWaitingOrders(int sessionId) {
+        if (fix.isFixSession(sessionId)) {
+            poolMoves.moveUnsentOrders(sessionId, slots.getLastPossiblySentNumber(sessionId));
+        }
     }
 
     private boolean tryMakeSequenced(SessionControlEntryDecoder entry) {

@@ -157,7 +157,6 @@ final class Slots {
         long[] words = layers.getWords();
         long layer = layers.getOffset(sessionId);
         boolean isFirstOfDay = LAST_REQUEST_DAY.get(words, layer) != state.group.getTradingDay();
-        // With a spare, a detached session can have requests, which move to the spare.
         if ((isFirstOfDay && isDailyResetDue(sessionId))
                 || SessionTable.IS_DETACHED.isSet(state.sessions.getWords(), SESSIONS.getOffset(sessionId))) {
             return;

@@ -171,7 +171,7 @@ public final class OrderLifecycle {
         queueRequest(order, RequestTable.CANCEL, clientOrderId);
     }
 
-    /** Moves an unsent request to the end of the queue of its session's spare or main session. A NEW request takes its order with it. */
+    /** Moves an unsent request to the end of the queue of another session of its pool. A NEW request takes its order with it. */
     public void moveRequest(int request, int sessionId, int targetId) {
         int order = requests.getInt(request, RequestTable.ORDER);
         int kind = requests.getInt(request, RequestTable.KIND);
@@ -179,11 +179,8 @@ public final class OrderLifecycle {
         if (kind == RequestTable.NEW) {
             orders.set(order, OrderTable.SESSION_ID, targetId);
             long openCount = orders.get(order, OrderTable.IS_OPEN);
-            boolean isReturning = state.sessions.isSet(sessionId, SessionTable.MAIN_SESSION_ID);
-            state.sessions.add(
-                    isReturning ? sessionId : targetId,
-                    SessionTable.SPARE_ORDER_COUNT,
-                    isReturning ? -openCount : openCount);
+            state.sessions.add(sessionId, SessionTable.OPEN_ORDER_COUNT, -openCount);
+            state.sessions.add(targetId, SessionTable.OPEN_ORDER_COUNT, openCount);
         } else if (kind == RequestTable.CANCEL) {
             state.sessions.add(sessionId, SessionTable.UNANSWERED_CANCEL_COUNT, -1);
             state.sessions.add(targetId, SessionTable.UNANSWERED_CANCEL_COUNT, 1);
@@ -395,9 +392,7 @@ public final class OrderLifecycle {
     }
 
     private void countOpenOrder(int strategyId, int sessionId, int increment) {
-        if (SessionTable.MAIN_SESSION_ID.isSet(state.sessions.getWords(), SESSIONS.getOffset(sessionId))) {
-            state.sessions.add(sessionId, SessionTable.SPARE_ORDER_COUNT, increment);
-        }
+        SessionTable.OPEN_ORDER_COUNT.add(state.sessions.getWords(), SESSIONS.getOffset(sessionId), increment);
         StrategyTable.OPEN_ORDER_COUNT.add(strategies.getWords(), STRATEGIES.getOffset(strategyId), increment);
         group.add(GroupTable.OPEN_ORDER_COUNT, increment);
     }

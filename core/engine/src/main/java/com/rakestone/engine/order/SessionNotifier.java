@@ -8,7 +8,7 @@ import com.rakestone.protocol.Event;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Reason;
 
-/** Sends SESSION_DOWN and SESSION_UP to each strategy that has an account routed through the session. */
+/** Sends SESSION_DOWN and SESSION_UP to each strategy that has an account routed through the session. A pool is down while all its members are. */
 public final class SessionNotifier {
     private final State state;
     private final EventPublisher events;
@@ -18,7 +18,7 @@ public final class SessionNotifier {
         this.events = events;
     }
 
-    /** Follows each entry that may have opened, closed or detached {@code sessionId}, which may be or have a spare. */
+    /** Follows each entry that may have opened, closed or detached {@code sessionId}. */
     public void notifyChange(int sessionId) {
         announceChange(sessionId, false);
     }
@@ -34,7 +34,7 @@ public final class SessionNotifier {
 
     /** Also follows the end of a break. A session that is still down is announced at its reconnection. */
     public void notifyReconnection(int sessionId) {
-        announceChange(sessionId, !state.sessions.isSet(sessionId, SessionTable.MAIN_SESSION_ID));
+        announceChange(sessionId, state.sessions.getRoutedSessionId(sessionId) == sessionId);
     }
 
     void notifyBreak(int sessionId) {
@@ -45,8 +45,10 @@ public final class SessionNotifier {
     private void announceChange(int sessionId, boolean endsOutage) {
         SessionTable sessions = state.sessions;
         int routedId = sessions.getRoutedSessionId(sessionId);
-        boolean isDown = sessions.isSet(routedId, SessionTable.HAS_BREAK)
-                || (sessions.isSet(routedId, SessionTable.IS_DOWN) && !state.hasOpenSpare(routedId));
+        state.pools.updateMember(sessionId);
+        boolean isDown = sessions.isSet(sessionId, SessionTable.POOL_ID)
+                ? state.pools.isPoolDown(routedId)
+                : sessions.isSet(sessionId, SessionTable.HAS_BREAK) || sessions.isSet(sessionId, SessionTable.IS_DOWN);
         boolean wasDown = sessions.isSet(routedId, SessionTable.IS_ANNOUNCED_DOWN)
                 || (endsOutage && !sessions.isSet(routedId, SessionTable.IS_ANNOUNCED_UP));
         recordAnnouncement(routedId, isDown);

@@ -91,24 +91,13 @@ public final class AdmissionChecks {
         if (SessionTable.HAS_BREAK.isSet(words, session)) {
             return outcome.deny(Reason.VENUE_BREAK);
         }
-        if (SessionTable.IS_DOWN.isSet(words, session)
-                && !isTreatedAsCancel(candidate)
-                && !(candidate.order == NO_ROW && state.hasOpenSpare(candidate.sessionId))) {
+        if (SessionTable.IS_DOWN.isSet(words, session) && !isTreatedAsCancel(candidate)) {
             return outcome.deny(Reason.SESSION_DOWN);
         }
-        if (SessionTable.SPARE_SESSION_ID.isSet(words, session) && isSentBySpare(candidate)) {
-            return checkQueue(candidate, words, (int) SessionTable.SPARE_SESSION_ID.get(words, session));
-        }
-        return checkQueue(candidate, words, candidate.sessionId);
+        return checkQueue(candidate, words, session);
     }
 
-    private boolean isSentBySpare(Candidate candidate) {
-        return candidate.order == NO_ROW && state.isDivertedToSpare(candidate.sessionId);
-    }
-
-    /** {@code sessionId} is the session that will send the request. */
-    private boolean checkQueue(Candidate candidate, long[] words, int sessionId) {
-        long session = SESSIONS.getOffset(sessionId);
+    private boolean checkQueue(Candidate candidate, long[] words, long session) {
         long unansweredCount = SessionTable.UNANSWERED_COUNT.get(words, session);
         long requestsPerSecond = SessionTable.MAX_REQUESTS_PER_SECOND.get(words, session);
         long ownCount = StrategyTable.UNANSWERED_ADMISSION_COUNT.get(
@@ -117,9 +106,7 @@ public final class AdmissionChecks {
         long capacity = group.get(GroupTable.MAX_UNANSWERED_REQUESTS);
         return (requestsPerSecond == 0
                         || checkThrottle(
-                                requestsPerSecond,
-                                state.layers.getSessionLayer(sessionId).countQueuedRequests(sessionId, unansweredCount),
-                                ownCount))
+                                requestsPerSecond, state.layers.countQueuedRequests(candidate.sessionId), ownCount))
                 && (!CapacityShares.isScarce(capacity, admissionCount)
                         || checkShare(capacity, admissionCount, ownCount));
     }

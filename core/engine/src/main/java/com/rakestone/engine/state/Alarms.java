@@ -77,6 +77,7 @@ public final class Alarms {
 
     public void endBreak(int sessionId) {
         state.sessions.setFlag(sessionId, SessionTable.HAS_BREAK, false);
+        state.pools.updateMember(sessionId);
         state.alarms.removeAlarm(Alarm.Kind.VENUE_BREAK, sessionId);
     }
 

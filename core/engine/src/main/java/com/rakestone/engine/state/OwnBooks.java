@@ -2,6 +2,7 @@ package com.rakestone.engine.state;
 
 import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
+import com.rakestone.engine.api.VenueQueue;
 import com.rakestone.engine.table.Column;
 import com.rakestone.engine.table.KeyedTable;
 import com.rakestone.engine.table.RowLayout;
@@ -15,7 +16,7 @@ import java.util.BitSet;
 /**
  * The best prices of the accounts that prevent self-trades, for each symbol, venue and side. An order counts at the most
  * aggressive price of its versions. One that cannot rest does not count, because its venue ends it before the session's next request,
- * unless a spare session can overtake it.
+ * unless another session of its pool can overtake it.
  */
 public final class OwnBooks {
     /** The lowest price of more pending replaces than this is not searched for after each answer, so it can stay too low. */
@@ -57,13 +58,15 @@ public final class OwnBooks {
                 : findCrossedDetachedPrice(candidate);
     }
 
-    /** A session's detached orders may still work while its spare trades, and the reverse. */
+    /** A session's detached orders may still work while the other members of its pool trade. */
     private long findCrossedDetachedPrice(Candidate candidate) {
-        int mainId = state.sessions.getInt(candidate.sessionId, SessionTable.MAIN_SESSION_ID);
-        int pairedId = mainId != 0 ? mainId : state.sessions.getInt(candidate.sessionId, SessionTable.SPARE_SESSION_ID);
-        return Math.max(
-                getCrossedPrice(getDetachedPriority(candidate.sessionId, candidate), candidate),
-                getCrossedPrice(getDetachedPriority(pairedId, candidate), candidate));
+        long price = 0;
+        for (int sessionId = state.pools.getFirstMemberId(candidate.sessionId);
+                sessionId != 0 && price == 0;
+                sessionId = state.pools.getNextMemberId(sessionId)) {
+            price = getCrossedPrice(getDetachedPriority(sessionId, candidate), candidate);
+        }
+        return price;
     }
 
     private long getDetachedPriority(int sessionId, Candidate candidate) {
@@ -113,6 +116,18 @@ public final class OwnBooks {
         });
     }
 
+    /** Follows the first join of a session's pool, after which its orders that cannot rest count too. */
+    public void reviewSession(int sessionId) {
+        for (long number = state.requests.findNextNumber(sessionId, 0);
+                number != VenueQueue.NO_REQUEST;
+                number = state.requests.findNextNumber(sessionId, number)) {
+            int order = state.requests.getInt(state.requests.findRow(sessionId, number), RequestTable.ORDER);
+            if (orders.isSet(order, OrderTable.IS_OPEN)) {
+                updateOrder(orders.getInt(order, OrderTable.ACCOUNT_ID), order);
+            }
+        }
+    }
+
     public boolean isEnabled(int accountId) {
         return AccountTable.PREVENTS_SELF_TRADES.isSet(accounts.getWords(), Strides.ACCOUNTS.getOffset(accountId));
     }
@@ -140,9 +155,7 @@ public final class OwnBooks {
     }
 
     private boolean canBeOvertaken(int order) {
-        int sessionId = orders.getInt(order, OrderTable.SESSION_ID);
-        return state.sessions.isSet(sessionId, SessionTable.SPARE_SESSION_ID)
-                || state.sessions.isSet(sessionId, SessionTable.MAIN_SESSION_ID);
+        return state.sessions.isSet(orders.getInt(order, OrderTable.SESSION_ID), SessionTable.POOL_ID);
     }
 
     /** A priority of 0 removes the order. */

@@ -5,7 +5,7 @@ import com.rakestone.engine.table.KeyedTable;
 import com.rakestone.engine.table.RowLayout;
 import java.util.BitSet;
 
-/** The session for each (account ID, venue ID). */
+/** The session, or the pool of sessions, for each (account ID, venue ID). */
 public final class RouteTable extends KeyedTable {
     private static final RowLayout LAYOUT = createKeyedLayout();
 

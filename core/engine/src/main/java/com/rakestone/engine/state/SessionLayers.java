@@ -31,6 +31,12 @@ public final class SessionLayers {
         return getSessionLayer(orders.getInt(order, OrderTable.SESSION_ID));
     }
 
+    /** Returns how many of the session's requests delay a new one behind a throttle. */
+    public long countQueuedRequests(int sessionId) {
+        return getSessionLayer(sessionId)
+                .countQueuedRequests(sessionId, sessions.get(sessionId, SessionTable.UNANSWERED_COUNT));
+    }
+
     /** Returns whether a session may have another layer than {@link SessionLayer#FENCED}. No result may depend on it. */
     public boolean isAnyInUse() {
         return isAnyInUse;

@@ -67,13 +67,16 @@ public final class SessionTable extends TopologyTable {
     /** Selects the {@link SessionLayer}, from that layer's first entry on. The stored name is that of version 4's flag. */
     public static final Column LAYER_ID = LAYOUT.addBits("is_sequenced", 2);
 
-    /** In a spare session: the session whose new orders it can take. */
-    public static final Column MAIN_SESSION_ID = LAYOUT.addBits("main_session_id", Short.SIZE);
+    /** In each member of a {@link SessionPools pool}: the member that the routes name. 0 in a session without a pool. */
+    public static final Column POOL_ID = LAYOUT.addBits("pool_id", Short.SIZE);
 
-    public static final Column SPARE_SESSION_ID = LAYOUT.addBits("spare_session_id", Short.SIZE);
+    /** The member takes orders only while no active member can. */
+    public static final Column IS_STANDBY = LAYOUT.addFlag("is_standby");
 
-    /** The open orders of a spare session. */
-    public static final Column SPARE_ORDER_COUNT = LAYOUT.addBits("spare_order_count", Integer.SIZE);
+    /** The member takes no new order. */
+    public static final Column IS_DRAINING = LAYOUT.addFlag("is_draining");
+
+    public static final Column OPEN_ORDER_COUNT = LAYOUT.addBits("open_order_count", Integer.SIZE);
 
     /** The latest of SESSION_DOWN and SESSION_UP that strategies got. Neither is set until the first under version 4. */
     public static final Column IS_ANNOUNCED_DOWN = LAYOUT.addFlag("is_announced_down");
@@ -96,7 +99,12 @@ public final class SessionTable extends TopologyTable {
 
     /** Returns the session that the routes name for the orders of {@code sessionId}. */
     public int getRoutedSessionId(int sessionId) {
-        return isSet(sessionId, MAIN_SESSION_ID) ? getInt(sessionId, MAIN_SESSION_ID) : sessionId;
+        return isSet(sessionId, POOL_ID) ? getInt(sessionId, POOL_ID) : sessionId;
+    }
+
+    public Topology.PoolMember getPoolMember(int sessionId) {
+        return new Topology.PoolMember(
+                sessionId, getRoutedSessionId(sessionId), isSet(sessionId, IS_STANDBY), isSet(sessionId, IS_DRAINING));
     }
 
     /** Returns whether the session has another layer than {@link SessionLayer#FENCED}. */
@@ -158,6 +166,10 @@ public final class SessionTable extends TopologyTable {
                 getText(sessionId, VENUE_NAME),
                 addresses.getAddress(sessionId),
                 addresses.getKeyGeneration(sessionId));
+    }
+
+    public List<Topology.PoolMember> listPoolMembers() {
+        return streamTopologyIds().mapToObj(this::getPoolMember).toList();
     }
 
     public List<Topology.Session> listSessions() {

@@ -84,6 +84,7 @@ public final class State {
     public final OrderScopeIndex orderScopes;
     public final CancelableOrderIndex cancelableOrders;
     public final SessionLayers layers;
+    public final SessionPools pools;
     public final TableSet tables = new TableSet();
 
     private boolean hasPreallocation = true;
@@ -96,6 +97,7 @@ public final class State {
         positions = new PositionTable(preallocation.maxPositions(), accounts);
         orders = new OrderTable(preallocation.maxOpenOrders());
         layers = new SessionLayers(sessions, orders);
+        pools = new SessionPools(sessions, layers, group);
         replaceChains = new ReplaceChainTable(HeapEstimate.countAliasRows(preallocation));
         replaceChainIndex = new ReplaceChainIndex(replaceChains, orders, strategies, group);
         requests = new RequestTable(HeapEstimate.countRequestRows(preallocation, PREALLOCATED_SESSION_COUNT), sessions);
@@ -111,6 +113,7 @@ public final class State {
                 .addTable("counters", counters)
                 .addTable("sessions", sessions)
                 .addTable("session_addresses", sessions.addresses)
+                .addTable("session_pools", pools)
                 .addTable("carried_exposure", carriedExposure)
                 .addTable("routes", routes)
                 .addTable("permissions", permissions)
@@ -258,27 +261,6 @@ public final class State {
         return sessions.streamIds()
                 .map(sessionId -> sessions.getInt(sessionId, SessionTable.VENUE_ID))
                 .anyMatch(venueId -> routes.findSessionId(accountId, venueId) != 0);
-    }
-
-    /** Returns whether {@code sessionId} has a spare session that can send new orders now. */
-    public boolean hasOpenSpare(int sessionId) {
-        int spareId = sessions.getInt(sessionId, SessionTable.SPARE_SESSION_ID);
-        return layers.getSessionLayer(spareId).isOpen(spareId)
-                && sessions.hasLayer(sessionId)
-                && !sessions.isRetired(spareId)
-                && !sessions.isSet(spareId, SessionTable.IS_DOWN)
-                && !sessions.isSet(spareId, SessionTable.HAS_BREAK)
-                && !sessions.isSet(spareId, SessionTable.IS_CLOSING);
-    }
-
-    /** Returns whether only the spare of {@code sessionId} can send its new orders now. */
-    public boolean isDivertedToSpare(int sessionId) {
-        SessionLayer layer = layers.getSessionLayer(sessionId);
-        return hasOpenSpare(sessionId)
-                && (!layer.isOpen(sessionId)
-                        || layer.hasSearchBacklog(sessionId)
-                        || sessions.isSet(sessionId, SessionTable.IS_DOWN)
-                        || sessions.isSet(sessionId, SessionTable.IS_DETACHED));
     }
 
     public IntStream streamPossibleAccounts(int sessionId, int strategyId) {

@@ -108,9 +108,10 @@ final class Breaker {
         return isRepetition ? strategies.get(strategyId, StrategyTable.IDENTICAL_ORDER_COUNT) : 0;
     }
 
-    private static long hashOrder(Candidate candidate) {
+    private long hashOrder(Candidate candidate) {
+        int routedId = state.sessions.getRoutedSessionId(candidate.sessionId);
         long hash = Hashes.combineHash(candidate.accountId, (long) candidate.symbolId << Integer.SIZE);
-        hash = Hashes.combineHash(hash, candidate.selectBySide(candidate.sessionId, -candidate.sessionId));
+        hash = Hashes.combineHash(hash, candidate.selectBySide(routedId, -routedId));
         return Hashes.combineHash(Hashes.combineHash(hash, candidate.quantity), candidate.price);
     }
 

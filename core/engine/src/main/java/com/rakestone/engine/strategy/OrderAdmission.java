@@ -1,5 +1,6 @@
 package com.rakestone.engine.strategy;
 
+import static com.rakestone.engine.state.Strides.SESSIONS;
 import static com.rakestone.engine.state.Strides.STRATEGIES;
 import static com.rakestone.engine.state.Strides.SYMBOLS;
 import static com.rakestone.engine.table.SlotTable.NO_ROW;
@@ -17,6 +18,7 @@ import com.rakestone.engine.state.EntryContext;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.OrderTable;
 import com.rakestone.engine.state.ReplaceChainTable;
+import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.state.StrategyTable;
 import com.rakestone.engine.state.SymbolTable;
@@ -155,6 +157,9 @@ final class OrderAdmission {
         }
         candidate.sessionId = state.routes.findSessionId(candidate.accountId, OrderTerms.getVenueId(entry.attributes));
 
+        if (SessionTable.POOL_ID.isSet(state.sessions.getWords(), SESSIONS.getOffset(candidate.sessionId))) {
+            candidate.sessionId = state.pools.selectSession(candidate.sessionId);
+        }
         return candidate.sessionId != 0 || denyUnresolvedOrder(entry);
     }
 

@@ -23,6 +23,8 @@ final class FrozenValues {
             SymbolCatalog.EMPTY,
             "SymbolRow.terms",
             Optional.empty(),
+            "Topology.poolMembers",
+            List.of(),
             "Session.isVenueClosed",
             false,
             "Session.nextOutboundNumber",

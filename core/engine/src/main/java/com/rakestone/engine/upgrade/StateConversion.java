@@ -18,7 +18,8 @@ final class StateConversion {
             DoubtfulPositionStep::new,
             OutboundSlotStep::new,
             SentRequestStep::new,
-            OrderIdentityStep::new);
+            OrderIdentityStep::new,
+            SessionPoolStep::new);
 
     private final OldTables oldTables;
     private final List<ConversionStep> steps;

@@ -276,6 +276,7 @@ public final class JournalRestore {
     private void requestReset(int sessionId) {
         sessions.set(sessionId, SessionTable.JOURNAL_GENERATION, group.get(JOURNAL_GENERATION));
         sessions.setFlag(sessionId, SessionTable.HAS_BREAK, true);
+        state.pools.updateMember(sessionId);
         sessions.setFlag(sessionId, IS_RESYNC_REQUESTED, true);
     }
 

@@ -67,16 +67,14 @@ public final class SessionHandler {
             unsentRequests.dropStaleRequests(sessionId, venueRequestNumber, entry.wallClockNs());
         }
         markSessionUp(sessionId);
+        updatePoolMember(sessionId);
         services.output().onSessionReconciled(sessionId, entry.epoch(), entry.logonNumber(), venueRequestNumber);
     }
 
     public void applyDown(int sessionId) {
         if (checkConnectionEntry(sessionId) && !sessions.isSet(sessionId, IS_DOWN)) {
             sessions.setFlag(sessionId, IS_DOWN, true);
-            int routedId = sessions.getRoutedSessionId(sessionId);
-            if (sessions.isSet(routedId, IS_DOWN) && !state.hasOpenSpare(routedId)) {
-                notifier.notifyChange(routedId);
-            }
+            notifier.notifyChange(sessionId);
             alarms.raiseSessionDown(sessionId);
         }
     }
@@ -118,12 +116,13 @@ public final class SessionHandler {
         }
     }
 
-    /** Strategies see a venue as up while a spare session takes the new orders of one that is down. */
-    public void announceSpare(int sessionId) {
-        int mainId = sessions.getInt(sessionId, SessionTable.MAIN_SESSION_ID);
-        if (state.hasOpenSpare(mainId) && sessions.isSet(mainId, IS_DOWN)) {
-            notifier.notifyReconnection(mainId);
+    /** Follows each entry that may have opened or closed a connection. Returns whether a pool's member has changed. */
+    public boolean updatePoolMember(int sessionId) {
+        boolean hasChanged = state.pools.updateMember(sessionId);
+        if (hasChanged) {
+            notifier.notifyChange(sessionId);
         }
+        return hasChanged;
     }
 
     public void raiseProtocolChange(int sessionId) {

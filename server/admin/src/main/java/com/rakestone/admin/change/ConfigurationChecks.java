@@ -1,6 +1,7 @@
 package com.rakestone.admin.change;
 
 import com.rakestone.admin.AdminException;
+import com.rakestone.admin.AdminRequest;
 import com.rakestone.admin.GroupCommands;
 import com.rakestone.admin.GroupRequests;
 import com.rakestone.admin.GroupResult;
@@ -116,7 +117,7 @@ record ConfigurationChecks(GroupRequests requests, GroupStates states) {
         }
     }
 
-    /** Any replica can become the primary, and each reads the FIX settings only when it starts. */
+    /** Any replica can become the primary, and each reads the FIX settings from its own file. */
     private void requireFixSupport(int groupId, TopologyChange change) {
         List<Integer> addedIds = requests.configuration().getSessionsOfGroup(groupId).stream()
                 .filter(session -> session.fix().isPresent())
@@ -129,12 +130,27 @@ record ConfigurationChecks(GroupRequests requests, GroupStates states) {
         int replicaCount = requests.configuration().getGroup(groupId).replicas().size();
         for (int replicaId = 0; replicaId < replicaCount; replicaId++) {
             ReplicaStatus status = requests.client().getReplicaStatus(groupId, replicaId, requests.timeout());
+            if (status.isReachable() && !status.fixSessionIds().containsAll(addedIds)) {
+                status = loadSessions(groupId, replicaId);
+            }
             for (int sessionId : addedIds) {
-                findMissingFixSupport(status, sessionId)
-                        .ifPresent(problem -> refuseChange("FIX session " + sessionId + " cannot be added: replica "
-                                + status.replicaId() + " of group " + groupId + " " + problem));
+                Optional<String> problem = findMissingFixSupport(status, sessionId);
+                if (problem.isPresent()) {
+                    refuseChange("FIX session " + sessionId + " cannot be added: replica " + replicaId + " of group "
+                            + groupId + " " + problem.get());
+                }
             }
         }
+    }
+
+    private ReplicaStatus loadSessions(int groupId, int replicaId) {
+        GroupResult reply = requests.client()
+                .sendToReplica(groupId, replicaId, new AdminRequest.LoadSessions(), requests.timeout());
+        if (reply.outcome() != Outcome.DONE) {
+            refuseChange("replica " + replicaId + " of group " + groupId + " cannot load the added FIX sessions: "
+                    + reply.message());
+        }
+        return requests.client().getReplicaStatus(groupId, replicaId, requests.timeout());
     }
 
     private static Optional<String> findMissingFixSupport(ReplicaStatus status, int sessionId) {
@@ -143,7 +159,8 @@ record ConfigurationChecks(GroupRequests requests, GroupStates states) {
         }
         return status.fixSessionIds().contains(sessionId)
                 ? Optional.empty()
-                : Optional.of("started without it; restart that gateway with the edited file");
+                : Optional.of(
+                        "started without it; edit that gateway's file, and restart it if it has no FIX session yet");
     }
 
     /** A move between groups looks like an addition to the new group, so no single group can refuse all of it. */

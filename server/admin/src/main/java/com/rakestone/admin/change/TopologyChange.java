@@ -54,6 +54,7 @@ record TopologyChange(Topology current, Topology planned) {
                                 ? new Topology.Strategy(strategy.strategyId(), List.of())
                                 : strategy)
                         .toList(),
-                planned.sharing());
+                planned.sharing(),
+                planned.poolMembers());
     }
 }

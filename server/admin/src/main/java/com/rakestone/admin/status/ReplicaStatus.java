@@ -14,7 +14,7 @@ import java.util.stream.Stream;
  * @param detail what the replica is waiting for, if anything
  * @param engine on the admin port, empty unless the replica is the primary or is caught up
  * @param alarms the alarms of this process; the group's are in {@code engine}
- * @param fixSessionIds the FIX sessions that this process can run, because its file had them at its start
+ * @param fixSessionIds the FIX sessions that this process can run, because it has read them from its file
  */
 public record ReplicaStatus(
         int replicaId,

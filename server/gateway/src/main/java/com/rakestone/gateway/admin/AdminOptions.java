@@ -13,6 +13,7 @@ import java.util.function.Supplier;
  * What one replica's {@link AdminAgent} serves.
  *
  * @param initialData called on the admin thread, and only if this replica has to initialize a new group
+ * @param sessionLoader serves {@link com.rakestone.admin.AdminRequest.LoadSessions}
  */
 public record AdminOptions(
         ClusterConfiguration configuration,
@@ -20,6 +21,7 @@ public record AdminOptions(
         int replicaId,
         ClusterSecret secret,
         Supplier<InitialData> initialData,
+        Runnable sessionLoader,
         HeapBudget heap,
         int maxVersion) {
     InetSocketAddress getBindAddress() {

@@ -8,6 +8,7 @@ import com.rakestone.admin.CommandOrigin;
 import com.rakestone.admin.GroupCommands;
 import com.rakestone.admin.Outcome;
 import com.rakestone.admin.status.ReplicaStatus;
+import com.rakestone.config.InvalidInputException;
 import com.rakestone.config.VenueProtocolName;
 import com.rakestone.engine.Engine;
 import com.rakestone.engine.api.Command;
@@ -74,6 +75,8 @@ final class AdminRequestHandler {
                     .thenApply(findings -> AdminReply.ofMessage(
                             Outcome.DONE,
                             findings.stream().map(Finding::toString).collect(Collectors.joining("\n"))));
+        } else if (request instanceof AdminRequest.LoadSessions) {
+            return completedFuture(loadSessions());
         } else if (request instanceof AdminRequest.ArchiveJournal archive) {
             return control.archiveJournal(archive.index())
                     .thenApply(reply ->
@@ -151,6 +154,15 @@ final class AdminRequestHandler {
                 .map(shortage -> completedFuture(AdminReply.ofRefusal(shortage)))
                 .orElseGet(() -> submitter.submitCommand(
                         request.origin(), Optional.of(key), includeConfiguredGeneration(command)));
+    }
+
+    private AdminReply loadSessions() {
+        try {
+            options.sessionLoader().run();
+            return AdminReply.ofMessage(Outcome.DONE, "");
+        } catch (InvalidInputException failure) {
+            return AdminReply.ofRefusal(String.valueOf(failure.getMessage()));
+        }
     }
 
     /** This replica's file may have a later generation of a key than the client's file and the journal. */

@@ -29,7 +29,8 @@ record FileAddresses(List<Topology.Session> configuredSessions, List<Topology.Se
                         .toList(),
                 topology.routes(),
                 topology.strategies(),
-                topology.sharing());
+                topology.sharing(),
+                topology.poolMembers());
     }
 
     private boolean isUnchanged(Topology.Session session) {

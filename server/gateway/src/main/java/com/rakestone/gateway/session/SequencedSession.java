@@ -306,7 +306,6 @@ public final class SequencedSession {
                 .maxRequestsPerSecond(settings.maxRequestsPerSecond())
                 .sessionId(journal.getSessionId())
                 .type(type)
-                .resetPolicy(settings.resetPolicy())
-                .mainSessionId(settings.mainSessionId());
+                .resetPolicy(settings.resetPolicy());
     }
 }

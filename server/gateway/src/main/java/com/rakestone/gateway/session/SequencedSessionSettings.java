@@ -10,7 +10,6 @@ import com.rakestone.protocol.sbe.SequenceResetPolicy;
  * @param resendsOrders false for a venue that rejects resent orders and replaces, which are then gap-filled
  * @param maxResendCount the most messages that one ResendRequest asks for
  * @param sendsOrderIds whether cancels and replaces need the venue's OrderID
- * @param mainSessionId the session that this one is the spare of, or 0
  */
 public record SequencedSessionSettings(
         int heartbeatIntervalMs,
@@ -19,5 +18,4 @@ public record SequencedSessionSettings(
         SequenceResetPolicy resetPolicy,
         boolean resendsOrders,
         int maxResendCount,
-        boolean sendsOrderIds,
-        int mainSessionId) {}
+        boolean sendsOrderIds) {}

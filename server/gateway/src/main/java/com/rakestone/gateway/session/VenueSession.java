@@ -61,7 +61,7 @@ final class VenueSession implements AutoCloseable {
         return journal.getState().isDown() || isReady();
     }
 
-    /** A spare session that stands by is as ready as it should be. */
+    /** A standby session that is logged out is as ready as it should be. */
     private boolean isReady() {
         return adapter.getPhase() == VenueAdapter.Phase.SENDING || (isServing && journal.isStandingBy());
     }

@@ -70,6 +70,7 @@ final class AdminFixture {
                         0,
                         secret,
                         () -> InitialData.read(configuration, clock::nanoTime),
+                        () -> {},
                         new HeapBudget(Capacities.DEFAULTS, 1600L << 20),
                         Versions.SUPPORTED.max()),
                 gateway,

@@ -2,14 +2,19 @@ package com.rakestone.cli.node;
 
 import com.rakestone.cli.GroupOption;
 import com.rakestone.config.Address;
+import com.rakestone.config.ClusterConfiguration;
+import com.rakestone.config.VenueProtocolName;
 import com.rakestone.gateway.GatewayProcess;
 import com.rakestone.gateway.adapters.fix.FixProtocol;
 import com.rakestone.gateway.adapters.fix.SavedSessions;
+import com.rakestone.gateway.adapters.fix.SessionProfiles;
 import com.rakestone.gateway.adapters.fix.log.MessageLog;
 import com.rakestone.gateway.adapters.simulated.SimulatedAdapter;
 import com.rakestone.gateway.session.VenueProtocol;
+import com.rakestone.gateway.session.VenueProtocolSelector;
 import com.rakestone.warmup.LoadDetector;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import org.agrona.concurrent.AgentRunner;
 import org.agrona.concurrent.SystemNanoClock;
@@ -50,12 +55,25 @@ public final class GatewayCommand extends NodeCommand {
                 configuration.get().getGroup(groupId).getReplica(replicaId).dataDirectory();
         SavedSessions savedSessions = new SavedSessions(configuration.get(), groupId, dataDirectory);
         Optional<MessageLog> fixLog = MessageLog.create(configuration.get().gateway(), groupId, replicaId);
-        VenueProtocol fixProtocol =
-                FixProtocol.create(configuration.get(), groupId, savedSessions, fixLog.orElse(null));
+        SessionProfiles profiles = new SessionProfiles(configuration.get(), groupId, savedSessions);
+        VenueProtocol fixProtocol = FixProtocol.create(profiles, fixLog.orElse(null));
         GatewayProcess gateway =
-                GatewayProcess.start(configuration.get(), groupId, replicaId, protocol -> switch (protocol) {
-                    case SIMULATED -> SimulatedAdapter.PROTOCOL;
-                    case FIX -> fixProtocol;
+                GatewayProcess.start(configuration.get(), groupId, replicaId, new VenueProtocolSelector() {
+                    @Override
+                    public VenueProtocol selectProtocol(VenueProtocolName name) {
+                        return switch (name) {
+                            case SIMULATED -> SimulatedAdapter.PROTOCOL;
+                            case FIX -> fixProtocol;
+                        };
+                    }
+
+                    @Override
+                    public List<Integer> loadAddedSessions() {
+                        ClusterConfiguration edited = ClusterConfiguration.read(configuration.getFile());
+                        List<Integer> sessionIds = profiles.loadAddedSessions(edited);
+                        new SavedSessions(edited, groupId, dataDirectory).saveSessions(sessionIds::contains);
+                        return sessionIds;
+                    }
                 });
         savedSessions.saveSessions();
         Optional<AgentRunner> fixLogThread = fixLog.map(MessageLog::startThread);

@@ -3,6 +3,7 @@ package com.rakestone.simulation.operator;
 import com.rakestone.config.Address;
 import com.rakestone.config.ClusterBuilder;
 import com.rakestone.config.ClusterConfiguration;
+import com.rakestone.config.Routes;
 import com.rakestone.config.SessionConfiguration;
 import com.rakestone.config.StrategyConfiguration;
 import com.rakestone.config.VenueConfiguration;
@@ -17,6 +18,9 @@ public enum ConfigurationEdit {
     ADD_VENUE,
     CHANGE_VENUE_ADDRESS,
     RENUMBER_SESSION,
+    ADD_POOL_MEMBER,
+    /** A pool's member starts or stops draining. */
+    TOGGLE_DRAINING,
     /** Two venues exchange their sessions' IDs. */
     EXCHANGE_VENUES,
     /** Two venues exchange their groups, with new session IDs. */
@@ -41,37 +45,58 @@ public enum ConfigurationEdit {
             }
             case RENUMBER_SESSION -> {
                 SessionConfiguration old = editor.sessions.remove(random.nextInt(editor.sessions.size()));
-                editor.sessions.add(
-                        new SessionConfiguration(editor.allocateSessionId(), old.venue(), old.group(), old.accounts()));
+                editor.sessions.add(copySession(editor, old, old.venue()));
             }
+            case ADD_POOL_MEMBER -> {
+                SessionConfiguration member = Choices.pickElement(random, editor.sessions);
+                editor.sessions.add(copySession(editor, member, member.venue()));
+            }
+            case TOGGLE_DRAINING -> toggleDraining(editor, configuration.buildRoutes(), random);
             case EXCHANGE_VENUES -> exchangeVenues(editor, SessionConfiguration::id);
             case MOVE_VENUES -> exchangeVenues(editor, session -> editor.allocateSessionId());
             case MOVE_ACCOUNTS ->
-                editor.sessions.replaceAll(old -> new SessionConfiguration(
-                        old.id(),
-                        old.venue(),
-                        old.group(),
-                        old.accounts().stream()
-                                .map(account -> exchangeNames(account, "ACCOUNT1", "ACCOUNT2"))
-                                .toList(),
-                        old.fix()));
+                editor.sessions.replaceAll(old -> old.withAccounts(old.accounts().stream()
+                        .map(account -> exchangeNames(account, "ACCOUNT1", "ACCOUNT2"))
+                        .toList()));
         }
         return editor.buildConfiguration();
     }
 
     /** Returns whether the edit must be accepted while every group is on the same trading day, in the same state. */
     boolean isAllowedMidDay() {
-        return this == ADD_STRATEGY || this == ADD_VENUE || this == CHANGE_VENUE_ADDRESS;
+        return this == ADD_STRATEGY
+                || this == ADD_VENUE
+                || this == CHANGE_VENUE_ADDRESS
+                || this == ADD_POOL_MEMBER
+                || this == TOGGLE_DRAINING;
     }
 
-    /** A FIX venue and a gateway read the CompIDs of their sessions only when they start. */
+    /** A FIX venue reads the CompIDs of its sessions only when it starts. */
     boolean keepsSessionIds() {
-        return this == ADD_STRATEGY || this == CHANGE_VENUE_ADDRESS || this == MOVE_ACCOUNTS;
+        return this == ADD_STRATEGY || this == CHANGE_VENUE_ADDRESS || this == MOVE_ACCOUNTS || this == TOGGLE_DRAINING;
     }
 
     private static ClusterConfiguration changeAddress(ClusterConfiguration configuration, Address old) {
         return configuration.mapAddresses(
                 address -> address.equals(old) ? Address.ofLoopback(old.port() ^ BACKUP_PORT_BIT) : address);
+    }
+
+    private static SessionConfiguration copySession(
+            ConfigurationEditor editor, SessionConfiguration old, String venue) {
+        return new SessionConfiguration(editor.allocateSessionId(), venue, old.group(), old.accounts());
+    }
+
+    /** Each pool keeps an active member. */
+    private static void toggleDraining(ConfigurationEditor editor, Routes routes, RandomGenerator random) {
+        int index = random.nextInt(editor.sessions.size());
+        SessionConfiguration member = editor.sessions.get(index);
+        if (editor.sessions.stream()
+                .anyMatch(other -> other.id() != member.id()
+                        && routes.getPoolId(other) == routes.getPoolId(member)
+                        && !other.isStandby()
+                        && !other.draining())) {
+            editor.sessions.set(index, member.withDraining(!member.draining()));
+        }
     }
 
     private static void addStrategy(ConfigurationEditor editor, RandomGenerator random) {
@@ -102,8 +127,7 @@ public enum ConfigurationEdit {
                 last.simulator()));
         editor.sessions.addAll(editor.sessions.stream()
                 .filter(session -> session.venue().equals(templateName))
-                .map(session ->
-                        new SessionConfiguration(editor.allocateSessionId(), name, session.group(), session.accounts()))
+                .map(session -> copySession(editor, session, name))
                 .toList());
     }
 

@@ -38,21 +38,14 @@ public final class ConfigurationEditor {
     static ClusterConfiguration createOutdatedFile(ClusterConfiguration current, RandomGenerator random) {
         ConfigurationEditor editor = new ConfigurationEditor(current);
         int groupId = editor.groups.get(editor.groups.size() - 1).id();
+        Routes routes = current.buildRoutes();
         if (random.nextBoolean()) {
             editor.groups.removeIf(group -> group.id() == groupId);
             editor.sessions.removeIf(session -> session.group() == groupId);
         } else {
-            editor.sessions.replaceAll(old ->
-                    old.group() == groupId && old.getMainSessionId().isEmpty()
-                            ? new SessionConfiguration(
-                                    old.id(),
-                                    old.venue(),
-                                    groupId,
-                                    List.of("UNUSED" + (old.fix().isPresent() ? old.id() : "")),
-                                    old.fix())
-                            : old);
+            editor.sessions.replaceAll(
+                    old -> old.group() == groupId ? old.withAccounts(List.of("UNUSED" + routes.getPoolId(old))) : old);
         }
-        Routes routes = current.buildRoutes();
         editor.strategies.replaceAll(old -> new StrategyConfiguration(
                 old.id(),
                 old.accounts().stream()

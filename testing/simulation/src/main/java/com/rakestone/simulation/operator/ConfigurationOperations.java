@@ -209,7 +209,7 @@ final class ConfigurationOperations {
     }
 
     private static Set<Object> collectRows(Topology topology) {
-        return Stream.of(topology.sessions(), topology.routes(), topology.strategies())
+        return Stream.of(topology.sessions(), topology.poolMembers(), topology.routes(), topology.strategies())
                 .flatMap(List::stream)
                 .collect(Collectors.toSet());
     }

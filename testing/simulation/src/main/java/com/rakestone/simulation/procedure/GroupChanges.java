@@ -177,10 +177,7 @@ final class GroupChanges {
     }
 
     private static void setAccounts(ConfigurationEditor editor, int groupId, List<String> accounts) {
-        editor.sessions.replaceAll(
-                old -> old.group() == groupId && old.getMainSessionId().isEmpty()
-                        ? new SessionConfiguration(old.id(), old.venue(), groupId, accounts, old.fix())
-                        : old);
+        editor.sessions.replaceAll(old -> old.group() == groupId ? old.withAccounts(accounts) : old);
     }
 
     private SessionConfiguration createSession(String venueName, int groupId, List<String> accounts) {

@@ -3,6 +3,7 @@ package com.rakestone.simulation.procedure;
 import com.rakestone.admin.GroupResult;
 import com.rakestone.admin.change.PositionLoad;
 import com.rakestone.config.FixVenueSettings;
+import com.rakestone.config.SessionConfiguration;
 import com.rakestone.engine.api.Alarm;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.EngineSummary;
@@ -118,8 +119,7 @@ final class Reconciler {
 
     /** Runs until the cluster is idle and {@code mismatchFinder} returns nothing, or returns the mismatch at the timeout. */
     private Optional<String> pollMismatch(Supplier<Optional<String>> mismatchFinder) {
-        boolean hasSpares = cluster.getConfiguration().sessions().stream()
-                .anyMatch(session -> session.getMainSessionId().isPresent());
+        boolean hasSpares = cluster.getConfiguration().sessions().stream().anyMatch(SessionConfiguration::isStandby);
         long deadlineNs = cluster.getTimeNs() + (hasSpares ? SPARE_TIMEOUT : TIMEOUT).toNanos();
         Optional<String> mismatch;
         do {

@@ -6,8 +6,6 @@ import com.rakestone.gateway.adapters.fix.log.SessionRecorder;
 import com.rakestone.gateway.session.FencingModel;
 import com.rakestone.gateway.session.SessionProbe;
 import com.rakestone.gateway.session.VenueProtocol;
-import java.util.HashMap;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Creates the {@link VenueProtocol} of a group's FIX sessions. */
@@ -16,29 +14,16 @@ public final class FixProtocol {
 
     /** Reads the sessions' credentials and certificates, or throws an exception that names the file. */
     public static VenueProtocol create(ClusterConfiguration configuration, int groupId) {
-        return create(configuration, groupId, Map.of(), null);
+        return create(new SessionProfiles(configuration, groupId, null), null);
     }
 
-    /** Also serves the removed sessions in {@code savedSessions}, and records every session in {@code log}. */
-    public static VenueProtocol create(
-            ClusterConfiguration configuration, int groupId, SavedSessions savedSessions, @Nullable MessageLog log) {
-        return create(configuration, groupId, savedSessions.loadRemovedSessions(), log);
-    }
-
-    private static VenueProtocol create(
-            ClusterConfiguration configuration,
-            int groupId,
-            Map<Integer, SessionProfile> removedProfiles,
-            @Nullable MessageLog log) {
-        Map<Integer, SessionProfile> profilesBySession = new HashMap<>(removedProfiles);
-        configuration.getSessionsOfGroup(groupId).stream()
-                .filter(session -> session.fix().isPresent())
-                .forEach(session -> profilesBySession.put(session.id(), SessionProfile.load(configuration, session)));
+    /** Records every session in {@code log}. */
+    public static VenueProtocol create(SessionProfiles profiles, @Nullable MessageLog log) {
         return new VenueProtocol(
                 FencingModel.SEQUENCE_NUMBER,
                 false,
                 (context, endpoint, journal) -> {
-                    SessionProfile profile = profilesBySession.get(endpoint.sessionId());
+                    SessionProfile profile = profiles.findProfile(endpoint.sessionId());
                     if (profile == null) {
                         return new UnconfiguredAdapter(endpoint.sessionId());
                     }

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,8 +34,14 @@ public final class SavedSessions {
 
     /** The replica must hold the lock of its data directory. A full disk must not keep it from starting. */
     public void saveSessions() {
+        saveSessions(sessionId -> true);
+    }
+
+    public void saveSessions(IntPredicate isSelectedId) {
         try {
-            listFixSessions(configuration).forEach(session -> configuration.write(getFile(session)));
+            listFixSessions(configuration).stream()
+                    .filter(session -> isSelectedId.test(session.id()))
+                    .forEach(session -> configuration.write(getFile(session)));
         } catch (UncheckedIOException failure) {
             LOG.warn("The settings of the FIX sessions are not saved: {}", failure.getMessage());
         }

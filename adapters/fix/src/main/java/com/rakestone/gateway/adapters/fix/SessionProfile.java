@@ -32,7 +32,6 @@ record SessionProfile(
         List<FixField> credentials,
         @Nullable LogonSigner logonSigner,
         TlsClient tls,
-        int mainSessionId,
         Set<String> accounts) {
     private static final Logger LOG = LoggerFactory.getLogger(SessionProfile.class);
 
@@ -48,7 +47,6 @@ record SessionProfile(
                         .map(file -> new LogonSigner(venue.getFix(), settings.senderCompId(), credentials, file))
                         .orElse(null),
                 loadTls(venue, configuration.getTlsFiles().getCaFile()),
-                session.getMainSessionId().orElse(0),
                 configuration.strategies().stream()
                         .flatMap(strategy -> strategy.accounts().stream())
                         .collect(Collectors.toUnmodifiableSet()));
@@ -66,8 +64,7 @@ record SessionProfile(
                 },
                 venue.possibleDuplicates() != FixVenueSettings.PossibleDuplicates.GAP_FILL,
                 venue.maxResendMessages(),
-                venue.sendOrderId(),
-                mainSessionId);
+                venue.sendOrderId());
     }
 
     Credentials toLogCredentials() {

@@ -54,7 +54,6 @@ public final class CodecFixture {
                 credentials,
                 signingKeyFile == null ? null : new LogonSigner(venue, "FIRM", credentials, signingKeyFile),
                 TlsClient.PLAINTEXT,
-                0,
                 Set.of("ADDED"));
     }
 

@@ -7,7 +7,6 @@ import static com.rakestone.engine.TestOrder.buy;
 import static com.rakestone.engine.TestOrder.sell;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.rakestone.engine.api.Alarm;
 import com.rakestone.engine.api.Capacities;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.Topology;
@@ -20,34 +19,24 @@ import com.rakestone.protocol.sbe.SessionDownEntryEncoder;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Session 5 is the spare of session 1. Each test starts after its first logon, with order 1 sent on session 1. */
-class SpareSessionTest {
-    static final int SPARE_ID = 5;
+/** Session 5 is a standby in the pool of session 1. Each test starts after its first logon, with order 1 sent on session 1. */
+class StandbySessionTest {
+    static final int STANDBY_ID = 5;
 
     private final EngineFixture fixture = new EngineFixture(createTopology());
     private final SequencedLink main = new SequencedLink(fixture);
-    private final SequencedLink spare = new SequencedLink(fixture, SPARE_ID);
+    private final SequencedLink spare = new SequencedLink(fixture, STANDBY_ID);
 
     static Topology createTopology() {
-        Topology base = EngineFixture.createTopology(Capacities.DEFAULTS);
-        return new Topology(
-                base.rulesVersion(),
-                base.capacities(),
-                Stream.concat(base.sessions().stream(), Stream.of(new Topology.Session(SPARE_ID, 1, "VENUE1")))
-                        .toList(),
-                base.routes(),
-                base.strategies(),
-                base.sharing());
+        return SessionPoolTest.createTopology(List.of(new Topology.PoolMember(STANDBY_ID, 1, true, false)));
     }
 
     @BeforeEach
     void logOnBothSessions() {
-        spare.mainSessionId = main.sessionId;
         main.logOn();
         spare.logOn();
         spare.fireTimer(200);
@@ -75,8 +64,7 @@ class SpareSessionTest {
     void openSpareTakesTheNewOrdersWhileItsMainSessionIsSilent() {
         EngineFixture current = new EngineFixture(createTopology());
         SequencedLink silentMain = new SequencedLink(current);
-        SequencedLink openSpare = new SequencedLink(current, SPARE_ID);
-        openSpare.mainSessionId = silentMain.sessionId;
+        SequencedLink openSpare = new SequencedLink(current, STANDBY_ID);
         silentMain.logOn();
         silentMain.applyControl(SessionControlType.DISCONNECT);
         openSpare.logOn();
@@ -213,18 +201,9 @@ class SpareSessionTest {
     }
 
     @Test
-    void sessionThatHasTradedCannotBecomeASpare() {
-        main.mainSessionId = SPARE_ID;
-        main.fireTimer(200);
-        assertThat(fixture.getActiveAlarms()).containsExactly(Alarm.Kind.MALFORMED_ENTRY);
-        assertThat(main.queue.isStandingBy()).isFalse();
-    }
-
-    @Test
     void sessionBecomesASpareWhileTheDayIsClosing() {
         EngineFixture closingGroup = new EngineFixture(createTopology());
-        SequencedLink lateSpare = new SequencedLink(closingGroup, SPARE_ID);
-        lateSpare.mainSessionId = SequencedLink.SESSION_ID;
+        SequencedLink lateSpare = new SequencedLink(closingGroup, STANDBY_ID);
         closingGroup.applyCommand(new Command.CloseDay());
 
         lateSpare.logOn();

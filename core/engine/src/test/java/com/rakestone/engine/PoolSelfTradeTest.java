@@ -13,14 +13,13 @@ import com.rakestone.protocol.sbe.TimeInForce;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-class SpareSelfTradeTest {
+class PoolSelfTradeTest {
     /** The sell could rest through the spare before the blocked main session delivers the buy. */
     @Test
     void orderMayNotCrossAnUnfinishedImmediateOrder() {
-        EngineFixture fixture = new EngineFixture(SpareSessionTest.createTopology());
+        EngineFixture fixture = new EngineFixture(StandbySessionTest.createTopology());
         SequencedLink main = new SequencedLink(fixture);
-        SequencedLink spare = new SequencedLink(fixture, SpareSessionTest.SPARE_ID);
-        spare.mainSessionId = main.sessionId;
+        SequencedLink spare = new SequencedLink(fixture, StandbySessionTest.STANDBY_ID);
         main.logOn();
         spare.logOn();
         fixture.setLimit(LimitType.PREVENT_SELF_TRADES, 1);
@@ -34,10 +33,9 @@ class SpareSelfTradeTest {
 
     @Test
     void spareMayNotCrossADetachedOrder() {
-        EngineFixture fixture = new EngineFixture(SpareSessionTest.createTopology());
+        EngineFixture fixture = new EngineFixture(StandbySessionTest.createTopology());
         SequencedLink main = new SequencedLink(fixture);
-        SequencedLink spare = new SequencedLink(fixture, SpareSessionTest.SPARE_ID);
-        spare.mainSessionId = main.sessionId;
+        SequencedLink spare = new SequencedLink(fixture, StandbySessionTest.STANDBY_ID);
         main.logOn();
         spare.logOn();
         fixture.setLimit(LimitType.PREVENT_SELF_TRADES, 1);

@@ -6,13 +6,12 @@ import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.SessionControlType;
 import org.junit.jupiter.api.Test;
 
-class SpareBustPollTest {
+class StandbyBustPollTest {
     @Test
     void pollFollowsAFillAndLogsOutAtOnce() {
-        EngineFixture fixture = new EngineFixture(SpareSessionTest.createTopology());
+        EngineFixture fixture = new EngineFixture(StandbySessionTest.createTopology());
         SequencedLink main = new SequencedLink(fixture);
-        SequencedLink spare = new SequencedLink(fixture, SpareSessionTest.SPARE_ID);
-        spare.mainSessionId = main.sessionId;
+        SequencedLink spare = new SequencedLink(fixture, StandbySessionTest.STANDBY_ID);
         main.connect();
         main.fireTimer(200);
         spare.logOn();

@@ -1,0 +1,39 @@
+package com.rakestone.engine.venue;
+
+import com.rakestone.engine.api.VenueQueue;
+import com.rakestone.engine.order.EngineServices;
+import com.rakestone.engine.order.OrderLifecycle;
+import com.rakestone.engine.state.OrderTable;
+import com.rakestone.engine.state.RequestTable;
+import com.rakestone.engine.state.SessionTable;
+import com.rakestone.engine.state.State;
+
+/** Moves the orders that wait at a pool's member that cannot send them to the members that can. */
+public final class PoolMoves {
+    private final State state;
+    private final OrderLifecycle lifecycle;
+
+    public PoolMoves(EngineServices services) {
+        state = services.state();
+        lifecycle = services.lifecycle();
+    }
+
+    /** The requests of {@code sourceId} above {@code lastSentNumber} must be proven unsent. It scans them. */
+    public void moveUnsentOrders(int sourceId, long lastSentNumber) {
+        if (state.pools.isOpenMember(sourceId) || state.sessions.isSet(sourceId, SessionTable.IS_DETACHING)) {
+            return;
+        }
+        int poolId = state.sessions.getInt(sourceId, SessionTable.POOL_ID);
+        for (long number = state.requests.findNextNumber(sourceId, lastSentNumber);
+                number != VenueQueue.NO_REQUEST;
+                number = state.requests.findNextNumber(sourceId, number)) {
+            int request = state.requests.findRow(sourceId, number);
+            int targetId = state.requests.getInt(request, RequestTable.KIND) == RequestTable.NEW
+                    ? state.pools.findOpenSession(poolId)
+                    : state.orders.getInt(state.requests.getInt(request, RequestTable.ORDER), OrderTable.SESSION_ID);
+            if (targetId != 0 && targetId != sourceId) {
+                lifecycle.moveRequest(request, sourceId, targetId);
+            }
+        }
+    }
+}
