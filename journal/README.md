@@ -138,6 +138,7 @@ Each entry gives the problem, the options with their measurements, and what fail
 - [A restored group knows that it has lost history](restore.md)
 - [The FIX session layer in the state machine](fix-sessions.md)
 - [Session pools](session-pools.md)
+- [A session's throttle](session-throttle.md)
 - [The FIX session layer against the specification and venues' rules](fix-conformance.md)
 - [The ranges and the timing of ResendRequests](fix-resend-requests.md)
 - [The raw FIX message log](fix-message-log.md)

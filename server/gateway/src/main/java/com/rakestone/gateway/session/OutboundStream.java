@@ -25,6 +25,7 @@ final class OutboundStream {
     private volatile OutboundQueue.Phase phase = OutboundQueue.Phase.LOGON_SENT;
 
     private volatile long firstInboundNumber;
+    private final AtomicLong confirmedSlot = new AtomicLong();
 
     OutboundStream(long epoch, long logonNumber, Runnable producerWakeup) {
         cursor = new OutboundCursor(epoch, logonNumber);
@@ -38,6 +39,11 @@ final class OutboundStream {
     /** Returns the inbound number that the state machine expected at the connect entry; 0 until that is applied. */
     long getFirstInboundNumber() {
         return firstInboundNumber;
+    }
+
+    /** The result is at least as recent as the messages in the ring. */
+    long getConfirmedSlot() {
+        return confirmedSlot.getAcquire();
     }
 
     @Nullable
@@ -62,6 +68,7 @@ final class OutboundStream {
         if (firstInboundNumber == 0) {
             firstInboundNumber = queue.getNextInboundNumber();
         }
+        confirmedSlot.setRelease(queue.getConfirmedSlot());
         OutboundQueue.Phase newPhase = queue.getPhase();
         boolean hasAdvanced = appendMessages(queue);
         if (newPhase == phase || (newPhase == OutboundQueue.Phase.LOGOUT_SENT && cursor.hasNextMessage(queue))) {

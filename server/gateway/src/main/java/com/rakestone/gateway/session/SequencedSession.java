@@ -23,6 +23,7 @@ public final class SequencedSession {
     private final SequencedSessionSettings settings;
     private final IntervalTimer timer;
     private final Throttle throttle;
+    private final @Nullable ArrivalWindow arrivals;
     private final ReadMonitor readMonitor;
     private final ResendRequests resendRequests;
     private final SessionControlEntryEncoder controlEntry = new SessionControlEntryEncoder();
@@ -49,11 +50,16 @@ public final class SequencedSession {
         readMonitor = new ReadMonitor(settings.heartbeatIntervalMs(), TIMER_INTERVAL_MS);
         resendRequests = new ResendRequests(settings.maxResendCount());
         throttle = new Throttle(settings.maxRequestsPerSecond(), nowNs);
+        arrivals =
+                settings.maxRequestsPerSecond() > 0 ? new ArrivalWindow(settings.maxRequestsPerSecond(), nowNs) : null;
     }
 
     /** The adapter must close its socket too. {@code epoch} is 0 on a standby. */
     public void setServingEpoch(long epoch) {
         servingEpoch = epoch;
+        if (arrivals != null) {
+            arrivals.recordTakeover(clock.nanoTime());
+        }
         pauseEndTimeNs = clock.nanoTime();
         hasRefusal = false;
         stream = null;
@@ -100,7 +106,11 @@ public final class SequencedSession {
     /** Returns the time until a timer entry or a throttled request is due on the open connection. */
     public long getPollDelayNs(long nowNs) {
         boolean hasMessage = stream != null && stream.peekMessage() != null;
-        return Math.min(timer.getDelayNs(nowNs), hasMessage ? throttle.getDelayNs(nowNs) : Long.MAX_VALUE);
+        return Math.min(timer.getDelayNs(nowNs), hasMessage ? getThrottleDelayNs(nowNs) : Long.MAX_VALUE);
+    }
+
+    private long getThrottleDelayNs(long nowNs) {
+        return arrivals == null || arrivals.hasRoom(nowNs) ? throttle.getDelayNs(nowNs) : ArrivalWindow.BUCKET_NS;
     }
 
     public boolean mayConnect() {
@@ -186,9 +196,14 @@ public final class SequencedSession {
      * throttle delays it. A request that must not be sent any more has become a gap fill.
      */
     public @Nullable OutboundMessage peekMessage(long nowNs, long wallClockNs) {
-        OutboundMessage message =
-                stream == null || stream.getPhase() == OutboundQueue.Phase.DOWN ? null : stream.peekMessage();
-        if (message == null) {
+        if (stream == null || stream.getPhase() == OutboundQueue.Phase.DOWN) {
+            return null;
+        }
+        if (arrivals != null) {
+            arrivals.recordConfirmation(stream.getConfirmedSlot(), nowNs);
+        }
+        OutboundMessage message = stream.peekMessage();
+        if (message == null || (arrivals != null && (throttle.pollAllowance(nowNs) <= 0 || !arrivals.hasRoom(nowNs)))) {
             return null;
         }
         if (isSentRequest(message) && isWithheld(message, wallClockNs)) {
@@ -198,7 +213,7 @@ public final class SequencedSession {
             message.setResendEndNumber(resendRequests.selectEndNumber(message.getArgument(), reorderBuffer));
         }
         message.clampOriginalSendingTime(wallClockNs);
-        return isSentRequest(message) && throttle.pollAllowance(nowNs) <= 0 ? null : message;
+        return message;
     }
 
     /** Records that the result of {@link #peekMessage} is in the connection's send buffer. */
@@ -207,10 +222,14 @@ public final class SequencedSession {
         if (stream == null || message == null) {
             throw new IllegalStateException("session " + journal.getSessionId() + " has no message to consume");
         }
-        if (isSentRequest(message)) {
+        if (arrivals != null) {
+            if (message.getType() == OutboundMessage.Type.LOGON) {
+                arrivals.startNumbering(message.getSequenceNumber(), stream.getConfirmedSlot());
+            }
+            arrivals.recordWrite(message.getSequenceNumber());
             throttle.recordRequests(1);
-            readMonitor.recordRequest();
-        } else if (message.getType() == OutboundMessage.Type.TEST_REQUEST) {
+        }
+        if (isSentRequest(message) || message.getType() == OutboundMessage.Type.TEST_REQUEST) {
             readMonitor.recordRequest();
         } else if (message.getType() == OutboundMessage.Type.LOGOUT) {
             logouts.recordWrite(clock.nanoTime());

@@ -69,6 +69,7 @@ final class FixAcceptor {
     private final Set<String> refusedOrderIds = new HashSet<>();
     private final Map<String, String> orderIdsByClientId = new HashMap<>();
     private final boolean requiresOrderId;
+    private final ThrottleCheck throttle;
     private final Map<SessionID, Session> sessions = new LinkedHashMap<>();
     private final List<FixConnection> connections = new ArrayList<>();
     private final SimulatedCluster cluster;
@@ -90,6 +91,7 @@ final class FixAcceptor {
             Disk disk,
             Map<SessionID, MessageStore> stores) {
         this.cluster = cluster;
+        throttle = new ThrottleCheck(venue.getFix().maxRequestsPerSecond());
         requiresOrderId = venue.getFix().sendOrderId();
         options = FixVenueOptions.create(cluster.getConfiguration(), venue.name());
         VenueSizes sizes = cluster.getOptions().getVenueSizes();
@@ -141,7 +143,10 @@ final class FixAcceptor {
         long ledgerOffset = ledger.getBlockOffset();
         for (Socket socket = listener.accept(); socket != null; socket = listener.accept()) {
             long connectionNumber = MemoryNetwork.getConnectionNumber(socket);
-            connections.add(new FixConnection(socket, logon -> findSession(logon, connectionNumber)));
+            connections.add(new FixConnection(
+                    socket,
+                    logon -> findSession(logon, connectionNumber),
+                    session -> throttle.recordMessage(session.getSessionID(), cluster.getTimeNs())));
         }
         int workCount = 0;
         for (FixConnection connection : connections) {

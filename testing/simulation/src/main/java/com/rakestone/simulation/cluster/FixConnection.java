@@ -9,6 +9,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,7 @@ final class FixConnection implements Responder {
 
     private final Socket socket;
     private final Function<String, @Nullable Session> sessionFinder;
+    private final Consumer<Session> arrivalListener;
     private final ByteBuffer input = ByteBuffer.allocate(INPUT_CAPACITY);
     private final Queue<ByteBuffer> output = new ArrayDeque<>();
     private @Nullable Session session;
@@ -45,7 +47,8 @@ final class FixConnection implements Responder {
     private boolean isClosed;
 
     /** {@code sessionFinder} returns the session that a Logon names. */
-    FixConnection(Socket socket, Function<String, @Nullable Session> sessionFinder) {
+    FixConnection(Socket socket, Function<String, @Nullable Session> sessionFinder, Consumer<Session> arrivalListener) {
+        this.arrivalListener = arrivalListener;
         this.socket = socket;
         this.sessionFinder = sessionFinder;
     }
@@ -139,6 +142,7 @@ final class FixConnection implements Responder {
             session.setHeartBeatInterval(Integer.parseInt(MessageUtils.getStringField(text, HeartBtInt.FIELD)));
             session.setResponder(this);
         }
+        arrivalListener.accept(session);
         try {
             deliverMessage(session, MessageUtils.parse(session, text));
         } catch (InvalidMessage cause) {

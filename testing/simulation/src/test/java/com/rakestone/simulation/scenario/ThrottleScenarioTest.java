@@ -1,0 +1,67 @@
+package com.rakestone.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.rakestone.engine.api.Command;
+import com.rakestone.engine.api.HaltTarget;
+import com.rakestone.simulation.cluster.ClusterOptions;
+import com.rakestone.venue.ledger.LedgerRowType;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A saturated FIX session. Its venue fails the run if any second has more messages than the throttle. */
+class ThrottleScenarioTest extends ClusterScenario {
+    private static final int THROTTLE = 400;
+
+    @BeforeEach
+    void saturateSession() {
+        options.limits = ClusterOptions::createAmpleLimits;
+        options.builder.fixVenues("ALPHA"::equals, List.of("max_requests_per_second=" + THROTTLE));
+        startCluster();
+        sendOrders(Duration.ofMillis(1500));
+    }
+
+    @Test
+    void undisturbedSessionReachesItsThrottle() {
+        assertThat(sendOrders(Duration.ofSeconds(2))).isGreaterThan(2 * THROTTLE * 95 / 100);
+    }
+
+    @Test
+    void burstAfterAStalledPathIsWithinTheThrottle() {
+        cluster.getLink(primary, venue).setBlocked(true);
+        sendOrders(Duration.ofMillis(400));
+        cluster.getLink(primary, venue).setBlocked(false);
+
+        assertThat(sendOrders(Duration.ofSeconds(2))).isGreaterThan(2 * THROTTLE * 90 / 100);
+    }
+
+    @Test
+    void successorCountsTheBurstOfItsPredecessor() {
+        cluster.getLink(primary, venue).setBlocked(true);
+        sendOrders(Duration.ofMillis(400));
+        cluster.getLink(primary, venue).setBlocked(false);
+        primary.kill();
+
+        assertThat(sendOrders(Duration.ofSeconds(2))).isGreaterThan(2 * THROTTLE * 70 / 100);
+    }
+
+    @Test
+    void gapFillsOfAHaltAreWithinTheThrottle() {
+        executeCommand(new Command.Halt(HaltTarget.ofStrategy(strategy.getStrategyId())));
+        strategy = otherStrategy;
+
+        assertThat(sendOrders(Duration.ofSeconds(2))).isGreaterThan(2 * THROTTLE * 75 / 100);
+    }
+
+    /** Offers 500 orders a second, and returns how many have arrived meanwhile. */
+    private int sendOrders(Duration duration) {
+        int initialCount = venue.listRows(LedgerRowType.NEW).size();
+        for (long endTimeNs = cluster.getTimeNs() + duration.toNanos(); cluster.getTimeNs() < endTimeNs; ) {
+            sendOrder();
+            cluster.runFor(Duration.ofMillis(2));
+        }
+        return venue.listRows(LedgerRowType.NEW).size() - initialCount;
+    }
+}
