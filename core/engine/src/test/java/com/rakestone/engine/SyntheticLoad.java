@@ -80,6 +80,7 @@ final class SyntheticLoad extends DiscardingOutput {
             .toArray(AnswerRunWriter[]::new);
     private final InboundMessageCodec messageCodec = new InboundMessageCodec();
     private final long[] workingOrderIds;
+    private final long[] workingOrderTimesNs;
     private final byte[] workingStrategyIds;
     private final int activeStrategyCount;
     private final boolean hasRandomIds;
@@ -129,6 +130,7 @@ final class SyntheticLoad extends DiscardingOutput {
                             engine.getOutboundQueue(sessionId), message -> appendMessage(sessionId, message))));
         }
         workingOrderIds = new long[workingOrderCount];
+        workingOrderTimesNs = new long[workingOrderCount];
         workingStrategyIds = new byte[workingOrderCount];
         workingAttributes = new long[workingOrderCount];
         for (int index = 0; index < workingOrderCount; index++) {
@@ -140,8 +142,7 @@ final class SyntheticLoad extends DiscardingOutput {
     /** Each step cancels a working order, after a replace in one of seven cases, and enters a new one. */
     void runBatches(int batchCount, int oldOrderPercent) {
         for (int step = 1; step <= batchCount * ORDERS_PER_BATCH; step++) {
-            int index =
-                    random.nextInt(random.nextInt(100) < oldOrderPercent ? workingOrderIds.length : RECENT_ORDER_COUNT);
+            int index = drawAcceptedOrder(oldOrderPercent);
             int strategyId = workingStrategyIds[index];
             if (hasFillsAndDenials && random.nextInt(10) == 0) {
                 appendFill(index);
@@ -168,6 +169,15 @@ final class SyntheticLoad extends DiscardingOutput {
                 applyBatch();
             }
         }
+    }
+
+    /** A FIX venue that filled an order before its acceptance would leave that order's later requests unanswered. */
+    private int drawAcceptedOrder(int oldOrderPercent) {
+        int index;
+        do {
+            index = random.nextInt(random.nextInt(100) < oldOrderPercent ? workingOrderIds.length : RECENT_ORDER_COUNT);
+        } while (workingOrderTimesNs[index] == journalTimeNs);
+        return index;
     }
 
     @Override
@@ -199,6 +209,7 @@ final class SyntheticLoad extends DiscardingOutput {
                 TimeInForce.DAY);
         appendOrder(strategyId, workingAttributes[index], getPrice(index));
         workingStrategyIds[index] = (byte) strategyId;
+        workingOrderTimesNs[index] = journalTimeNs;
         workingOrderIds[index] = lastIds[strategyId];
     }
 
