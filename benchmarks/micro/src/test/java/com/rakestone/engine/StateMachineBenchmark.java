@@ -107,8 +107,12 @@ public class StateMachineBenchmark {
 
     private void copyRequests(int sessionIndex) {
         if (usesFix) {
-            while (cursors[sessionIndex].hasNextMessage(outboundQueues[sessionIndex])) {
-                cursors[sessionIndex].copyNextMessage(outboundQueues[sessionIndex], message);
+            OutboundCursor cursor = cursors[sessionIndex];
+            OutboundQueue queue = outboundQueues[sessionIndex];
+            for (boolean hasMessage = cursor.hasNextMessage(queue);
+                    hasMessage;
+                    hasMessage = cursor.hasFurtherMessage(queue)) {
+                cursor.copyNextMessage(queue, message);
             }
             return;
         }

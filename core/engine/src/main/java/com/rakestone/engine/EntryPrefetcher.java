@@ -1,5 +1,6 @@
 package com.rakestone.engine;
 
+import static com.rakestone.engine.state.Strides.STRATEGIES;
 import static com.rakestone.engine.table.SlotTable.NO_ROW;
 import static com.rakestone.protocol.LittleEndian.getInt;
 import static com.rakestone.protocol.LittleEndian.getLong;
@@ -37,6 +38,9 @@ public final class EntryPrefetcher {
     /** Enough to keep the memory system busy, and few enough that the rows stay in the L2 cache. A report counts as an entry. */
     private static final int WINDOW_ENTRY_COUNT = 256;
 
+    /** With fewer pages of unanswered requests, the rows that an answer needs are still cached from its request. */
+    private static final int MAX_CACHED_PAGE_COUNT = 512;
+
     private final State state;
     private final OrderTable orders;
     private final ReplaceChainTable replaceChains;
@@ -55,8 +59,8 @@ public final class EntryPrefetcher {
     private final int[] targetStrategyIds = new int[WINDOW_ENTRY_COUNT];
     private final long[] targetIds = new long[WINDOW_ENTRY_COUNT];
 
-    /** A cancel request or an acceptance modifies only the order's own row. */
-    private final boolean[] needsOnlyOwnRow = new boolean[WINDOW_ENTRY_COUNT];
+    /** A replace or a fill can give its order an extension. */
+    private final boolean[] needsExtension = new boolean[WINDOW_ENTRY_COUNT];
 
     private final ReportRunReader runReader = new ReportRunReader();
     private final AnswerRunReader answerReader = new AnswerRunReader();
@@ -142,8 +146,10 @@ public final class EntryPrefetcher {
             int order = targets.getRow(index);
             if (order == NO_ROW) {
                 targetAliases.addKey(targetStrategyIds[index], targetIds[index]);
-            } else if (!needsOnlyOwnRow[index]) {
+            } else if (needsExtension[index]) {
                 changedOrders.addOrderWithExtension(order);
+            } else {
+                changedOrders.addOrder(order);
             }
         }
     }
@@ -157,7 +163,7 @@ public final class EntryPrefetcher {
             // The answer to a new order nearly always modifies only the order's own row. NEW is the lowest kind.
             int kind = requests.getInt(answeredRequests.getRow(index), RequestTable.KIND);
             int amendmentMask = (RequestTable.NEW - kind) >> (Integer.SIZE - 1);
-            changedOrders.addOrder(answeredOrders.getRow(index) & amendmentMask);
+            changedOrders.addUnsearchedOrder(answeredOrders.getRow(index) & amendmentMask);
         }
         return answeredOrders.loadRows(orders);
     }
@@ -183,7 +189,7 @@ public final class EntryPrefetcher {
         long sum = targetAliases.loadFirstRows();
         for (int index = 0; index < targetAliases.size(); index++) {
             int order = replaceChains.getInt(targetAliases.getRow(index), ReplaceChainTable.ORDER);
-            changedOrders.addOrder(order);
+            changedOrders.addUnsearchedOrder(order);
             sum += orders.touchRow(order);
         }
         return sum;
@@ -195,13 +201,15 @@ public final class EntryPrefetcher {
         } else if (type == ReportRunEntryDecoder.TEMPLATE_ID && length >= ReportRunEntryDecoder.BLOCK_LENGTH) {
             addReports(bytes, offset, length);
         } else if (type == AnswerRunEntryDecoder.TEMPLATE_ID && length >= AnswerRunEntryDecoder.BLOCK_LENGTH) {
-            addAnswers(bytes, offset, length);
+            if (hasRequestBacklog()) {
+                addAnswers(bytes, offset, length);
+            }
         } else if (type == ExecutionReportEntryDecoder.TEMPLATE_ID
                 && length >= ExecutionReportEntryDecoder.BLOCK_LENGTH) {
             addTarget(
                     getUnsignedShort(bytes, offset + ExecutionReportEntryDecoder.strategyIdEncodingOffset()),
                     getLong(bytes, offset + ExecutionReportEntryDecoder.orderIdEncodingOffset()),
-                    false);
+                    true);
         } else if (InboundMessageCodec.isMessageEntry(type)
                 && length >= InboundMessageCodec.getPrefixLength(type) + InboundMessageEntryDecoder.BLOCK_LENGTH) {
             addInboundMessage(bytes, offset + InboundMessageCodec.getPrefixLength(type));
@@ -213,7 +221,7 @@ public final class EntryPrefetcher {
         int strategyId = getUnsignedShort(bytes, offset + InboundMessageEntryDecoder.strategyIdEncodingOffset());
         long orderId = getLong(bytes, offset + InboundMessageEntryDecoder.argumentEncodingOffset());
         byte type = bytes[offset + InboundMessageEntryDecoder.typeEncodingOffset()];
-        addTarget(strategyId, orderId, type == InboundType.ACCEPTED.value());
+        addTarget(strategyId, orderId, type != InboundType.ACCEPTED.value());
     }
 
     /** An accepted order's row is still cached from its admission. */
@@ -233,8 +241,8 @@ public final class EntryPrefetcher {
         runReader.startRun(bytes, offset, length);
         while (runReader.readReport(bytes)) {
             if (report.isExecution || report.requestNumber == 0) {
-                addTarget(report.strategyId, report.orderId, false);
-            } else {
+                addTarget(report.strategyId, report.orderId, report.isExecution);
+            } else if (hasRequestBacklog()) {
                 answeredRequests.addRow(state.requests.locateRow(report.sessionId, report.requestNumber));
             }
             if (report.isExecution) {
@@ -248,8 +256,11 @@ public final class EntryPrefetcher {
     private void addRequest(int type, byte[] bytes, int offset, int length) {
         int strategyId = getUnsignedShort(bytes, offset + CancelEntryDecoder.strategyIdEncodingOffset());
         long clientOrderId = getLong(bytes, offset + CancelEntryDecoder.clientOrderIdEncodingOffset());
-        boolean isSearched = strategyId < state.strategies.getRowLimit()
-                && clientOrderId <= state.strategies.get(strategyId, StrategyTable.HIGHEST_CLIENT_ORDER_ID);
+        long[] strategyWords = state.strategies.getWords();
+        long strategy = STRATEGIES.getOffset(strategyId);
+        boolean isKnown = strategyId < state.strategies.getRowLimit();
+        boolean isSearched =
+                isKnown && clientOrderId <= StrategyTable.HIGHEST_CLIENT_ORDER_ID.get(strategyWords, strategy);
         if (isSearched || type <= DeadlineOrderEntryDecoder.TEMPLATE_ID) {
             orderBuckets.addKey(strategyId, clientOrderId);
         }
@@ -259,8 +270,12 @@ public final class EntryPrefetcher {
 
         if (type > DeadlineOrderEntryDecoder.TEMPLATE_ID) {
             long targetId = getLong(bytes, offset + CancelEntryDecoder.origClientOrderIdEncodingOffset());
-            // A cancel that the venue can refuse also writes the order's extension.
-            addTarget(strategyId, targetId, type == CancelEntryDecoder.TEMPLATE_ID && !state.layers.isAnyInUse());
+            // After its strategy's first bulk cancel, a cancel can write the order's extension too.
+            addTarget(
+                    strategyId,
+                    targetId,
+                    type != CancelEntryDecoder.TEMPLATE_ID
+                            || (isKnown && StrategyTable.BULK_CANCEL_NUMBER.isSet(strategyWords, strategy)));
         } else if (length >= NewOrderEntryDecoder.BLOCK_LENGTH) {
 
             int symbolId = getInt(bytes, offset + NewOrderEntryDecoder.symbolIdEncodingOffset());
@@ -277,8 +292,12 @@ public final class EntryPrefetcher {
         }
     }
 
-    private void addTarget(int strategyId, long targetId, boolean isOwnRowSufficient) {
-        needsOnlyOwnRow[targets.size()] = isOwnRowSufficient;
+    private boolean hasRequestBacklog() {
+        return state.requests.pages.size() > MAX_CACHED_PAGE_COUNT;
+    }
+
+    private void addTarget(int strategyId, long targetId, boolean mayAddExtension) {
+        needsExtension[targets.size()] = mayAddExtension;
         targetStrategyIds[targets.size()] = strategyId;
         targetIds[targets.size()] = targetId;
         targets.addKey(strategyId, targetId);

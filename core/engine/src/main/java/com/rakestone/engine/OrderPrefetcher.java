@@ -1,5 +1,7 @@
 package com.rakestone.engine;
 
+import static com.rakestone.engine.state.Strides.ORDERS;
+
 import com.rakestone.engine.state.OrderExtensionTable;
 import com.rakestone.engine.state.OrderTable;
 import com.rakestone.engine.state.OwnBookPrefetcher;
@@ -13,6 +15,7 @@ final class OrderPrefetcher {
     private final OrderTable orders;
     private final OwnBookPrefetcher ownBooks;
     private final RowBatch changedOrders;
+    private final RowBatch unsearchedOrders;
     private final RowBatch positions;
     private final RowBatch extensions;
     private final RowBatch aliases;
@@ -24,6 +27,7 @@ final class OrderPrefetcher {
         this.state = state;
         orders = state.orders;
         changedOrders = new RowBatch(capacity);
+        unsearchedOrders = new RowBatch(capacity);
         positions = new RowBatch(capacity);
         extensions = new RowBatch(2 * capacity);
         aliases = new RowBatch(4 * capacity);
@@ -36,6 +40,12 @@ final class OrderPrefetcher {
         changedOrders.addRowIfPresent(order);
     }
 
+    /** As {@link #addOrder}, for an order whose bucket no search has loaded. */
+    void addUnsearchedOrder(int order) {
+        changedOrders.addRowIfPresent(order);
+        unsearchedOrders.addRowIfPresent(order);
+    }
+
     /** As {@link #addOrder}, for an order that may get its first fill or replace. */
     void addOrderWithExtension(int order) {
         changedOrders.addRowIfPresent(order);
@@ -44,18 +54,22 @@ final class OrderPrefetcher {
 
     /** The orders' own rows should be cached. Returns a sum of the loads, which the caller must store to keep them. */
     long loadReferences() {
+        long[] words = orders.getWords();
         for (int index = 0; index < changedOrders.size(); index++) {
             int order = changedOrders.getRow(index);
-            positions.addRow(orders.getInt(order, OrderTable.POSITION));
-            extensions.addRowIfPresent(orders.getExtension(order));
-            orderBuckets.addKeyOfRow(order);
+            positions.addRow(OrderTable.POSITION.getInt(words, ORDERS.getOffset(order)));
+            extensions.addRowIfPresent(order & -OrderTable.HAS_EXTENSION.getInt(words, ORDERS.getOffset(order)));
             ownBooks.addOrder(order);
+        }
+        for (int index = 0; index < unsearchedOrders.size(); index++) {
+            orderBuckets.addKeyOfRow(unsearchedOrders.getRow(index));
         }
         orderBuckets.loadBuckets();
         long sum = positions.loadRows(state.positions) + extensions.loadRows(orders.extensions) + loadIndexes();
         orderBuckets.loadSecondLinks();
         sum += loadAliases();
         changedOrders.clear();
+        unsearchedOrders.clear();
         positions.clear();
         extensions.clear();
         aliases.clear();

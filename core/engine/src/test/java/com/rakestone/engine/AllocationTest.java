@@ -15,7 +15,7 @@ class AllocationTest {
     @Test
     void orderPathAllocatesNothingPerOrder() {
         ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
-        SyntheticLoad load = new SyntheticLoad(new Capacities(8192, 64, 64, 4096, 64, 100_000, 100_000, 64, 1), 5000);
+        SyntheticLoad load = new SyntheticLoad(new Capacities(8192, 8192, 64, 4096, 64, 100_000, 100_000, 64, 1), 5000);
         load.runBatches(500, 50);
         long startBytes = threads.getCurrentThreadAllocatedBytes();
         load.runBatches(2000, 50);

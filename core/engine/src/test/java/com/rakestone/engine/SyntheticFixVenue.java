@@ -42,9 +42,9 @@ final class SyntheticFixVenue {
         }
     }
 
-    void fillOrder(int strategyId, long orderId, long attributes, long quantity, long price) {
+    void fillOrder(int strategyId, long orderId, long currentId, long attributes, long quantity, long price) {
         filledQuantities.put(computeKey(strategyId, orderId), quantity);
-        startReport(InboundType.FILLED, strategyId, orderId, orderId);
+        startReport(InboundType.FILLED, strategyId, currentId, currentId);
         message.executionId = lastSequenceNumber;
         message.quantity = quantity;
         message.price = price;

@@ -80,6 +80,7 @@ final class SyntheticLoad extends DiscardingOutput {
             .toArray(AnswerRunWriter[]::new);
     private final InboundMessageCodec messageCodec = new InboundMessageCodec();
     private final long[] workingOrderIds;
+    private final long[] currentIds;
     private final long[] workingOrderTimesNs;
     private final byte[] workingStrategyIds;
     private final int activeStrategyCount;
@@ -130,6 +131,7 @@ final class SyntheticLoad extends DiscardingOutput {
                             engine.getOutboundQueue(sessionId), message -> appendMessage(sessionId, message))));
         }
         workingOrderIds = new long[workingOrderCount];
+        currentIds = new long[workingOrderCount];
         workingOrderTimesNs = new long[workingOrderCount];
         workingStrategyIds = new byte[workingOrderCount];
         workingAttributes = new long[workingOrderCount];
@@ -139,7 +141,7 @@ final class SyntheticLoad extends DiscardingOutput {
         }
     }
 
-    /** Each step cancels a working order, after a replace in one of seven cases, and enters a new one. */
+    /** Each step cancels a working order and enters a new one. One step in seven also replaces another. */
     void runBatches(int batchCount, int oldOrderPercent) {
         for (int step = 1; step <= batchCount * ORDERS_PER_BATCH; step++) {
             int index = drawAcceptedOrder(oldOrderPercent);
@@ -151,13 +153,7 @@ final class SyntheticLoad extends DiscardingOutput {
                 appendOrder(strategyId, workingAttributes[index], PRICE + 1);
             }
             if (random.nextInt(7) == 0) {
-                appendEntry(replace)
-                        .strategyId(strategyId)
-                        .logonNumber(1)
-                        .clientOrderId(generateId(strategyId))
-                        .origClientOrderId(workingOrderIds[index])
-                        .quantity(200)
-                        .price(getPrice(index));
+                appendReplace(drawAcceptedOrder(oldOrderPercent));
             }
             appendEntry(cancel)
                     .strategyId(strategyId)
@@ -171,12 +167,13 @@ final class SyntheticLoad extends DiscardingOutput {
         }
     }
 
-    /** A FIX venue that filled an order before its acceptance would leave that order's later requests unanswered. */
+    /** A FIX venue that filled an order before its answer would leave that order's later requests unanswered. */
     private int drawAcceptedOrder(int oldOrderPercent) {
         int index;
         do {
             index = random.nextInt(random.nextInt(100) < oldOrderPercent ? workingOrderIds.length : RECENT_ORDER_COUNT);
         } while (workingOrderTimesNs[index] == journalTimeNs);
+        workingOrderTimesNs[index] = journalTimeNs;
         return index;
     }
 
@@ -200,6 +197,18 @@ final class SyntheticLoad extends DiscardingOutput {
         return lastIds[strategyId];
     }
 
+    private void appendReplace(int index) {
+        int strategyId = workingStrategyIds[index];
+        appendEntry(replace)
+                .strategyId(strategyId)
+                .logonNumber(1)
+                .clientOrderId(generateId(strategyId))
+                .origClientOrderId(workingOrderIds[index])
+                .quantity(QUANTITY)
+                .price(getPrice(index));
+        currentIds[index] = lastIds[strategyId];
+    }
+
     private void appendNewOrder(int index) {
         int strategyId = 1 + drawSkewed(activeStrategyCount);
         workingAttributes[index] = OrderTerms.createAttributes(
@@ -211,6 +220,7 @@ final class SyntheticLoad extends DiscardingOutput {
         workingStrategyIds[index] = (byte) strategyId;
         workingOrderTimesNs[index] = journalTimeNs;
         workingOrderIds[index] = lastIds[strategyId];
+        currentIds[index] = lastIds[strategyId];
     }
 
     /** Sells are one tick above buys, so that no order crosses another. */
@@ -240,6 +250,7 @@ final class SyntheticLoad extends DiscardingOutput {
                     .fillOrder(
                             workingStrategyIds[index],
                             workingOrderIds[index],
+                            currentIds[index],
                             workingAttributes[index],
                             40,
                             getPrice(index));
@@ -252,7 +263,7 @@ final class SyntheticLoad extends DiscardingOutput {
                 .tradingDay(EngineFixture.FIRST_DAY)
                 .strategyId(workingStrategyIds[index])
                 .orderId(workingOrderIds[index])
-                .clientOrderId(workingOrderIds[index])
+                .clientOrderId(currentIds[index])
                 .executionId(entryCount)
                 .account("A" + workingStrategyIds[index])
                 .symbol("S" + (OrderTerms.getSymbolId(workingAttributes[index]) - FIRST_SYMBOL_ID))

@@ -31,14 +31,11 @@ public final class AnswerRunReader {
     private long sequenceNumber;
     private long header;
     private int recordOffset;
-    private int valueOffset;
     private int detailsOffset;
     private int nextOffset;
     private int endOffset;
     private long requestId;
     private long originalId;
-    private long orderQuantity;
-    private long orderPrice;
     private long cumulativeQuantity;
     private long leavesQuantity;
 
@@ -81,7 +78,7 @@ public final class AnswerRunReader {
             return false;
         }
         header = LittleEndian.getLong(bytes, nextOffset);
-        int offset = nextOffset + Long.BYTES + AnswerRunFormat.VALUE_COUNT + sumLengthCodes();
+        int offset = nextOffset + Long.BYTES + sumLengths(AnswerRunFormat.VALUE_COUNT);
         int length = offset + VenueDetails.HEADER_LENGTH > endOffset
                 ? endOffset
                 : VenueDetails.getEncodedLength(bytes, offset);
@@ -119,17 +116,13 @@ public final class AnswerRunReader {
 
     /** Makes {@link #getRequestId}, {@link #getOriginalId} and {@link #getClientOrderId} valid for the current record. */
     public void readIds() {
-        valueOffset = recordOffset + Long.BYTES;
         requestId = readValue(0);
-        long difference = readValue(1);
-        originalId = (header & HAS_ORIGINAL_FLAG) == 0 ? 0 : difference ^ requestId;
+        originalId = (header & HAS_ORIGINAL_FLAG) == 0 ? 0 : readValue(1) ^ requestId;
     }
 
     /** As {@link #readIds}, and for the quantities too. */
     public void readValues() {
         readIds();
-        orderQuantity = readAmount(2);
-        orderPrice = readAmount(3);
         cumulativeQuantity = readAmount(4);
         leavesQuantity = readAmount(5);
     }
@@ -174,9 +167,9 @@ public final class AnswerRunReader {
         return VenueDetails.hasValidLengths(bytes, detailsOffset);
     }
 
-    /** The details must be valid. */
-    public void copyDetails(VenueDetails target) {
-        target.copyFrom(bytes, detailsOffset, nextOffset - detailsOffset);
+    /** Makes {@code view} show the record's details, which must be valid. */
+    public void wrapDetails(VenueDetails view) {
+        view.wrap(bytes, detailsOffset);
     }
 
     /** The texts of {@code message} are views of the body. */
@@ -200,8 +193,8 @@ public final class AnswerRunReader {
         if ((header & HAS_ORIGINAL_FLAG) != 0) {
             message.originalId.setId(tradingDay, getStrategyId(), originalId);
         }
-        message.orderQuantity = orderQuantity;
-        message.orderPrice = orderPrice;
+        message.orderQuantity = readAmount(2);
+        message.orderPrice = readAmount(3);
         message.cumulativeQuantity = cumulativeQuantity;
         message.leavesQuantity = leavesQuantity;
         message.averagePrice = readAmount(6);
@@ -236,10 +229,11 @@ public final class AnswerRunReader {
         return fields;
     }
 
-    /** Adds the seven codes of three bits, without a loop. */
-    private int sumLengthCodes() {
-        int codes = (int) (header >>> AnswerRunFormat.LENGTHS_SHIFT);
-        return Integer.bitCount(codes & 01111111)
+    /** Returns the bytes of the first {@code valueCount} values. It adds their codes of three bits without a loop. */
+    private int sumLengths(int valueCount) {
+        int codes = (int) (header >>> AnswerRunFormat.LENGTHS_SHIFT) & ((1 << (valueCount * LENGTH_BIT_COUNT)) - 1);
+        return valueCount
+                + Integer.bitCount(codes & 01111111)
                 + 2 * Integer.bitCount(codes & 02222222)
                 + 4 * Integer.bitCount(codes & 04444444);
     }
@@ -252,11 +246,10 @@ public final class AnswerRunReader {
         return Math.max(ABSENT, readValue(valueIndex) + ABSENT);
     }
 
-    /** The values must be read in order. */
     private long readValue(int valueIndex) {
         int length = TrimmedValues.getLength(
                 (int) (header >>> (AnswerRunFormat.LENGTHS_SHIFT + valueIndex * LENGTH_BIT_COUNT)));
-        valueOffset += length;
-        return TrimmedValues.getValue(bytes, valueOffset, length);
+        int endOffset = recordOffset + Long.BYTES + (valueIndex == 0 ? length : sumLengths(valueIndex + 1));
+        return TrimmedValues.getValue(bytes, endOffset, length);
     }
 }

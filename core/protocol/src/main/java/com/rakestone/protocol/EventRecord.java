@@ -39,6 +39,8 @@ public final class EventRecord {
 
     public static final int ACKED = EventType.ACKED.value();
     public static final int DENIED = EventType.DENIED.value();
+    public static final int ACCEPTED = EventType.ACCEPTED.value();
+    public static final int CANCELED = EventType.CANCELED.value();
     public static final int REPLACED = EventType.REPLACED.value();
     public static final int FILLED = EventType.FILLED.value();
     public static final int BUSTED = EventType.BUSTED.value();

@@ -30,7 +30,7 @@ public final class VenueDetails {
 
     public static final int MAX_LENGTH = HEADER_LENGTH + 2 * MAX_ID_LENGTH + MAX_TEXT_LENGTH;
 
-    private final byte[] bytes;
+    private byte[] bytes;
     private int offset;
 
     /** Creates a view of {@code bytes}, at offset 0. */
@@ -100,9 +100,13 @@ public final class VenueDetails {
                 && getStringLength(bytes, offset, TEXT_INDEX) <= MAX_TEXT_LENGTH;
     }
 
-    /** Overwrites the viewed bytes with an encoding of {@code length} bytes. */
-    void copyFrom(byte[] source, int sourceOffset, int length) {
-        System.arraycopy(source, sourceOffset, bytes, offset, length);
+    /** Makes this a view of other bytes. */
+    @SuppressWarnings("ReferenceEquality") // G1's write barrier puts a memory fence after each store of a reference.
+    public VenueDetails wrap(byte[] newBytes, int newOffset) {
+        if (bytes != newBytes) {
+            bytes = newBytes;
+        }
+        return setOffset(newOffset);
     }
 
     /** Events and the audit trail have only printable ASCII. */

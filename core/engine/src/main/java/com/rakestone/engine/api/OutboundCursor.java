@@ -12,6 +12,9 @@ public final class OutboundCursor {
     private long venueResetCount;
     private int numberingDay;
 
+    /** The queue's next slot at the last {@link #hasNextMessage}, or 0 if a resend was pending then. */
+    private long endSlot;
+
     public OutboundCursor(long epoch, long logonNumber) {
         this.epoch = epoch;
         this.logonNumber = logonNumber;
@@ -23,6 +26,7 @@ public final class OutboundCursor {
     }
 
     public boolean hasNextMessage(OutboundQueue queue) {
+        endSlot = 0;
         if (!isLatestConnection(queue) || queue.getPhase() == OutboundQueue.Phase.DOWN) {
             return false;
         }
@@ -36,12 +40,21 @@ public final class OutboundCursor {
             nextResentSlot = queue.getResendBeginSlot();
         }
         nextSlot = Math.max(nextSlot, queue.getLogonSlot());
+        if (resendCount == 0 || nextResentSlot >= queue.getResendLimitSlot()) {
+            endSlot = queue.getNextSlot();
+            return nextSlot < endSlot;
+        }
         return isResending(queue) || nextSlot < queue.getNextSlot();
+    }
+
+    /** As {@link #hasNextMessage}, which it must follow with no entry applied since. It is much faster. */
+    public boolean hasFurtherMessage(OutboundQueue queue) {
+        return endSlot == 0 ? hasNextMessage(queue) : nextSlot < endSlot;
     }
 
     /** Must follow a true result of {@link #hasNextMessage}, with no entry applied since. */
     public void copyNextMessage(OutboundQueue queue, OutboundMessage target) {
-        if (isResending(queue)) {
+        if (endSlot == 0 && isResending(queue)) {
             queue.copySlot(nextResentSlot, true, target);
             nextResentSlot = target.getNextSequenceNumber();
         } else {

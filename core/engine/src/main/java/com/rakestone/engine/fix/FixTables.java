@@ -12,7 +12,7 @@ class FixTables {
 
     final State state;
     final SequencedSessionTable sequencedSessions = new SequencedSessionTable();
-    final OutboundSlotTable outboundSlots = new OutboundSlotTable();
+    final OutboundSlotTable outboundSlots = new OutboundSlotTable(sequencedSessions);
     final ResendRangeTable resendRanges = new ResendRangeTable();
     final VenueOrderIdTable openOrderIds = new VenueOrderIdTable();
     final VenueOrderIdTable detachedOrderIds = new VenueOrderIdTable();

@@ -79,15 +79,6 @@ final class ImpliedRequests {
                 : NO_ROW;
     }
 
-    /** Returns whether the request is implied, and the venue has consumed its slot. */
-    boolean isConfirmed(int request) {
-        long[] words = layers.getWords();
-        long layer = layers.getOffset(requests.getSessionId(request));
-        return isImplied(LAYER_DATA.get(requests.getWords(), REQUESTS.getOffset(request)))
-                && requests.getNumber(request) + IMPLIED_SLOT_OFFSET.get(words, layer)
-                        <= CONFIRMED_SLOT.get(words, layer);
-    }
-
     long getWallClockNs(int sessionId, int request) {
         return layers.get(sessionId, IMPLIED_TIME_NS) + requests.get(request, LAYER_DATA) - IMPLIED_FLAG;
     }

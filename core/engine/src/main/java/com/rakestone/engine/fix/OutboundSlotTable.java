@@ -1,5 +1,6 @@
 package com.rakestone.engine.fix;
 
+import static com.rakestone.engine.fix.SequencedSessionTable.LAST_STORED_SLOT;
 import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
 import com.rakestone.engine.table.Column;
@@ -32,8 +33,11 @@ final class OutboundSlotTable extends PagedTable {
 
     static final Column WALL_CLOCK_NS = LAYOUT.addLong("wall_clock_ns");
 
-    OutboundSlotTable() {
+    private final SequencedSessionTable layers;
+
+    OutboundSlotTable(SequencedSessionTable layers) {
         super(LAYOUT, 0);
+        this.layers = layers;
     }
 
     /** Returns {@code NO_ROW} for a slot without a row. */
@@ -45,6 +49,7 @@ final class OutboundSlotTable extends PagedTable {
     @SuppressWarnings("EnumOrdinal") // The enum states that its order is stored.
     int addSlot(
             int sessionId, long slot, OutboundMessage.Type type, long argument, long requestNumber, long wallClockNs) {
+        layers.set(sessionId, LAST_STORED_SLOT, Math.max(slot, layers.get(sessionId, LAST_STORED_SLOT)));
         int row = claimRow(sessionId, slot);
         long offset = beginWrite(row);
         long[] words = getWords();

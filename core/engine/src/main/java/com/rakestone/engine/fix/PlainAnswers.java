@@ -12,12 +12,12 @@ import com.rakestone.engine.state.ReplaceChainTable;
 import com.rakestone.engine.state.RequestTable;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
+import com.rakestone.engine.venue.OrderReportHandler;
 import com.rakestone.engine.venue.ReportEntries;
 import com.rakestone.protocol.AnswerRunReader;
 import com.rakestone.protocol.InboundMessage;
 import com.rakestone.protocol.OrderTerms;
 import com.rakestone.protocol.Scale;
-import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.Reason;
 
@@ -72,10 +72,13 @@ final class PlainAnswers {
 
     /** Returns false, and changes nothing, unless the reader's current record is such an answer. */
     boolean tryApplyRecord(int sessionId) {
-        long number = requests.findNextNumber(
-                sessionId,
-                SessionTable.LAST_ANSWERED_NUMBER.get(state.sessions.getWords(), SESSIONS.getOffset(sessionId)));
-        int request = requests.locateRow(sessionId, number);
+        long number =
+                SessionTable.LAST_ANSWERED_NUMBER.get(state.sessions.getWords(), SESSIONS.getOffset(sessionId)) + 1;
+        int request = requests.findRow(sessionId, number);
+        if (request == NO_ROW) {
+            number = requests.findNextNumber(sessionId, number);
+            request = requests.locateRow(sessionId, number);
+        }
         long[] requestWords = requests.getWords();
         long requestOffset = REQUESTS.getOffset(request);
         long layerData = RequestTable.LAYER_DATA.get(requestWords, requestOffset);
@@ -95,21 +98,21 @@ final class PlainAnswers {
         }
         int kind = RequestTable.KIND.getInt(requestWords, requestOffset);
         long argument = RequestTable.ARGUMENT.get(requestWords, requestOffset);
-        EventType type;
-        if (kind == RequestTable.NEW && acceptsOrder(order)) {
-            type = EventType.ACCEPTED;
-        } else if (kind == RequestTable.CANCEL && confirmsCancel(sessionId, order, argument, slot)) {
-            type = EventType.CANCELED;
-        } else if (kind == RequestTable.REPLACE && confirmsReplace(order, (int) argument)) {
-            type = EventType.REPLACED;
-        } else {
+        if (!(kind == RequestTable.NEW
+                ? acceptsOrder(order)
+                : kind == RequestTable.CANCEL
+                        ? confirmsCancel(sessionId, order, argument, slot)
+                        : confirmsReplace(order, (int) argument))) {
             return false;
         }
         NEXT_INBOUND_NUMBER.add(words, layer, 1);
         fix.slots.confirmAnswer(sessionId, slot, slot);
-        record.copyDetails(events.attachVenueDetails(type));
-        reports.applyPlainAnswer(sessionId, number, request, type);
-        if (SequencedSessionTable.SENDS_ORDER_IDS.isSet(words, layer) && type != EventType.CANCELED) {
+        if (!isImplied) {
+            sentRequests.removeRequest((int) layerData);
+        }
+        events.attachRecordDetails(OrderReportHandler.getConfirmationCode(kind), record);
+        reports.applyPlainAnswer(sessionId, number, request, kind, order);
+        if (SequencedSessionTable.SENDS_ORDER_IDS.isSet(words, layer) && kind != RequestTable.CANCEL) {
             record.decodeMessage(message);
             fix.venueOrderIds.observeReport(order, message);
         }

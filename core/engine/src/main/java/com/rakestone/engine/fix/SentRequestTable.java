@@ -105,9 +105,7 @@ final class SentRequestTable extends KeyedTable {
 
     /** Precedes the removal of a sent request. Its slot stays until it is confirmed, so an implied one gets its row. */
     void forgetRequest(int request) {
-        if (!implied.isConfirmed(request)) {
-            removeRequest(implied.storeRequest(request));
-        }
+        removeRequest(implied.storeRequest(request));
     }
 
     private void removeReplace(int order, int row) {

@@ -61,6 +61,9 @@ public final class SequencedSessionTable extends SmallTable {
 
     /** The requests above this number have no slot, so no primary has sent them. */
     public static final Column LAST_ASSIGNED_NUMBER = LAYOUT.addLong("last_assigned_number");
+    /** No slot above this one has a row in {@link OutboundSlotTable}. */
+    static final Column LAST_STORED_SLOT = LAYOUT.addLong("last_stored_slot");
+
     /** No request below this number is one of the {@link ImpliedRequests}. */
     static final Column FIRST_IMPLIED_NUMBER = LAYOUT.addLong("first_implied_number");
 

@@ -112,7 +112,10 @@ public final class SequencedSessions {
         boolean isPlain = plainAnswers.isPlainRun(sessionId);
         while (runReader.nextRecord()) {
             if (isPlain && plainAnswers.tryApplyRecord(sessionId)) {
-                isPlain = !inbound.tryEndStalledConnection(sessionId);
+                if (inbound.tryEndStalledConnection(sessionId)) {
+                    isPlain = false;
+                    updatePoolMember(sessionId);
+                }
                 sendWaitingRequests(sessionId);
             } else {
                 runReader.decodeMessage(message);

@@ -163,11 +163,20 @@ final class Slots {
         }
         long endSlot = CONFIRMED_SLOT.get(words, layer) + computeWindow(sessionId);
         RequestTable requests = state.requests;
-        long number = LAST_ASSIGNED_NUMBER.get(words, layer);
-        while ((number = requests.findNextNumber(sessionId, number)) != VenueQueue.NO_REQUEST
-                && number <= lastNumber
-                && NEXT_SLOT.get(words, layer) <= endSlot) {
-            int request = requests.locateRow(sessionId, number);
+        long endNumber = Math.min(
+                lastNumber,
+                SessionTable.LAST_REQUEST_NUMBER.get(state.sessions.getWords(), SESSIONS.getOffset(sessionId)));
+        for (long number = LAST_ASSIGNED_NUMBER.get(words, layer) + 1;
+                number <= endNumber && NEXT_SLOT.get(words, layer) <= endSlot;
+                number++) {
+            int request = requests.findRow(sessionId, number);
+            if (request == NO_ROW) {
+                number = requests.findNextNumber(sessionId, number);
+                if (number == VenueQueue.NO_REQUEST || number > endNumber) {
+                    return;
+                }
+                request = requests.locateRow(sessionId, number);
+            }
             int kind = RequestTable.KIND.getInt(requests.getWords(), REQUESTS.getOffset(request));
             int order = RequestTable.ORDER.getInt(requests.getWords(), REQUESTS.getOffset(request));
             if ((SequencedSessionTable.SENDS_ORDER_IDS.isSet(words, layer)
@@ -277,7 +286,8 @@ final class Slots {
         long confirmedSlot = CONFIRMED_SLOT.get(words, layer);
         CONFIRMED_SLOT.set(words, layer, Math.max(slot, confirmedSlot));
         layers.markChanged(sessionId);
-        while (confirmedSlot < slot && !rows.isEmpty()) {
+        long lastRemovedSlot = Math.min(slot, SequencedSessionTable.LAST_STORED_SLOT.get(words, layer));
+        while (confirmedSlot < lastRemovedSlot) {
             rows.removeSlot(sessionId, ++confirmedSlot);
         }
     }
@@ -369,6 +379,7 @@ final class Slots {
         confirmSlot(sessionId, layers.get(sessionId, NEXT_SLOT) - 1);
         layers.set(sessionId, NEXT_SLOT, nextSlot);
         layers.set(sessionId, CONFIRMED_SLOT, nextSlot - 1);
+        layers.set(sessionId, SequencedSessionTable.LAST_STORED_SLOT, 0);
         layers.set(sessionId, SequencedSessionTable.RESEND_END_SLOT, 0);
         layers.set(sessionId, SequencedSessionTable.FIRST_RESENDABLE_SLOT, 0);
         layers.set(sessionId, SequencedSessionTable.LAST_ANSWERED_SLOT, 0);
@@ -433,7 +444,8 @@ final class Slots {
     }
 
     private long computeWindow(int sessionId) {
-        long requestsPerSecond = state.sessions.get(sessionId, SessionTable.MAX_REQUESTS_PER_SECOND);
+        long requestsPerSecond =
+                SessionTable.MAX_REQUESTS_PER_SECOND.get(state.sessions.getWords(), SESSIONS.getOffset(sessionId));
         return requestsPerSecond == 0
                 ? MAX_UNCONFIRMED_COUNT
                 : Math.min(

@@ -4,6 +4,7 @@ import com.rakestone.engine.api.DecodedOutput;
 import com.rakestone.engine.api.EngineOutput;
 import com.rakestone.engine.state.EntryContext;
 import com.rakestone.engine.state.StrategyTable;
+import com.rakestone.protocol.AnswerRunReader;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.EventHistory;
 import com.rakestone.protocol.EventRecord;
@@ -25,7 +26,8 @@ public final class EventPublisher {
     private final RecordBuffer records;
     private final @Nullable DecodedOutput decodedOutput;
     private final Event decodedEvent = new Event();
-    private final VenueDetails venueDetails = new VenueDetails();
+    private final byte[] detailBytes = new byte[VenueDetails.MAX_LENGTH];
+    private final VenueDetails venueDetails = new VenueDetails(detailBytes);
 
     /** One instance per type code, so that {@link Event#reset} rarely stores a reference. */
     private final Event[] reusedEvents = new Event[1 << Byte.SIZE];
@@ -59,7 +61,13 @@ public final class EventPublisher {
     /** Gives the next event of {@code type} the venue's values that the caller sets in the result, until {@link #discardVenueDetails}. */
     public VenueDetails attachVenueDetails(EventType type) {
         reportTypeCode = type.value();
-        return venueDetails;
+        return venueDetails.wrap(detailBytes, 0);
+    }
+
+    /** As {@link #attachVenueDetails}, with the values of the reader's current record. */
+    public void attachRecordDetails(int typeCode, AnswerRunReader record) {
+        reportTypeCode = typeCode;
+        record.wrapDetails(venueDetails);
     }
 
     /** Must end a message's entry: its report may have published no event, and no snapshot has the details. */

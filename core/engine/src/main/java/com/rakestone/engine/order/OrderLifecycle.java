@@ -163,7 +163,7 @@ public final class OrderLifecycle {
 
     /** The order must be cancelable. {@code clientOrderId} is 0 for a cancel that the gateway makes itself. */
     public void queueCancel(int order, long clientOrderId, Reason reason) {
-        if (clientOrderId != 0 && state.layers.getOrderLayer(order).hasUnorderedAmendments()) {
+        if (clientOrderId != 0) {
             recordFirstBulkCancel(order);
         }
         killCancelCount += reason == Reason.KILL_SWITCH ? 1 : 0;
@@ -185,7 +185,7 @@ public final class OrderLifecycle {
             state.sessions.add(sessionId, SessionTable.UNANSWERED_CANCEL_COUNT, -1);
             state.sessions.add(targetId, SessionTable.UNANSWERED_CANCEL_COUNT, 1);
         }
-        requests.removeRequest(request);
+        requests.removeRequest(sessionId, requests.getNumber(request), request);
         requests.enqueueRequest(targetId, kind, order, argument);
     }
 
@@ -224,8 +224,11 @@ public final class OrderLifecycle {
 
     /** A bulk cancel passes over an order with a pending cancel, so the order records which ones cover it. */
     private void recordFirstBulkCancel(int order) {
-        int strategyId = orders.getInt(order, OrderTable.STRATEGY_ID);
-        if (!strategies.hasBulkCancel(strategyId)) {
+        int strategyId = OrderTable.STRATEGY_ID.getInt(orders.getWords(), ORDERS.getOffset(order));
+        // Before a strategy's first bulk cancel, the default of 0 names the same ones, and needs no extension.
+        if (StrategyTable.BULK_CANCEL_NUMBER.isSet(strategies.getWords(), STRATEGIES.getOffset(strategyId))
+                && state.layers.getOrderLayer(order).hasUnorderedAmendments()
+                && !strategies.hasBulkCancel(strategyId)) {
             excludeFromStartedBulkCancels(strategyId, order);
         }
     }
@@ -345,13 +348,18 @@ public final class OrderLifecycle {
         if (RequestTable.LAYER_DATA.isSet(requests.getWords(), REQUESTS.getOffset(request))) {
             state.layers.getOrderLayer(order).forgetRequest(request);
         }
+        removeRequest(requests.getSessionId(request), requests.getNumber(request), request, kind, order);
+    }
+
+    /** As {@link #retireRequest}, with the request's columns, after its layer has forgotten it. */
+    public void removeRequest(int sessionId, long number, int request, int kind, int order) {
         if (kind == RequestTable.REPLACE) {
             state.replaceChainIndex.settleAlias(requests.getInt(request, RequestTable.ARGUMENT));
             if (orders.isSet(order, OrderTable.IS_OPEN)) {
                 refreshOrder(order);
             }
         }
-        requests.removeRequest(request);
+        requests.removeRequest(sessionId, number, request);
         if (order != NO_ROW) {
             countRequest(order, kind, -1);
             if (!orders.removeUnansweredRequest(order)) {

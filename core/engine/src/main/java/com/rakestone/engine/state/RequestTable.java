@@ -72,7 +72,12 @@ public final class RequestTable extends PagedTable {
             FIRST_UNANSWERED_NUMBER.set(sessionWords, session, number);
         }
         UNANSWERED_COUNT.add(sessionWords, session, 1);
-        writeRequest(request, kind, order, argument);
+        preserveRow(request);
+        long[] words = getWords();
+        long offset = REQUESTS.getOffset(request);
+        KIND.setWord(words, offset, KIND.toBits(kind) | ORDER.toBits(order));
+        ARGUMENT.setWord(words, offset, argument);
+        endWrite(request, sumDigestTerms(words, offset));
         if (SessionTable.LAYER_ID.isSet(sessionWords, session)) {
             enqueuedSessions.addInt(sessionId);
         }
@@ -107,17 +112,20 @@ public final class RequestTable extends PagedTable {
         return NO_ROW;
     }
 
-    public void removeRequest(int request) {
-        int sessionId = getSessionId(request);
-        long number = getNumber(request);
+    public void removeRequest(int sessionId, long number, int request) {
 
         long[] sessionWords = sessions.getWords();
         long session = sessions.getOffset(sessionId);
-        writeRequest(request, 0, NO_ROW, 0);
+        preserveRow(request);
+        long[] words = getWords();
+        long offset = REQUESTS.getOffset(request);
+        endWrite(request, -sumDigestTerms(words, offset));
+        KIND.setWord(words, offset, 0);
+        ARGUMENT.setWord(words, offset, 0);
         // Answers come in order, so the request is usually the first, and its successor is in the same page.
         if (number == FIRST_UNANSWERED_NUMBER.get(sessionWords, session)
                 && (request & ROW_MASK) != ROW_MASK
-                && KIND.isSet(getWords(), REQUESTS.getOffset(request + 1))) {
+                && KIND.isSet(words, REQUESTS.getOffset(request + 1))) {
             FIRST_UNANSWERED_NUMBER.add(sessionWords, session, 1);
         } else {
             trimQueue(sessionId, request >>> PAGE_SHIFT, number);
@@ -180,16 +188,12 @@ public final class RequestTable extends PagedTable {
         }
     }
 
-    private void writeRequest(int request, int kind, int order, long argument) {
-        preserveRow(request);
-        long offset = REQUESTS.getOffset(request);
-        long[] words = getWords();
-        endWrite(
-                request,
-                KIND.set(words, offset, kind)
-                        + ORDER.set(words, offset, order)
-                        + ARGUMENT.set(words, offset, argument)
-                        + LAYER_DATA.set(words, offset, 0));
+    /** Must have a term for every column. All but the argument share one word. */
+    private static long sumDigestTerms(long[] words, long offset) {
+        return KIND.getDigestTerm(words, offset)
+                + ORDER.getDigestTerm(words, offset)
+                + LAYER_DATA.getDigestTerm(words, offset)
+                + ARGUMENT.getDigestTerm(words, offset);
     }
 
     private boolean isPageEmpty(int page) {

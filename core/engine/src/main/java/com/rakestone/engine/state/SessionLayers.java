@@ -8,7 +8,6 @@ public final class SessionLayers {
     private final SessionLayer[] layersById = new SessionLayer[(int) SessionTable.LAYER_ID.mask() + 1];
     private final SessionTable sessions;
     private final OrderTable orders;
-    private boolean isAnyInUse;
 
     SessionLayers(SessionTable sessions, OrderTable orders) {
         this.sessions = sessions;
@@ -22,13 +21,12 @@ public final class SessionLayers {
 
     /** Returns {@link SessionLayer#FENCED} for a session that is not configured, or has journaled no entry of a layer. */
     public SessionLayer getSessionLayer(int sessionId) {
-        int layerId = sessions.isConfigured(sessionId) ? sessions.getInt(sessionId, SessionTable.LAYER_ID) : 0;
-        isAnyInUse |= layerId != 0;
-        return layersById[layerId];
+        return sessionId > 0 && sessionId < sessions.getRowLimit() ? getKnownLayer(sessionId) : SessionLayer.FENCED;
     }
 
     public SessionLayer getOrderLayer(int order) {
-        return getSessionLayer(orders.getInt(order, OrderTable.SESSION_ID));
+        int sessionId = OrderTable.SESSION_ID.getInt(orders.getWords(), Strides.ORDERS.getOffset(order));
+        return order == OrderTable.NO_ROW ? SessionLayer.FENCED : getKnownLayer(sessionId);
     }
 
     /** Returns how many of the session's requests delay a new one behind a throttle. */
@@ -37,9 +35,11 @@ public final class SessionLayers {
                 .countQueuedRequests(sessionId, sessions.get(sessionId, SessionTable.UNANSWERED_COUNT));
     }
 
-    /** Returns whether a session may have another layer than {@link SessionLayer#FENCED}. No result may depend on it. */
-    public boolean isAnyInUse() {
-        return isAnyInUse;
+    private SessionLayer getKnownLayer(int sessionId) {
+        long[] words = sessions.getWords();
+        long offset = Strides.SESSIONS.getOffset(sessionId);
+        return layersById[
+                SessionTable.LAYER_ID.getInt(words, offset) * SessionTable.IS_CONFIGURED.getInt(words, offset)];
     }
 
     public void forEachLayer(Consumer<SessionLayer> action) {

@@ -8,7 +8,7 @@ import java.util.stream.IntStream;
 /** A table whose row number is an ID from the topology. A removed ID keeps its row, so its counters never restart. */
 public class TopologyTable extends SmallTable {
     private static final RowLayout HEADER = new RowLayout();
-    private static final Column IS_CONFIGURED = HEADER.addFlag("is_configured");
+    static final Column IS_CONFIGURED = HEADER.addFlag("is_configured");
 
     /** {@code layout} must come from {@link #createTopologyLayout}. */
     TopologyTable(RowLayout layout, int initialCapacity) {

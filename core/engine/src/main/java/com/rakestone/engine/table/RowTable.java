@@ -85,8 +85,8 @@ public class RowTable {
 
     /** Returns the row's offset for the methods of {@link Column}. */
     public final long getOffset(int row) {
-        if (Integer.toUnsignedLong(row) >= capacity) {
-            throw new IndexOutOfBoundsException(row);
+        if (Integer.compareUnsigned(row, capacity) >= 0) {
+            throw createBoundsException(row);
         }
         return row * strideBytes + FIRST_ROW_OFFSET;
     }
@@ -310,6 +310,11 @@ public class RowTable {
         if (!isRowZero(row)) {
             Objects.requireNonNull(snapshot).writeRow(snapshotTableId, this, row);
         }
+    }
+
+    /** Is a method of its own, because an inlined constructor would use up the JIT compiler's budget for inlining. */
+    private static IndexOutOfBoundsException createBoundsException(int row) {
+        return new IndexOutOfBoundsException(row);
     }
 
     private int getWordIndex(int row) {

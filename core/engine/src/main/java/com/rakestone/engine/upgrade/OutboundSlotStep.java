@@ -2,6 +2,8 @@ package com.rakestone.engine.upgrade;
 
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.table.PagedTable;
+import com.rakestone.engine.table.RowTable;
+import java.util.Objects;
 
 /** Moves the unconfirmed FIX slots from a hash table to their sessions' rings. */
 final class OutboundSlotStep implements ConversionStep {
@@ -14,8 +16,15 @@ final class OutboundSlotStep implements ConversionStep {
     @Override
     public void fillTables(State state) {
         PagedTable target = (PagedTable) state.tables.getTable("slots");
+        RowTable sessions = state.tables.getTable("sequenced_sessions");
         slots.streamAllocatedRows().forEach(row -> {
-            int targetRow = target.claimRow((int) slots.get(row, "owner"), slots.get(row, "key"));
+            int sessionId = (int) slots.get(row, "owner");
+            int targetRow = target.claimRow(sessionId, slots.get(row, "key"));
+            OldRows.set(
+                    sessions,
+                    sessionId,
+                    "last_stored_slot",
+                    sessions.get(sessionId, Objects.requireNonNull(sessions.findColumn(sessionId, "next_slot"))) - 1);
             OldRows.set(target, targetRow, "is_used", 1);
             slots.copyColumns(
                     row,

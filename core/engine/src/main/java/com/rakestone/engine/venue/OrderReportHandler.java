@@ -2,6 +2,7 @@ package com.rakestone.engine.venue;
 
 import static com.rakestone.engine.order.EventPublisher.NO_REASON;
 import static com.rakestone.engine.state.OrderTable.IS_OPEN;
+import static com.rakestone.engine.state.Strides.ORDERS;
 import static com.rakestone.engine.state.Strides.SESSIONS;
 import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
@@ -137,7 +138,7 @@ public final class OrderReportHandler {
     }
 
     /** Accepts or rejects a new order, or confirms or rejects a cancel or a replace. {@code type} must answer the request. */
-    boolean applyAnswer(int sessionId, long number, int request, EventType type, Reason reason) {
+    private boolean applyAnswer(int sessionId, long number, int request, EventType type, Reason reason) {
         int order = requests.getInt(request, RequestTable.ORDER);
         boolean isConsistent = switch (type) {
             case ACCEPTED, REPLACE_REJECTED -> publishAnswer(request, order, type, reason);
@@ -147,23 +148,52 @@ public final class OrderReportHandler {
             case REPLACED -> confirmReplace(requests.getInt(request, RequestTable.ARGUMENT), order);
             default -> confirmEndOfDay(sessionId, number);
         };
-        long[] sessionWords = state.sessions.getWords();
-        long session = SESSIONS.getOffset(sessionId);
-        SessionTable.LAST_ANSWERED_NUMBER.set(
-                sessionWords, session, Math.max(number, SessionTable.LAST_ANSWERED_NUMBER.get(sessionWords, session)));
+        recordAnsweredNumber(sessionId, number);
         lifecycle.retireRequest(request);
         return isConsistent;
     }
 
+    /** Returns the type code of the event that confirms a request of {@code kind}. */
+    public static int getConfirmationCode(int kind) {
+        return kind == RequestTable.NEW
+                ? EventRecord.ACCEPTED
+                : kind == RequestTable.CANCEL ? EventRecord.CANCELED : EventRecord.REPLACED;
+    }
+
+    /** As {@link #applyAnswer}, for the confirmation of a request of an open order, which its layer has forgotten. */
+    void confirmRequest(int sessionId, long number, int request, int kind, int order) {
+        if (kind == RequestTable.NEW) {
+            long[] words = orders.getWords();
+            long offset = ORDERS.getOffset(order);
+            publishAnswer(
+                    EventRecord.createHeader(
+                            OrderTable.STRATEGY_ID.getInt(words, offset), EventRecord.ACCEPTED, NO_REASON),
+                    OrderTable.ORDER_ID.get(words, offset));
+        } else if (kind == RequestTable.CANCEL) {
+            lifecycle.endOrder(order, EventType.CANCELED, orders.getCancelReason(order));
+        } else {
+            confirmReplace(requests.getInt(request, RequestTable.ARGUMENT), order);
+        }
+        recordAnsweredNumber(sessionId, number);
+        lifecycle.removeRequest(sessionId, number, request, kind, order);
+    }
+
+    private void recordAnsweredNumber(int sessionId, long number) {
+        long[] words = state.sessions.getWords();
+        long session = SESSIONS.getOffset(sessionId);
+        SessionTable.LAST_ANSWERED_NUMBER.set(
+                words, session, Math.max(number, SessionTable.LAST_ANSWERED_NUMBER.get(words, session)));
+    }
+
     private boolean publishAnswer(int request, int order, EventType type, Reason reason) {
-        events.publishRecord(
+        publishAnswer(
                 EventRecord.createHeader(orders.getInt(order, OrderTable.STRATEGY_ID), type.value(), reason.value()),
-                state.getRequestId(request),
-                0,
-                0,
-                0,
-                EventHistory.NOT_FOUND);
+                state.getRequestId(request));
         return true;
+    }
+
+    private void publishAnswer(long header, long requestId) {
+        events.publishRecord(header, requestId, 0, 0, 0, EventHistory.NOT_FOUND);
     }
 
     private boolean endOrder(int order, EventType type, Reason reason) {

@@ -7,10 +7,8 @@ import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.protocol.ReportRunReader;
 import com.rakestone.protocol.VenueReport;
-import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.ExecutionReportEntryDecoder;
 import com.rakestone.protocol.sbe.OrderReportEntryDecoder;
-import com.rakestone.protocol.sbe.Reason;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -79,10 +77,10 @@ public final class ReportEntries {
         return observer == null && !restore.mayReportLostHistory(sessionId);
     }
 
-    /** Books the confirmation of an unanswered request of an open order. */
-    public void applyPlainAnswer(int sessionId, long number, int request, EventType type) {
+    /** Books the confirmation of an unanswered request of an open order, which its layer has forgotten. */
+    public void applyPlainAnswer(int sessionId, long number, int request, int kind, int order) {
         sessionHandler.countReport(sessionId);
-        orderReports.applyAnswer(sessionId, number, request, type, Reason.NONE);
+        orderReports.confirmRequest(sessionId, number, request, kind, order);
     }
 
     /** Books an execution that is not part of its session's reports. */

@@ -1,5 +1,7 @@
 package com.rakestone.engine.venue;
 
+import static com.rakestone.engine.state.Strides.ORDERS;
+import static com.rakestone.engine.state.Strides.REQUESTS;
 import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
 import com.rakestone.engine.api.VenueQueue;
@@ -76,7 +78,15 @@ public final class UnsentRequests {
 
     /** Returns whether a request that is proven unsent has ended, because it must not be sent any more. */
     public boolean tryDropRequest(int request) {
-        endRequest(request, findRefusalReason(request));
+        long[] words = requests.getWords();
+        int order = RequestTable.ORDER.getInt(words, REQUESTS.getOffset(request));
+        Reason reason = RequestTable.KIND.get(words, REQUESTS.getOffset(request)) == RequestTable.CANCEL
+                ? Reason.NONE
+                : findRefusalReason(request);
+        if (reason == Reason.NONE && !OrderTable.IS_ENDED_UNSENT.isSet(orders.getWords(), ORDERS.getOffset(order))) {
+            return false;
+        }
+        endRequest(request, reason);
         return !requests.isSet(request, RequestTable.KIND);
     }
 
@@ -130,9 +140,10 @@ public final class UnsentRequests {
 
     /** Returns why an unsent request must not be sent any more, or NONE. */
     public Reason findEndReason(int request, long wallClockNs) {
-        int kind = requests.getInt(request, RequestTable.KIND);
-        int order = requests.getInt(request, RequestTable.ORDER);
-        long argument = requests.get(request, RequestTable.ARGUMENT);
+        long[] words = requests.getWords();
+        int kind = RequestTable.KIND.getInt(words, REQUESTS.getOffset(request));
+        int order = RequestTable.ORDER.getInt(words, REQUESTS.getOffset(request));
+        long argument = RequestTable.ARGUMENT.get(words, REQUESTS.getOffset(request));
         Reason cancelReason = kind == RequestTable.NEW ? findCancelReason(order) : Reason.NONE;
         if (cancelReason != Reason.NONE) {
             return cancelReason;
@@ -150,7 +161,9 @@ public final class UnsentRequests {
         if (!orders.isCancelable(order)) {
             return orders.getCancelReason(order);
         }
-        Reason bulkCancelReason = services.bulkCancels().getPendingReason(order);
+        Reason bulkCancelReason = state.group.isSet(GroupTable.BULK_CANCEL_COUNT)
+                ? services.bulkCancels().getPendingReason(order)
+                : Reason.NONE;
         if (bulkCancelReason != Reason.NONE) {
             return bulkCancelReason;
         }

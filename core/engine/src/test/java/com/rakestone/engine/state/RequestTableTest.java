@@ -31,7 +31,7 @@ class RequestTableTest {
             } else {
                 long number = Objects.requireNonNullElse(numbers.ceiling(drawNumber(sessionId)), numbers.last());
                 numbers.remove(number);
-                requests.removeRequest(requests.findRow(sessionId, number));
+                requests.removeRequest(sessionId, number, requests.findRow(sessionId, number));
             }
             if (step % 7001 == 0) {
                 requests.rebuildPageOrder();

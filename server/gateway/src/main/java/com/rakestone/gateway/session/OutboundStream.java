@@ -95,8 +95,10 @@ final class OutboundStream {
     private boolean appendMessages(OutboundQueue queue) {
         long endPosition = head.getAcquire() + CAPACITY;
         long position = tail.getPlain();
-        for (; position < endPosition && cursor.hasNextMessage(queue); position++) {
-            cursor.copyNextMessage(queue, claimMessage(position));
+        for (boolean hasMessage = cursor.hasNextMessage(queue);
+                hasMessage && position < endPosition;
+                hasMessage = cursor.hasFurtherMessage(queue)) {
+            cursor.copyNextMessage(queue, claimMessage(position++));
         }
         if (position == tail.getPlain()) {
             return false;
