@@ -39,6 +39,7 @@ Each entry gives the problem, the options with their measurements, and what fail
 - [Apply after commit](apply-after-commit.md)
 - [Engine table layout](engine-table-layout.md)
 - [One definition of an order's optional terms](order-terms.md)
+- [What bounds a market or stop order](order-types.md)
 - [Open notional and the reduce-only mode](open-notional.md)
 - [Limits of strategies and of the firm, and the breaker](strategy-limits.md)
 - [Multipliers and exchange rates](valuations.md)

@@ -8,6 +8,7 @@ import socket
 import subprocess
 import sys
 import time
+from decimal import Decimal
 from functools import partial
 from pathlib import Path
 from unittest.mock import patch
@@ -23,6 +24,7 @@ from rakestone import (
     OpenOrder,
     OrderCache,
     OrderInstructions,
+    OrderType,
     Position,
     Reason,
     Side,
@@ -65,6 +67,32 @@ class ClusterTest(ClusterTestCase):
         with patch("rakestone._connection.Handshake", partial(Handshake, protocol_version=2)):
             (reduced_order,) = self.connect_client(10).state_images[1].orders
         self.assertEqual(reduced_order, order._replace(side=Side.SELL, instructions=OrderInstructions()))
+
+    def test_stop_order_has_its_protection_price_and_is_a_limit_order_to_a_released_client(self) -> None:
+        instructions = OrderInstructions(order_type=OrderType.STOP, stop_price=Decimal(109), display_quantity=2)
+        cache = OrderCache()
+        client = self.connect_client(10, ClientOptions(cache=cache))
+        submit_stop = partial(
+            client.submit_order, venue="ALPHA", account="ACCOUNT10", symbol="SYM1", side=Side.BUY, quantity=5
+        )
+        with self.assertRaisesRegex(ValueError, "conflicts with order_type STOP"):
+            submit_stop(price=1, instructions=instructions)
+        order_id = submit_stop(instructions=instructions)
+        event = wait_for_event(client, EventType.ACCEPTED)
+        assert event.order is not None
+        self.assertEqual((event.order.price, event.order.instructions), (parse_price("110"), instructions))
+
+        def find_image_order() -> OpenOrder:
+            observer = self.connect_client(10, ClientOptions(is_observer=True))
+            return next(order for order in observer.state_images[1].orders if order.order_id == order_id)
+
+        order = find_image_order()
+        self.assertEqual((order.price, order.instructions), (parse_price("110"), instructions))
+        with patch("rakestone._connection.Handshake", partial(Handshake, protocol_version=4)):
+            reduced_order = find_image_order()
+        self.assertEqual(reduced_order, order._replace(instructions=OrderInstructions()))
+        client.cancel_order(venue="ALPHA", orig_client_order_id=order_id)
+        wait_for_event(client, EventType.CANCELED)
 
     def test_invalid_order_names_its_cause(self) -> None:
         client = self.connect_client(1)

@@ -12,7 +12,7 @@ from .errors import (
     DiscardedOrdersWarning,
     UnansweredRequestsWarning,
 )
-from .instructions import OrderInstructions
+from .instructions import OrderInstructions, OrderType, PegType
 from .key import Key
 from .messages import (
     AccountLimits,
@@ -57,6 +57,8 @@ __all__ = [
     "OrderCache",
     "OrderInstructions",
     "OrderStatus",
+    "OrderType",
+    "PegType",
     "Position",
     "PositionCheckpoint",
     "Reason",

@@ -95,7 +95,7 @@ class BaseClient:
         symbol: str,
         side: Side,
         quantity: int,
-        price: int | Decimal,
+        price: int | Decimal | None = None,
         time_in_force: TimeInForce = TimeInForce.DAY,
         instructions: OrderInstructions = NO_INSTRUCTIONS,
         send_deadline_ns: int = 0,
@@ -104,11 +104,14 @@ class BaseClient:
     ) -> int:
         """Queue a new order. `price` is a Decimal, or an integer in units of 0.0001.
 
+        A market or stop order, whose type is in `instructions`, has no `price`.
         `send_deadline_ns` is Unix time, or 0 for the default.
         The gateway measures the order's age from `creation_time_ns`, a value of `time.monotonic_ns()`; by default now.
         """
         require_integer("quantity", quantity)
-        price_units = convert_price(price)
+        if (price is None) is (not instructions.encoded or instructions.order_type.has_limit_price):
+            raise ValueError(f"price {price!r} conflicts with order_type {instructions.order_type.name}")
+        price_units = 0 if price is None else convert_price(price)
         require_integer("send_deadline_ns", send_deadline_ns, 0)
         route = self._get_route(venue)
         if type(side) is not Side or type(time_in_force) is not TimeInForce:
@@ -157,7 +160,10 @@ class BaseClient:
         creation_time_ns: int | None = None,
         client_order_id: int | None = None,
     ) -> int:
-        """Queue a replace. `quantity` is the new total, including what has filled."""
+        """Queue a replace. `quantity` is the new total, including what has filled.
+
+        The `price` of a market or stop order's replace must be 0 or the order's protection price.
+        """
         require_integer("orig_client_order_id", orig_client_order_id, 1)
         require_integer("quantity", quantity)
         price_units = convert_price(price)

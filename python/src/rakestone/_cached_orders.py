@@ -138,19 +138,23 @@ class CachedOrders:
             return self.find_order(-request_id) if event.reason is Reason.CORRECTION else None
         was_open = entry.order.is_open
         if event.is_answer:
-            self._apply_outcome(entry, request_id, event.type is EventType.ACKED)
+            self._apply_outcome(entry, event)
         else:
             self._apply_report(entry, event)
         if entry.order.is_open != was_open:
             self._update_open_entries(entry)
         return entry.order
 
-    def _apply_outcome(self, entry: _Entry, request_id: int, is_acked: bool) -> None:
+    def _apply_outcome(self, entry: _Entry, outcome: Event) -> None:
+        request_id, is_acked = outcome.client_order_id, outcome.type is EventType.ACKED
         quantity = self._unanswered_quantities.pop(request_id, None)
         if quantity is None:
             return
         if request_id == entry.order.order_id:
             entry.set_status(OrderStatus.WORKING if is_acked else OrderStatus.DENIED)
+            if is_acked and outcome.price:
+                # The ack of a market or stop order has its protection price.
+                entry.order = entry.order._replace(price=outcome.price)
         elif is_acked:
             entry.acked_amendments[request_id] = quantity
         else:

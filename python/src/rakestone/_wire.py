@@ -1,4 +1,4 @@
-"""Frame layouts of protocol version 4."""
+"""Frame layouts of protocol version 5."""
 
 from enum import IntEnum, IntFlag
 from functools import lru_cache
@@ -8,7 +8,7 @@ from typing import Any
 from .instructions import decode_instructions
 from .messages import AccountLimits, Event, EventType, OpenOrder, Position, Reason, Side, TimeInForce, VenueDetails
 
-PROTOCOL_VERSION = 4
+PROTOCOL_VERSION = 5
 ROLE_STRATEGY = 2
 ROLE_OBSERVER = 9
 LOGOUT_NOT_PRIMARY = 1

@@ -1,10 +1,48 @@
 """The optional terms of a new order, and their encoding."""
 
-from dataclasses import Field, dataclass, field, fields
+from dataclasses import dataclass, field
+from decimal import Decimal
+from enum import IntEnum
 from struct import Struct
 
-_LAYOUT = Struct("<16s16s16s?15x")
+from .options import require_integer
+from .prices import convert_price
+
+_LAYOUT = Struct("<16s16s16sBx6sq")
 _TAG_LENGTH = 16
+_TAG_NAMES = ("trader_tag", "algorithm_tag", "user_tag")
+_DISPLAY_QUANTITY_LENGTH = 6
+_POST_ONLY_FLAG = 1
+_TYPE_SHIFT = 1
+_PEG_SHIFT = 3
+_CODE_MASK = 3
+_UNPROTECTED_FLAG = 1 << 5
+_STOP_PRICE_FLAG = 1 << 6
+
+
+class OrderType(IntEnum):
+    LIMIT = 0
+    MARKET = 1
+    STOP = 2
+    STOP_LIMIT = 3
+
+    @property
+    def has_limit_price(self) -> bool:
+        """If not, the gateway gives the order a protection price at the edge of the band."""
+        return self in (OrderType.LIMIT, OrderType.STOP_LIMIT)
+
+    @property
+    def has_stop_price(self) -> bool:
+        return self in (OrderType.STOP, OrderType.STOP_LIMIT)
+
+
+class PegType(IntEnum):
+    """The quote that a limit order follows, up to its price."""
+
+    NONE = 0
+    PRIMARY = 1
+    MARKET = 2
+    MIDPOINT = 3
 
 
 @dataclass(frozen=True)
@@ -16,22 +54,59 @@ class OrderInstructions:
     user_tag: str = ""
     post_only: bool = False
     """The venue rejects the order, or its replace, if that would execute on arrival."""
+    order_type: OrderType = OrderType.LIMIT
+    stop_price: int | Decimal | None = None
+    """Triggers a STOP or STOP_LIMIT order."""
+    unprotected: bool = False
+    """Sends a MARKET or STOP order without its protection price, if the operator allows that at the venue."""
+    peg: PegType = PegType.NONE
+    peg_offset: int | Decimal = 0
+    """The signed amount that the venue adds to the quote of the peg."""
+    display_quantity: int = 0
+    """The venue shows at most this much of the order at a time; 0 shows all of it."""
     encoded: bytes = field(init=False, repr=False, compare=False)
     """The bytes that follow the order in a message; empty if every field has its default."""
 
     def __post_init__(self) -> None:
-        values = [_encode_value(item, getattr(self, item.name)) for item in fields(self) if item.init]
-        object.__setattr__(self, "encoded", _LAYOUT.pack(*values) if any(values) else b"")
+        object.__setattr__(self, "order_type", OrderType(self.order_type))
+        object.__setattr__(self, "peg", PegType(self.peg))
+        object.__setattr__(self, "peg_offset", convert_price(self.peg_offset))
+        if self.stop_price is not None:
+            object.__setattr__(self, "stop_price", convert_price(self.stop_price))
+        if self.order_type.has_stop_price == (self.stop_price is None):
+            raise ValueError(f"stop_price {self.stop_price!r} conflicts with order_type {self.order_type.name}")
+        if self.peg_offset and (self.peg is PegType.NONE or self.stop_price is not None):
+            raise ValueError(f"peg_offset {self.peg_offset} needs a peg and no stop_price")
+        encoded = _LAYOUT.pack(
+            *(_encode_tag(name, getattr(self, name)) for name in _TAG_NAMES),
+            self._encode_flags(),
+            _encode_display_quantity(self.display_quantity),
+            self.peg_offset if self.stop_price is None else self.stop_price,
+        )
+        object.__setattr__(self, "encoded", encoded if any(encoded) else b"")
+
+    def _encode_flags(self) -> int:
+        for name in ("post_only", "unprotected"):
+            if not isinstance(getattr(self, name), bool):
+                raise TypeError(f"{name} must be a bool, but is {getattr(self, name)!r}")
+        return (
+            self.post_only * _POST_ONLY_FLAG
+            | self.order_type << _TYPE_SHIFT
+            | self.peg << _PEG_SHIFT
+            | self.unprotected * _UNPROTECTED_FLAG
+            | (self.stop_price is not None) * _STOP_PRICE_FLAG
+        )
 
 
-def _encode_value(item: Field[object], value: object) -> bytes | bool:
-    if item.type is bool:
-        if not isinstance(value, bool):
-            raise TypeError(f"{item.name} must be a bool, but is {value!r}")
-        return value
+def _encode_tag(name: str, value: object) -> bytes:
     if not (isinstance(value, str) and len(value) <= _TAG_LENGTH and value.isascii() and value.isprintable()):
-        raise ValueError(f"{item.name} must be at most {_TAG_LENGTH} printable ASCII characters, but is {value!r}")
+        raise ValueError(f"{name} must be at most {_TAG_LENGTH} printable ASCII characters, but is {value!r}")
     return value.encode("ascii")
+
+
+def _encode_display_quantity(display_quantity: int) -> bytes:
+    require_integer("display_quantity", display_quantity, 0, 256**_DISPLAY_QUANTITY_LENGTH - 1)
+    return int(display_quantity).to_bytes(_DISPLAY_QUANTITY_LENGTH, "little")
 
 
 def _decode_tag(padded_tag: bytes) -> str:
@@ -42,8 +117,20 @@ def _decode_tag(padded_tag: bytes) -> str:
 def decode_instructions(encoded: bytes) -> OrderInstructions:
     if not encoded:
         return NO_INSTRUCTIONS
-    trader_tag, algorithm_tag, user_tag, post_only = _LAYOUT.unpack(encoded)
-    return OrderInstructions(_decode_tag(trader_tag), _decode_tag(algorithm_tag), _decode_tag(user_tag), post_only)
+    trader_tag, algorithm_tag, user_tag, flags, display_quantity, stop_price_or_peg_offset = _LAYOUT.unpack(encoded)
+    has_stop_price = flags & _STOP_PRICE_FLAG
+    return OrderInstructions(
+        _decode_tag(trader_tag),
+        _decode_tag(algorithm_tag),
+        _decode_tag(user_tag),
+        post_only=bool(flags & _POST_ONLY_FLAG),
+        order_type=OrderType(flags >> _TYPE_SHIFT & _CODE_MASK),
+        stop_price=stop_price_or_peg_offset if has_stop_price else None,
+        unprotected=bool(flags & _UNPROTECTED_FLAG),
+        peg=PegType(flags >> _PEG_SHIFT & _CODE_MASK),
+        peg_offset=0 if has_stop_price else stop_price_or_peg_offset,
+        display_quantity=int.from_bytes(display_quantity, "little"),
+    )
 
 
 NO_INSTRUCTIONS = OrderInstructions()

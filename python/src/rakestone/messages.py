@@ -20,6 +20,8 @@ class TimeInForce(IntEnum):
     DAY = 1
     IOC = 2
     FOK = 3
+    AT_THE_OPEN = 4
+    AT_THE_CLOSE = 5
 
 
 class EventType(IntEnum):
@@ -281,6 +283,12 @@ _UNRESOLVED_CAUSES = {
     2: "the symbol is unknown",
     3: "the account has no route to the venue",
     4: "the active version lacks the side, time in force or instruction",
+    10: "the order's type, prices, peg, time in force and quantities conflict",
+    11: "the venue's protocol or configuration lacks a feature of the order",
+    12: "the stop price is outside the band or off the tick",
+    13: "the display quantity is not a multiple of the lot size",
+    14: "an account that prevents self-trades cannot send an unprotected order",
+    15: "a replace of a market or stop order can change only its quantity",
 }
 _ANSWER_TYPES = frozenset({EventType.ACKED, EventType.DENIED, EventType.ID_CONFLICT})
 

@@ -798,4 +798,10 @@
     <field name="orderStatus" id="13" type="VenueOrderStatus"/>
     <field name="isPossibleResend" id="14" type="uint8"/>
   </sbe:message>
+
+  <!-- From version 5. What the orders of a session's venue may have, beyond the terms of version 4. -->
+  <sbe:message name="VenueFeaturesEntry" id="205">
+    <field name="featureMask" id="1" type="int32" description="The bits of OrderFeature"/>
+    <field name="sessionId" id="2" type="uint16"/>
+  </sbe:message>
 </sbe:messageSchema>

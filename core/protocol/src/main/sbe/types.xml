@@ -26,14 +26,17 @@
     <validValue name="DAY">1</validValue>
     <validValue name="IOC">2</validValue>
     <validValue name="FOK" description="From version 3">3</validValue>
+    <validValue name="AT_THE_OPEN" description="From version 5">4</validValue>
+    <validValue name="AT_THE_CLOSE" description="From version 5">5</validValue>
   </enum>
   <composite name="OrderInstructions" description="The optional terms of a new order, from version 3. Zero is every default.">
     <type name="traderTag" primitiveType="char" length="16" characterEncoding="US-ASCII"/>
     <type name="algorithmTag" primitiveType="char" length="16" characterEncoding="US-ASCII"/>
     <type name="userTag" primitiveType="char" length="16" characterEncoding="US-ASCII"/>
-    <type name="postOnly" primitiveType="uint8" description="1: the venue rejects a version that would execute on arrival"/>
+    <type name="flags" primitiveType="uint8" description="Bit 0: post-only. OrderTypeFields defines the others, and the last two fields, from version 5."/>
     <type name="scale" primitiveType="uint8" description="The code of the Scale of the order's amounts, which must be its symbol's"/>
-    <type name="spare" primitiveType="uint8" length="14" description="Must be zero. A new field takes its first bytes."/>
+    <type name="displayQuantity" primitiveType="uint8" length="6" description="An unsigned integer; 0 displays the whole order"/>
+    <type name="stopPriceOrPegOffset" primitiveType="int64"/>
   </composite>
   <enum name="Role" encodingType="uint8">
     <validValue name="REPLICA">1</validValue>

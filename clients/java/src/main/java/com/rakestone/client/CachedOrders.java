@@ -185,7 +185,7 @@ final class CachedOrders {
         }
         OrderState previous = entry.state;
         switch (event.type) {
-            case ACKED, DENIED -> applyOutcome(entry, id, event.type == EventType.ACKED);
+            case ACKED, DENIED -> applyOutcome(entry, event);
             case FILLED ->
                 entry.setTerms(
                         previous.clientOrderId(),
@@ -229,13 +229,18 @@ final class CachedOrders {
         return entriesById.size();
     }
 
-    private void applyOutcome(Entry entry, long id, boolean isAcked) {
+    private void applyOutcome(Entry entry, Event outcome) {
+        long id = outcome.clientOrderId;
+        boolean isAcked = outcome.type == EventType.ACKED;
         Long quantity = unansweredQuantitiesById.remove(id);
         if (quantity == null) {
             return;
         }
         if (id == entry.state.orderId()) {
             entry.setStatus(isAcked ? Status.WORKING : Status.DENIED, 0);
+            if (isAcked && !entry.state.instructions().getOrderType().hasLimitPrice()) {
+                entry.setTerms(id, entry.state.quantity(), outcome.price, 0);
+            }
         } else if (isAcked) {
             entry.ackedAmendments.put(id, quantity);
         } else {

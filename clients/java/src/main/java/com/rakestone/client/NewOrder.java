@@ -8,6 +8,9 @@ import com.rakestone.protocol.OrderInstructions;
 import com.rakestone.protocol.OrderInstructions.Field;
 import com.rakestone.protocol.OrderState;
 import com.rakestone.protocol.OrderTerms;
+import com.rakestone.protocol.OrderType;
+import com.rakestone.protocol.OrderTypeFields;
+import com.rakestone.protocol.PegType;
 import com.rakestone.protocol.Scale;
 import com.rakestone.protocol.sbe.NewOrderEncoder;
 import com.rakestone.protocol.sbe.Side;
@@ -64,11 +67,10 @@ public final class NewOrder {
      */
     public NewOrder setScale(Scale scale) {
         instructions[OrderInstructions.SCALE_OFFSET] = (byte) scale.getCode();
-        hasInstructions = !OrderInstructions.isDefault(instructions);
-        return this;
+        return updateInstructionsFlag();
     }
 
-    /** Sets the limit price, in units of 0.0001 unless the order has {@link #setScale another scale}. */
+    /** Sets the limit price, in units of 0.0001 unless the order has {@link #setScale another scale}. A market or stop order needs 0. */
     public NewOrder setPrice(long price) {
         this.price = price;
         return this;
@@ -116,8 +118,43 @@ public final class NewOrder {
     /** The venue rejects a post-only order, or its replace, that would execute on arrival. */
     public NewOrder setPostOnly(boolean isPostOnly) {
         Field.POST_ONLY.putFlag(instructions, isPostOnly);
-        hasInstructions = !OrderInstructions.isDefault(instructions);
-        return this;
+        return updateInstructionsFlag();
+    }
+
+    /** The default is {@code LIMIT}. A type clears the stop price and the unprotected flag if it cannot have them. */
+    public NewOrder setOrderType(OrderType orderType) {
+        OrderTypeFields.putOrderType(instructions, orderType);
+        return updateInstructionsFlag();
+    }
+
+    /** Sets the price that triggers a {@code STOP} or {@code STOP_LIMIT} order. */
+    public NewOrder setStopPrice(long stopPrice) {
+        OrderTypeFields.putStopPrice(instructions, stopPrice);
+        return updateInstructionsFlag();
+    }
+
+    /** Sends a {@code MARKET} or {@code STOP} order without its protection price, if the operator allows that at the venue. */
+    public NewOrder setUnprotected(boolean isUnprotected) {
+        OrderTypeFields.putUnprotected(instructions, isUnprotected);
+        return updateInstructionsFlag();
+    }
+
+    /** A pegged limit order follows a quote, but never beyond its price. {@code NONE} also clears the offset. */
+    public NewOrder setPeg(PegType pegType) {
+        OrderTypeFields.putPegType(instructions, pegType);
+        return updateInstructionsFlag();
+    }
+
+    /** Sets the signed amount that the venue adds to the quote of the peg. It replaces any stop price. */
+    public NewOrder setPegOffset(long pegOffset) {
+        OrderTypeFields.putPegOffset(instructions, pegOffset);
+        return updateInstructionsFlag();
+    }
+
+    /** The venue shows at most this much of the order at a time; 0, the default, shows all of it. */
+    public NewOrder setDisplayQuantity(long displayQuantity) {
+        OrderTypeFields.putDisplayQuantity(instructions, displayQuantity);
+        return updateInstructionsFlag();
     }
 
     /** Sets the scale and every optional term, for example to those of a cached order or to {@link OrderInstructions#NONE}. */
@@ -129,6 +166,10 @@ public final class NewOrder {
 
     private NewOrder setInstruction(Field field, CharSequence text) {
         field.putText(instructions, text);
+        return updateInstructionsFlag();
+    }
+
+    private NewOrder updateInstructionsFlag() {
         hasInstructions = !OrderInstructions.isDefault(instructions);
         return this;
     }
@@ -166,8 +207,7 @@ public final class NewOrder {
                 0);
     }
 
-    /** Checks only that the order can be encoded. The gateway checks the values and answers with DENIED. */
-    /** Throws {@link IllegalArgumentException} if a field cannot be sent. */
+    /** Throws {@link IllegalArgumentException} if a field cannot be sent, or two conflict. The gateway checks the values. */
     public void requireEncodable() {
         Names.requireValid("account", account);
         Names.requireValid("symbol", symbol);
@@ -177,6 +217,11 @@ public final class NewOrder {
         if (timeInForce == null || timeInForce.value() > OrderTerms.TIMES_IN_FORCE.size()) {
             throw new IllegalArgumentException(
                     "timeInForce " + timeInForce + " must be one of " + OrderTerms.TIMES_IN_FORCE);
+        }
+        String conflict =
+                hasInstructions ? OrderTypeFields.findConflict(instructions, timeInForce, quantity, price) : null;
+        if (conflict != null) {
+            throw new IllegalArgumentException(conflict);
         }
     }
 

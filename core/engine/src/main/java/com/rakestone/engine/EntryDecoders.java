@@ -70,6 +70,7 @@ import com.rakestone.protocol.sbe.StagedValuedSymbolDecoder;
 import com.rakestone.protocol.sbe.TickEntryDecoder;
 import com.rakestone.protocol.sbe.UnknownNameOrderEntryDecoder;
 import com.rakestone.protocol.sbe.UsedIdEntryDecoder;
+import com.rakestone.protocol.sbe.VenueFeaturesEntryDecoder;
 import com.rakestone.protocol.sbe.VenueRequestNumberEntryDecoder;
 import com.rakestone.protocol.sbe.VenueRestartEntryDecoder;
 import com.rakestone.protocol.sbe.VersionEntryDecoder;
@@ -108,6 +109,7 @@ final class EntryDecoders {
     final SessionControlEntryDecoder sessionControl = registerDecoder(new SessionControlEntryDecoder());
     final ExecutionLookupEntryDecoder executionLookup = registerDecoder(new ExecutionLookupEntryDecoder());
     final ImportLookupEntryDecoder importLookup = registerDecoder(new ImportLookupEntryDecoder());
+    final VenueFeaturesEntryDecoder venueFeatures = registerDecoder(new VenueFeaturesEntryDecoder());
     final UsedIdEntryDecoder usedId = registerDecoder(new UsedIdEntryDecoder());
     final PeerGenerationEntryDecoder peerGeneration = registerDecoder(new PeerGenerationEntryDecoder());
     final MovedExecutionEntryDecoder movedExecution = registerDecoder(new MovedExecutionEntryDecoder());

@@ -73,6 +73,7 @@ import com.rakestone.protocol.sbe.StagePrepareEntryDecoder;
 import com.rakestone.protocol.sbe.TickEntryDecoder;
 import com.rakestone.protocol.sbe.UnknownNameOrderEntryDecoder;
 import com.rakestone.protocol.sbe.UsedIdEntryDecoder;
+import com.rakestone.protocol.sbe.VenueFeaturesEntryDecoder;
 import com.rakestone.protocol.sbe.VenueRequestNumberEntryDecoder;
 import com.rakestone.protocol.sbe.VenueRestartEntryDecoder;
 import com.rakestone.protocol.sbe.VersionEntryDecoder;
@@ -341,6 +342,7 @@ final class EntryDispatcher implements RequestProcessor {
             case PeerGenerationEntryDecoder.TEMPLATE_ID -> allocations.applyPeerGeneration(decoders.peerGeneration);
             case MovedExecutionEntryDecoder.TEMPLATE_ID -> commands.applyMovedExecution(decoders.movedExecution);
             case SessionDownEntryDecoder.TEMPLATE_ID -> sessions.applyDown(decoders.sessionDown.sessionId());
+            case VenueFeaturesEntryDecoder.TEMPLATE_ID -> sessions.applyFeatures(decoders.venueFeatures);
             case SessionBreakEntryDecoder.TEMPLATE_ID -> sessions.applyBreak(decoders.sessionBreak);
             case VenueRequestNumberEntryDecoder.TEMPLATE_ID ->
                 restore.checkSession(decoders.venueNumber.sessionId(), decoders.venueNumber.lastRequestNumber());

@@ -15,6 +15,8 @@ import com.rakestone.engine.table.RingTable;
 import com.rakestone.engine.table.RowTable;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.Frame;
+import com.rakestone.protocol.OrderInstructions;
+import com.rakestone.protocol.OrderTerms;
 import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.reference.AccountLimits;
 import com.rakestone.protocol.reference.LimitTable;
@@ -31,6 +33,7 @@ import com.rakestone.protocol.sbe.TickEntryEncoder;
 import com.rakestone.protocol.sbe.TimeInForce;
 import com.rakestone.protocol.sbe.VersionEntryEncoder;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -239,6 +242,15 @@ final class EngineFixture {
                 .venueId(order.venueId())
                 .side(order.side())
                 .timeInForce(TimeInForce.DAY);
+    }
+
+    static byte[] encodeOrder(NewOrderEntryEncoder order, OrderInstructions instructions) {
+        byte[] plainFrame = StagedRows.toFrame(order);
+        byte[] frame = Arrays.copyOf(plainFrame, plainFrame.length + OrderInstructions.LENGTH);
+        int offset = Frame.putHeader(frame, 0, NewOrderEntryEncoder.TEMPLATE_ID, frame.length - Frame.HEADER_LENGTH);
+        frame[offset + NewOrderEntryEncoder.timeInForceEncodingOffset()] |= (byte) OrderTerms.INSTRUCTIONS_FLAG;
+        instructions.copyTo(frame, plainFrame.length);
+        return frame;
     }
 
     Event submitOrder(TestOrder order) {

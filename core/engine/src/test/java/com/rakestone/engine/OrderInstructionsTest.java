@@ -19,6 +19,7 @@ import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.ExecutionLookupEntryEncoder;
 import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.NewOrderEntryEncoder;
+import com.rakestone.protocol.sbe.OrderInstructionsDecoder;
 import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.protocol.sbe.Side;
 import com.rakestone.protocol.sbe.TimeInForce;
@@ -197,9 +198,13 @@ class OrderInstructionsTest {
     }
 
     @Test
-    void spareByteIsDenied() {
+    void undefinedFlagIsDenied() {
         byte[] frame = encodeOrder(1);
-        frame[frame.length - 1] = 1;
+        frame[
+                        Frame.HEADER_LENGTH
+                                + NewOrderEntryEncoder.BLOCK_LENGTH
+                                + OrderInstructionsDecoder.flagsEncodingOffset()] =
+                Byte.MIN_VALUE;
         assertUndefined(frame);
     }
 
@@ -225,12 +230,7 @@ class OrderInstructionsTest {
     }
 
     private byte[] encodeOrder(long id) {
-        byte[] plainFrame = StagedRows.toFrame(fixture.prepareOrder(buy(id, 10, 20)));
-        byte[] frame = Arrays.copyOf(plainFrame, plainFrame.length + OrderInstructions.LENGTH);
-        Frame.putHeader(frame, 0, NewOrderEntryEncoder.TEMPLATE_ID, frame.length - Frame.HEADER_LENGTH);
-        frame[FLAG_OFFSET] |= (byte) OrderTerms.INSTRUCTIONS_FLAG;
-        TAGS.copyTo(frame, plainFrame.length);
-        return frame;
+        return EngineFixture.encodeOrder(fixture.prepareOrder(buy(id, 10, 20)), TAGS);
     }
 
     private OrderInstructions decodeVenueInstructions(Engine engine, long requestNumber) {

@@ -128,6 +128,16 @@ public final class EventCodec {
                 == EventRecord.ACKED;
     }
 
+    /** Returns whether a client before protocol version 5 must get another form of the event frame at {@code frameOffset}. */
+    public static boolean needsVersion5(DirectBuffer buffer, int frameOffset) {
+        return hasScale(buffer, frameOffset) || hasProtectionPrice(buffer, frameOffset);
+    }
+
+    private static boolean hasProtectionPrice(DirectBuffer buffer, int frameOffset) {
+        return isAck(buffer, frameOffset)
+                && buffer.getLong(frameOffset + Frame.HEADER_LENGTH + EventFieldsEncoder.priceEncodingOffset()) != 0;
+    }
+
     /** Returns whether the event frame at {@code frameOffset} has the reason PREVIOUS_DAY or CORRECTION. */
     public static boolean isLateExecution(DirectBuffer buffer, int frameOffset) {
         int reasonCode = buffer.getByte(frameOffset + Frame.HEADER_LENGTH + EventFieldsEncoder.reasonEncodingOffset());
@@ -170,7 +180,8 @@ public final class EventCodec {
         // Released clients expect these fields of an ack to be 0.
         boolean isOutcome = EventRecord.isOutcome(EventRecord.getTypeCode(header));
         putLong(bytes, offset + EventFieldsEncoder.quantityEncodingOffset(), isOutcome ? 0 : firstValue);
-        putLong(bytes, offset + EventFieldsEncoder.priceEncodingOffset(), isOutcome ? 0 : secondValue);
+        boolean hasPrice = !isOutcome || (OrderKeys.hasProtectionPrice(thirdValue) && firstValue != 0 && !isDenial);
+        putLong(bytes, offset + EventFieldsEncoder.priceEncodingOffset(), hasPrice ? secondValue : 0);
         putShort(
                 bytes,
                 offset + EventFieldsEncoder.venueIdEncodingOffset(),

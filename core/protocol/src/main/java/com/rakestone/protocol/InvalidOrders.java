@@ -11,6 +11,15 @@ public final class InvalidOrders {
     public static final int NO_ROUTE = 3;
     public static final int UNDEFINED_CODE = 4;
 
+    public static final int CONFLICTING_TERMS = 10;
+    /** The requested amount is the mask of each {@link OrderFeature} that the venue lacks. */
+    public static final int UNSUPPORTED_FEATURE = 11;
+
+    public static final int INVALID_STOP_PRICE = 12;
+    public static final int INVALID_DISPLAY_QUANTITY = 13;
+    public static final int UNPROTECTED_SELF_TRADE = 14;
+    public static final int REPLACED_PROTECTION_PRICE = 15;
+
     /** The requested amount is the code of the symbol's {@link Scale}. */
     public static final int WRONG_SCALE = 20;
 
@@ -33,6 +42,14 @@ public final class InvalidOrders {
                 case UNKNOWN_SYMBOL -> "the symbol is unknown";
                 case NO_ROUTE -> "the account has no route to the venue";
                 case UNDEFINED_CODE -> "the active version lacks the side, time in force or instruction";
+                case CONFLICTING_TERMS -> "the order's type, prices, peg, time in force and quantities conflict";
+                case UNSUPPORTED_FEATURE ->
+                    "the venue's protocol or configuration lacks "
+                            + OrderFeature.listFeatures((int) event.requestedAmount);
+                case INVALID_STOP_PRICE -> "the stop price is outside the band or off the tick";
+                case INVALID_DISPLAY_QUANTITY -> "the display quantity is not a multiple of the lot size";
+                case UNPROTECTED_SELF_TRADE -> "an account that prevents self-trades cannot send an unprotected order";
+                case REPLACED_PROTECTION_PRICE -> "a replace of a market or stop order can change only its quantity";
                 case WRONG_SCALE ->
                     "the symbol has " + Scale.ofCode((int) event.requestedAmount) + ", which the request must state";
                 default -> "";

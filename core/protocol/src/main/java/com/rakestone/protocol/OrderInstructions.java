@@ -3,8 +3,11 @@ package com.rakestone.protocol;
 import com.rakestone.protocol.sbe.OrderInstructionsDecoder;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.agrona.DirectBuffer;
 
@@ -19,16 +22,19 @@ public final class OrderInstructions {
     public static final List<Field> FIELDS = List.of(Field.values());
 
     public static final int SCALE_OFFSET = OrderInstructionsDecoder.scaleEncodingOffset();
+    /** The names of the values of {@link #formatTypeFields}. */
+    public static final List<String> TYPE_COLUMN_NAMES =
+            List.of("order_type", "stop_price", "unprotected", "peg", "peg_offset", "display_quantity");
 
     private static final byte[] DEFINED_BITS = computeDefinedBits();
 
-    /** The fields of the composite. The audit export has a column for each. */
+    /** The fields of the composite other than the {@link OrderTypeFields}. The audit export has a column for each. */
     public enum Field {
         TRADER_TAG(OrderInstructionsDecoder.traderTagEncodingOffset(), OrderInstructionsDecoder.traderTagLength()),
         ALGORITHM_TAG(
                 OrderInstructionsDecoder.algorithmTagEncodingOffset(), OrderInstructionsDecoder.algorithmTagLength()),
         USER_TAG(OrderInstructionsDecoder.userTagEncodingOffset(), OrderInstructionsDecoder.userTagLength()),
-        POST_ONLY(OrderInstructionsDecoder.postOnlyEncodingOffset(), OrderInstructionsDecoder.postOnlyEncodingLength());
+        POST_ONLY(OrderInstructionsDecoder.flagsEncodingOffset(), OrderInstructionsDecoder.flagsEncodingLength());
 
         private final int offset;
         private final int length;
@@ -42,7 +48,7 @@ public final class OrderInstructions {
             return name().toLowerCase(Locale.ROOT);
         }
 
-        /** A flag is one byte, 0 or 1. Every other field is a tag: text that is padded with NUL. */
+        /** A flag is the lowest bit of its byte. Every other field is a tag: text that is padded with NUL. */
         public boolean isFlag() {
             return length == 1;
         }
@@ -50,13 +56,13 @@ public final class OrderInstructions {
         /** Writes a flag to the composite in {@code bytes}. */
         public void putFlag(byte[] bytes, boolean isSet) {
             requireKind(true);
-            bytes[offset] = (byte) (isSet ? 1 : 0);
+            bytes[offset] = (byte) ((bytes[offset] & ~1) | (isSet ? 1 : 0));
         }
 
         /** Reads a flag from the composite in {@code bytes}. */
         public boolean isSet(byte[] bytes) {
             requireKind(true);
-            return bytes[offset] != 0;
+            return (bytes[offset] & 1) != 0;
         }
 
         /** Appends a tag from the composite in {@code bytes}. An unprintable byte becomes a question mark. */
@@ -134,27 +140,100 @@ public final class OrderInstructions {
 
     /** Returns a copy with one changed field; see {@link Field#putText}. */
     public OrderInstructions withText(Field field, CharSequence text) {
-        byte[] changedBytes = bytes.clone();
-        field.putText(changedBytes, text);
-        return new OrderInstructions(changedBytes);
+        return withChange(copy -> field.putText(copy, text));
     }
 
     /** Returns a copy with one changed flag. */
     public OrderInstructions withFlag(Field field, boolean isSet) {
+        return withChange(copy -> field.putFlag(copy, isSet));
+    }
+
+    /** See {@link OrderTypeFields#putOrderType}. */
+    public OrderInstructions withOrderType(OrderType type) {
+        return withChange(copy -> OrderTypeFields.putOrderType(copy, type));
+    }
+
+    public OrderInstructions withStopPrice(long stopPrice) {
+        return withChange(copy -> OrderTypeFields.putStopPrice(copy, stopPrice));
+    }
+
+    public OrderInstructions withUnprotected(boolean isUnprotected) {
+        return withChange(copy -> OrderTypeFields.putUnprotected(copy, isUnprotected));
+    }
+
+    public OrderInstructions withPeg(PegType type, long pegOffset) {
+        return withChange(copy -> {
+            OrderTypeFields.putPegType(copy, type);
+            OrderTypeFields.putPegOffset(copy, pegOffset);
+        });
+    }
+
+    public OrderInstructions withDisplayQuantity(long displayQuantity) {
+        return withChange(copy -> OrderTypeFields.putDisplayQuantity(copy, displayQuantity));
+    }
+
+    private OrderInstructions withChange(Consumer<byte[]> change) {
         byte[] changedBytes = bytes.clone();
-        field.putFlag(changedBytes, isSet);
+        change.accept(changedBytes);
         return new OrderInstructions(changedBytes);
     }
 
     public OrderInstructions withScale(Scale scale) {
-        byte[] changedBytes = bytes.clone();
-        changedBytes[SCALE_OFFSET] = (byte) scale.getCode();
-        return new OrderInstructions(changedBytes);
+        return withChange(copy -> copy[SCALE_OFFSET] = (byte) scale.getCode());
     }
 
     /** Returns the scale of the order's prices and quantities. */
     public Scale getScale() {
         return Scale.ofCode(bytes[SCALE_OFFSET]);
+    }
+
+    public OrderType getOrderType() {
+        return OrderTypeFields.getOrderType(bytes);
+    }
+
+    /** Is meaningful only if the type has a stop price. */
+    public long getStopPrice() {
+        return OrderTypeFields.getStopPrice(bytes);
+    }
+
+    public boolean isUnprotected() {
+        return OrderTypeFields.isUnprotected(bytes);
+    }
+
+    public PegType getPegType() {
+        return OrderTypeFields.getPegType(bytes);
+    }
+
+    public long getPegOffset() {
+        return OrderTypeFields.getPegOffset(bytes);
+    }
+
+    /** Returns 0 if the whole order is displayed. */
+    public long getDisplayQuantity() {
+        return OrderTypeFields.getDisplayQuantity(bytes);
+    }
+
+    /** Returns the text of each of the {@link #TYPE_COLUMN_NAMES}, which is empty for a default. */
+    public List<String> formatTypeFields() {
+        return List.of(
+                getOrderType() == OrderType.LIMIT ? "" : getOrderType().name(),
+                OrderTypeFields.hasStopPrice(bytes) ? getScale().formatPrice(getStopPrice()) : "",
+                isUnprotected() ? "true" : "",
+                getPegType() == PegType.NONE ? "" : getPegType().name(),
+                getPegOffset() == 0 ? "" : getScale().formatPrice(getPegOffset()),
+                getDisplayQuantity() == 0 ? "" : getScale().formatQuantity(getDisplayQuantity()));
+    }
+
+    /** Returns the fields that differ from their defaults, by their column names. */
+    public Map<String, String> formatFields() {
+        Map<String, String> textsByName = new LinkedHashMap<>();
+        List<String> typeTexts = formatTypeFields();
+        for (int index = 0; index < typeTexts.size(); index++) {
+            textsByName.put(TYPE_COLUMN_NAMES.get(index), typeTexts.get(index));
+        }
+        FIELDS.forEach(field -> textsByName.put(field.getColumnName(), getText(field)));
+        textsByName.values().removeIf(String::isEmpty);
+        return textsByName;
     }
 
     public boolean hasFlag(Field field) {
@@ -196,9 +275,8 @@ public final class OrderInstructions {
     /** Lists the fields that differ from their defaults. */
     @Override
     public String toString() {
-        return FIELDS.stream()
-                .filter(field -> !getText(field).isEmpty())
-                .map(field -> field.getColumnName() + "=" + getText(field))
+        return formatFields().entrySet().stream()
+                .map(field -> field.getKey() + "=" + field.getValue())
                 .collect(Collectors.joining(" "));
     }
 
@@ -208,6 +286,7 @@ public final class OrderInstructions {
             Arrays.fill(bits, field.offset, field.offset + field.length, (byte) (field.isFlag() ? 1 : -1));
         }
         bits[SCALE_OFFSET] = -1;
+        OrderTypeFields.markDefinedBits(bits);
         return bits;
     }
 }

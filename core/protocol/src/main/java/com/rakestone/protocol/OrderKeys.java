@@ -11,7 +11,14 @@ public final class OrderKeys {
     private static final int TIME_IN_FORCE_SHIFT = 31;
     private static final int TIME_IN_FORCE_MASK = 3;
     private static final int SYMBOL_SHIFT = 2;
-    private static final int SYMBOL_MASK = (1 << (TIME_IN_FORCE_SHIFT - SYMBOL_SHIFT)) - 1;
+    private static final int SYMBOL_MASK = (1 << 24) - 1;
+
+    /** Version 4 stored two bits of the time in force. The third is below them. */
+    private static final int THIRD_BIT_SHIFT = 30;
+
+    private static final long PROTECTION_PRICE_FLAG = 1L << 29;
+    private static final long ACK_BITS =
+            (long) TIME_IN_FORCE_MASK << TIME_IN_FORCE_SHIFT | 1L << THIRD_BIT_SHIFT | PROTECTION_PRICE_FLAG;
     private static final int SIDE_MASK = 3;
 
     private OrderKeys() {}
@@ -24,20 +31,36 @@ public final class OrderKeys {
     }
 
     /** Returns the key of an admitted order's ack, which also has its time in force. */
-    public static long packAckKey(int accountId, long attributes) {
+    public static long packAckKey(int accountId, long attributes, boolean hasProtectionPrice) {
+        long timeInForceCode = OrderTerms.getTimeInForceCode(attributes);
         return ((long) accountId << ACCOUNT_SHIFT)
-                | ((long) (OrderTerms.getTimeInForceCode(attributes) & TIME_IN_FORCE_MASK) << TIME_IN_FORCE_SHIFT)
+                | ((timeInForceCode & TIME_IN_FORCE_MASK) << TIME_IN_FORCE_SHIFT)
+                | (((timeInForceCode >>> 2) & 1) << THIRD_BIT_SHIFT)
+                | (hasProtectionPrice ? PROTECTION_PRICE_FLAG : 0)
                 | ((long) OrderTerms.getSymbolId(attributes) << SYMBOL_SHIFT)
                 | OrderTerms.getSideCode(attributes);
     }
 
     /** Returns the key that the executions of an order with this ack have. */
     public static long removeTimeInForce(long ackKey) {
-        return ackKey & ~((long) TIME_IN_FORCE_MASK << TIME_IN_FORCE_SHIFT);
+        return ackKey & ~ACK_BITS;
+    }
+
+    /** Returns the key of the limit order that a client before protocol version 5 sees in place of the ack's order. */
+    public static long toVersion4AckKey(long ackKey) {
+        return OrderTerms.isAuction(getTimeInForce(ackKey))
+                ? removeTimeInForce(ackKey) | (long) TimeInForce.DAY.value() << TIME_IN_FORCE_SHIFT
+                : ackKey & ~PROTECTION_PRICE_FLAG;
+    }
+
+    /** Returns whether the price in the ack is one that the gateway has chosen. */
+    public static boolean hasProtectionPrice(long ackKey) {
+        return (ackKey & PROTECTION_PRICE_FLAG) != 0;
     }
 
     public static TimeInForce getTimeInForce(long ackKey) {
-        return TimeInForce.get((short) ((ackKey >>> TIME_IN_FORCE_SHIFT) & TIME_IN_FORCE_MASK));
+        long thirdBit = (ackKey >>> THIRD_BIT_SHIFT) & 1;
+        return TimeInForce.get((short) (((ackKey >>> TIME_IN_FORCE_SHIFT) & TIME_IN_FORCE_MASK) | (thirdBit << 2)));
     }
 
     public static Event.ExecutedOrder resolveNames(long key, NameTable accounts, NameTable symbols) {

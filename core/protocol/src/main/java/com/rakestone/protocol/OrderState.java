@@ -9,6 +9,7 @@ import com.rakestone.protocol.sbe.TimeInForce;
  * @param orderId the client order ID of the new order
  * @param clientOrderId the current ID: that of the last confirmed replace, or {@code orderId}
  * @param quantity the confirmed total, including what has filled
+ * @param price the limit price; for a market or stop order, 0 until its ack, and then its protection price
  * @param filledQuantity includes busted fills, whose quantity does not reopen
  * @param pendingRequestCount the cancels and replaces that the venue has not answered
  */

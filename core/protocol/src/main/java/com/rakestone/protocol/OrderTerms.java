@@ -61,6 +61,19 @@ public final class OrderTerms {
         return (int) (attributes >>> TIME_IN_FORCE_SHIFT);
     }
 
+    public static TimeInForce getTimeInForce(long attributes) {
+        return TimeInForce.get((short) getTimeInForceCode(removeInstructionsFlag(attributes)));
+    }
+
+    /** Returns whether the venue ends the order on its arrival, or at its trigger if it has a stop price. */
+    public static boolean isImmediate(TimeInForce timeInForce) {
+        return timeInForce == TimeInForce.IOC || timeInForce == TimeInForce.FOK;
+    }
+
+    public static boolean isAuction(TimeInForce timeInForce) {
+        return timeInForce == TimeInForce.AT_THE_OPEN || timeInForce == TimeInForce.AT_THE_CLOSE;
+    }
+
     public static Side getSide(long attributes) {
         return Side.get((short) getSideCode(attributes));
     }

@@ -9,7 +9,7 @@ import java.util.Locale;
  */
 public enum WireProtocol {
     STRATEGY(1, 5),
-    VENUE(2, 3),
+    VENUE(2, 4),
     REPLICATION(2, 4),
     GROUP(2, 3),
     ADMIN(1, 5);

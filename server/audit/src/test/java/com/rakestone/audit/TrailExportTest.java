@@ -26,7 +26,8 @@ import org.junit.jupiter.api.Test;
 
 /** The export, and through it the choice of replicas and checkpoints that every replay makes. */
 class TrailExportTest {
-    static final String EMPTY_OPTIONAL_COLUMNS = ",".repeat(OrderInstructions.FIELDS.size() + 4);
+    static final String EMPTY_OPTIONAL_COLUMNS =
+            ",".repeat(OrderInstructions.FIELDS.size() + OrderInstructions.TYPE_COLUMN_NAMES.size() + 4);
 
     private static final int SECOND_DAY = JournalScript.FIRST_DAY + 1;
 
@@ -77,7 +78,7 @@ class TrailExportTest {
                 .filteredOn(row -> row.contains(",EVENT,REJECTED,"))
                 .singleElement()
                 .asString()
-                .endsWith(",O-7,E-9,2027-01-15T08:00:00.001Z,'=no locate");
+                .contains(",O-7,E-9,2027-01-15T08:00:00.001Z,'=no locate,");
         assertThat(trail).contains("type=LOGON").doesNotContain("HEARTBEAT");
     }
 

@@ -40,6 +40,8 @@ class FixDialectClusterTest extends ClusterTestBase {
                 .expectDone()
                 .expectOutput("CANCELED");
         run(SUBMIT, "100.05", "--id", "3").expectDone();
+        run(SUBMIT, "95", "--id", "4", "--peg=MIDPOINT", "--peg-offset=-0.01", "--display-quantity=5")
+                .expectDone();
         run("day close").expectDone();
 
         await().atMost(TIMEOUT)

@@ -5,6 +5,7 @@ import com.rakestone.config.toml.InvalidSettingException;
 import com.rakestone.config.toml.Range;
 import com.rakestone.config.toml.Toml;
 import com.rakestone.protocol.Names;
+import com.rakestone.protocol.OrderFeature;
 import com.rakestone.transport.tls.TlsMode;
 import java.nio.file.Path;
 import java.util.HashSet;
@@ -37,6 +38,8 @@ import java.util.stream.Stream;
  * @param orderTags constant fields of a new order and a replace; a cancel gets those that FIX defines for it.
  *     In a Parties group, a PartyID may be a placeholder for an order's tag: see {@link FixOrderTags}.
  * @param traderTag the FIX tag that carries an order's trader tag; 0 omits it, as for the next two
+ * @param unsupportedFeatures the gateway denies an order with any of these
+ * @param allowUnprotectedOrders whether a strategy may send a market or stop order without a protection price
  * @param symbols {@code NAME=VENUE_NAME} for each symbol that the venue names differently
  * @param tls independent of the cluster's own setting, because the link leaves the firm's network
  * @param tlsCaFile the CAs of the venue's certificate; by default those of the cluster
@@ -68,6 +71,8 @@ public record FixVenueSettings(
         @Default("0") @Range(max = FixField.MAX_TAG) int traderTag,
         @Default("0") @Range(max = FixField.MAX_TAG) int algorithmTag,
         @Default("0") @Range(max = FixField.MAX_TAG) int userTag,
+        @Default("[]") List<OrderFeature> unsupportedFeatures,
+        @Default("false") boolean allowUnprotectedOrders,
         @Default("[]") List<String> symbols,
         @Default("'milliseconds'") TimestampPrecision timestampPrecision,
         Optional<FixLogonSignature> logonSignature,
@@ -153,6 +158,11 @@ public record FixVenueSettings(
 
     public boolean hasOrderTag(int tag) {
         return hasTag(orderTags, tag);
+    }
+
+    /** Returns whether a constant field or one of an order's three tags is sent as {@code tag}. */
+    public boolean usesTag(int tag) {
+        return hasOrderTag(tag) || hasTag(headerTags, tag) || traderTag == tag || algorithmTag == tag || userTag == tag;
     }
 
     public FixOrderTags getOrderTags() {

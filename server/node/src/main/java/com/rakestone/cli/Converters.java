@@ -1,6 +1,8 @@
 package com.rakestone.cli;
 
 import com.rakestone.protocol.OrderTerms;
+import com.rakestone.protocol.OrderType;
+import com.rakestone.protocol.PegType;
 import com.rakestone.protocol.Prices;
 import com.rakestone.protocol.TradingDays;
 import com.rakestone.protocol.sbe.Side;
@@ -28,6 +30,15 @@ public final class Converters {
         }
     }
 
+    /** As {@link Price}, with an optional minus sign. */
+    public static final class PriceOffset implements ITypeConverter<Long> {
+        @Override
+        public Long convert(String text) {
+            requireMatch(text, "-?\\d{1,14}(\\.\\d{1,4}0*)?", "a decimal with at most 4 decimal places");
+            return Prices.parse(text);
+        }
+    }
+
     /** Converts a non-negative integer. */
     public static final class Count implements ITypeConverter<Long> {
         @Override
@@ -49,6 +60,8 @@ public final class Converters {
         commandLine.registerConverter(LocalDate.class, Converters::parseDate);
         commandLine.registerConverter(Side.class, text -> parseConstant(text, OrderTerms.SIDES));
         commandLine.registerConverter(TimeInForce.class, text -> parseConstant(text, OrderTerms.TIMES_IN_FORCE));
+        commandLine.registerConverter(OrderType.class, text -> parseConstant(text, List.of(OrderType.values())));
+        commandLine.registerConverter(PegType.class, text -> parseConstant(text, List.of(PegType.values())));
         commandLine.registerConverter(Duration.class, Converters::parseSeconds);
     }
 

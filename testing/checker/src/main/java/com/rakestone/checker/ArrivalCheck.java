@@ -100,13 +100,14 @@ final class ArrivalCheck {
         if (order == null || !order.newRequest.venue.equals(venue)) {
             return false;
         }
-        boolean hasSameAmounts = row.quantity == request.quantity && row.price == request.price;
+        boolean hasSameAmounts =
+                row.quantity == request.quantity && (row.price == request.price || order.isUnprotected());
         return switch (request.action) {
             case NEW ->
                 row.type == VenueRowType.NEW
                         && hasSameAmounts
                         && order.hasFields(row.account, row.symbol, row.side)
-                        && order.matchesInstructions(row.instructions);
+                        && order.matchesArrival(row);
             case REPLACE -> row.type == VenueRowType.REPLACE && hasSameAmounts && hasTarget(row, order);
             case CANCEL -> row.type == VenueRowType.CANCEL && hasTarget(row, order);
             case CANCEL_ALL -> false;

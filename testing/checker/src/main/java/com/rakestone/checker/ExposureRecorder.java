@@ -3,7 +3,6 @@ package com.rakestone.checker;
 import com.rakestone.checker.history.Action;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Side;
-import com.rakestone.protocol.sbe.TimeInForce;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.HashMap;
 import java.util.Map;
@@ -86,10 +85,13 @@ final class ExposureRecorder {
         }
         if (order.side == Side.BUY) {
             change.workingBuys += quantity;
+        } else {
+            change.workingSells += quantity;
+        }
+        if (order.side == Side.BUY && !order.isUnprotected()) {
             change.workingNotional += quantity * context.run().toUnitValue(order.symbol, working.getHighestPrice());
         } else {
             SymbolRules symbol = context.run().findSymbol(order.symbol);
-            change.workingSells += quantity;
             change.workingNotional +=
                     quantity * (symbol == null ? working.getHighestPrice() : symbol.getBandTopValue());
         }
@@ -97,7 +99,7 @@ final class ExposureRecorder {
 
     private void setRestingPrice(ExposureChange change, Order order, WorkingOrder working, int sign) {
         change.venueId = context.run().names.internName(order.newRequest.venue);
-        if (order.timeInForce == TimeInForce.DAY && !working.isEnded()) {
+        if (order.canRest() && !working.isEnded()) {
             long price = order.side == Side.BUY ? working.getHighestPrice() : -working.getLowestPrice();
             if (sign < 0) {
                 change.oldRestingPrice = price;

@@ -71,8 +71,12 @@ final class LedgerJoin {
             if (row.type.isArrival()) {
                 joinArrival(row);
             } else if (!isGatewayCancelRejection(row.type.getEventType(), row.clientOrderId)) {
-                Report report = Report.of(row);
                 Request request = context.requests().findRequest(groupId, row.clientOrderId);
+                if (row.type == VenueRowType.REPLACED && request != null && request.isUnprotected()) {
+                    // The venue has chosen a limit of its own, which no event has.
+                    row.price = request.price;
+                }
+                Report report = Report.of(row);
                 if (request != null) {
                     exposure.recordReport(request, report, row.timeNs, row.timeNs);
                     checkFillOrKill(request.order, report, row.timeNs);
@@ -115,7 +119,8 @@ final class LedgerJoin {
         }
         order.hasFill |= report.type() == EventType.FILLED;
         if (order.timeInForce == TimeInForce.FOK
-                && (report.type() == EventType.REPLACED || (report.type() == EventType.CANCELED && order.hasFill))) {
+                && ((report.type() == EventType.REPLACED && !order.hasStopPrice())
+                        || (report.type() == EventType.CANCELED && order.hasFill))) {
             context.addViolation(
                     Check.LIFECYCLE,
                     report.clientOrderId(),

@@ -1,8 +1,10 @@
 package com.rakestone.checker;
 
 import com.rakestone.checker.history.TraceRow;
+import com.rakestone.checker.history.VenueRow;
 import com.rakestone.checker.result.RequestTiming;
 import com.rakestone.protocol.OrderInstructions;
+import com.rakestone.protocol.OrderType;
 import com.rakestone.protocol.sbe.Side;
 import com.rakestone.protocol.sbe.TimeInForce;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +50,33 @@ final class Order {
     /** Unrecorded instructions match any. */
     boolean matchesInstructions(@Nullable OrderInstructions other) {
         return instructions == null || other == null || instructions.equals(other);
+    }
+
+    /** A FIX venue gets a protected market order as a limit order, and a protected stop order as a stop-limit order. */
+    boolean matchesArrival(VenueRow row) {
+        if (instructions == null || row.instructions == null || row.epoch != VenueRow.NO_EPOCH) {
+            return matchesInstructions(row.instructions);
+        }
+        OrderType limitedType = hasStopPrice() ? OrderType.STOP_LIMIT : OrderType.LIMIT;
+        return row.instructions.equals(isUnprotected() ? instructions : instructions.withOrderType(limitedType));
+    }
+
+    /** Returns whether the gateway chooses the order's price, which its ack then states. */
+    boolean hasProtectionPrice() {
+        return instructions != null && !instructions.getOrderType().hasLimitPrice();
+    }
+
+    boolean isUnprotected() {
+        return instructions != null && instructions.isUnprotected();
+    }
+
+    boolean hasStopPrice() {
+        return instructions != null && instructions.getOrderType().hasStopPrice();
+    }
+
+    /** An immediate order with a stop price waits for its trigger. */
+    boolean canRest() {
+        return (timeInForce != TimeInForce.IOC && timeInForce != TimeInForce.FOK) || hasStopPrice();
     }
 
     /** Whether the gateway skipped the order with a GapFill, and ended it once the venue had rejected a later request. */

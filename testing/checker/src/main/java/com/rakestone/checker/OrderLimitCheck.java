@@ -25,7 +25,9 @@ final class OrderLimitCheck {
         if (symbol == null) {
             return "the symbol is unknown";
         }
-        if (!symbol.isValidOrder(request.quantity, request.price)) {
+        if (!(order.hasProtectionPrice()
+                ? symbol.isValidProtectedOrder(request.quantity, request.price)
+                : symbol.isValidOrder(request.quantity, request.price))) {
             return "it is not valid for " + symbol;
         }
         if (isReducing) {
@@ -41,7 +43,8 @@ final class OrderLimitCheck {
         }
         long maxNotional = limits.getLimit(ack, version -> version.limits().maxOrderNotional());
         // Dividing avoids the overflow of quantity * price.
-        return request.quantity > maxNotional / symbol.toUnitValue(request.price)
+        long unitValue = order.hasProtectionPrice() ? symbol.getBandTopValue() : symbol.toUnitValue(request.price);
+        return request.quantity > maxNotional / unitValue
                 ? "max_order_notional is " + Prices.format(maxNotional)
                 : null;
     }

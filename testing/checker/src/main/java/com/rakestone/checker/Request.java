@@ -17,8 +17,10 @@ final class Request {
     final Action action;
     final String venue;
     final long quantity;
-    final long price;
     final long intendedTimeNs;
+
+    /** Once the trace is read, a market or stop order and its replaces have the protection price of its ack here. */
+    long price;
 
     /** Null in a retry, and in a cancel or replace whose target no earlier row defines. */
     @Nullable
@@ -58,6 +60,10 @@ final class Request {
 
     boolean hasOutcome() {
         return outcome != EventType.NULL_VAL;
+    }
+
+    boolean isUnprotected() {
+        return order != null && order.isUnprotected();
     }
 
     boolean isAcked() {

@@ -43,6 +43,7 @@ final class StrategyJoin {
             }
         });
         cancelAllRows.forEach(this::addToOtherGroups);
+        requests.forEach(this::adoptProtectionPrice);
         records.forEachEventRow(this::joinEvent);
         retries.matchAnswers();
         JoinOutput output = new JoinOutput();
@@ -91,6 +92,13 @@ final class StrategyJoin {
             request.order.hasReplace = true;
         }
         context.requests().addRequest(request);
+    }
+
+    /** The join can read an arrival in a ledger before it reads the ack that has the price. */
+    private void adoptProtectionPrice(Request request) {
+        if (request.order != null && request.order.hasProtectionPrice() && request.action != Action.CANCEL) {
+            request.price = records.getProtectionPrice(request.groupId, request.order.getOrderId());
+        }
     }
 
     private void joinEvent(EventRow row) {

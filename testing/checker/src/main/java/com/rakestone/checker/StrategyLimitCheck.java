@@ -3,11 +3,13 @@ package com.rakestone.checker;
 import com.rakestone.checker.history.Action;
 import com.rakestone.checker.result.Check;
 import com.rakestone.protocol.Event;
+import com.rakestone.protocol.OrderInstructions;
 import com.rakestone.protocol.reference.ScopeLimitType;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.protocol.sbe.Side;
 import java.util.EnumSet;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +28,15 @@ final class StrategyLimitCheck {
             Reason.STRATEGY_RATE_LIMIT,
             Reason.FIRM_LIMIT);
 
-    private record Terms(String venue, String account, String symbol, Side side, long quantity, long price) {}
+    private record Terms(
+            String venue,
+            String account,
+            String symbol,
+            Side side,
+            long quantity,
+            long price,
+            long stopPrice,
+            long pegOffset) {}
 
     private final StrategyContext context;
     private final ScopeLimitCursor limits;
@@ -70,8 +80,16 @@ final class StrategyLimitCheck {
             context.addViolation(
                     Check.STRATEGY_LIMIT, request.clientOrderId, "was acked after max_denials_per_second was exceeded");
         }
-        Terms terms =
-                new Terms(request.venue, order.account, order.symbol, order.side, request.quantity, request.price);
+        OrderInstructions instructions = Objects.requireNonNullElse(order.instructions, OrderInstructions.NONE);
+        Terms terms = new Terms(
+                request.venue,
+                order.account,
+                order.symbol,
+                order.side,
+                request.quantity,
+                request.price,
+                instructions.getStopPrice(),
+                instructions.getPegOffset());
         identicalCount =
                 terms.equals(lastTerms) && timeNs - lastOrderTimeNs < SlidingCount.WINDOW_NS ? identicalCount + 1 : 1;
         lastTerms = terms;

@@ -34,7 +34,10 @@ final class StrategyRecords {
     private static final int UNRECORDED_INSTRUCTIONS = -2;
     private static final int NO_INSTRUCTIONS = -1;
 
+    private record OrderId(int groupId, long clientOrderId) {}
+
     final int strategyId;
+    private final Map<OrderId, Long> protectionPrices = new HashMap<>();
     private final NameDictionary names;
     private final PackedRows trace = new PackedRows(12);
     private final PackedRows events = new PackedRows(11);
@@ -70,6 +73,7 @@ final class StrategyRecords {
         later.ledgersByVenue.forEach((venue, rows) -> ledgersByVenue.merge(venue, rows, PackedRows::addAll));
         venues.addAll(later.venues);
         groupIds.or(later.groupIds);
+        protectionPrices.putAll(later.protectionPrices);
     }
 
     /** Frees the rows during their next read. */
@@ -115,8 +119,16 @@ final class StrategyRecords {
         }
     }
 
+    /** Returns the price in the order's ack, or 0. */
+    long getProtectionPrice(int groupId, long orderId) {
+        return protectionPrices.getOrDefault(new OrderId(groupId, orderId), 0L);
+    }
+
     void addEventRow(EventRow row) {
         Event event = row.event;
+        if (event.type == EventType.ACKED && event.price != 0) {
+            protectionPrices.put(new OrderId(row.groupId, event.clientOrderId), event.price);
+        }
         groupIds.set(row.groupId);
         events.addRow(
                 row.receiveTimeNs,

@@ -41,12 +41,12 @@ record SymbolRules(long bandBottom, long bandTop, long tickSize, long lotSize, O
     }
 
     boolean isValidOrder(long quantity, long price) {
-        return quantity > 0
-                && quantity % lotSize == 0
-                && price > 0
-                && price % tickSize == 0
-                && price >= bandBottom
-                && price <= bandTop;
+        return isValidProtectedOrder(quantity, price) && price <= bandTop;
+    }
+
+    /** A protection price follows a band that an operator has raised. The exposure counts it, however high it is. */
+    boolean isValidProtectedOrder(long quantity, long price) {
+        return quantity > 0 && quantity % lotSize == 0 && price > 0 && price % tickSize == 0 && price >= bandBottom;
     }
 
     @Override

@@ -1,5 +1,6 @@
 package com.rakestone.fixvenue;
 
+import com.rakestone.protocol.OrderTerms;
 import com.rakestone.protocol.sbe.Side;
 import com.rakestone.protocol.sbe.TimeInForce;
 import java.util.List;
@@ -13,8 +14,8 @@ record FixCodes<T>(int tag, List<T> values, String codes) {
     static final FixCodes<Side> SIDES =
             new FixCodes<>(quickfix.field.Side.FIELD, List.of(Side.BUY, Side.SELL, Side.SELL_SHORT), "125");
 
-    static final FixCodes<TimeInForce> TIMES_IN_FORCE = new FixCodes<>(
-            quickfix.field.TimeInForce.FIELD, List.of(TimeInForce.DAY, TimeInForce.IOC, TimeInForce.FOK), "034");
+    static final FixCodes<TimeInForce> TIMES_IN_FORCE =
+            new FixCodes<>(quickfix.field.TimeInForce.FIELD, OrderTerms.TIMES_IN_FORCE, "03427");
 
     @Nullable
     T findValue(char code) {

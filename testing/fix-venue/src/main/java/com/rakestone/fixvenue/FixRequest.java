@@ -33,6 +33,10 @@ final class FixRequest {
     Side side = Side.BUY;
     long quantity;
     long price;
+
+    /** False in a market or stop order, and in its replace. */
+    boolean hasPrice = true;
+
     TimeInForce timeInForce = TimeInForce.DAY;
     OrderInstructions instructions = OrderInstructions.NONE;
 

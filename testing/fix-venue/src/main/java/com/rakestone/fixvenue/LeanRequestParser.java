@@ -15,6 +15,7 @@ import quickfix.UnsupportedMessageType;
 import quickfix.field.Account;
 import quickfix.field.ClOrdID;
 import quickfix.field.ExecInst;
+import quickfix.field.MaxFloor;
 import quickfix.field.MsgSeqNum;
 import quickfix.field.OrdType;
 import quickfix.field.OrderQty;
@@ -36,7 +37,9 @@ final class LeanRequestParser {
 
     LeanRequestParser(FixVenueSettings settings) {
         generalParser = new RequestParser(settings);
-        instructionTags = new int[] {ExecInst.FIELD, settings.traderTag(), settings.algorithmTag(), settings.userTag()};
+        instructionTags = new int[] {
+            ExecInst.FIELD, MaxFloor.FIELD, settings.traderTag(), settings.algorithmTag(), settings.userTag()
+        };
     }
 
     /** The result is valid until the next call. */

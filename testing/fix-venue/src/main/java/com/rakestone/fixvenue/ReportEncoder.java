@@ -119,10 +119,9 @@ final class ReportEncoder {
         if (reason != Reason.NONE) {
             body.putString(Text.FIELD, reason.name());
         }
-        if (reason == Reason.IOC_EXPIRED) {
-            body.putChar(
-                    FixCodes.TIMES_IN_FORCE.tag(),
-                    FixCodes.TIMES_IN_FORCE.getCode(Objects.requireNonNull(report.cause).timeInForce));
+        // A stop order that expires at a later trigger has no request.
+        if (reason == Reason.IOC_EXPIRED && report.cause != null) {
+            body.putChar(FixCodes.TIMES_IN_FORCE.tag(), FixCodes.TIMES_IN_FORCE.getCode(report.cause.timeInForce));
         }
         body.putTimestamp(TransactTime.FIELD, unixTimeMs);
         if (row.getType() == LedgerRowType.REJECTED) {

@@ -7,7 +7,6 @@ import com.rakestone.protocol.FixOrderId;
 import com.rakestone.protocol.Names;
 import com.rakestone.protocol.OrderInstructions;
 import com.rakestone.protocol.OrderInstructions.Field;
-import com.rakestone.protocol.Prices;
 import com.rakestone.venue.ledger.LedgerRowType;
 import java.util.Map;
 import quickfix.FieldNotFound;
@@ -19,10 +18,8 @@ import quickfix.field.ClOrdID;
 import quickfix.field.ExecInst;
 import quickfix.field.MsgSeqNum;
 import quickfix.field.MsgType;
-import quickfix.field.OrdType;
 import quickfix.field.OrderQty;
 import quickfix.field.OrigClOrdID;
-import quickfix.field.Price;
 import quickfix.field.Symbol;
 
 /** Decodes requests on any thread. QuickFIX/J answers each exception with a Reject or a BusinessMessageReject. */
@@ -45,9 +42,6 @@ final class RequestParser {
         };
         boolean isNew = type == LedgerRowType.NEW;
         boolean isCancel = type == LedgerRowType.CANCEL;
-        if (!isCancel && message.getChar(OrdType.FIELD) != OrdType.LIMIT) {
-            throw new IncorrectTagValue(OrdType.FIELD, message.getString(OrdType.FIELD));
-        }
         FixRequest request = new FixRequest();
         request.type = type;
         request.sequenceNumber = message.getHeader().getInt(MsgSeqNum.FIELD);
@@ -60,21 +54,22 @@ final class RequestParser {
         }
         Names.putName(request.symbol, 0, requireName(Symbol.FIELD, symbol));
         request.side = FixCodes.SIDES.readValue(message);
-        if (!isCancel) {
-            request.quantity = parseInteger(message, OrderQty.FIELD, 0);
-            request.price = parseInteger(message, Price.FIELD, Prices.DECIMAL_PLACES);
-        }
         if (message.isSetField(FixCodes.TIMES_IN_FORCE.tag())) {
             request.timeInForce = FixCodes.TIMES_IN_FORCE.readValue(message);
         }
+        if (!isCancel) {
+            request.quantity = parseInteger(message, OrderQty.FIELD, 0);
+            OrderTypeParser.parseType(message, request);
+        }
         if (isNew) {
-            request.instructions = parseInstructions(message);
+            request.instructions = addInstructions(message, request.instructions);
         }
         return request;
     }
 
-    private OrderInstructions parseInstructions(Message message) throws FieldNotFound, IncorrectTagValue {
-        OrderInstructions instructions = OrderInstructions.NONE;
+    private OrderInstructions addInstructions(Message message, OrderInstructions typeFields)
+            throws FieldNotFound, IncorrectTagValue {
+        OrderInstructions instructions = typeFields;
         if (message.getOptionalString(ExecInst.FIELD).orElse("").indexOf(ExecInst.PARTICIPATE_DONT_INITIATE) >= 0) {
             instructions = instructions.withFlag(Field.POST_ONLY, true);
         }
@@ -102,8 +97,7 @@ final class RequestParser {
         System.arraycopy(message.getString(tag).getBytes(US_ASCII), 0, text, 0, text.length);
     }
 
-    private static long parseInteger(Message message, int tag, int decimalPlaces)
-            throws FieldNotFound, IncorrectTagValue {
+    static long parseInteger(Message message, int tag, int decimalPlaces) throws FieldNotFound, IncorrectTagValue {
         try {
             return message.getDecimal(tag).scaleByPowerOfTen(decimalPlaces).longValueExact();
         } catch (ArithmeticException inexact) {

@@ -2,6 +2,7 @@ package com.rakestone.fixvenue;
 
 import com.rakestone.protocol.FixOrderId;
 import com.rakestone.protocol.sbe.Reason;
+import com.rakestone.protocol.sbe.Side;
 import com.rakestone.venue.Throttle;
 import com.rakestone.venue.VenueSizes;
 import com.rakestone.venue.book.OrderTable;
@@ -95,6 +96,9 @@ final class RequestProcessor {
                 .setField(LedgerField.ORDER_ID, request.getTarget().getClientOrderId())
                 .setField(LedgerField.QUANTITY, request.quantity)
                 .setField(LedgerField.PRICE, request.price);
+        if (!request.hasPrice) {
+            row.setField(LedgerField.PRICE, market.getMarketPrice(internSymbol(request), request.side == Side.BUY));
+        }
         // A cancel uses the allowance, but is never rejected for exceeding it.
         Reason rejection = Objects.requireNonNull(throttles.get(sessionId)).tryAcquire(timeNs)
                 ? Reason.NONE
@@ -153,11 +157,15 @@ final class RequestProcessor {
     private void submitOrder(FixRequest request, LedgerRow row, Reason rejection) {
         name.wrap(request.account);
         row.setField(LedgerField.ACCOUNT_ID, ledger.internAccount(name, 0));
-        name.wrap(symbolAliases.translateName(request.symbol));
-        row.setField(LedgerField.SYMBOL_ID, ledger.internSymbol(name, 0))
+        row.setField(LedgerField.SYMBOL_ID, internSymbol(request))
                 .setField(LedgerField.SIDE, request.side.value())
                 .setInstructions(request.instructions);
         market.submitOrder(row, request.timeInForce, rejection);
+    }
+
+    private int internSymbol(FixRequest request) {
+        name.wrap(symbolAliases.translateName(request.symbol));
+        return ledger.internSymbol(name, 0);
     }
 
     private void observeRow(LedgerRow row, OrderTable orders) {

@@ -84,6 +84,7 @@ public final class RandomOptions {
                                 "max_requests_per_second=" + (random.nextInt(8) == 0 ? random.nextInt(200, 1000) : 0),
                                 "symbols=" + (random.nextBoolean() ? "['AAA=BBB', 'BBB=B.N']" : "[]"),
                                 "max_gap_fill_number=" + (isMixed ? 10_000 : 100),
+                                "allow_unprotected_orders=" + !isMixed,
                                 "trader_tag=5001",
                                 "algorithm_tag=5002",
                                 "user_tag=5003"));

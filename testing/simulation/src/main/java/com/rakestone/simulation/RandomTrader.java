@@ -51,6 +51,10 @@ final class RandomTrader implements ClusterListener {
     private final int minSkippedIdCount;
 
     private final Set<Long> probeIds = new HashSet<>();
+
+    /** The IDs of market and stop orders, and of their replaces. */
+    private final Set<Long> unpricedIds = new HashSet<>();
+
     private final TraceRow previousOrder = new TraceRow();
     private boolean hasConsecutiveIds;
     private boolean hasInstructions = true;
@@ -84,7 +88,7 @@ final class RandomTrader implements ClusterListener {
 
     /** Sends a small order far from the reference price. */
     TraceRow sendRestingOrder() {
-        TraceRow order = drawOrder();
+        TraceRow order = drawLimitOrder();
         order.side = Side.BUY;
         order.timeInForce = TimeInForce.DAY;
         order.quantity = 1;
@@ -127,7 +131,7 @@ final class RandomTrader implements ClusterListener {
     void sendProbeOrders() {
         strategy.setSendTimeout(Duration.ZERO);
         for (String venue : strategy.listVenueNames()) {
-            TraceRow order = drawOrder();
+            TraceRow order = drawLimitOrder();
             order.venue = venue;
             probeIds.add(order.clientOrderId);
             strategy.sendRequest(order);
@@ -200,6 +204,17 @@ final class RandomTrader implements ClusterListener {
     }
 
     private TraceRow drawOrder() {
+        TraceRow order = drawLimitOrder();
+        if (hasInstructions && random.nextInt(4) == 0) {
+            RandomOrderTypes.drawType(random, order);
+        }
+        if (!order.hasLimitPrice()) {
+            unpricedIds.add(order.clientOrderId);
+        }
+        return order;
+    }
+
+    private TraceRow drawLimitOrder() {
         TraceRow order = createRequest(Action.NEW, Choices.pickElement(random, strategy.listVenueNames()));
         order.account = cluster.getConfiguration()
                 .getStrategy(strategy.getStrategyId())
@@ -244,6 +259,11 @@ final class RandomTrader implements ClusterListener {
         amendment.origClientOrderId = target.action == Action.CANCEL ? target.origClientOrderId : target.clientOrderId;
         if (action == Action.REPLACE) {
             drawQuantityAndPrice(amendment);
+            if (unpricedIds.contains(amendment.origClientOrderId)) {
+                unpricedIds.add(amendment.clientOrderId);
+                // The gateway denies a replace that states another price.
+                amendment.price = random.nextInt(10) == 0 ? amendment.price : 0;
+            }
         }
         return amendment;
     }

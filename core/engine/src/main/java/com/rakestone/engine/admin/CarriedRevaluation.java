@@ -64,7 +64,9 @@ final class CarriedRevaluation {
                 .min(BigDecimal.valueOf(Amounts.SATURATED))
                 .longValueExact();
         int symbolId = getPositionValue(row, PositionTable.SYMBOL_ID);
-        long bandTopValue = rows.isSell(row) || state.symbols.allowsNegativePrices(symbolId)
+        long bandTopValue = rows.isSell(row)
+                        || state.symbols.allowsNegativePrices(symbolId)
+                        || rows.isSet(row, CarriedExposureTable.HAS_UNPROTECTED_ORDER)
                 ? getRise(row).sellPrice()
                 : 0;
         return Math.max(

@@ -14,7 +14,6 @@ import com.rakestone.protocol.OrderTerms;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.Reason;
-import com.rakestone.protocol.sbe.TimeInForce;
 import com.rakestone.protocol.sbe.VenueOrderStatus;
 
 /**
@@ -149,7 +148,7 @@ final class OrderStateChecks {
         boolean hasPrice = message.price > 0
                 || (state.symbols.allowsNegativePrices(state.getSymbolId(order))
                         && (message.price < 0 || message.orderPrice == 0));
-        long price = hasPrice ? message.price : oldPrice;
+        long price = hasPrice ? selectRestatedPrice(order, message.price, oldPrice) : oldPrice;
         if (quantity > oldQuantity || (orders.isSell(order) ? price < oldPrice : price > oldPrice)) {
             booking.disputeOrder(
                     order,
@@ -161,10 +160,17 @@ final class OrderStateChecks {
         }
     }
 
+    /** The venue moves a pegged order anywhere within its limit, and an unprotected one has no limit. */
+    private long selectRestatedPrice(int order, long reportedPrice, long limitPrice) {
+        if (orders.isPegged(order)) {
+            return orders.isSell(order) ? Math.min(reportedPrice, limitPrice) : Math.max(reportedPrice, limitPrice);
+        }
+        return orders.isUnprotected(order) ? limitPrice : reportedPrice;
+    }
+
     /** Returns the reason of a cancel that the venue has made itself. TimeInForce is optional in its report. */
     Reason getEndReason(int order) {
-        long attributes = OrderTerms.removeInstructionsFlag(orders.getAttributes(order));
-        return OrderTerms.getTimeInForceCode(attributes) == TimeInForce.DAY.value()
+        return !OrderTerms.isImmediate(OrderTerms.getTimeInForce(orders.getAttributes(order)))
                         || message.reason == Reason.VENUE_DISCONNECT
                 ? booking.getReason(Reason.VENUE_UNSOLICITED)
                 : Reason.IOC_EXPIRED;

@@ -28,6 +28,9 @@ public final class CarriedExposureTable extends KeyedTable {
     /** One of the row's orders has ended with fills that may be unknown. */
     public static final Column HAS_UNKNOWN_FILLS = LAYOUT.addFlag("has_unknown_fills");
 
+    /** The row's buys then follow each rise of the band, as sells do. */
+    public static final Column HAS_UNPROTECTED_ORDER = LAYOUT.addFlag("has_unprotected_order");
+
     CarriedExposureTable() {
         super(LAYOUT, 0);
     }

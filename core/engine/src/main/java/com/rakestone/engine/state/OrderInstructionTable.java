@@ -11,6 +11,8 @@ public final class OrderInstructionTable extends RowTable {
     private static final RowLayout LAYOUT = new RowLayout();
     private static final BytesColumn INSTRUCTIONS = LAYOUT.addBytes("instructions", OrderInstructions.LENGTH);
 
+    private final byte[] loadedBytes = new byte[OrderInstructions.LENGTH];
+
     public OrderInstructionTable(int initialCapacity) {
         super(LAYOUT, initialCapacity + 1);
         ensureRow(OrderTable.NO_ROW);
@@ -28,6 +30,12 @@ public final class OrderInstructionTable extends RowTable {
         for (int index = 0; index < OrderInstructions.WORD_COUNT; index++) {
             setElement(row, INSTRUCTIONS, index, source.getElement(sourceRow, INSTRUCTIONS, index));
         }
+    }
+
+    /** The result is valid until the next call. */
+    byte[] loadInstructions(int order) {
+        copyInstructions(order, loadedBytes, 0);
+        return loadedBytes;
     }
 
     public void copyInstructions(int order, byte[] target, int offset) {

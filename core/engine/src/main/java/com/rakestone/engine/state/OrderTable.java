@@ -6,6 +6,9 @@ import com.rakestone.engine.table.Column;
 import com.rakestone.engine.table.KeyedTable;
 import com.rakestone.engine.table.RowLayout;
 import com.rakestone.protocol.OrderTerms;
+import com.rakestone.protocol.OrderType;
+import com.rakestone.protocol.OrderTypeFields;
+import com.rakestone.protocol.PegType;
 import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.protocol.sbe.Side;
 
@@ -233,6 +236,23 @@ public final class OrderTable extends KeyedTable {
 
     public boolean isSell(int order) {
         return OrderTerms.isSell(getAttributes(order));
+    }
+
+    public OrderType getOrderType(int order) {
+        return OrderTerms.hasInstructions(getAttributes(order))
+                ? OrderTypeFields.getOrderType(instructions.loadInstructions(order))
+                : OrderType.LIMIT;
+    }
+
+    public boolean isPegged(int order) {
+        return OrderTerms.hasInstructions(getAttributes(order))
+                && OrderTypeFields.getPegType(instructions.loadInstructions(order)) != PegType.NONE;
+    }
+
+    /** Returns whether the venue has the order without its {@link #PRICE}. */
+    public boolean isUnprotected(int order) {
+        return OrderTerms.hasInstructions(getAttributes(order))
+                && OrderTypeFields.isUnprotected(instructions.loadInstructions(order));
     }
 
     public Side getSide(int order) {

@@ -10,7 +10,6 @@ import com.rakestone.protocol.OrderTerms;
 import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.reference.SymbolTerms;
 import com.rakestone.protocol.sbe.HaltScope;
-import com.rakestone.protocol.sbe.TimeInForce;
 import java.util.BitSet;
 
 /**
@@ -134,8 +133,10 @@ public final class OwnBooks {
 
     /** Returns a buy's most aggressive offset price, or a sell's negated; 0 if the order does not count. */
     public long computePriority(int order) {
-        long attributes = OrderTerms.removeInstructionsFlag(orders.getAttributes(order));
-        if (OrderTerms.getTimeInForceCode(attributes) != TimeInForce.DAY.value() && !canBeOvertaken(order)) {
+        long attributes = orders.getAttributes(order);
+        if (OrderTerms.isImmediate(OrderTerms.getTimeInForce(attributes))
+                && !orders.getOrderType(order).hasStopPrice()
+                && !canBeOvertaken(order)) {
             return 0;
         }
         long offset = getPriceOffset(OrderTerms.getSymbolId(attributes));

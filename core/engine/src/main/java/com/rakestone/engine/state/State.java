@@ -33,6 +33,7 @@ public final class State {
 
     public final RevocationTable revocations = new RevocationTable();
     public final KeyTable keys = new KeyTable();
+    public final VenueFeatureTable venueFeatures = new VenueFeatureTable();
     public final HaltTable halts = new HaltTable();
     public final ScopeLimitTable scopeLimits = new ScopeLimitTable();
     /** The ended trading days, which cannot be opened again. */
@@ -119,6 +120,7 @@ public final class State {
                 .addTable("permissions", permissions)
                 .addTable("revocations", revocations)
                 .addTable("keys", keys)
+                .addTable("venue_features", venueFeatures)
                 .addTable("halts", halts)
                 .addTable("scope_limits", scopeLimits)
                 .addTable("used_days", usedDays)
@@ -293,7 +295,7 @@ public final class State {
 
     /** Returns whether an order can fill at a higher magnitude than its limit price has, so that its band bounds its value. */
     public boolean isValuedAtBandTop(int order) {
-        return orders.isSell(order) || symbols.allowsNegativePrices(getSymbolId(order));
+        return orders.isSell(order) || orders.isUnprotected(order) || symbols.allowsNegativePrices(getSymbolId(order));
     }
 
     public int getVenueId(int order) {

@@ -12,6 +12,8 @@ import com.rakestone.engine.state.ScopeLimitTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.state.StrategyTable;
 import com.rakestone.engine.table.Hashes;
+import com.rakestone.protocol.OrderTerms;
+import com.rakestone.protocol.OrderTypeFields;
 import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.reference.ScopeLimitType;
 import com.rakestone.protocol.sbe.HaltScope;
@@ -112,7 +114,14 @@ final class Breaker {
         int routedId = state.sessions.getRoutedSessionId(candidate.sessionId);
         long hash = Hashes.combineHash(candidate.accountId, (long) candidate.symbolId << Integer.SIZE);
         hash = Hashes.combineHash(hash, candidate.selectBySide(routedId, -routedId));
-        return Hashes.combineHash(Hashes.combineHash(hash, candidate.quantity), candidate.price);
+        hash = Hashes.combineHash(Hashes.combineHash(hash, candidate.quantity), candidate.price);
+        if (!OrderTerms.hasInstructions(candidate.attributes)) {
+            return hash;
+        }
+        // The orders of a ladder of stops or pegs have one price, and differ only in one of these.
+        long level = OrderTypeFields.getStopPrice(candidate.instructions)
+                + OrderTypeFields.getPegOffset(candidate.instructions);
+        return level == 0 ? hash : Hashes.combineHash(hash, level);
     }
 
     private void haltStrategy(int strategyId, String reason) {

@@ -11,6 +11,7 @@ import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.order.OrderLifecycle;
 import com.rakestone.engine.risk.AdmissionChecks;
 import com.rakestone.engine.risk.LimitChecks;
+import com.rakestone.engine.risk.OrderTypeChecks;
 import com.rakestone.engine.risk.Outcome;
 import com.rakestone.engine.risk.ScopeLimitChecks;
 import com.rakestone.engine.state.Candidate;
@@ -25,6 +26,7 @@ import com.rakestone.engine.state.SymbolTable;
 import com.rakestone.protocol.InvalidOrders;
 import com.rakestone.protocol.OrderInstructions;
 import com.rakestone.protocol.OrderTerms;
+import com.rakestone.protocol.OrderTypeFields;
 import com.rakestone.protocol.RequestRecord;
 import com.rakestone.protocol.sbe.Reason;
 
@@ -39,6 +41,7 @@ final class OrderAdmission {
     private final OrderLifecycle lifecycle;
     private final Outcome outcome;
     private final AdmissionChecks admissionChecks;
+    private final OrderTypeChecks typeChecks;
     private final LimitChecks limitChecks;
     private final ScopeLimitChecks scopeChecks;
     private final Breaker breaker;
@@ -54,6 +57,7 @@ final class OrderAdmission {
         lifecycle = services.lifecycle();
         positionRows = new PositionRows(state, services.images());
         admissionChecks = new AdmissionChecks(state, outcome);
+        typeChecks = new OrderTypeChecks(state, outcome);
         scopeChecks = new ScopeLimitChecks(state, services.exposure(), outcome);
         limitChecks = new LimitChecks(
                 state, services.exposure(), services.allocations().getLimitChecks(), outcome);
@@ -80,6 +84,9 @@ final class OrderAdmission {
         candidate.position = orders.getInt(order, OrderTable.POSITION);
         candidate.sessionId = orders.getInt(order, OrderTable.SESSION_ID);
         setTerms(entry, orders.getAttributes(order));
+        if (OrderTerms.hasInstructions(candidate.attributes) && !resolveReplacedType(entry, order)) {
+            return false;
+        }
         candidate.isReducing = isReducing(entry, order);
         long sendDeadlineNs = computeDeadline(entry.strategyId);
         if (!(candidate.isReducing || checkDeadline(sendDeadlineNs)) || !admitCandidate()) {
@@ -133,7 +140,8 @@ final class OrderAdmission {
         long price = alias == NO_ROW
                 ? orders.get(order, OrderTable.PRICE)
                 : state.replaceChains.get(alias, ReplaceChainTable.PRICE);
-        return replace.price == price && replace.quantity < quantity;
+        return replace.quantity < quantity
+                && (replace.price == price || !orders.getOrderType(order).hasLimitPrice());
     }
 
     private boolean resolveNewOrder(RequestEntry entry) {
@@ -160,7 +168,37 @@ final class OrderAdmission {
         if (SessionTable.POOL_ID.isSet(state.sessions.getWords(), SESSIONS.getOffset(candidate.sessionId))) {
             candidate.sessionId = state.pools.selectSession(candidate.sessionId);
         }
-        return candidate.sessionId != 0 || denyUnresolvedOrder(entry);
+        if (candidate.sessionId == 0) {
+            return denyUnresolvedOrder(entry);
+        }
+        return OrderTerms.hasVersion2Codes(entry.attributes) || resolveOrderType(entry);
+    }
+
+    /** The ack of a market or stop order has its protection price, so that replaces the price of {@code entry}. */
+    private boolean resolveOrderType(RequestEntry entry) {
+        if (!typeChecks.checkNewOrder(candidate)) {
+            return false;
+        }
+        adoptPrice(entry, entry.hasInstructions && OrderTypeFields.isUnprotected(entry.instructions));
+        return true;
+    }
+
+    private boolean resolveReplacedType(RequestEntry entry, int order) {
+        if (!typeChecks.checkReplace(candidate)) {
+            return false;
+        }
+        adoptPrice(entry, orders.isUnprotected(order));
+        return orders.getOrderType(order).hasLimitPrice()
+                || isReducing(entry, order)
+                || typeChecks.checkOrderNotional(candidate);
+    }
+
+    private void adoptPrice(RequestEntry entry, boolean isUnprotected) {
+        entry.price = candidate.price;
+        setTerms(entry, candidate.attributes);
+        if (isUnprotected) {
+            candidate.valuationPrice = state.symbols.get(candidate.symbolId, SymbolTable.SELL_VALUATION_PRICE);
+        }
     }
 
     private boolean hasValidCodes(RequestEntry entry) {

@@ -7,6 +7,7 @@ import static com.rakestone.protocol.LittleEndian.getUnsignedShort;
 import com.rakestone.protocol.NameTable;
 import com.rakestone.protocol.OrderInstructions;
 import com.rakestone.protocol.OrderTerms;
+import com.rakestone.protocol.OrderTypeFields;
 import com.rakestone.protocol.Scale;
 import com.rakestone.protocol.ScaleSuffix;
 import com.rakestone.protocol.sbe.CancelAllEntryDecoder;
@@ -105,6 +106,11 @@ public final class RequestEntry {
     public RequestEntry decodeScale(byte[] bytes, int offset, int length, int blockLength) {
         scaleCode = ScaleSuffix.getCode(bytes, offset, length, blockLength);
         return this;
+    }
+
+    /** Returns whether a new order is a market or stop order. Once it is admitted, {@link #price} is its protection price. */
+    boolean hasProtectionPrice() {
+        return hasInstructions && !OrderTypeFields.getOrderType(instructions).hasLimitPrice();
     }
 
     public RequestEntry decodeCancel(byte[] bytes, int offset) {

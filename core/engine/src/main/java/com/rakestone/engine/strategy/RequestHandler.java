@@ -269,7 +269,9 @@ public final class RequestHandler {
                 entry.clientOrderId,
                 isNewOrder ? entry.quantity : 0,
                 isNewOrder ? entry.price : replaceQuantity,
-                isNewOrder ? OrderKeys.packAckKey(entry.accountId, entry.attributes) : orderIdDelta,
+                isNewOrder
+                        ? OrderKeys.packAckKey(entry.accountId, entry.attributes, entry.hasProtectionPrice())
+                        : orderIdDelta,
                 fingerprint);
     }
 

@@ -37,6 +37,9 @@ public final class CarriedExposure {
         long quantity = orders.get(order, OrderTable.RESERVED_QUANTITY);
         long notional = state.getReservedNotional(order);
         rows.raisePriority(row, state.ownBooks.computePriority(order));
+        if (orders.isUnprotected(order)) {
+            rows.setFlag(row, CarriedExposureTable.HAS_UNPROTECTED_ORDER, true);
+        }
         new DetachedOutcomes(services).recordOrder(order);
         services.lifecycle().finishOrder(order);
         rows.set(row, CarriedExposureTable.FACTOR, 0);

@@ -20,6 +20,7 @@ import com.rakestone.protocol.sbe.OrderWithheldEntryDecoder;
 import com.rakestone.protocol.sbe.Role;
 import com.rakestone.protocol.sbe.SessionBreakEntryDecoder;
 import com.rakestone.protocol.sbe.SessionReconciledEntryDecoder;
+import com.rakestone.protocol.sbe.VenueFeaturesEntryDecoder;
 import com.rakestone.protocol.sbe.VenueRestartEntryDecoder;
 
 /** The journaled state of venue sessions: reconciliation, outages, breaks and the report sequence. */
@@ -69,6 +70,15 @@ public final class SessionHandler {
         markSessionUp(sessionId);
         updatePoolMember(sessionId);
         services.output().onSessionReconciled(sessionId, entry.epoch(), entry.logonNumber(), venueRequestNumber);
+    }
+
+    /** The session may have left the topology since its adapter appended the entry. */
+    public void applyFeatures(VenueFeaturesEntryDecoder entry) {
+        if (sessions.isConfigured(entry.sessionId())) {
+            services.state()
+                    .venueFeatures
+                    .setFeatures(sessions.getInt(entry.sessionId(), SessionTable.VENUE_ID), entry.featureMask());
+        }
     }
 
     public void applyDown(int sessionId) {

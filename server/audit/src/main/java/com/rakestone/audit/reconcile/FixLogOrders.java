@@ -4,6 +4,7 @@ import com.rakestone.audit.reconcile.VenueExecution.OrderKey;
 import com.rakestone.audit.reconcile.VenueOrder.State;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Finds each order's terms and state in the messages of a FIX log. */
@@ -13,12 +14,14 @@ final class FixLogOrders {
     private static final int ORDER_ID = 37;
     private static final int ORDER_QTY = 38;
     private static final int ORD_STATUS = 39;
+    private static final int ORD_TYPE = 40;
     private static final int PRICE = 44;
     private static final int SIDE = 54;
     private static final int SYMBOL = 55;
     private static final int TIME_IN_FORCE = 59;
     private static final int CXL_REJ_REASON = 102;
     private static final int LEAVES_QTY = 151;
+    private static final Set<String> CLOSE_ORDER_TYPES = Set.of("5", "B");
 
     /** The report of a cancel may name its order only by OrderID. */
     private final Map<String, OrderKey> ordersByVenueId = new HashMap<>();
@@ -105,7 +108,10 @@ final class FixLogOrders {
     private static VenueTerms readTerms(FixLogMessage message) {
         String side = message.getText(SIDE);
         String timeInForce = switch (message.getText(TIME_IN_FORCE)) {
-            case "0" -> "DAY";
+            // FIX 4.2 expresses the close as an OrdType.
+            case "0" -> CLOSE_ORDER_TYPES.contains(message.getText(ORD_TYPE)) ? "AT_THE_CLOSE" : "DAY";
+            case "2" -> "AT_THE_OPEN";
+            case "7" -> "AT_THE_CLOSE";
             case "3" -> "IOC";
             case "4" -> "FOK";
             default -> message.getText(TIME_IN_FORCE);

@@ -1,6 +1,7 @@
 package com.rakestone.audit.reconcile;
 
 import com.rakestone.audit.trail.TrailRecord;
+import com.rakestone.protocol.PegType;
 import com.rakestone.protocol.sbe.Side;
 
 /**
@@ -14,7 +15,9 @@ import com.rakestone.protocol.sbe.Side;
 record VenueTerms(
         String location, String account, String symbol, String side, String timeInForce, long quantity, long price) {
     Differences compareOrder(TrailRecord request, ExecutionStatement statement) {
-        Differences differences = compareAmounts(request.quantity, request.price);
+        // A venue may report the current price of a pegged order.
+        boolean isPegged = request.instructions.getPegType() != PegType.NONE;
+        Differences differences = compareAmounts(request.quantity, isPegged ? 0 : request.price);
         compareText(differences, "account", request.account, statement.hasConstantAccount ? "" : account);
         compareText(differences, "symbol", statement.venueSymbols.getOrDefault(request.symbol, request.symbol), symbol);
         compareText(differences, "side", VenueExecution.formatSide(request.side.equals(Side.BUY.name())), side);
@@ -22,13 +25,14 @@ record VenueTerms(
         return differences;
     }
 
+    /** A {@code journalPrice} of 0, as in a market or stop order, is not compared. */
     Differences compareAmounts(long journalQuantity, long journalPrice) {
         Differences differences = new Differences();
         differences.compareAmounts(
                 journalQuantity,
                 journalPrice,
                 quantity == 0 ? journalQuantity : quantity,
-                price == 0 ? journalPrice : price);
+                price == 0 || journalPrice == 0 ? journalPrice : price);
         return differences;
     }
 

@@ -9,6 +9,7 @@ import com.rakestone.config.csv.CsvWriter;
 import com.rakestone.protocol.OrderInstructions;
 import java.time.Instant;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Writes the audit trail as CSV, one group after another. */
@@ -41,9 +42,11 @@ public final class TrailExport {
                     "detail",
                     "key",
                     "journal_generation")
-            .withOptional(Stream.concat(
+            .withOptional(Stream.of(
                             OrderInstructions.FIELDS.stream().map(OrderInstructions.Field::getColumnName),
-                            Stream.of("venue_order_id", "venue_execution_id", "venue_time", "venue_text"))
+                            Stream.of("venue_order_id", "venue_execution_id", "venue_time", "venue_text"),
+                            OrderInstructions.TYPE_COLUMN_NAMES.stream())
+                    .flatMap(Function.identity())
                     .toArray(String[]::new));
 
     private final CsvWriter csv;
@@ -105,10 +108,16 @@ public final class TrailExport {
                                 ? ""
                                 : Instant.EPOCH.plusNanos(record.venueTimeNs).toString())
                 .addText(record.venueText);
+        addTypeFields(record.instructions);
         csv.endRow();
         rowCount++;
         hasStrategyRow |=
                 record.category == TrailRecord.Category.REQUEST || record.category == TrailRecord.Category.EVENT;
+    }
+
+    /** Each is a constant or a number, and the sign of a negative one must not be escaped as a formula. */
+    private void addTypeFields(OrderInstructions instructions) {
+        instructions.formatTypeFields().forEach(csv::addTrustedText);
     }
 
     private void addIntegers(long... values) {

@@ -12,7 +12,6 @@ import com.rakestone.client.GroupRoute;
 import com.rakestone.client.StateImage;
 import com.rakestone.client.TerminationReason;
 import com.rakestone.protocol.Event;
-import com.rakestone.protocol.OrderInstructions;
 import com.rakestone.protocol.sbe.Reason;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -113,11 +112,7 @@ final class OrderShowCommand extends StrategyCommand {
         ObjectNode fields =
                 AdminJson.MAPPER.<ObjectNode>valueToTree(order).put("price", Report.toDecimal(order.price()));
         fields.remove("instructions");
-        for (OrderInstructions.Field field : OrderInstructions.FIELDS) {
-            if (!order.instructions().getText(field).isEmpty()) {
-                fields.put(field.getColumnName(), order.instructions().getText(field));
-            }
-        }
+        order.instructions().formatFields().forEach(fields::put);
         if (isJson) {
             getOutput().println(fields.put("type", "OPEN"));
         } else {

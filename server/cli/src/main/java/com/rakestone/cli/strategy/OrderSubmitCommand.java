@@ -1,6 +1,5 @@
 package com.rakestone.cli.strategy;
 
-import com.rakestone.cli.Converters;
 import com.rakestone.client.GatewayClient;
 import com.rakestone.client.NewOrder;
 import com.rakestone.config.InvalidInputException;
@@ -12,6 +11,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.TypeConversionException;
 
@@ -36,10 +36,13 @@ final class OrderSubmitCommand extends RequestCommand {
     @Option(names = "--quantity", required = true, paramLabel = "N")
     long quantity;
 
-    @Option(names = "--price", required = true, paramLabel = "PRICE", converter = Converters.Price.class)
-    long price;
+    @Mixin
+    OrderTypeOptions typeOptions = new OrderTypeOptions();
 
-    @Option(names = "--time-in-force", paramLabel = "DAY|IOC|FOK", description = "Default: DAY.")
+    @Option(
+            names = "--time-in-force",
+            paramLabel = "DAY|IOC|FOK|AT_THE_OPEN|AT_THE_CLOSE",
+            description = "Default: DAY.")
     TimeInForce timeInForce = TimeInForce.DAY;
 
     @Option(names = "--post-only", description = "The venue rejects the order if it would execute on arrival.")
@@ -70,13 +73,13 @@ final class OrderSubmitCommand extends RequestCommand {
     }
 
     private NewOrder createOrder() {
-        return new NewOrder()
+        return typeOptions
+                .createOrder()
                 .setVenue(venue)
                 .setAccount(account == null ? getOnlyAccount() : account)
                 .setSymbol(symbol)
                 .setSide(side)
                 .setQuantity(quantity)
-                .setPrice(price)
                 .setTimeInForce(timeInForce)
                 .setPostOnly(isPostOnly)
                 .setTraderTag(traderTag)

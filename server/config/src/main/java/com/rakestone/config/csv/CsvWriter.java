@@ -39,6 +39,12 @@ public final class CsvWriter implements AutoCloseable {
         return this;
     }
 
+    /** Adds a cell without escaping. No part of {@code text} may come from a user. */
+    public CsvWriter addTrustedText(String text) {
+        openRow().writeString(text);
+        return this;
+    }
+
     public CsvWriter addEmpty() {
         return addText("");
     }

@@ -10,6 +10,7 @@ import com.rakestone.protocol.sbe.SequenceResetPolicy;
  * @param resendsOrders false for a venue that rejects resent orders and replaces, which are then gap-filled
  * @param maxResendCount the most messages that one ResendRequest asks for
  * @param sendsOrderIds whether cancels and replaces need the venue's OrderID
+ * @param featureMask see {@link SessionJournal#appendFeatures}
  */
 public record SequencedSessionSettings(
         int heartbeatIntervalMs,
@@ -18,4 +19,5 @@ public record SequencedSessionSettings(
         SequenceResetPolicy resetPolicy,
         boolean resendsOrders,
         int maxResendCount,
-        boolean sendsOrderIds) {}
+        boolean sendsOrderIds,
+        int featureMask) {}

@@ -5,12 +5,14 @@ import com.rakestone.gateway.pipeline.ChunkQueue;
 import com.rakestone.protocol.AnswerRunWriter;
 import com.rakestone.protocol.InboundMessage;
 import com.rakestone.protocol.InboundMessageCodec;
+import com.rakestone.protocol.OrderFeature;
 import com.rakestone.protocol.ReportRunWriter;
 import com.rakestone.protocol.VenueReport;
 import com.rakestone.protocol.sbe.AnswerRunEntryEncoder;
 import com.rakestone.protocol.sbe.ExecutionReportEntryEncoder;
 import com.rakestone.protocol.sbe.OrderWithheldEntryEncoder;
 import com.rakestone.protocol.sbe.ReportRunEntryEncoder;
+import com.rakestone.protocol.sbe.VenueFeaturesEntryEncoder;
 import java.util.function.LongSupplier;
 import org.agrona.sbe.MessageEncoderFlyweight;
 
@@ -151,6 +153,11 @@ public final class SessionJournal {
     public <T extends MessageEncoderFlyweight> T claimEntry(T encoder) {
         flushReports();
         return entries.claimMessage(encoder);
+    }
+
+    /** Declares the mask of each {@link OrderFeature} that the venue's orders may have. Until then, an order with any is denied. */
+    public void appendFeatures(int featureMask) {
+        claimEntry(new VenueFeaturesEntryEncoder()).featureMask(featureMask).sessionId(sessionId);
     }
 
     void appendWithheldRequest(long requestNumber) {

@@ -41,7 +41,7 @@ final class EventStream {
     private final boolean supportsNamedExecutions;
     private final boolean supportsVenueDetails;
     private final boolean supportsReplaceQuantities;
-    private final boolean supportsScales;
+    private final boolean supportsVersion5;
     private final LogonScope scope;
     private final FrameOutbox outbox;
     private final DiskRead diskRead;
@@ -74,8 +74,8 @@ final class EventStream {
         this.referenceData = referenceData;
         supportsNamedExecutions = outbox.getProtocolVersion() >= EventCodec.NAMED_EXECUTION_VERSION;
         supportsReplaceQuantities = outbox.getProtocolVersion() >= FrameOutbox.VERSION_4;
+        supportsVersion5 = outbox.getProtocolVersion() >= FrameOutbox.VERSION_5;
         supportsVenueDetails = outbox.getProtocolVersion() >= EventCodec.VENUE_DETAILS_VERSION;
-        supportsScales = outbox.supportsScales();
         this.scope = scope;
         this.outbox = outbox;
         lastSentSequence = resumeSequence;
@@ -105,7 +105,7 @@ final class EventStream {
                 : EventCodec.isLateExecution(buffer, frameOffset);
         if (isNext
                 && !needsNames
-                && (supportsScales || !EventCodec.hasScale(buffer, frameOffset))
+                && (supportsVersion5 || !EventCodec.needsVersion5(buffer, frameOffset))
                 && (supportsVenueDetails || !EventCodec.hasVenueDetails(buffer, frameOffset))
                 && outbox.offerFrames(buffer, frameOffset, Frame.getFrameLength(buffer, frameOffset))) {
             lastSentSequence = sequence;
@@ -187,7 +187,7 @@ final class EventStream {
         if (event.type == EventType.ACKED) {
             event.scaleCode = namesEveryAck ? getAckScaleCode(event) : Scale.DEFAULT_CODE;
         }
-        if (event.scaleCode != Scale.DEFAULT_CODE && !supportsScales) {
+        if (event.scaleCode != Scale.DEFAULT_CODE && !supportsVersion5) {
             hasReadScaledEvent = true;
             return;
         }
@@ -198,6 +198,7 @@ final class EventStream {
         boolean hasKey = supportsNamedExecutions && event.getOrderKey() != OrderKeys.NONE;
         if (event.type == EventType.ACKED) {
             event.replaceQuantity = supportsReplaceQuantities ? event.replaceQuantity : 0;
+            event.setOrderKey(supportsVersion5 ? event.getOrderKey() : OrderKeys.toVersion4AckKey(event.getOrderKey()));
             readLength += namesEveryAck
                     ? EventCodec.encodeNamedAck(event, hasKey ? resolveNames(event) : null, bytes, readLength)
                     : EventCodec.encodeFrame(event, bytes, readLength);

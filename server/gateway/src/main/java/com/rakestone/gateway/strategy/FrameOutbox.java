@@ -2,6 +2,8 @@ package com.rakestone.gateway.strategy;
 
 import com.rakestone.gateway.pipeline.RecordBacklog;
 import com.rakestone.protocol.Frame;
+import com.rakestone.protocol.OrderInstructions;
+import com.rakestone.protocol.OrderTypeFields;
 import com.rakestone.protocol.Scale;
 import com.rakestone.protocol.sbe.ImageOrderEncoder;
 import com.rakestone.protocol.sbe.SendWindowEncoder;
@@ -23,6 +25,9 @@ final class FrameOutbox {
     /** The protocol version that adds the frames of {@link #sendVersion4Message}. */
     static final int VERSION_4 = 4;
 
+    /** The protocol version that adds the order types and the auctions. */
+    static final int VERSION_5 = 5;
+
     private static final int BACKLOG_BLOCK_CAPACITY = 8 * 1024;
 
     private static final int MIN_SEND_WINDOW_VERSION = 3;
@@ -30,7 +35,7 @@ final class FrameOutbox {
 
     private final SendWindowEncoder sendWindow = new SendWindowEncoder();
     private final UnsafeBuffer reducedOrder =
-            new UnsafeBuffer(new byte[Frame.HEADER_LENGTH + ImageOrderEncoder.BLOCK_LENGTH]);
+            new UnsafeBuffer(new byte[Frame.HEADER_LENGTH + ImageOrderEncoder.BLOCK_LENGTH + OrderInstructions.LENGTH]);
     private final Connection connection;
     private final RecordBacklog backlog = new RecordBacklog(BACKLOG_BLOCK_CAPACITY);
     private final RecordBacklog.Handler backlogSender;
@@ -110,14 +115,20 @@ final class FrameOutbox {
 
     /** As {@link #sendFrame}. A client of an earlier protocol version gets only the terms that it can decode. */
     void sendImageOrder(DirectBuffer buffer, int frameOffset) {
-        if (getProtocolVersion() >= MIN_EXTENDED_TERMS_VERSION) {
+        if (getProtocolVersion() >= VERSION_5) {
             sendFrame(buffer, frameOffset);
             return;
         }
-        reducedOrder.putBytes(0, buffer, frameOffset, reducedOrder.capacity());
-        Frame.putHeader(reducedOrder, 0, ImageOrderEncoder.TEMPLATE_ID, ImageOrderEncoder.BLOCK_LENGTH);
-        replaceCode(ImageOrderEncoder.sideEncodingOffset(), Side.SELL_SHORT.value(), Side.SELL.value());
-        replaceCode(ImageOrderEncoder.timeInForceEncodingOffset(), TimeInForce.FOK.value(), TimeInForce.IOC.value());
+        reducedOrder.putBytes(0, buffer, frameOffset, Frame.getFrameLength(buffer, frameOffset));
+        OrderTypeFields.clearFields(reducedOrder.byteArray(), Frame.HEADER_LENGTH + ImageOrderEncoder.BLOCK_LENGTH);
+        int timeInForceOffset = ImageOrderEncoder.timeInForceEncodingOffset();
+        replaceCode(timeInForceOffset, TimeInForce.AT_THE_OPEN.value(), TimeInForce.DAY.value());
+        replaceCode(timeInForceOffset, TimeInForce.AT_THE_CLOSE.value(), TimeInForce.DAY.value());
+        if (getProtocolVersion() < MIN_EXTENDED_TERMS_VERSION) {
+            Frame.putHeader(reducedOrder, 0, ImageOrderEncoder.TEMPLATE_ID, ImageOrderEncoder.BLOCK_LENGTH);
+            replaceCode(ImageOrderEncoder.sideEncodingOffset(), Side.SELL_SHORT.value(), Side.SELL.value());
+            replaceCode(timeInForceOffset, TimeInForce.FOK.value(), TimeInForce.IOC.value());
+        }
         sendFrame(reducedOrder, 0);
     }
 

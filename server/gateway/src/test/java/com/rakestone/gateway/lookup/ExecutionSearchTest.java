@@ -256,7 +256,8 @@ class ExecutionSearchTest {
         ack.quantity = 100;
         ack.price = 20;
         ack.venueId = venueId;
-        ack.setOrderKey(OrderKeys.packAckKey(3, OrderTerms.createAttributes(4, venueId, Side.SELL, TimeInForce.IOC)));
+        ack.setOrderKey(
+                OrderKeys.packAckKey(3, OrderTerms.createAttributes(4, venueId, Side.SELL, TimeInForce.IOC), false));
         appendEvent(strategyId, ack);
         Event accepted = new Event().reset(EventType.ACCEPTED, 1);
         accepted.venueDetails = new VenueDetails().setValues("V1", "E1", 0, "");

@@ -28,6 +28,11 @@ public final class TraceRow {
     /** Null if the source does not record them, as the CSV file does not. */
     public @Nullable OrderInstructions instructions;
 
+    /** Returns false for a new market or stop order. */
+    public boolean hasLimitPrice() {
+        return instructions == null || instructions.getOrderType().hasLimitPrice();
+    }
+
     public TraceRow copyFrom(TraceRow source) {
         timeUs = source.timeUs;
         strategyId = source.strategyId;

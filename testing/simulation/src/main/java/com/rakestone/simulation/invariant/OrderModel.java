@@ -32,7 +32,7 @@ final class OrderModel {
             this.ack = ack;
             currentId = request.clientOrderId;
             quantity = request.quantity;
-            price = request.price;
+            price = request.hasLimitPrice() ? request.price : ack.price;
         }
 
         boolean isOpen() {

@@ -51,11 +51,16 @@ final class StaleRequests implements Invariant {
     /** The default wait for an allocation, and the tick that ends it. */
     private static final long MAX_ADMISSION_WAIT_NS = MILLISECONDS.toNanos(250);
 
+    /** Of a market or stop order, whose replaces cannot change the price. */
+    private static final long NO_LIMIT_PRICE = Long.MIN_VALUE;
+
     private record RequestId(int groupId, int strategyId, long clientOrderId) {}
 
     private record Version(long requestNumber, long quantity, long price) {
         boolean isReducedBy(Version later) {
-            return requestNumber < later.requestNumber && price == later.price && quantity > later.quantity;
+            return requestNumber < later.requestNumber
+                    && (price == NO_LIMIT_PRICE || price == later.price)
+                    && quantity > later.quantity;
         }
     }
 
@@ -137,7 +142,9 @@ final class StaleRequests implements Invariant {
                 new Version(
                         Long.parseLong(frame.getFixField(MsgSeqNum.FIELD)),
                         Long.parseLong(frame.getFixField(OrderQty.FIELD)),
-                        Prices.parse(frame.getFixField(Price.FIELD))));
+                        frame.getFixField(Price.FIELD).isEmpty()
+                                ? NO_LIMIT_PRICE
+                                : Prices.parse(frame.getFixField(Price.FIELD))));
     }
 
     /** A gap fill does not prove an order unsent, so a replace that lowers its quantity may still follow it. */
@@ -151,7 +158,9 @@ final class StaleRequests implements Invariant {
                 .filter(request -> request.action == Action.NEW)
                 .findFirst()
                 .ifPresent(order -> sentVersionsByOrderId.put(
-                        orderId, new HashSet<>(Set.of(new Version(0, order.quantity, order.price)))));
+                        orderId,
+                        new HashSet<>(Set.of(new Version(
+                                0, order.quantity, order.hasLimitPrice() ? order.price : NO_LIMIT_PRICE)))));
     }
 
     /** The rest of a partly written frame cannot be withheld, so a request counts as sent at {@code startTimeNs}. */

@@ -1,6 +1,9 @@
 package com.rakestone.venue.book;
 
 import com.rakestone.venue.ledger.LedgerRow;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
@@ -19,6 +22,10 @@ public final class OrderBook {
     /** The priority of an order in a price level, where its position expresses it. */
     private static final long RANKED = -1;
 
+    /** The priority of an order with an {@link OrderCondition}. */
+    private static final long CONDITIONAL = -2;
+
+    private final Map<Integer, OrderCondition> conditionsByOrder = new LinkedHashMap<>();
     private final OrderTable orders;
     private final PriceLevels levels;
     private TradableRange range = (symbolId, isBuy, price) -> false;
@@ -43,10 +50,25 @@ public final class OrderBook {
     public void setTradableRange(TradableRange newRange) {
         range = newRange;
         IntStream.range(0, orders.getIndexLimit())
-                .filter(order -> orders.isOpen(order) && !isRanked(order) && isTradable(order))
+                .filter(order -> orders.isOpen(order) && orders.getPriority(order) >= 0 && isTradable(order))
                 .mapToLong(order -> (orders.getPriority(order) << ORDER_INDEX_BITS) | order)
                 .sorted()
                 .forEachOrdered(sortKey -> rankOrder((int) sortKey & MAX_ORDER_COUNT));
+    }
+
+    /** Returns the conditions of the orders that have one, oldest first. */
+    public Map<Integer, OrderCondition> getConditions() {
+        return Collections.unmodifiableMap(conditionsByOrder);
+    }
+
+    public boolean isConditional(int order) {
+        return orders.getPriority(order) == CONDITIONAL;
+    }
+
+    /** Makes a stop order a limit order. The ledger has no row for that, so after a restart it waits for another trigger. */
+    public void triggerOrder(int order) {
+        revokePriority(order);
+        assignPriority(order);
     }
 
     public boolean isRanked(int order) {
@@ -73,7 +95,12 @@ public final class OrderBook {
         switch (row.getType()) {
             case NEW -> {
                 newestOrder = orders.addOrder(row);
-                assignPriority(newestOrder);
+                if (OrderCondition.isConditional(row)) {
+                    orders.setPriority(newestOrder, CONDITIONAL);
+                    conditionsByOrder.put(newestOrder, new OrderCondition(row.getTimeInForce(), row.getInstructions()));
+                } else {
+                    assignPriority(newestOrder);
+                }
             }
             case FILLED -> fillOrder(row.getOrderIndex(), row.getQuantity());
             case BUSTED -> {
@@ -107,7 +134,7 @@ public final class OrderBook {
     private void replaceOrder(int order, LedgerRow row) {
         boolean keepsPriority =
                 row.getPrice() == orders.getPrice(order) && row.getQuantity() <= orders.getQuantity(order);
-        if (keepsPriority) {
+        if (keepsPriority || isConditional(order)) {
             orders.setVersion(order, row);
         } else {
             revokePriority(order);
@@ -132,6 +159,8 @@ public final class OrderBook {
     private void revokePriority(int order) {
         if (isRanked(order)) {
             levels.removeOrder(order);
+        } else if (isConditional(order)) {
+            conditionsByOrder.remove(order);
         }
     }
 

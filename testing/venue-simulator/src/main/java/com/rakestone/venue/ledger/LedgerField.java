@@ -32,7 +32,10 @@ public final class LedgerField {
     /** Only in STARTED, which has no logon number. */
     public static final int INCARNATION = LOGON_NUMBER;
 
-    static final int COUNT = 20;
+    /** Valid only in NEW. It is 0 in a ledger of release 0.4.0. */
+    public static final int TIME_IN_FORCE = 20;
+
+    static final int COUNT = 21;
 
     private LedgerField() {}
 }

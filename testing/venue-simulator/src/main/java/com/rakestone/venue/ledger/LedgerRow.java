@@ -3,6 +3,7 @@ package com.rakestone.venue.ledger;
 import com.rakestone.protocol.OrderInstructions;
 import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.protocol.sbe.Side;
+import com.rakestone.protocol.sbe.TimeInForce;
 
 /**
  * One row of a ledger. Writers and readers reuse an instance. A getter returns 0 for a column that is empty in the row.
@@ -36,6 +37,12 @@ public final class LedgerRow {
     /** Only a NEW row has any. */
     public OrderInstructions getInstructions() {
         return getType() == LedgerRowType.NEW ? instructions : OrderInstructions.NONE;
+    }
+
+    /** Valid only in NEW. */
+    public TimeInForce getTimeInForce() {
+        short code = (short) fields[LedgerField.TIME_IN_FORCE];
+        return code == 0 ? TimeInForce.DAY : TimeInForce.get(code);
     }
 
     public LedgerRow copyFrom(LedgerRow source) {

@@ -14,7 +14,7 @@ final class Instrument {
     final int symbolId;
     final long referencePrice;
     final long lotSize;
-    private final long tickSize;
+    final long tickSize;
     private final long bandDistance;
     private final long backgroundTickCount;
 
@@ -43,6 +43,13 @@ final class Instrument {
     /** Returns false for a price that every background order improves on, so that no incoming order reaches it. */
     boolean isTradable(boolean isBuy, long price) {
         return (isBuy ? referencePrice - price : price - referencePrice) <= backgroundTickCount * tickSize;
+    }
+
+    /** Returns the most aggressive tick within the band. */
+    long getBandEdge(boolean isBuy) {
+        return isBuy
+                ? Math.floorDiv(referencePrice + bandDistance, tickSize) * tickSize
+                : -Math.floorDiv(bandDistance - referencePrice, tickSize) * tickSize;
     }
 
     long clampToBand(long price) {

@@ -38,6 +38,7 @@ public final class Market {
     private final BernoulliSampler sampler;
     private final DelayedReports delayedReports;
     private final Matcher matcher;
+    private final ConditionalOrders conditionalOrders;
     private long lastTimeNs;
     private double dueBackgroundOrderCount;
 
@@ -48,7 +49,14 @@ public final class Market {
         sampler = new BernoulliSampler(random);
         delayedReports = new DelayedReports(state);
         matcher = new Matcher(state, switches, sampler, delayedReports);
+        conditionalOrders = new ConditionalOrders(state, instruments, matcher, random, nowNs);
         lastTimeNs = nowNs;
+    }
+
+    /** Returns the limit that the venue gives to an order without a price, or 0 if the symbol is not listed. */
+    public long getMarketPrice(int symbolId, boolean isBuy) {
+        Instrument instrument = instruments.findInstrument(symbolId);
+        return instrument == null ? 0 : instrument.getBandEdge(isBuy);
     }
 
     public void setSymbols(List<SymbolDefinition> symbols) {
@@ -62,6 +70,7 @@ public final class Market {
 
     /** {@code sessionRejection} is why the session may not trade now, or NONE. */
     public void submitOrder(LedgerRow row, TimeInForce timeInForce, Reason sessionRejection) {
+        row.setField(LedgerField.TIME_IN_FORCE, timeInForce.value());
         state.recordRow(LedgerRowType.NEW, Reason.NONE);
         int order = state.getBook().getNewestOrder();
         Reason rejection = orders.size() > OrderBook.MAX_ORDER_COUNT
@@ -74,16 +83,14 @@ public final class Market {
         }
         if (sampler.drawEvent(switches.fillBeforeAcceptProbability())) {
             savedRequest.copyFrom(row);
-            matchOrder(order, timeInForce);
+            matchNewOrder(order, timeInForce);
             state.beginCopiedRow(savedRequest);
             acceptOrder(row);
         } else {
             acceptOrder(row);
-            matchOrder(order, timeInForce);
+            matchNewOrder(order, timeInForce);
         }
-        if (timeInForce != TimeInForce.DAY && orders.isOpen(order)) {
-            state.recordCancel(order, 0, Reason.IOC_EXPIRED);
-        }
+        conditionalOrders.expireOrder(order, timeInForce);
     }
 
     public void cancelOrder(LedgerRow row) {
@@ -179,6 +186,7 @@ public final class Market {
         for (; dueBackgroundOrderCount >= 1; dueBackgroundOrderCount--) {
             matcher.matchBackgroundOrder(listed.get(sampler.random().nextInt(listed.size())));
         }
+        conditionalOrders.advanceTime(nowNs, switches.backgroundOrdersPerSecond() > 0);
         delayedReports.recordDueReports(nowNs);
     }
 
@@ -207,6 +215,14 @@ public final class Market {
         state.recordRow(LedgerRowType.ACCEPTED, Reason.NONE);
         if (sampler.drawEvent(switches.unsolicitedCancelProbability())) {
             delayedReports.scheduleAfter(row);
+        }
+    }
+
+    private void matchNewOrder(int order, TimeInForce timeInForce) {
+        if (state.getBook().isConditional(order)) {
+            conditionalOrders.reviewNewOrder(order);
+        } else {
+            matchOrder(order, timeInForce);
         }
     }
 

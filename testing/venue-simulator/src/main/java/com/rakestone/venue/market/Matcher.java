@@ -86,7 +86,7 @@ final class Matcher {
         return isPartial ? sampler.random().nextLong(1, lotCount) * instrument.lotSize : openQuantity;
     }
 
-    private void recordFill(int order, long quantity, long price) {
+    void recordFill(int order, long quantity, long price) {
         LedgerRow row = state.beginOrderRow(order, 0)
                 .setField(LedgerField.QUANTITY, quantity)
                 .setField(LedgerField.PRICE, price);

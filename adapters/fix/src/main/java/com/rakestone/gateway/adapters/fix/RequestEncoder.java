@@ -13,15 +13,12 @@ import com.rakestone.protocol.OutboundMessage;
 import com.rakestone.protocol.RequestRecord;
 import com.rakestone.protocol.Scale;
 import com.rakestone.protocol.sbe.Side;
-import com.rakestone.protocol.sbe.TimeInForce;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Writes the fields of a NewOrderSingle, an OrderCancelRequest, an OrderCancelReplaceRequest or an OrderStatusRequest. */
 final class RequestEncoder {
     private static final char AUTOMATED_HANDLING = '1';
-    private static final char LIMIT_ORDER = '2';
-    private static final char PARTICIPATE_DO_NOT_INITIATE = '6';
 
     /** The tags of an order's account, parties and instrument that a cancel also has. A venue may reject any other there. */
     private static final Set<Integer> CANCEL_TAGS = Set.of(
@@ -35,6 +32,7 @@ final class RequestEncoder {
     private final MessageWriter writer;
     private final VenueNames names;
     private final PassThroughTags passThroughTags;
+    private final OrderTypeEncoder typeEncoder;
     private final OrderTagTemplate orderTags;
     private final OrderTagTemplate cancelTags;
     private final OrderTagTemplate statusTags;
@@ -49,6 +47,7 @@ final class RequestEncoder {
         this.writer = writer;
         names = new VenueNames(settings.getVenueSymbols());
         passThroughTags = new PassThroughTags(settings);
+        typeEncoder = new OrderTypeEncoder(settings, writer);
         sendsOrderId = settings.sendOrderId();
         FixOrderTags tags = settings.getOrderTags();
         orderTags = new OrderTagTemplate(tags, tag -> true);
@@ -77,7 +76,7 @@ final class RequestEncoder {
         Scale scale = referenceData.catalog().getScale(OrderTerms.getSymbolId(attributes));
         writer.putQuantity(FIX42Tags.OrderQty, RequestRecord.getQuantity(words, offset), scale.quantityDecimals());
         if (!isCancel) {
-            putTerms(RequestRecord.getPrice(words, offset), attributes, scale);
+            putTerms(words, offset, orderInstructions, scale);
         }
         (isCancel ? cancelTags : orderTags).putFields(writer, orderInstructions);
     }
@@ -111,9 +110,6 @@ final class RequestEncoder {
             return null;
         }
         passThroughTags.putFields(writer, instructions, isCancel);
-        if (!isCancel && OrderInstructions.Field.POST_ONLY.isSet(instructions)) {
-            writer.putCode(FIX42Tags.ExecInst, PARTICIPATE_DO_NOT_INITIATE);
-        }
         return instructions;
     }
 
@@ -149,14 +145,16 @@ final class RequestEncoder {
         writer.endField(offset + FixOrderId.LENGTH);
     }
 
-    private void putTerms(long limitPrice, long attributes, Scale scale) {
+    private void putTerms(long[] words, int offset, byte @Nullable [] orderInstructions, Scale scale) {
         if (!hasConstantHandling) {
             writer.putCode(FIX42Tags.HandlInst, AUTOMATED_HANDLING);
         }
-        writer.putCode(FIX42Tags.OrdType, LIMIT_ORDER);
-        writer.putDecimal(FIX42Tags.Price, limitPrice, scale.priceDecimals());
-        int timeInForceCode = OrderTerms.getTimeInForceCode(OrderTerms.removeInstructionsFlag(attributes));
-        writer.putCode(FIX42Tags.TimeInForce, encodeTimeInForce(TimeInForce.get((short) timeInForceCode)));
+        typeEncoder.putFields(
+                RequestRecord.getQuantity(words, offset),
+                RequestRecord.getPrice(words, offset),
+                RequestRecord.getAttributes(words, offset),
+                orderInstructions,
+                scale);
     }
 
     private static char encodeSide(Side side) {
@@ -165,16 +163,6 @@ final class RequestEncoder {
             case SELL -> '2';
             case SELL_SHORT -> '5';
             case SBE_UNKNOWN, NULL_VAL -> throw new IllegalStateException("an admitted order has side " + side);
-        };
-    }
-
-    private static char encodeTimeInForce(TimeInForce timeInForce) {
-        return switch (timeInForce) {
-            case DAY -> '0';
-            case IOC -> '3';
-            case FOK -> '4';
-            case SBE_UNKNOWN, NULL_VAL ->
-                throw new IllegalStateException("an admitted order has timeInForce " + timeInForce);
         };
     }
 }

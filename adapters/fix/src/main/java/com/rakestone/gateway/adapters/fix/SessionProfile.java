@@ -64,7 +64,8 @@ record SessionProfile(
                 },
                 venue.possibleDuplicates() != FixVenueSettings.PossibleDuplicates.GAP_FILL,
                 venue.maxResendMessages(),
-                venue.sendOrderId());
+                venue.sendOrderId(),
+                OrderTypeEncoder.computeFeatureMask(venue));
     }
 
     Credentials toLogCredentials() {

@@ -7,9 +7,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.gateway.adapters.fix.wire.Framing;
 import com.rakestone.protocol.FixOrderId;
+import com.rakestone.protocol.OrderFeature;
 import com.rakestone.protocol.OrderInstructions;
 import com.rakestone.protocol.OrderTerms;
+import com.rakestone.protocol.OrderType;
 import com.rakestone.protocol.OutboundMessage;
+import com.rakestone.protocol.PegType;
 import com.rakestone.protocol.sbe.Side;
 import com.rakestone.protocol.sbe.TimeInForce;
 import java.nio.ByteBuffer;
@@ -139,8 +142,8 @@ class MessageEncoderTest {
         assertThat(message)
                 .isEqualTo(frameBody(
                         "FIX.4.4",
-                        "35=D|" + HEADER + "57=X|142=DESK|58=A?38=9|18=6|11=#1|55=ABC|54=5|60=20270111-14:30:00.250"
-                                + "|38=100|40=2|44=99.5|59=4|1=CLEARING|21=2|"));
+                        "35=D|" + HEADER + "57=X|142=DESK|58=A?38=9|11=#1|55=ABC|54=5|60=20270111-14:30:00.250"
+                                + "|38=100|40=2|44=99.5|59=4|18=6|1=CLEARING|21=2|"));
     }
 
     @Test
@@ -150,6 +153,61 @@ class MessageEncoderTest {
                         "FIX.4.4",
                         "35=F|" + HEADER
                                 + "57=X|142=DESK|11=#2|41=#1|55=ABC|54=5|60=20270111-14:30:00.250|38=100|1=CLEARING|"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "4.4,    MARKET,     false, NONE,     DAY,          40=2|44=99.5|59=0|",
+        "4.4,    MARKET,     true,  NONE,     IOC,          40=1|59=3|",
+        "4.4,    STOP,       false, NONE,     DAY,          40=4|44=99.5|59=0|99=98|",
+        "4.4,    STOP,       true,  NONE,     DAY,          40=3|59=0|99=98|",
+        "4.4,    STOP_LIMIT, false, NONE,     DAY,          40=4|44=99.5|59=0|99=98|",
+        "4.4,    MARKET,     true,  NONE,     AT_THE_OPEN,  40=1|59=2|",
+        "4.4,    LIMIT,      false, NONE,     AT_THE_CLOSE, 40=2|44=99.5|59=7|",
+        "4.2,    LIMIT,      false, NONE,     AT_THE_CLOSE, 40=B|44=99.5|59=0|",
+        "4.2,    MARKET,     true,  NONE,     AT_THE_CLOSE, 40=5|59=0|",
+        "4.2,    LIMIT,      false, PRIMARY,  DAY,          40=P|44=99.5|59=0|111=100|211=-0.01|18=R 6|",
+        "4.4,    LIMIT,      false, MARKET,   DAY,          40=P|44=99.5|59=0|111=100|211=-0.01|18=P 6|",
+        "5.0SP2, LIMIT,      false, MIDPOINT, DAY,          40=P|44=99.5|59=0|111=100|1094=2|211=-0.01|18=6|"
+    })
+    void replaceHasTheFieldsOfItsOrdersType(
+            String version,
+            OrderType type,
+            boolean isUnprotected,
+            PegType peg,
+            TimeInForce timeInForce,
+            String fields) {
+        OrderInstructions instructions =
+                OrderInstructions.NONE.withOrderType(type).withUnprotected(isUnprotected);
+        if (type.hasStopPrice()) {
+            instructions = instructions.withStopPrice(980_000);
+        } else if (peg != PegType.NONE) {
+            instructions = instructions
+                    .withPeg(peg, -100)
+                    .withDisplayQuantity(200)
+                    .withFlag(OrderInstructions.Field.POST_ONLY, true);
+        }
+        long attributes = OrderTerms.addInstructionsFlag(OrderTerms.createAttributes(0, 1, Side.BUY, timeInForce));
+        OutboundMessage replace = createRequest(OutboundMessage.Type.REPLACE, 2, attributes, false);
+        byte[] bytes = new byte[OrderInstructions.LENGTH];
+        instructions.copyTo(bytes, 0);
+        CodecFixture.putInstructions(replace, bytes);
+
+        assertThat(encodeMessage(replace, "version='" + version + "'")).contains("|38=100|21=1|" + fields + "10=");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "send_order_id=false,                     '[UNPROTECTED]'",
+        "allow_unprotected_orders=true,           '[]'",
+        "user_tag=111,                            '[UNPROTECTED, DISPLAY_QUANTITY]'",
+        "order_tags=[\"99=1\"],                     '[STOP, STOP_LIMIT, UNPROTECTED]'",
+        "unsupported_features=[\"at-the-open\"],    '[UNPROTECTED, AT_THE_OPEN]'"
+    })
+    void configurationRemovesFeatures(String assignment, String expected) {
+        int featureMask =
+                CodecFixture.createProfile(assignment).toSessionSettings().featureMask();
+        assertThat(OrderFeature.listFeatures(~featureMask)).hasToString(expected);
     }
 
     private String encodeInDialect(OutboundMessage.Type type, long clientOrderId) {

@@ -214,6 +214,7 @@ final class VenueLogon {
         lastRequestNumber = accepted.lastRequestNumber();
         lastReportSequence = accepted.lastReportSequence();
         maxRequestsPerSecond = accepted.maxRequestsPerSecond();
+        journal.appendFeatures(WithheldOrders.getFeatureMask(connection.getProtocolVersion()));
         statusQuery.setLastReceivedNumber(lastRequestNumber);
         step = SessionStep.REPLAYING;
         if (lastRequestNumber > statusQuery.getLastInDoubtNumber()) {

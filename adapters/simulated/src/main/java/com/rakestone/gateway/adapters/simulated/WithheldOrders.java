@@ -1,6 +1,8 @@
 package com.rakestone.gateway.adapters.simulated;
 
 import com.rakestone.gateway.session.SessionJournal;
+import com.rakestone.protocol.OrderFeature;
+import com.rakestone.protocol.OrderInstructions;
 import com.rakestone.protocol.OrderTerms;
 import com.rakestone.protocol.RequestRecord;
 import java.util.BitSet;
@@ -11,20 +13,27 @@ import java.util.BitSet;
  */
 final class WithheldOrders {
     private static final int MIN_EXTENDED_TERMS_VERSION = 3;
+    private static final int MIN_ORDER_TYPE_VERSION = 4;
 
     private final SessionJournal journal;
-    private final boolean supportsExtendedTerms;
+    private final int protocolVersion;
+    private final byte[] instructions = new byte[OrderInstructions.LENGTH];
     private final BitSet omittedOrderHandles = new BitSet();
 
     WithheldOrders(SessionJournal journal, int protocolVersion) {
         this.journal = journal;
-        supportsExtendedTerms = protocolVersion >= MIN_EXTENDED_TERMS_VERSION;
+        this.protocolVersion = protocolVersion;
+    }
+
+    /** The protocol has no order without a price. */
+    static int getFeatureMask(int protocolVersion) {
+        return protocolVersion >= MIN_ORDER_TYPE_VERSION ? OrderFeature.STANDARD_MASK : 0;
     }
 
     /** As {@link RequestRecord#isWithheld}, and includes the requests of an order whose omission is not applied yet. */
     boolean isWithheld(long[] words, int offset, long wallClockNs) {
         return RequestRecord.isWithheld(words, offset, wallClockNs)
-                || (!supportsExtendedTerms && hasExtendedTerms(words, offset))
+                || (protocolVersion < MIN_ORDER_TYPE_VERSION && hasUnsupportedTerms(words, offset))
                 || (!omittedOrderHandles.isEmpty() && followsOmission(words, offset));
     }
 
@@ -50,8 +59,13 @@ final class WithheldOrders {
     }
 
     /** A venue of an earlier protocol version would ignore such terms, or refuse the frame. */
-    private static boolean hasExtendedTerms(long[] words, int offset) {
-        return isNewOrder(words, offset) && !OrderTerms.hasVersion2Codes(RequestRecord.getAttributes(words, offset));
+    private boolean hasUnsupportedTerms(long[] words, int offset) {
+        long attributes = RequestRecord.getAttributes(words, offset);
+        if (!isNewOrder(words, offset) || OrderTerms.hasVersion2Codes(attributes)) {
+            return false;
+        }
+        RequestRecord.copyInstructions(words, offset, instructions, 0);
+        return protocolVersion < MIN_EXTENDED_TERMS_VERSION || OrderFeature.computeMask(attributes, instructions) != 0;
     }
 
     private boolean followsOmission(long[] words, int offset) {

@@ -1,0 +1,45 @@
+package com.rakestone.simulation;
+
+import com.rakestone.checker.history.TraceRow;
+import com.rakestone.protocol.OrderInstructions;
+import com.rakestone.protocol.OrderTerms;
+import com.rakestone.protocol.OrderType;
+import com.rakestone.protocol.PegType;
+import com.rakestone.simulation.cluster.ClusterOptions;
+import com.rakestone.simulation.fault.Choices;
+import java.util.List;
+import java.util.Objects;
+import java.util.random.RandomGenerator;
+
+/** Turns a limit order into any order whose terms do not conflict. */
+final class RandomOrderTypes {
+    private RandomOrderTypes() {}
+
+    /** A venue that does not allow an unprotected order denies it. */
+    static void drawType(RandomGenerator random, TraceRow order) {
+        boolean isAuction = OrderTerms.isAuction(order.timeInForce);
+        OrderType type = Choices.pickElement(
+                random, isAuction ? List.of(OrderType.LIMIT, OrderType.MARKET) : List.of(OrderType.values()));
+        OrderInstructions instructions = Objects.requireNonNullElse(order.instructions, OrderInstructions.NONE)
+                .withOrderType(type);
+        if (type.hasStopPrice()) {
+            instructions = instructions.withStopPrice(ClusterOptions.REFERENCE_PRICE + drawOffset(random, 7));
+        } else if (type == OrderType.LIMIT && !isAuction) {
+            PegType pegType = Choices.pickElement(random, List.of(PegType.values()));
+            instructions = instructions.withPeg(pegType, pegType == PegType.NONE ? 0 : drawOffset(random, 2));
+        }
+        if (!type.hasLimitPrice()) {
+            order.price = 0;
+            instructions = instructions
+                    .withFlag(OrderInstructions.Field.POST_ONLY, false)
+                    .withUnprotected(random.nextInt(3) == 0);
+        }
+        order.instructions = random.nextInt(3) == 0
+                ? instructions.withDisplayQuantity(random.nextLong(1, order.quantity + 1))
+                : instructions;
+    }
+
+    private static long drawOffset(RandomGenerator random, int maxTickCount) {
+        return random.nextInt(-maxTickCount, maxTickCount + 1) * ClusterOptions.TICK_SIZE;
+    }
+}
