@@ -24,6 +24,7 @@ Each entry gives the problem, the options with their measurements, and what fail
 - [Loading positions, and correcting a day](position-load.md)
 - [Position rows of ended orders](position-rows.md)
 - [The cutoff of a position](position-cutoffs.md)
+- [Exposure that no source has settled](unsettled-exposure.md)
 - [Moving accounts between groups](account-moves.md)
 - [Orders that must not be sent any more](withheld-orders.md)
 - [Failover time](failover-time.md)

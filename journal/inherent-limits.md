@@ -41,7 +41,6 @@ also among the README's known issues. Not every limit is inherent: a row says so
 | A FIX venue loses an executed order's number and its report in a crash that delays no logon | It then sends what it would after a connection reset. See [the resend](bugs/fix-resend-after-hidden-crash.md). It breaks the documented requirement to keep its numbers and reports. | 2 |
 | A crossing post-only order gets `VENUE_REJECTED` at a FIX venue | OrdRejReason, CxlRejReason and ExecRestatementReason have no such value in QuickFIX/J's dictionaries of FIX 4.2 and 4.4, and Text is free-form. Labelling every unexplained reject of a post-only order would mislabel the others. The event has the venue's text. | The documented reason |
 | A FIX order leaves after its deadline or a halt, behind a full socket | A request counts as sent once it is encoded, and none is encoded while earlier bytes are unwritten, so at most 32 KiB wait. They follow the requests in the kernel's and the venue's buffers, which are as late, and which nothing can recall. | No; the deadline bounds the send, not the arrival |
-| `session resync` releases an earlier day's detached order on the operator's word | Only if the venue has proven nothing in its answers to a cancel and to an OrderStatusRequest, and after a break that names the order. No other FIX 4.2 message asks about an order, so the alternative is to reserve it for good. | That only a report or a proof releases exposure; 3 if the operator has not ended the order |
 | A detached session with a break is reset only by a resync | A choice: a break means that the venue's answers contradict the journal, so they release nothing without an operator. The exposure stays reserved. | No |
 | A new session that reuses a removed one's CompID starts with a venue break | The venue expects a number that this session never assigned, exactly as after a lost journal. The session has no order yet, and `session resync` resets the numbers. | No |
 | A FIX venue that refuses every logon causes two handovers | A standby cannot test a logon, so only a handover shows whether the fault is the primary's. See [the failed logons](bugs/fix-logon-fails-only-on-primary.md). Cancel-on-disconnect at other venues is their documented reaction to any failover. | No |

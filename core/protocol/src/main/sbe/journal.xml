@@ -78,6 +78,7 @@
       <validValue name="QUERY_IMPORT_CHANGES" description="From version 5. As IMPORT_EXECUTIONS, and books nothing">172</validValue>
       <validValue name="QUERY_IMPORT" description="From version 5">173</validValue>
       <validValue name="QUERY_LATER_EXECUTIONS" description="From version 5. targetName is a cutoff in hexadecimal">230</validValue>
+      <validValue name="SETTLE_EXECUTIONS" description="From version 5. targetId is the venue, and targetName its statement's cutoff in hexadecimal">231</validValue>
       <validValue name="QUERY_BOOKED_TRANSFER" description="From version 4. targetName is the transfer ID in hexadecimal">161</validValue>
       <validValue name="COPY_ACCOUNT" description="From version 4. targetName is the account">162</validValue>
       <validValue name="RECORD_MOVE_COUNT" description="From version 4. targetName is the account, and targetId its move count">160</validValue>

@@ -290,6 +290,9 @@ public final class CommandEncoder {
         } else if (command instanceof Command.ResyncSessions resync) {
             entry.targetId(resync.venueId());
             return CommandType.RESYNC_SESSIONS;
+        } else if (command instanceof Command.SettleExecutions settle) {
+            entry.targetId(settle.venueId());
+            return encodeName(CommandType.SETTLE_EXECUTIONS, HexFormat.of().toHexDigits(settle.cutoffNs()));
         } else if (command instanceof Command.DetachSessions detach) {
             entry.targetId(detach.venueId());
             return CommandType.DETACH_SESSIONS;

@@ -3,9 +3,12 @@ package com.rakestone.engine;
 import static com.rakestone.protocol.InboundMessage.ABSENT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.rakestone.engine.api.Alarm;
+import com.rakestone.engine.api.Command;
 import com.rakestone.protocol.OutboundMessage;
 import com.rakestone.protocol.RequestRecord;
 import com.rakestone.protocol.sbe.InboundType;
+import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.protocol.sbe.VenueOrderStatus;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -128,19 +131,81 @@ class CrossedBustTest {
         venue.sendReport(InboundType.BUSTED, 1, VenueOrderStatus.WORKING, 30, 40, venue.setTerms(80, 71, 30));
         venue.sendReport(InboundType.BUSTED, 1, VenueOrderStatus.WORKING, 0, 40, venue.setTerms(81, 72, 30));
 
-        assertReplaceIsRejected(40);
+        venue.assertReplaceIsRejected(2, 40);
     }
 
     /** The venue works 70. Its reports equal those of one that counts the bust, and then fills 30. */
     @Test
-    @ExpectedToFail(
-            value = "a bust that restores LeavesQty and overtakes a fill of its quantity contradicts nothing",
-            withExceptions = AssertionError.class)
     void quantityThatAnOvertakingBustRestoresIsReserved() {
         venue.sendReport(InboundType.BUSTED, 1, VenueOrderStatus.WORKING, 30, 70, venue.setTerms(80, 71, 30));
         venue.sendFill(1, 72, 30, 60, 40);
 
         assertThat(venue.getWorkingNotional()).isEqualTo(70 * 20);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"60, 40, false", "30, 70, true"})
+    void statusAfterAnOvertakingBustSettlesTheReservation(
+            long cumulativeQuantity, long leavesQuantity, boolean isBreak) {
+        venue.sendReport(InboundType.BUSTED, 1, VenueOrderStatus.WORKING, 30, 70, venue.setTerms(80, 71, 30));
+        venue.sendFill(1, 72, 30, 60, 40);
+        assertThat(venue.awaitStatusRequests()).isOne();
+
+        venue.sendReport(InboundType.STATUS, 1, VenueOrderStatus.WORKING, cumulativeQuantity, leavesQuantity);
+
+        assertThat(venue.getWorkingNotional()).isEqualTo(leavesQuantity * 20);
+        assertThat(venue.fixture.getActiveAlarms().contains(Alarm.Kind.VENUE_BREAK))
+                .isEqualTo(isBreak);
+    }
+
+    @Test
+    void bustThatLowersCumQtyAndKeepsLeavesQtyReservesNothing() {
+        venue.sendReport(InboundType.BUSTED, 1, VenueOrderStatus.WORKING, 0, 70, venue.setTerms(80, 71, 30));
+
+        assertThat(venue.getWorkingNotional()).isEqualTo(70 * 20);
+        assertThat(venue.awaitStatusRequests()).isZero();
+    }
+
+    /** The venue may work 30, after it has filled the order and busted the first fill. */
+    @Test
+    void orderThatAnOvertakenFillCompletesStaysReservedUntilItsCancelIsAnswered() {
+        venue.sendFill(1, 72, 40, 70, 30);
+        venue.sendReport(InboundType.BUSTED, 1, VenueOrderStatus.WORKING, 70, 30, venue.setTerms(80, 71, 30));
+        venue.sendFill(1, 73, 30, 100, 0);
+        venue.link.fireTimer(200);
+        assertThat(venue.getWorkingNotional()).isEqualTo(30 * 20);
+        assertThat(venue.takeRequests()).containsExactly("CANCEL 0 of 1");
+
+        venue.rejectCancel(VenueOrderStatus.FILLED, Reason.TOO_LATE);
+        venue.link.fireTimer(200);
+
+        venue.assertNothingRemains();
+    }
+
+    @Test
+    void unansweredStatusKeepsTheBustReservedUntilTheOrderEnds() {
+        venue.sendReport(InboundType.BUSTED, 1, VenueOrderStatus.WORKING, 30, 70, venue.setTerms(80, 71, 30));
+        venue.passTimeouts(10);
+        assertThat(venue.getWorkingNotional()).isEqualTo(100 * 20);
+        assertThat(venue.awaitStatusRequests()).isZero();
+
+        venue.sendReport(InboundType.CANCELED, 1, VenueOrderStatus.CANCELED, 30, 0);
+
+        venue.assertNothingRemains();
+    }
+
+    @Test
+    void detachKeepsTheBustReserved() {
+        venue.sendReport(InboundType.BUSTED, 1, VenueOrderStatus.WORKING, 30, 70, venue.setTerms(80, 71, 30));
+        venue.fixture.applyCommand(new Command.CloseDay());
+        venue.fixture.applyCommand(new Command.DetachSessions(1));
+        venue.link.fireTimer(200);
+        assertThat(venue.getWorkingNotional()).isEqualTo(100 * 20);
+
+        venue.confirmCancel();
+        venue.link.fireTimer(200);
+
+        assertThat(venue.getWorkingNotional()).isZero();
     }
 
     /** The adapter takes a status report's order from its OrigClOrdID. */
@@ -168,7 +233,8 @@ class CrossedBustTest {
 
         venue.sendReport(InboundType.RESTATED, 1, VenueOrderStatus.WORKING, 10, 55);
 
-        assertThat(venue.getWorkingNotional()).isEqualTo(55 * 20);
+        // The first status has proven the first bust. The second has not waited for overtaken fills.
+        assertThat(venue.getWorkingNotional()).isEqualTo((55 + 10) * 20);
     }
 
     @Test
@@ -179,7 +245,7 @@ class CrossedBustTest {
 
         venue.sendReport(InboundType.RESTATED, 1, VenueOrderStatus.WORKING, 10, 55);
 
-        assertThat(venue.getWorkingNotional()).isEqualTo(55 * 20);
+        assertThat(venue.getWorkingNotional()).isEqualTo((55 + 30 + 10) * 20);
     }
 
     /** The venue fills 10, busts the 30 and lowers CumQty, and fills 10 more. */
@@ -196,8 +262,9 @@ class CrossedBustTest {
         assertThat(venue.fixture.getActiveAlarms()).isEmpty();
     }
 
+    /** No report has stated whether the bust has restored its quantity. */
     private void assertReplaceIsRejected(long openQuantity) {
-        venue.assertReplaceIsRejected(2, openQuantity);
+        venue.assertReplaceIsRejected(2, openQuantity + 30);
     }
 
     private void crossReplaceWithBust() {

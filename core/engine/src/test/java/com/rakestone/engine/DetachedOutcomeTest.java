@@ -7,6 +7,7 @@ import com.rakestone.engine.api.Capacities;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.Topology;
 import com.rakestone.protocol.Event;
+import com.rakestone.protocol.InboundMessage;
 import com.rakestone.protocol.OutboundMessage;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.InboundType;
@@ -21,7 +22,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Order 1 buys 10 at 20, at a FIX venue unless a test says otherwise. */
 class DetachedOutcomeTest {
@@ -51,7 +51,7 @@ class DetachedOutcomeTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"unknown order", "unsupported", "no answer"})
-    void unknownFillsStayReservedUntilClearBreaksWhileTheSessionTrades(String answer) {
+    void unknownFillsStayReservedUntilAStatementWhileTheSessionTrades(String answer) {
         rejectCancelOfResync();
 
         if (answer.equals("unknown order")) {
@@ -63,11 +63,13 @@ class DetachedOutcomeTest {
         venue.passTimeouts(3);
 
         assertThat(describeEvents(fixture.output.events)).containsOnlyOnce("CANCELED 1 10 VENUE_BREAK");
+        fixture.applyCommand(new Command.ClearBreaks());
         assertThat(fixture.getActiveAlarms()).containsExactly(Alarm.Kind.RECONCILIATION_NEEDED);
         assertThat(venue.getWorkingNotional()).isEqualTo(200);
         EventAssertions.assertAcked(fixture.submitOrder(TestOrder.buy(2, 1, 20)));
-        fixture.applyCommand(new Command.ClearBreaks());
+        assertThat(venue.settleExecutions()).isZero();
         assertThat(venue.getWorkingNotional()).isEqualTo(20);
+        assertThat(fixture.getActiveAlarms()).isEmpty();
     }
 
     @Test
@@ -224,36 +226,59 @@ class DetachedOutcomeTest {
         assertThat(venue.getWorkingNotional()).isGreaterThanOrEqualTo(8_000 * 200);
     }
 
-    /** The order has ended without a fill. */
     @Test
-    @ExpectedToFail(value = "its exposure stays reserved until clear-breaks", withExceptions = AssertionError.class)
-    void unfilledOrderThatTheVenueCallsUnknownIsReleased() {
+    void onlyAStatementFromAfterTheOrdersEndSettlesIt() {
+        long earlierTimeNs = fixture.wallClockNs;
         rejectCancelOfResync();
-
         sendStatus(VenueOrderStatus.REJECTED, 0);
         link.confirmSlots();
         venue.passTimeouts(3);
 
-        assertThat(venue.getWorkingNotional()).as("workingNotional").isZero();
+        assertThat(fixture.applyCommand(new Command.SettleExecutions(1, earlierTimeNs))
+                        .affectedCount())
+                .isOne();
+        fixture.applyCommand(new Command.SettleExecutions(2, fixture.wallClockNs));
+        assertThat(fixture.sendCommand(new Command.SettleExecutions(1, Long.MAX_VALUE))
+                        .detail())
+                .contains("not in the past");
+        assertThat(venue.getWorkingNotional()).isEqualTo(200);
+
+        venue.settleExecutions();
+        assertThat(venue.getWorkingNotional()).isZero();
     }
 
-    /** The reset has discarded a fill of 4. */
+    /** The reset has discarded a fill of 4. The limits count at least that at every step. */
     @Test
-    @ExpectedToFail(value = "no answer after the reset has CumQty", withExceptions = AssertionError.class)
-    void discardedFillOfAnOrderThatTheVenueCallsUnknownIsBooked() {
+    void discardedFillOfAnOrderThatTheVenueCallsUnknownIsReservedUntilItIsImported() {
         rejectCancelOfResync();
-
         sendStatus(VenueOrderStatus.REJECTED, 0);
         link.confirmSlots();
         venue.passTimeouts(3);
+        fixture.applyCommand(new Command.ClearBreaks());
+        assertThat(venue.getWorkingNotional()).isEqualTo(200);
 
-        assertThat(fixture.getExposure().filledNotional()).as("filledNotional").isEqualTo(80);
+        new Importer(fixture).importRows(Importer.createRow(1, 71, false, 4, 20));
+        venue.settleExecutions();
+
+        assertThat(fixture.getExposure().filledNotional()).isEqualTo(80);
+        venue.assertNothingRemains();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {InboundMessage.ABSENT, 0})
+    void unsolicitedCancelAfterSkippedNumbersIsSettledOnlyByItsCumQty(long cumulativeQuantity) {
+        link.receive(InboundType.LOGOUT, 0);
+        link.nextInboundNumber += 5;
+        fixture.applyCommand(new Command.SetSequenceNumbers(1, 0, (int) link.nextInboundNumber));
+        link.logOn();
+
+        venue.sendReport(InboundType.CANCELED, 1, VenueOrderStatus.CANCELED, cumulativeQuantity, 0);
+
+        assertThat(describeEvents(fixture.output.events)).containsExactly("CANCELED 1 10 VENUE_UNSOLICITED");
+        assertThat(venue.getWorkingNotional()).isEqualTo(cumulativeQuantity == 0 ? 0 : 200);
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a resync releases the order without a report of its end",
-            withExceptions = AssertionError.class)
     void resyncKeepsTheExposureOfAnOrderWithoutAFinalReport() {
         detachAndOpenNextDay();
         for (int count = 0; count < 10; count++) {

@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.ImportOutcome.Status;
+import com.rakestone.protocol.OutboundMessage;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.InboundType;
+import com.rakestone.protocol.sbe.VenueOrderStatus;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -68,6 +70,7 @@ class ImportPropertyTest {
         importer.finishImport();
         if (!losesReports && !makesCorrections) {
             assertThat(fixture.getActiveAlarms()).isEmpty();
+            answerStatusRequests();
             assertThat(fixture.getExposure().workingNotional())
                     .isEqualTo(20
                             * (ORDER_COUNT * ORDER_QUANTITY
@@ -96,6 +99,32 @@ class ImportPropertyTest {
                 .isEqualTo(standingFills.stream()
                         .mapToLong(fill -> fill.quantity() * fill.price())
                         .sum());
+    }
+
+    /** The venue states that its busts have restored nothing. An order that a fill has completed gets a cancel instead. */
+    private void answerStatusRequests() {
+        for (int round = 0; round < 3; round++) {
+            link.fireTimer(1000);
+            for (OutboundMessage request : link.takeOutput()) {
+                boolean isCancel = request.getType() == OutboundMessage.Type.CANCEL;
+                if (isCancel || request.getType() == OutboundMessage.Type.STATUS_REQUEST) {
+                    long filledQuantity = filledQuantities[(int) request.getArgument()];
+                    link.receive(
+                            isCancel ? InboundType.CANCEL_REJECTED : InboundType.STATUS,
+                            request.getArgument(),
+                            message -> {
+                                message.hasOrderState = true;
+                                message.requestId.setId(link.tradingDay, 1, request.getArgument());
+                                message.orderStatus = filledQuantity == ORDER_QUANTITY
+                                        ? VenueOrderStatus.FILLED
+                                        : VenueOrderStatus.WORKING;
+                                message.cumulativeQuantity = filledQuantity;
+                                message.leavesQuantity = ORDER_QUANTITY - filledQuantity;
+                            });
+                }
+            }
+            link.confirmSlots();
+        }
     }
 
     private void runRandomStep() {

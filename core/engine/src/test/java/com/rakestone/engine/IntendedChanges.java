@@ -1,6 +1,7 @@
 package com.rakestone.engine;
 
 import com.rakestone.engine.api.OutboundQueue;
+import com.rakestone.engine.state.CarriedExposureTable;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.legacy.v4.GoldenJournal.Step;
@@ -107,10 +108,22 @@ final class IntendedChanges {
     }
 
     /**
-     * A late execution puts no position in doubt, and so no load ends a doubt. That changes the state even if the lines are
-     * equal. The entry, which must have changed the positions in doubt, may differ only in its alarms.
+     * These change the state even if the lines are equal, and the entry may differ only in its alarms:
+     *
+     * <ul>
+     *   <li>A late execution puts no position in doubt, and so no load ends a doubt.
+     *   <li>Unknown fills stay reserved until a statement settles them, also after a resync and after 'clear-breaks'.
+     *   <li>A bust's quantity is reserved until the venue states what its order has left.
+     * </ul>
      */
-    static boolean isChangeOfDoubt(Step step, List<String> liveLines) {
+    static boolean isChangeOfReservation(Step step, List<String> liveLines, Engine engine, boolean changesDoubt) {
+        CarriedExposureTable rows = engine.getState().carriedExposure;
+        if (!changesDoubt
+                && rows.streamRows()
+                        .allMatch(
+                                row -> rows.getInt(row, CarriedExposureTable.OWNER) < CarriedExposureTable.UNSETTLED)) {
+            return false;
+        }
         Predicate<String> isCompared = line -> !line.startsWith("alarm ");
         return OutputLines.matchLines(
                 liveLines.stream().filter(isCompared).toList(),

@@ -93,7 +93,8 @@ class OracleTest {
         for (LiveReplay live : liveReplays) {
             List<String> actual = live.replay().applyStep(step);
             if (IntendedChanges.isDivergence(step, actual, live.replay().engine.getLiveEngine())
-                    || (changesDoubt && IntendedChanges.isChangeOfDoubt(step, actual))) {
+                    || IntendedChanges.isChangeOfReservation(
+                            step, actual, live.replay().engine.getLiveEngine(), changesDoubt)) {
                 divergedLastIndex = Math.max(divergedLastIndex, live.lastIndex());
                 continue;
             }

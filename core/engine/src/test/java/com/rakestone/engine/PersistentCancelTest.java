@@ -96,7 +96,7 @@ class PersistentCancelTest {
     }
 
     @Test
-    void orderThatHasFilledWithoutAReportStaysReservedUntilAResync() {
+    void orderThatHasFilledWithoutAReportStaysReservedUntilAStatement() {
         fixture.applyCommand(new Command.Kill(HaltTarget.FIRM));
         venue.rejectCancel(FILLED, Reason.TOO_LATE);
         assertThat(fixture.getActiveAlarms()).isEmpty();
@@ -110,6 +110,10 @@ class PersistentCancelTest {
         assertEvents(venue.rejectCancel(FILLED, Reason.TOO_LATE), "CANCELED 1 VENUE_BREAK");
         venue.passTimeouts(1);
         assertThat(fixture.getActiveAlarms()).containsExactly(Alarm.Kind.RECONCILIATION_NEEDED);
+        assertThat(venue.getWorkingNotional()).isEqualTo(200);
+
+        venue.settleExecutions();
+        venue.assertNothingRemains();
     }
 
     @Test

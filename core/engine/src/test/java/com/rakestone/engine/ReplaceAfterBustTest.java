@@ -77,7 +77,7 @@ class ReplaceAfterBustTest {
         venue.fixture.replaceOrder(TestOrder.buy(2, 100, 19), 1);
         venue.link.confirmSlots();
 
-        venue.assertReplaceIsRejected(2, 40);
+        venue.assertReplaceIsRejected(2, 40 + 60);
     }
 
     @Test
@@ -160,7 +160,7 @@ class ReplaceAfterBustTest {
                 .isEmpty();
         venue.link.confirmSlots();
 
-        venue.assertReplaceIsRejected(2, 40);
+        venue.assertReplaceIsRejected(2, 40 + 60);
     }
 
     @Test

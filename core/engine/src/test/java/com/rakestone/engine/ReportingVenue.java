@@ -4,6 +4,7 @@ import static com.rakestone.engine.SequencedLink.REPORT_TIMEOUT_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.engine.api.Capacities;
+import com.rakestone.engine.api.Command;
 import com.rakestone.engine.state.OrderExtensionTable;
 import com.rakestone.engine.state.OrderTable;
 import com.rakestone.protocol.Event;
@@ -140,19 +141,33 @@ final class ReportingVenue {
                 .forEach(order -> orders.extensions.setFlag(order, OrderExtensionTable.HAS_UNTRACKED_FILLS, true));
     }
 
+    /** Lets the status requests after busts fall due. Returns their number. */
+    long awaitStatusRequests() {
+        link.fireTimer(200);
+        return link.takeMessages().stream()
+                .filter(message -> message.contains("STATUS_REQUEST"))
+                .count();
+    }
+
+    /** States that the venue's statement up to now has been imported. Returns the reservations that remain. */
+    long settleExecutions() {
+        return fixture.applyCommand(new Command.SettleExecutions(1, fixture.wallClockNs))
+                .affectedCount();
+    }
+
     long getWorkingNotional() {
         return fixture.getExposure().workingNotional();
     }
 
-    /** Asserts that the replace is rejected unsent, and that its order keeps {@code openQuantity} and gets no cancel. */
-    void assertReplaceIsRejected(long replaceId, long openQuantity) {
+    /** Asserts that the replace is rejected unsent, and that its order keeps {@code reservedQuantity} and gets no cancel. */
+    void assertReplaceIsRejected(long replaceId, long reservedQuantity) {
         assertThat(takeRequests()).isEmpty();
         assertThat(fixture.output.events)
                 .filteredOn(event -> event.type == EventType.REPLACE_REJECTED && event.clientOrderId == replaceId)
                 .extracting(event -> event.reason)
                 .containsExactly(Reason.VENUE_QUANTITY_UNKNOWN);
         assertThat(takeRequests()).isEmpty();
-        assertThat(getWorkingNotional()).isEqualTo(openQuantity * 20);
+        assertThat(getWorkingNotional()).isEqualTo(reservedQuantity * 20);
     }
 
     void assertNothingRemains() {

@@ -297,8 +297,8 @@ class SequencedReportTest {
         assertEvents(link.receiveExecution(CORRECTED, 1, 72, 71, 5), "BUSTED 1", "FILLED -1 CORRECTION");
         assertEvents(link.receiveExecution(CORRECTED, 1, 72, 71, 5));
         assertThat(fixture.getExposure().filledNotional()).isEqualTo(100);
-        assertThat(getWorkingNotional()).isEqualTo(80);
-
+        // No report has stated whether the correction has restored its difference of 1.
+        assertThat(getWorkingNotional()).isEqualTo(80 + 20);
         assertThat(link.receiveExecution(BUSTED, 1, 73, 71, 0))
                 .extracting(event -> List.of(event.executionId, event.quantity))
                 .containsExactly(List.of(72L, 5L));

@@ -608,7 +608,7 @@ class SequencedSessionTest {
     }
 
     @Test
-    void refusedCancelOfADetachedOrderIsRepeatedAndKeepsItsExposureUntilAResync() {
+    void refusedCancelOfADetachedOrderIsRepeatedAndKeepsItsExposureUntilAStatement() {
         link.logOn();
         fixture.submitOrder(buy(1, 10, 20));
         detachSession();
@@ -638,6 +638,8 @@ class SequencedSessionTest {
         fixture.applyCommand(new Command.ResyncSessions(1));
         link.fireTimer(200);
         link.fireTimer(200);
+        assertThat(fixture.getExposure().workingNotional()).isEqualTo(200);
+        fixture.applyCommand(new Command.SettleExecutions(1, fixture.wallClockNs));
         assertThat(fixture.getExposure().workingNotional()).isZero();
         assertThat(fixture.getActiveAlarms()).isEmpty();
     }

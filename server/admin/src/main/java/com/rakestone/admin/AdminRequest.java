@@ -55,6 +55,7 @@ public sealed interface AdminRequest {
                 Command.AdjustPosition.class,
                 Command.EndExecutionTransfer.class,
                 Command.ImportExecutions.class,
+                Command.SettleExecutions.class,
                 Command.PackedFile.class);
 
         @Override

@@ -1,8 +1,13 @@
 package com.rakestone.cli;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.rakestone.config.ClusterBuilder;
 import com.rakestone.protocol.FixOrderId;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -49,6 +54,28 @@ class ImportClusterTest extends ClusterTestBase {
 
         run("exposure --positions").expectOutput("661.5");
         run("reconcile --settle 0.5 --venue ALPHA --executions", source).expectDone();
+
+        // The log has one more bust, whose message lacks the terms.
+        String report = "8=FIX.4.4|35=8|11=" + id + "|55=SYM2|54=1|60=20260108-20:59:58.120|%s|10=000|\n";
+        String log = "ALPHA="
+                + writeFile(
+                        "venue.log",
+                        Stream.of(
+                                        "150=F|17=E1|32=4|31=95",
+                                        "150=H|17=B1|19=E1",
+                                        "150=F|17=E2|32=7|31=94.5",
+                                        "150=H|17=B2|19=E2")
+                                .map(report::formatted)
+                                .collect(Collectors.joining()));
+        Path missing = directory.resolve("missing.csv");
+        run("reconcile --settle 0 --venue ALPHA --fix-log", log, "--write-missing", missing)
+                .expectRefusal("written_count: 1");
+        assertThat(missing).content().contains("E2,BUSTED," + id + ",,SYM2,BUY,7,94.5,2026-01-08T20:59:58.120Z");
+        run("executions import --as-of 2026-01-08T21:00:00Z", missing)
+                .expectDone()
+                .expectOutput("unsettled_count: 0", "booked_count: 1");
+        run("reconcile --settle 0.5 --venue ALPHA --fix-log", log, "--write-missing", directory.resolve("none.csv"))
+                .expectOutput("written_count: 0");
     }
 
     @ParameterizedTest

@@ -292,6 +292,8 @@ public final class CommandHandler {
                 yield CommandEffect.ofCount(moves.unregisterGroup(entry.targetId()));
             }
             case RESYNC_SESSIONS -> CommandEffect.ofCount(sessions.resyncSessions(entry.targetId()));
+            case SETTLE_EXECUTIONS ->
+                CommandEffect.ofCount(new CutoffCommands(services).settleVenue(entry.targetId(), entry.targetName()));
             case DETACH_SESSIONS -> CommandEffect.ofCount(sessions.detachSessions(entry.targetId()));
             case SET_SEQUENCE_NUMBERS ->
                 CommandEffect.ofCount(sessions.setSequenceNumbers(entry.targetId(), entry.targetName()));

@@ -13,6 +13,7 @@ import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.StagingTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.table.SlotTable;
+import com.rakestone.engine.venue.CarriedExposure;
 import com.rakestone.protocol.reference.OpeningPosition;
 import com.rakestone.protocol.sbe.StagedCutoffDecoder;
 import java.time.Instant;
@@ -22,26 +23,25 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 
-/** The client adds the executions after a load's cutoff to its rows. This lists them, and records the cutoff. */
+/** Records the cutoffs of loads and of statements. The client adds the executions after a load's cutoff to its rows. */
 final class CutoffCommands {
     private final State state;
     private final EntryContext context;
     private final PositionCutoffs cutoffs;
     private final LateExecutionTable executions;
+    private final CarriedExposure carriedExposure;
 
     CutoffCommands(EngineServices services) {
         state = services.state();
         context = services.context();
         cutoffs = new PositionCutoffs(services);
         executions = state.lateExecutions;
+        carriedExposure = new CarriedExposure(services);
     }
 
     /** {@code cutoffText} has 16 hexadecimal digits, which are 0 for a load without a cutoff. */
     ResultData.LaterExecutions listLaterExecutions(String cutoffText) {
-        if (!cutoffText.matches("\\p{XDigit}{16}")) {
-            throw new CommandRefusal("cutoffNs '" + cutoffText + "' must have 16 hexadecimal digits");
-        }
-        long cutoffNs = HexFormat.fromHexDigitsToLong(cutoffText);
+        long cutoffNs = parseCutoffNs(cutoffText);
         Map<PositionKey, Long> changes = new LinkedHashMap<>();
         if (cutoffNs != 0) {
             requireValidCutoff(cutoffNs);
@@ -93,11 +93,31 @@ final class CutoffCommands {
                         getAccountId(position), getSymbolId(position), lastIncludedDay, timeNs));
     }
 
+    /** Returns the number of the venue's unsettled reservations that remain. */
+    long settleVenue(int venueId, String cutoffText) {
+        long cutoffNs = parseCutoffNs(cutoffText);
+        requirePastTime(cutoffNs);
+        return carriedExposure.settleVenue(Validation.requireId("venueId", venueId), cutoffNs);
+    }
+
+    private static long parseCutoffNs(String cutoffText) {
+        if (!cutoffText.matches("\\p{XDigit}{16}")) {
+            throw new CommandRefusal("cutoffNs '" + cutoffText + "' must have 16 hexadecimal digits");
+        }
+        return HexFormat.fromHexDigitsToLong(cutoffText);
+    }
+
+    private void requirePastTime(long cutoffNs) {
+        if (cutoffNs <= 0 || cutoffNs > context.wallClockNs) {
+            throw new CommandRefusal("the cutoff " + formatTime(cutoffNs) + " is not in the past; the time is "
+                    + formatTime(context.wallClockNs));
+        }
+    }
+
     private void requireValidCutoff(long cutoffNs) {
         String subject = "the cutoff " + formatTime(cutoffNs);
-        if (cutoffNs <= 0 || cutoffNs > context.wallClockNs) {
-            throw new CommandRefusal(subject + " is not in the past; the time is " + formatTime(context.wallClockNs));
-        } else if (cutoffNs < cutoffs.getEarliestCutoffNs()) {
+        requirePastTime(cutoffNs);
+        if (cutoffNs < cutoffs.getEarliestCutoffNs()) {
             throw new CommandRefusal(subject + " may precede executions that the load would erase; use a file as of "
                     + formatTime(cutoffs.getEarliestCutoffNs()) + " or later");
         } else if (state.group.isSet(GroupTable.IS_RESTORING)) {

@@ -51,7 +51,7 @@ final class DetachedOrderQuery {
 
     private IntStream streamSumRows() {
         return sums.streamRows()
-                .filter(row -> sums.getInt(row, CarriedExposureTable.OWNER) != CarriedExposureTable.UNRECONCILED)
+                .filter(sums::isOfSession)
                 .filter(row -> !state.layers
                         .getSessionLayer(sums.getInt(row, CarriedExposureTable.OWNER))
                         .cancelsDetachedOrders())

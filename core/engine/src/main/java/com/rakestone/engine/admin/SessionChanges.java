@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -92,12 +93,12 @@ final class SessionChanges {
     private static void requireNoUnreconciledExposure(State state, String account) {
         int accountId = state.accounts.findId(account);
         CarriedExposureTable rows = state.carriedExposure;
-        if (rows.streamSessionRows(CarriedExposureTable.UNRECONCILED)
+        if (IntStream.concat(rows.streamSessionRows(CarriedExposureTable.UNRECONCILED), rows.streamUnsettledRows())
                 .anyMatch(
                         row -> state.positions.getInt(rows.getPosition(row), PositionTable.ACCOUNT_ID) == accountId)) {
             throw new CommandRefusal(
                     "account '" + account
-                            + "' has exposure reserved for unknown fills; correct its positions and run 'clear-breaks' before removing a route");
+                            + "' has exposure reserved for unknown fills; run 'executions import --as-of' and 'clear-breaks' before removing a route");
         }
     }
 

@@ -166,6 +166,12 @@ public sealed interface Command {
             long price,
             long venueTimeNs) {}
 
+    /**
+     * Records that the venue's executions up to {@code cutoffNs} are booked, which releases the exposure of the orders that had
+     * ended by then with unknown fills. The affected count is the number of the venue's reservations that remain.
+     */
+    record SettleExecutions(int venueId, long cutoffNs) implements Command {}
+
     /** Returns the {@link ResultData.ImportProgress} of the latest {@link ImportExecutions}. */
     record QueryImport() implements Command {}
 

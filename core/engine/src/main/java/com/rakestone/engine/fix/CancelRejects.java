@@ -160,7 +160,7 @@ final class CancelRejects {
             applyRefusal(order, cancel);
         } else if (booking.isResynchronizing() || (isEndExpected && !lacksFills && !orders.isDisputed(order))) {
             if (lacksFills) {
-                booking.reportMissingFills(order);
+                booking.keepUnsettledOrder(order);
             }
             booking.endAbsentOrder(order, cancel, false);
         } else {

@@ -34,12 +34,13 @@ final class CumulativeOffsets {
     }
 
     /**
-     * Follows the booking of the message, and any restatement that it causes.
+     * Follows the booking of the message, and any restatement that it causes. Returns whether it answers a current status
+     * request.
      *
      * @param row the order's {@link FillAdjustmentTable#findAdjustment}
      * @param adjustment what the message has added to the order's fills by a bust or a correction
      */
-    void applyReport(int order, int row, long adjustment) {
+    boolean applyReport(int order, int row, long adjustment) {
         boolean wasKnown = !rows.isSet(row, IS_OFFSET_UNKNOWN);
         long previousOffset = rows.get(row, CUMULATIVE_OFFSET);
         if (adjustment != 0) {
@@ -74,6 +75,7 @@ final class CumulativeOffsets {
             // The last answer may have overtaken this report.
             rows.setFlag(row, IS_STATUS_REQUEST_STALE, true);
         }
+        return isAnswer;
     }
 
     /** Returns whether the message answers an OrderStatusRequest that has followed every bust and correction. */

@@ -24,6 +24,7 @@ import com.rakestone.engine.venue.CarriedExposure;
 import com.rakestone.engine.venue.DetachedOutcomes;
 import com.rakestone.protocol.FixOrderId;
 import com.rakestone.protocol.InboundMessage;
+import com.rakestone.protocol.OrderTerms;
 import com.rakestone.protocol.OutboundMessage;
 import com.rakestone.protocol.sbe.BreakCause;
 import com.rakestone.protocol.sbe.InboundType;
@@ -285,7 +286,12 @@ final class DetachedOrders {
         boolean keepsSuccessor = message.type != InboundType.REPLACED
                 || (clientOrderId != message.clientOrderId
                         && rows.findOrder(message.strategyId, message.tradingDay, message.clientOrderId) != NO_ROW);
-        if (message.hasOrderState && keepsSuccessor && rows.get(row, DetachedOrderTable.SESSION_ID) == sessionId) {
+        boolean mayBeOvertaken =
+                message.type == InboundType.FILLED && rows.isSet(row, DetachedOrderTable.MAY_BE_RESTORED);
+        if (message.hasOrderState
+                && keepsSuccessor
+                && !mayBeOvertaken
+                && rows.get(row, DetachedOrderTable.SESSION_ID) == sessionId) {
             rows.deleteRow(row);
         }
     }
@@ -364,12 +370,22 @@ final class DetachedOrders {
         return rows.isSet(row, slot) && rows.get(row, slot) <= lastSlot;
     }
 
-    /** With a resync, the operator states that the reported orders have ended at the venue. */
+    /** A resync stops the cancels of the reported orders. The venue has proven nothing, so their exposure stays reserved. */
     void deleteReportedOrders(int sessionId) {
         int[] reportedRows = rows.streamSessionRows(sessionId)
                 .filter(row -> rows.isSet(row, IS_REPORTED))
                 .toArray();
         for (int row : reportedRows) {
+            long attributes = rows.get(row, DetachedOrderTable.ATTRIBUTES);
+            new CarriedExposure(services)
+                    .markUnknownFills(
+                            sessionId,
+                            state.positions.findRow(
+                                    rows.getInt(row, DetachedOrderTable.ACCOUNT_ID),
+                                    OrderTerms.getSymbolId(attributes)),
+                            OrderTerms.getSide(attributes),
+                            rows.getClientOrderId(row),
+                            rows.getInt(row, DetachedOrderTable.OWNER));
             rows.deleteRow(row);
         }
     }

@@ -141,7 +141,7 @@ final class FillAdjustmentTable extends KeyedTable {
         setFlag(findAdjustment(order), IS_STATUS_REQUEST_STALE, true);
     }
 
-    /** {@link #isCumulativeOffsetUnknown} must be true. */
+    /** The order must have a row. */
     void recordStatusRequest(int order) {
         int row = findAdjustment(order);
         setFlag(row, HAS_STATUS_REQUEST, true);

@@ -31,6 +31,7 @@ public final class FixLayer implements SessionLayer {
     private final SequencedSessionTable sessions;
     private final SequencedSessions entries;
     private final DetachedOrders detachedOrders;
+    private final RestorableQuantities restorableQuantities;
 
     /** Adds the layer and its tables to the state. */
     public FixLayer(
@@ -44,6 +45,7 @@ public final class FixLayer implements SessionLayer {
         sessions = fix.sequencedSessions;
         entries = new SequencedSessions(fix, sessionHandler, reports, restore);
         detachedOrders = new DetachedOrders(fix);
+        restorableQuantities = new RestorableQuantities(fix);
         state.layers.putLayer(ID, this);
     }
 
@@ -125,6 +127,7 @@ public final class FixLayer implements SessionLayer {
 
     @Override
     public void recordDeletedOrder(int order) {
+        restorableQuantities.recordDeletedOrder(order);
         fix.orderIdentities.recordOrder(order);
         fix.venueOrderIds.deleteOpenId(order);
     }

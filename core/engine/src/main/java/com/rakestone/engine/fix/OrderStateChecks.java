@@ -32,6 +32,7 @@ final class OrderStateChecks {
     private final ReportBooking booking;
     private final OrderStatusRequests statusRequests;
     private final CumulativeOffsets offsets;
+    private final RestorableQuantities restorableQuantities;
 
     OrderStateChecks(FixServices fix, InboundMessage message, ReportBooking booking) {
         this.message = message;
@@ -45,6 +46,7 @@ final class OrderStateChecks {
         lifecycle = fix.services.lifecycle();
         statusRequests = new OrderStatusRequests(fix, fix.slots);
         offsets = new CumulativeOffsets(fix, message);
+        restorableQuantities = new RestorableQuantities(fix);
     }
 
     /** Follows the booking of a report that is no repetition. {@code order} may have ended, or be {@code NO_ROW}. */
@@ -59,7 +61,8 @@ final class OrderStateChecks {
         recordVenueQuantity(order);
         compareOrder(order);
         if (orders.isSet(order, OrderTable.IS_OPEN) || orders.isSet(order, OrderTable.UNANSWERED_COUNT)) {
-            offsets.applyReport(order, row, adjustment);
+            boolean isStatusAnswer = offsets.applyReport(order, row, adjustment);
+            restorableQuantities.applyReport(order, message, adjustment, isStatusAnswer);
             // After a report with CumQty, only the next replace requests it, so that overtaken reports can arrive.
             if (message.changesEarlierFill() && message.cumulativeQuantity == ABSENT) {
                 statusRequests.requestStatus(order);
@@ -245,6 +248,10 @@ final class OrderStateChecks {
 
     /** Returns false if the order must keep its reservation for fills that the venue has not reported. */
     private boolean checkFills(int order, boolean answersCancel) {
+        if (booking.mayOmitDiscardedFills()) {
+            booking.keepUnsettledOrder(order);
+            return true;
+        }
         if (hasBookedFills(order) || precedesFill(order) || hasUntrackedFills(order)) {
             return true;
         }
@@ -254,7 +261,7 @@ final class OrderStateChecks {
             return false;
         }
         if (booking.isResynchronizing()) {
-            booking.reportMissingFills(order);
+            booking.keepUnsettledOrder(order);
             return true;
         }
         booking.disputeOrder(

@@ -33,6 +33,15 @@ final class OrderStatusRequests {
         }
     }
 
+    /** Requests the status of an order with a bust, even if its CumQty is known. Returns false if it cannot now. */
+    boolean tryRequestLeavesQuantity(int sessionId, int order) {
+        boolean isAssigned = tryAssignAnySlot(sessionId, order);
+        if (isAssigned) {
+            sendTestRequest(sessionId);
+        }
+        return isAssigned;
+    }
+
     /** Returns whether the replace with {@code number} must wait, which it does until the answer or the following Heartbeat. */
     boolean pollPendingStatus(int sessionId, long number, int order) {
         if (!needsStatus(order) || layers.isSet(sessionId, SequencedSessionTable.HAS_SEARCH_BACKLOG)) {
@@ -76,9 +85,13 @@ final class OrderStatusRequests {
     }
 
     private boolean tryAssignSlot(int sessionId, int order) {
-        if (!fix.fillAdjustments.isCumulativeOffsetUnknown(order)
-                || fix.fillAdjustments.hasCurrentStatusRequest(order)
-                || !state.orders.isCancelable(order)
+        return fix.fillAdjustments.isCumulativeOffsetUnknown(order)
+                && !fix.fillAdjustments.hasCurrentStatusRequest(order)
+                && tryAssignAnySlot(sessionId, order);
+    }
+
+    private boolean tryAssignAnySlot(int sessionId, int order) {
+        if (!state.orders.isCancelable(order)
                 || layers.getPhase(sessionId) != Phase.OPEN
                 || layers.get(sessionId, SequencedSessionTable.STATUS_FAILURE_DAY) == state.group.getTradingDay()
                 || !slots.hasSlotForRepeat(sessionId)) {

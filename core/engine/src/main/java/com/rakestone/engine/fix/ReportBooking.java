@@ -13,6 +13,7 @@ import com.rakestone.protocol.InboundMessage;
 import com.rakestone.protocol.VenueReport;
 import com.rakestone.protocol.sbe.BreakCause;
 import com.rakestone.protocol.sbe.EventType;
+import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.Reason;
 
 /** Books what the current message of a sequenced session means for an order or a request. */
@@ -180,14 +181,17 @@ final class ReportBooking {
         services.allocations().reviewPosition(position);
     }
 
-    /** A resync ends the session's break, so the operator needs another alarm. */
-    void reportMissingFills(int order) {
-        services.alarms()
-                .raiseReconciliationNeeded(
-                        report.sessionId,
-                        "order " + orders.getCurrentId(order) + " of strategy "
-                                + orders.get(order, OrderTable.STRATEGY_ID)
-                                + " has ended with fills that the venue did not report");
+    /** Must precede the end of an open order with fills that no report has stated. */
+    void keepUnsettledOrder(int order) {
+        new CarriedExposure(services).keepUnsettledOrder(order);
+    }
+
+    /** Returns whether a gap may have hidden fills of the order that the message cancels without a CumQty. */
+    boolean mayOmitDiscardedFills() {
+        return message.type == InboundType.CANCELED
+                && message.hasOrderState
+                && message.cumulativeQuantity == InboundMessage.ABSENT
+                && fix.sequencedSessions.isSet(report.sessionId, SequencedSessionTable.HAS_DISCARDED_REPORTS);
     }
 
     boolean isResynchronizing() {

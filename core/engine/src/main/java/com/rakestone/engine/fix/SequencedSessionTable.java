@@ -175,6 +175,9 @@ public final class SequencedSessionTable extends SmallTable {
     public static final Column CHECKPOINT_SLOT = LAYOUT.addLong("checkpoint_slot");
     /** The slot of the request that the venue has answered last. */
     public static final Column LAST_ANSWERED_SLOT = LAYOUT.addLong("last_answered_slot");
+    /** {@link RestorableQuantities} has a status to request. */
+    static final Column HAS_RESTORABLE_QUANTITY = LAYOUT.addFlag("has_restorable_quantity");
+
     /** The session has carried exposure without being detached, as for orders that work after their end. */
     public static final Column HAS_REOPENED_ORDERS = LAYOUT.addFlag("has_reopened_orders");
 

@@ -39,6 +39,7 @@ final class SequencedTimers {
     private final Slots slots;
     private final LostRequests lostRequests;
     private final DetachedOrders detachedOrders;
+    private final RestorableQuantities restorableQuantities;
     private final SessionOrders sessionOrders;
     private final SessionResets resets;
     private final RecoveryCancels recoveryCancels;
@@ -55,6 +56,7 @@ final class SequencedTimers {
         slots = fix.slots;
         lostRequests = new LostRequests(fix);
         detachedOrders = new DetachedOrders(fix);
+        restorableQuantities = new RestorableQuantities(fix);
         sessionOrders = new SessionOrders(services);
         resets = new SessionResets(services);
         recoveryCancels = new RecoveryCancels(fix, connections);
@@ -94,6 +96,7 @@ final class SequencedTimers {
                 sessionHandler.markSessionUp(sessionId);
             }
             expireRequests(sessionId);
+            restorableQuantities.requestStatuses(sessionId);
             if (sessions.isSet(sessionId, SessionTable.IS_DETACHED)) {
                 releaseDetachedSession(sessionId);
             } else if (layers.isSet(sessionId, SequencedSessionTable.HAS_REOPENED_ORDERS)) {

@@ -3,6 +3,7 @@ package com.rakestone.engine.state;
 import com.rakestone.engine.api.Alarm;
 import com.rakestone.engine.api.EngineOutput;
 import com.rakestone.protocol.sbe.BreakCause;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -97,10 +98,10 @@ public final class Alarms {
         raiseAlarm(Alarm.Kind.RECONCILIATION_NEEDED, state.sessions.describeSession(sessionId) + ": " + problem);
     }
 
-    /** For a problem that an earlier alarm of this kind, such as a daily reset's, must not hide. */
-    public void replaceReconciliationNeeded(int sessionId, String problem) {
-        state.alarms.removeAlarm(Alarm.Kind.RECONCILIATION_NEEDED, 0);
-        raiseReconciliationNeeded(sessionId, problem);
+    /** Only for the log: the alarm that stays active is that of the unsettled exposure. */
+    public void emitUnknownFills(int sessionId, String problem) {
+        output.onAlarm(createEntryAlarm(
+                Alarm.Kind.RECONCILIATION_NEEDED, state.sessions.describeSession(sessionId) + ": " + problem));
     }
 
     /** Emits an alarm for each execution, so that the log lists every correction. That of a transfer ends with it. */
@@ -156,6 +157,9 @@ public final class Alarms {
         state.sessions
                 .streamIds()
                 .forEach(sessionId -> findSearchAlarm(sessionId).ifPresent(alarms::add));
+        if (state.group.isSet(GroupTable.HAS_UNSETTLED_FILLS)) {
+            alarms.add(createUnsettledAlarm());
+        }
         streamOverLimitAccounts().forEach(accountId -> alarms.add(createOverLimitAlarm(accountId)));
         if (state.group.isSet(GroupTable.IS_FIRM_OVER_LIMIT)) {
             alarms.add(FIRM_OVER_LIMIT);
@@ -208,6 +212,21 @@ public final class Alarms {
                 "account " + state.accounts.getName(accountId) + " has left this group, and its position in "
                         + state.symbols.getName(symbolId) + " lacks a change of " + positionChange + "; "
                         + Alarm.TRANSFER_SUFFIX);
+    }
+
+    private Alarm createUnsettledAlarm() {
+        CarriedExposureTable rows = state.carriedExposure;
+        int row = rows.streamUnsettledRows().findFirst().orElseThrow();
+        int venueId = rows.getInt(row, CarriedExposureTable.OWNER) - CarriedExposureTable.UNSETTLED;
+        long timeNs = rows.streamSessionRows(rows.getInt(row, CarriedExposureTable.OWNER))
+                .mapToLong(other -> rows.get(other, CarriedExposureTable.TIME_NS))
+                .max()
+                .orElseThrow();
+        return new Alarm(
+                Alarm.Kind.RECONCILIATION_NEEDED,
+                "exposure at venue " + venueId
+                        + " stays reserved for unknown fills; import its statement with 'executions import --as-of', up to "
+                        + Instant.EPOCH.plusNanos(timeNs) + " or later");
     }
 
     private Alarm createOverLimitAlarm(int accountId) {

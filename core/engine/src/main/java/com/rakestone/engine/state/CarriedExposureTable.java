@@ -11,8 +11,14 @@ import java.util.stream.IntStream;
  * of their accounts and positions. Orders cannot be kept instead, because their IDs are used again on the next day.
  */
 public final class CarriedExposureTable extends KeyedTable {
-    /** The session ID of the rows with {@link #HAS_UNKNOWN_FILLS} that have outlasted their session's reset. */
+    /** The owner of what version 4 has reserved until 'clear-breaks'. */
     public static final int UNRECONCILED = 0;
+
+    /** Plus a venue ID: the owner of the ended orders whose fills only that venue's statement can show. */
+    public static final int UNSETTLED = 1 << Short.SIZE;
+
+    /** Plus a session ID: the owner of what busts may have restored to open orders. The key includes the order's row. */
+    public static final int RESTORABLE = 2 << Short.SIZE;
 
     private static final RowLayout LAYOUT = createKeyedLayout();
 
@@ -30,6 +36,11 @@ public final class CarriedExposureTable extends KeyedTable {
 
     /** The row's buys then follow each rise of the band, as sells do. */
     public static final Column HAS_UNPROTECTED_ORDER = LAYOUT.addFlag("has_unprotected_order");
+    /** Of an {@link #UNSETTLED} row, the wall-clock time of its last order's end. Of a {@link #RESTORABLE} one, the journal time of its next status request. */
+    public static final Column TIME_NS = LAYOUT.addLong("time_ns");
+
+    /** The status requests for a {@link #RESTORABLE} row since its latest bust. */
+    public static final Column REQUEST_COUNT = LAYOUT.addBits("request_count", 4);
 
     CarriedExposureTable() {
         super(LAYOUT, 0);
@@ -51,7 +62,15 @@ public final class CarriedExposureTable extends KeyedTable {
     }
 
     public int getPosition(int row) {
-        return (int) (get(row, KEY) / 2);
+        return (int) get(row, KEY) / 2;
+    }
+
+    public IntStream streamUnsettledRows() {
+        return streamRows().filter(row -> (getInt(row, OWNER) & UNSETTLED) != 0);
+    }
+
+    public boolean isOfSession(int row) {
+        return getInt(row, OWNER) != UNRECONCILED && getInt(row, OWNER) < UNSETTLED;
     }
 
     public boolean isSell(int row) {

@@ -60,6 +60,9 @@ public final class DetachedOrderTable extends KeyedTable {
     /** The venue has no open order with this ID, and only its filled quantity is unknown. */
     public static final Column HAS_END_PROOF = LAYOUT.addFlag("has_end_proof");
 
+    /** A bust may have restored quantity after the fill that completed this order, so only a cancel's answer ends it. */
+    public static final Column MAY_BE_RESTORED = LAYOUT.addFlag("may_be_restored");
+
     /** {@link #instructions} has the order's, whose header tags a venue may need to find it. */
     private static final Column HAS_INSTRUCTIONS = LAYOUT.addFlag("has_instructions");
 

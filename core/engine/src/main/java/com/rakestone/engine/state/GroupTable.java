@@ -155,6 +155,9 @@ public final class GroupTable extends ScalarTable {
     /** As {@link #LAST_EXECUTION_OF_DAY_NS}, for the other days. */
     public static final Column LAST_EXECUTION_OF_ENDED_DAYS_NS = LAYOUT.addLong("last_execution_of_ended_days_ns");
 
+    /** The {@link CarriedExposureTable} has an unsettled row. */
+    public static final Column HAS_UNSETTLED_FILLS = LAYOUT.addFlag("has_unsettled_fills");
+
     /** The last journal index of version 4, whose events are not in the event history's index of orders. */
     public static final Column LAST_UNINDEXED_ENTRY = LAYOUT.addLong("last_unindexed_entry");
 

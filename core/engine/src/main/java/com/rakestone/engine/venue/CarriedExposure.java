@@ -7,14 +7,18 @@ import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.risk.Amounts;
 import com.rakestone.engine.state.AccountTable;
 import com.rakestone.engine.state.CarriedExposureTable;
+import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.OrderTable;
 import com.rakestone.engine.state.PositionTable;
+import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.state.SymbolTable;
 import com.rakestone.engine.table.SlotTable;
 import com.rakestone.protocol.OrderTerms;
 import com.rakestone.protocol.Scale;
 import com.rakestone.protocol.VenueReport;
+import com.rakestone.protocol.sbe.Side;
+import java.util.stream.IntStream;
 
 /** Keeps the exposure of a detached session reserved after its orders are deleted. */
 public final class CarriedExposure {
@@ -31,9 +35,7 @@ public final class CarriedExposure {
     /** Finishes an open order without an event, because its outcome is unknown, and keeps its reservation. */
     public void carryOrder(int order) {
         OrderTable orders = state.orders;
-        int row = rows.findOrInsertRow(
-                orders.getInt(order, OrderTable.SESSION_ID),
-                CarriedExposureTable.toKey(orders.getInt(order, OrderTable.POSITION), orders.getSide(order)));
+        int row = rows.findOrInsertRow(orders.getInt(order, OrderTable.SESSION_ID), getKey(order));
         long quantity = orders.get(order, OrderTable.RESERVED_QUANTITY);
         long notional = state.getReservedNotional(order);
         rows.raisePriority(row, state.ownBooks.computePriority(order));
@@ -44,6 +46,60 @@ public final class CarriedExposure {
         services.lifecycle().finishOrder(order);
         rows.set(row, CarriedExposureTable.FACTOR, 0);
         addAmounts(row, quantity, notional);
+    }
+
+    /** Must precede the end of an open order whose fills are unknown. Its reservation then outlasts it. */
+    public void keepUnsettledOrder(int order) {
+        OrderTable orders = state.orders;
+        int sessionId = orders.getInt(order, OrderTable.SESSION_ID);
+        int row = findOrAddUnsettledRow(sessionId, getKey(order));
+        addOrderQuantity(row, order, orders.get(order, OrderTable.RESERVED_QUANTITY));
+        reportUnknownFills(sessionId, orders.getCurrentId(order), orders.getInt(order, OrderTable.STRATEGY_ID));
+    }
+
+    /** Makes the session's reservation in this position and side outlast its reset, because an order's fills are unknown. */
+    public void markUnknownFills(int sessionId, int position, Side side, long clientOrderId, int strategyId) {
+        int row = rows.findRow(sessionId, CarriedExposureTable.toKey(position, side));
+        if (row != SlotTable.NO_ROW && !rows.isSet(row, CarriedExposureTable.HAS_UNKNOWN_FILLS)) {
+            rows.setFlag(row, CarriedExposureTable.HAS_UNKNOWN_FILLS, true);
+            reportUnknownFills(sessionId, clientOrderId, strategyId);
+        }
+    }
+
+    /** Releases the venue's unsettled rows whose orders had ended by {@code timeNs}. Returns the number that remain. */
+    public long settleVenue(int venueId, long timeNs) {
+        int owner = CarriedExposureTable.UNSETTLED + venueId;
+        IntStream.of(rows.streamSessionRows(owner)
+                        .filter(row -> rows.get(row, CarriedExposureTable.TIME_NS) <= timeNs)
+                        .toArray())
+                .forEach(this::releaseRow);
+        state.group.setFlag(
+                GroupTable.HAS_UNSETTLED_FILLS,
+                rows.streamUnsettledRows().findAny().isPresent());
+        return rows.streamSessionRows(owner).count();
+    }
+
+    /** Adds {@code quantity} at the valuation price of an open order, unless the working notional would overflow. */
+    public void addOrderQuantity(int row, int order, long quantity) {
+        long notional = state.symbols.computeNotional(
+                state.getSymbolId(order), quantity, state.orders.get(order, OrderTable.VALUATION_PRICE));
+        if (services.exposure().canAddReservation(state.orders.getInt(order, OrderTable.ACCOUNT_ID), notional)) {
+            rows.set(row, CarriedExposureTable.FACTOR, 0);
+            addAmounts(row, quantity, notional);
+            services.allocations().reviewPosition(rows.getPosition(row));
+        }
+    }
+
+    /** Deletes {@code row}. The account's totals do not change. */
+    public void mergeRow(int row, int targetRow) {
+        rows.set(targetRow, CarriedExposureTable.FACTOR, 0);
+        rows.add(targetRow, QUANTITY, rows.get(row, QUANTITY));
+        rows.add(targetRow, NOTIONAL, rows.get(row, NOTIONAL));
+        rows.deleteRow(row);
+    }
+
+    public long getKey(int order) {
+        return CarriedExposureTable.toKey(state.orders.getInt(order, OrderTable.POSITION), state.orders.getSide(order));
     }
 
     /**
@@ -100,7 +156,7 @@ public final class CarriedExposure {
                 rows.streamSessionRows(sessionId).limit(maxRowCount).toArray();
         for (int row : releasedRows) {
             if (rows.isSet(row, CarriedExposureTable.HAS_UNKNOWN_FILLS)) {
-                keepUnreconciledRow(row);
+                mergeRow(row, findOrAddUnsettledRow(sessionId, rows.get(row, CarriedExposureTable.KEY)));
             } else {
                 releaseRow(row);
             }
@@ -108,16 +164,26 @@ public final class CarriedExposure {
         return releasedRows.length < maxRowCount;
     }
 
-    /** The account's totals do not change. */
-    private void keepUnreconciledRow(int row) {
-        int keptRow = rows.findOrInsertRow(CarriedExposureTable.UNRECONCILED, rows.get(row, CarriedExposureTable.KEY));
-        rows.set(keptRow, CarriedExposureTable.FACTOR, 0);
-        rows.add(keptRow, QUANTITY, rows.get(row, QUANTITY));
-        rows.add(keptRow, NOTIONAL, rows.get(row, NOTIONAL));
-        rows.deleteRow(row);
+    private int findOrAddUnsettledRow(int sessionId, long key) {
+        int row = rows.findOrInsertRow(
+                CarriedExposureTable.UNSETTLED + state.sessions.getInt(sessionId, SessionTable.VENUE_ID), key);
+        rows.set(
+                row,
+                CarriedExposureTable.TIME_NS,
+                Math.max(rows.get(row, CarriedExposureTable.TIME_NS), services.context().wallClockNs));
+        state.group.setFlag(GroupTable.HAS_UNSETTLED_FILLS, true);
+        return row;
     }
 
-    private void releaseRow(int row) {
+    private void reportUnknownFills(int sessionId, long clientOrderId, int strategyId) {
+        services.alarms()
+                .emitUnknownFills(
+                        sessionId,
+                        "the venue did not state the fills of order " + clientOrderId + " of strategy " + strategyId
+                                + ", so the exposure of its symbol and side stays reserved until 'executions import --as-of'");
+    }
+
+    public void releaseRow(int row) {
         addAmounts(row, -rows.get(row, QUANTITY), -rows.get(row, NOTIONAL));
         rows.deleteRow(row);
     }

@@ -11,7 +11,6 @@ import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
 import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.risk.Amounts;
-import com.rakestone.engine.state.CarriedExposureTable;
 import com.rakestone.engine.state.DetachedOutcomeTable;
 import com.rakestone.engine.state.DetachedReplaceTable;
 import com.rakestone.engine.state.OrderTable;
@@ -222,17 +221,13 @@ public final class DetachedOutcomes {
         long orderKey = rows.get(row, ORDER_KEY);
         int sessionId = rows.getInt(row, SESSION_ID);
         int position = state.positions.findRow(OrderKeys.getAccountId(orderKey), OrderKeys.getSymbolId(orderKey));
-        int carriedRow = state.carriedExposure.findRow(
-                sessionId, CarriedExposureTable.toKey(position, OrderKeys.getSide(orderKey)));
-        if (carriedRow != NO_ROW && !state.carriedExposure.isSet(carriedRow, CarriedExposureTable.HAS_UNKNOWN_FILLS)) {
-            state.carriedExposure.setFlag(carriedRow, CarriedExposureTable.HAS_UNKNOWN_FILLS, true);
-            services.alarms()
-                    .replaceReconciliationNeeded(
-                            sessionId,
-                            "the venue did not state the fills of order " + rows.get(row, CURRENT_ID) + " of strategy "
-                                    + rows.get(row, DetachedOutcomeTable.OWNER)
-                                    + ", so the exposure of its symbol and side stays reserved until 'clear-breaks'");
-        }
+        new CarriedExposure(services)
+                .markUnknownFills(
+                        sessionId,
+                        position,
+                        OrderKeys.getSide(orderKey),
+                        rows.get(row, CURRENT_ID),
+                        rows.getInt(row, DetachedOutcomeTable.OWNER));
     }
 
     /** Client order IDs restart each day, so an earlier day's is negated, as in that day's executions. */

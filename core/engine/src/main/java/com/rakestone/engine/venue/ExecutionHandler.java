@@ -64,9 +64,11 @@ public final class ExecutionHandler {
         long sign = isFill ? 1 : -1;
         long quantity = report.getSide() == Side.BUY ? report.quantity : -report.quantity;
         boolean isInLoadedPosition = cutoffs.recordExecution(report, sign * quantity);
+        // A fill that ends its order can leave carried exposure, of which it is no part.
+        boolean isCarried = isFill && !report.isCorrection && hasCarriedExposure(report);
         // The reservation is released first, so that the fill is never counted twice in the over-limit review.
         boolean isConsistent = !isFill || !isCurrentDay || report.isCorrection || fillOrder(report, position);
-        if (isFill && !report.isCorrection && hasCarriedExposure(report)) {
+        if (isCarried) {
             carriedExposure.releaseFill(report, position);
         }
         if (!report.isImported || (isFill && !report.isCorrection)) {

@@ -77,7 +77,7 @@ public final class SessionResets {
         }
     }
 
-    /** With 'clear-breaks', the operator states that the positions have the fills that no venue has reported. */
+    /** Releases what version 4 has reserved until 'clear-breaks'. It has not recorded the venues. */
     public void releaseUnreconciledExposure() {
         carriedExposure.releaseSession(CarriedExposureTable.UNRECONCILED, Integer.MAX_VALUE);
     }

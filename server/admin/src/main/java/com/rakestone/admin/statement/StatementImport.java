@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -103,6 +104,21 @@ public final class StatementImport {
             }
         });
         newRowsByGroupId.clear();
+    }
+
+    /**
+     * Follows {@link #bookNewRows} for a statement that has every execution up to {@code cutoffNs}, and no rejected row. Returns
+     * the number of reservations for unknown fills that remain, because their orders have ended later.
+     */
+    public long settleVenues(long cutoffNs) {
+        long remainingCount = 0;
+        for (int groupId : groupIds) {
+            for (int venueId : new TreeSet<>(venuesById.keySet())) {
+                remainingCount += requests.executeStep(groupId, new Command.SettleExecutions(venueId, cutoffNs))
+                        .affectedCount();
+            }
+        }
+        return remainingCount;
     }
 
     /** Returns the rows that {@link #bookNewRows} would book. */

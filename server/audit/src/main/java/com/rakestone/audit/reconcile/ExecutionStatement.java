@@ -95,7 +95,9 @@ public final class ExecutionStatement {
                         row.symbol(),
                         row.side() == Side.BUY,
                         row.quantity(),
-                        row.price())));
+                        row.price(),
+                        VenueExecution.selectIdText(row.executionId()),
+                        row.venueTimeNs())));
         return this;
     }
 
@@ -144,6 +146,8 @@ public final class ExecutionStatement {
                 names.symbols().getNameOrEmpty(row.getSymbolId()),
                 row.getSide() == Side.BUY,
                 row.getQuantity(),
-                row.getPrice());
+                row.getPrice(),
+                "",
+                0);
     }
 }

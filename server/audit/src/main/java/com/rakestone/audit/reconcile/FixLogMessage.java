@@ -5,12 +5,26 @@ import com.rakestone.protocol.Prices;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.nio.file.Path;
+import java.time.DateTimeException;
+import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
+import java.time.temporal.ChronoField;
+import java.time.temporal.ChronoUnit;
+import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Pattern;
 
 /** One message in a log, with the first value of each tag. */
 record FixLogMessage(Path file, long lineNumber, Map<String, String> fields) {
     private static final Pattern DECIMAL = Pattern.compile("-?(\\d{1,40}(\\.\\d{0,40})?|\\.\\d{1,40})");
+
+    private static final DateTimeFormatter TIMESTAMP = new DateTimeFormatterBuilder()
+            .appendPattern("uuuuMMdd-HH:mm:ss")
+            .appendFraction(ChronoField.NANO_OF_SECOND, 0, 9, true)
+            .toFormatter(Locale.ROOT);
 
     /** Returns an empty string for an absent tag. */
     String getText(int tag) {
@@ -36,6 +50,19 @@ record FixLogMessage(Path file, long lineNumber, Map<String, String> fields) {
     /** Rounds as the gateway does when it books a fill. */
     long getPrice(int tag) {
         return getNumber(tag, Prices.DECIMAL_PLACES, RoundingMode.HALF_UP, "is not a decimal");
+    }
+
+    /** Returns 0 for a value that is no UTCTimestamp, as the gateway does. */
+    long findTimeNs(int tag) {
+        try {
+            return getText(tag).isEmpty()
+                    ? 0
+                    : ChronoUnit.NANOS.between(
+                            Instant.EPOCH,
+                            LocalDateTime.parse(getText(tag), TIMESTAMP).toInstant(ZoneOffset.UTC));
+        } catch (DateTimeException | ArithmeticException invalid) {
+            return 0;
+        }
     }
 
     boolean hasCount(int tag, long count) {

@@ -29,6 +29,7 @@ final class FixLogReader {
     private static final int SIDE = 54;
     private static final int SYMBOL = 55;
     private static final int TARGET_COMP_ID = 56;
+    private static final int TRANSACT_TIME = 60;
     private static final int EXEC_TYPE = 150;
     private static final int CUM_QTY = 14;
     private static final int ORDER_ID = 37;
@@ -270,6 +271,8 @@ final class FixLogReader {
                 message.getText(SYMBOL),
                 key.isBuy(),
                 quantity,
-                price);
+                price,
+                isBust ? "" : VenueExecution.selectIdText(message.getText(EXEC_ID)),
+                message.findTimeNs(TRANSACT_TIME));
     }
 }

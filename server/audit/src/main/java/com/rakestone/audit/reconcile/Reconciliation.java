@@ -25,6 +25,7 @@ public final class Reconciliation {
     private final Map<String, BitSet> ledgerSessionIds = new TreeMap<>();
     private final Set<String> uncomparedVenues = new TreeSet<>();
     private final Map<String, StatementReconciler> statementsByVenue = new TreeMap<>();
+    private final MissingExecutions missingExecutions = new MissingExecutions();
     private long breakCount;
 
     private Reconciliation() {}
@@ -123,6 +124,10 @@ public final class Reconciliation {
 
     public List<Break> getBreaks() {
         return List.copyOf(breaks);
+    }
+
+    public MissingExecutions getMissingExecutions() {
+        return missingExecutions;
     }
 
     public List<SessionSummary> getSessions() {

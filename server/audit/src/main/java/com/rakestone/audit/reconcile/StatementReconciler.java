@@ -17,6 +17,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -181,7 +182,21 @@ final class StatementReconciler {
         return ownIndexes.isEmpty() ? indexes : ownIndexes;
     }
 
+    /** A bust in a FIX log has only its fill's ID, so its terms are those of that fill. */
+    private VenueExecution findTerms(VenueExecution execution) {
+        return execution.quantity() != 0
+                ? execution
+                : indexesByExecutionId.getOrDefault(execution.executionId(), List.of()).stream()
+                        .map(this::getExecution)
+                        .filter(fill -> !fill.isBust()
+                                && fill.isBuy() == execution.isBuy()
+                                && Objects.equals(fill.order(), execution.order()))
+                        .findFirst()
+                        .orElse(execution);
+    }
+
     private void reportUnmatchedExecution(VenueExecution execution) {
+        result.getMissingExecutions().addExecution(execution, findTerms(execution));
         OrderKey order = execution.order();
         String terms = VenueExecution.describeTerms(
                 execution.account(), execution.symbol(), execution.isBuy(), execution.quantity(), execution.price());

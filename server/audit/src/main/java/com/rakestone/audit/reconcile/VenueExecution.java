@@ -1,6 +1,7 @@
 package com.rakestone.audit.reconcile;
 
 import com.rakestone.protocol.FixOrderId;
+import com.rakestone.protocol.InboundMessage;
 import com.rakestone.protocol.Prices;
 import org.jspecify.annotations.Nullable;
 
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param location where the record has it, such as {@code line 12}
  * @param executionId of the fill, also in its bust
  * @param symbol the venue's name
+ * @param executionIdText the text of {@code executionId} if that is a hash, and otherwise empty
  */
 record VenueExecution(
         String location,
@@ -21,7 +23,9 @@ record VenueExecution(
         String symbol,
         boolean isBuy,
         long quantity,
-        long price) {
+        long price,
+        String executionIdText,
+        long venueTimeNs) {
     /** @param clientOrderId any ID of the order's chain */
     record OrderKey(int tradingDay, int strategyId, long clientOrderId) {
         /** Returns null for an ID that no gateway made, such as that of a manual trade. */
@@ -42,6 +46,15 @@ record VenueExecution(
     static String describeTerms(String account, String symbol, boolean isBuy, long quantity, long price) {
         return (account.isEmpty() ? "" : "account " + account + ", ") + "symbol " + symbol + ", side "
                 + formatSide(isBuy) + ", quantity " + quantity + ", price " + Prices.format(price);
+    }
+
+    /** A statement can have millions of rows, so the text of a decimal ID is not kept. */
+    static String selectIdText(String text) {
+        return text.equals(Long.toString(InboundMessage.toExecutionId(text))) ? "" : text;
+    }
+
+    String formatExecutionId() {
+        return executionIdText.isEmpty() ? Long.toString(executionId) : executionIdText;
     }
 
     static String formatSide(boolean isBuy) {

@@ -11,6 +11,7 @@ import com.rakestone.config.csv.StatementCsv;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 
 /** {@code rakestone executions}. */
@@ -38,6 +39,14 @@ public final class ExecutionsCommand {
                 description = "Book the new rows of the orders that have no rejected row.")
         boolean skipsRejectedRows;
 
+        @CommandLine.Option(
+                names = "--as-of",
+                paramLabel = "TIME",
+                description =
+                        "Confirm that the file has every missing execution of its venue up to this time, such as 2027-01-08T21:00:00Z. That releases the exposure which is reserved for unknown fills.")
+        @Nullable
+        String cutoff;
+
         Import() {
             super(AdminRole.RISK);
         }
@@ -59,12 +68,20 @@ public final class ExecutionsCommand {
                                         .map(venue -> "venue " + venue.name() + " does not use")
                                         .orElse("no venue uses") + " the protocol fix");
             }
+            long cutoffNs = CutoffOptions.parseCutoffNs(cutoff);
+            if (cutoffNs != 0 && namedVenue.isEmpty() && venues.size() > 1) {
+                throw new InvalidInputException(
+                        "--as-of needs VENUE=FILE, because " + venues.size() + " venues use the protocol fix");
+            }
             StatementImport statement = new StatementImport(session.createRequests(generateOrigin()), venues);
             StatementCsv.readRows(file, statement::checkRow);
             statement.finishCheck();
             boolean isRefused = statement.getRejectedCount() > 0 && !skipsRejectedRows;
             if (!isDryRun && !isRefused) {
                 statement.bookNewRows();
+            }
+            if (cutoffNs != 0 && !isDryRun && statement.getRejectedCount() == 0) {
+                report.addValue("unsettled_count", statement.settleVenues(cutoffNs));
             }
             addResults(statement, report);
             if (isRefused) {

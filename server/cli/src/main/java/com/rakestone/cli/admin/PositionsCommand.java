@@ -11,7 +11,6 @@ import com.rakestone.cli.Table;
 import com.rakestone.config.AdminRole;
 import com.rakestone.config.InvalidInputException;
 import com.rakestone.config.PositionsFile;
-import com.rakestone.config.csv.Timestamps;
 import com.rakestone.protocol.reference.OpeningPosition;
 import java.nio.file.Path;
 import java.util.List;
@@ -149,11 +148,7 @@ public final class PositionsCommand {
             if (cutoff != null && isBookedOnly) {
                 throw new InvalidInputException("expected either --as-of or --booked-only");
             }
-            try {
-                return cutoff == null ? 0 : Timestamps.parseTimeNs(cutoff);
-            } catch (IllegalArgumentException error) {
-                throw new InvalidInputException("--as-of " + error.getMessage());
-            }
+            return CutoffOptions.parseCutoffNs(cutoff);
         }
     }
 

@@ -27,6 +27,7 @@ import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -58,11 +59,21 @@ public final class ReconcileCommand extends ReplayCommand {
             description = "How long a report may take to reach the journal while trading (default: 1).")
     Duration settleTime = Duration.ofSeconds(1);
 
+    @Option(
+            names = "--write-missing",
+            paramLabel = "FILE",
+            description = "Write the FIX executions that the journal lacks to this new file, for 'executions import'.")
+    @Nullable
+    Path missingFile;
+
     @Mixin
     final StatementOptions statementOptions = new StatementOptions();
 
     @Override
     int runReplay(ReplayOptions options, Report report) {
+        if (missingFile != null && Files.exists(missingFile)) {
+            throw new InvalidInputException("--write-missing " + missingFile + " already exists");
+        }
         Map<String, ExecutionStatement> statements = statementOptions.readStatements(this::createStatement);
         statements.keySet().removeIf(venue -> !isVenueSelected(venue));
         List<Path> requiredPaths = listLedgerPaths(statements.keySet());
@@ -106,6 +117,10 @@ public final class ReconcileCommand extends ReplayCommand {
         report.addValue("break_count", result.getBreakCount());
         report.addValue("venues_not_compared", result.getUncomparedVenues());
         report.addValue("all_groups_read", hasAllGroups);
+        if (missingFile != null) {
+            report.addValue("written_count", result.getMissingExecutions().writeFile(missingFile));
+            report.addValue("incomplete_count", result.getMissingExecutions().getIncompleteCount());
+        }
         addJournalTable(report, journals);
         addResultTables(report, result);
         return result.getBreakCount() == 0 ? ExitCodes.DONE : ExitCodes.REFUSED;

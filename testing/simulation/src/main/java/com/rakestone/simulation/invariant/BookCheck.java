@@ -126,7 +126,7 @@ public final class BookCheck implements Invariant {
             Quantities minimum = open.getOrDefault(key, Quantities.ZERO);
             Quantities maximum = minimum.addQuantities(bounds.getOrDefault(key, Quantities.ZERO));
             if (exceedsWorkingQuantities(minimum, actual) || exceedsWorkingQuantities(actual, maximum)) {
-                return Optional.of("EXPOSURE_MISMATCH: before clear-breaks, " + key + " has " + actual
+                return Optional.of("EXPOSURE_MISMATCH: before the settlement, " + key + " has " + actual
                         + "; expected working quantities from " + minimum + " to " + maximum);
             }
         }

@@ -11,7 +11,7 @@ import com.rakestone.simulation.invariant.VenueBooks.Quantities;
 import java.util.HashMap;
 import java.util.Map;
 
-/** Bounds the working quantities that the gateways reserve until {@code clear-breaks}, although no venue has them. */
+/** Bounds the working quantities that the gateways reserve until a statement settles them, although no venue has them. */
 final class UnreconciledQuantities {
     private final SimulatedCluster cluster;
     private final VenueResets resets;

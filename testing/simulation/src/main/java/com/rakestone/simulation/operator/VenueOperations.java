@@ -7,6 +7,7 @@ import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.EngineSummary;
 import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.simulation.cluster.Operator;
+import com.rakestone.simulation.cluster.ReplicaGroup;
 import com.rakestone.simulation.cluster.SimulatedCluster;
 import com.rakestone.simulation.cluster.VenueNode;
 import com.rakestone.simulation.fault.Choices;
@@ -77,17 +78,19 @@ final class VenueOperations {
     }
 
     /**
-     * A FIX venue that has reset its numbers and calls a detached order unknown leaves its exposure to the operator. So
-     * does a late execution after a position load.
+     * A FIX venue that has reset its numbers and calls a detached order unknown leaves its exposure to the operator. The
+     * invariants require that no execution is missing, so the statement has no new row.
      */
     void releaseUnreconciledExposure() {
-        if (cluster.getGroups().stream()
-                .flatMap(group -> group.findPrimary().stream())
-                .flatMap(primary -> primary.getEngine().getSummary().alarms().stream())
-                .anyMatch(alarm -> alarm.kind() == Alarm.Kind.RECONCILIATION_NEEDED
-                        || alarm.kind() == Alarm.Kind.PREVIOUS_DAY_EXECUTION)) {
-            invariants.checkAlarms();
-            operator.executeInEveryGroup(new Command.ClearBreaks());
+        for (ReplicaGroup group : cluster.getGroups()) {
+            group.findPrimary()
+                    .filter(primary -> primary.getEngine().getSummary().alarms().stream()
+                            .anyMatch(alarm -> alarm.kind() == Alarm.Kind.RECONCILIATION_NEEDED))
+                    .ifPresent(primary -> cluster.getVenues().stream()
+                            .filter(VenueNode::isFix)
+                            .forEach(venue -> operator.attemptCommand(
+                                    group.id(),
+                                    new Command.SettleExecutions(venue.getId(), primary.getWallClockTimeNs()))));
         }
     }
 

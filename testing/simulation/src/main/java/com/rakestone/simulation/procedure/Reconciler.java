@@ -156,6 +156,14 @@ final class Reconciler {
         if (kinds.contains(Alarm.Kind.RECONCILIATION_NEEDED) && hasResettingVenue()) {
             hasResetAlarm = true;
             operator.executeCommand(group.id(), new Command.ClearBreaks());
+            if (summary.alarms().stream().anyMatch(alarm -> alarm.detail().contains("--as-of"))) {
+                // The comparison with the venues then shows any fill that is missing.
+                group.findPrimary()
+                        .ifPresent(primary -> cluster.getVenues()
+                                .forEach(venue -> operator.attemptCommand(
+                                        group.id(),
+                                        new Command.SettleExecutions(venue.getId(), primary.getWallClockTimeNs()))));
+            }
             return true;
         }
         if (kinds.contains(Alarm.Kind.MOVED_ACCOUNT_EXECUTION)) {
