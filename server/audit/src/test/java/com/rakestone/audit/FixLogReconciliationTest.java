@@ -351,7 +351,8 @@ class FixLogReconciliationTest {
                 List.of(new Topology.Session(1, 1, "ALPHA")),
                 List.of(new Topology.Route(JournalScript.ACCOUNT, 1), new Topology.Route("MOVED", 1)),
                 List.of(new Topology.Strategy(1, List.of(JournalScript.ACCOUNT, "MOVED"))),
-                Topology.Sharing.SINGLE_GROUP)));
+                Topology.Sharing.SINGLE_GROUP,
+                List.of())));
 
         assertThat(reconcileExtraRow(FixOrderId.format(FIRST_DAY, 1, 7), "MOVED"))
                 .containsExactly(Kind.REPORT_OF_UNKNOWN_GROUP);

@@ -86,7 +86,8 @@ final class JournalScript {
                 List.of(new Topology.Session(sessionId, 1, "ALPHA")),
                 List.of(new Topology.Route(ACCOUNT, sessionId)),
                 List.of(new Topology.Strategy(1, List.of(ACCOUNT))),
-                Topology.Sharing.SINGLE_GROUP)));
+                Topology.Sharing.SINGLE_GROUP,
+                List.of())));
     }
 
     void activateVersion(int version) {
