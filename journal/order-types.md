@@ -37,6 +37,14 @@ A replace cannot move the stop price. It would need a stop price in each pending
 Earlier terms were acked, and then withheld at a venue that lacked them. The state machine reads no configuration, so each adapter now journals its venue's
 features when it connects. The topology was the alternative, but the features of a simulated venue depend on the protocol version of its handshake.
 
+## Fill attributes
+
+A fill's liquidity flag, last market and commission follow its Text, after a byte that no stored Text has. The journal entry, the table of held
+executions, the queues, the event pages and the wire message keep their layouts and their longest lengths, and a report without attributes keeps its bytes.
+A fourth string in the venue's details would have needed a new version of the event pages, and a branch in the length of every acceptance.
+
+The values stay the venue's text. A commission can be a rate with more decimals than any price, and each venue has its own liquidity codes.
+
 ## What went wrong
 
 - The checker first took the protection price when it read the ack. It can read a ledger ahead of the events, so 17 of 40 seeds failed with a false mismatch.

@@ -16,6 +16,7 @@ from rakestone import (
     ClientOptions,
     Event,
     EventType,
+    FillAttributes,
     GatewayClient,
     OrderInstructions,
     ResumePoint,
@@ -26,7 +27,7 @@ from rakestone._handshake import Handshake
 from support import TIMEOUT_S, poll_until, submit_buy
 
 REPLAY_OPTIONS = ClientOptions(is_observer=True, resume_points={1: ResumePoint()})
-VENUE_COLUMNS = ("venue_order_id", "venue_execution_id", "venue_time", "venue_text")
+VENUE_COLUMNS = ("venue_order_id", "venue_execution_id", "venue_time", "liquidity", "commission", "venue_text")
 
 
 def receive_events(client: GatewayClient, event_count: int) -> list[Event]:
@@ -34,12 +35,21 @@ def receive_events(client: GatewayClient, event_count: int) -> list[Event]:
 
 
 class VenueDetailsTest(ClusterTestCase):
-    cluster_options = ("--venue-protocol=fix",)
+    cluster_options = ("--venue-protocol=fix", "--set-venue=fix_fill_attributes=true")
 
     def test_every_reader_gets_the_same_details_after_a_failover_and_a_restart(self) -> None:
         with patch("rakestone._connection.Handshake", partial(Handshake, protocol_version=2)):
             released_client = self.connect_client(1, REPLAY_OPTIONS)
+        with patch("rakestone._connection.Handshake", partial(Handshake, protocol_version=4)):
+            version_4_client = self.connect_client(1, REPLAY_OPTIONS)
         events = self.trade_orders()
+        self.assertEqual(
+            [event.venue_details for event in receive_events(version_4_client, len(events))],
+            [
+                event.venue_details and event.venue_details._replace(fill_attributes=FillAttributes())
+                for event in events
+            ],
+        )
         self.assertEqual(
             receive_events(released_client, len(events)), [event._replace(venue_details=None) for event in events]
         )
@@ -74,6 +84,7 @@ class VenueDetailsTest(ClusterTestCase):
         assert reject.venue_details
         self.assertEqual(fill.venue_details.order_id, f"1-{fill.client_order_id}")
         self.assertEqual(fill.venue_details.execution_id, str(fill.execution_id))
+        self.assertEqual(fill.venue_details.fill_attributes, FillAttributes("2", "XSIM", "0.003", "1", ""))
         self.assertAlmostEqual(fill.venue_details.transact_time_ns / 1e9, time.time(), delta=TIMEOUT_S)
         self.assertEqual((reject.type, reject.venue_details.text), (EventType.REJECTED, "VENUE_POST_ONLY"))
         return events

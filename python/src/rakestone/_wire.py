@@ -6,7 +6,18 @@ from struct import Struct
 from typing import Any
 
 from .instructions import decode_instructions
-from .messages import AccountLimits, Event, EventType, OpenOrder, Position, Reason, Side, TimeInForce, VenueDetails
+from .messages import (
+    AccountLimits,
+    Event,
+    EventType,
+    FillAttributes,
+    OpenOrder,
+    Position,
+    Reason,
+    Side,
+    TimeInForce,
+    VenueDetails,
+)
 
 PROTOCOL_VERSION = 5
 ROLE_STRATEGY = 2
@@ -120,6 +131,7 @@ _LIMIT_NAMES = (
 _REASONS = dict.fromkeys(range(256), Reason.UNKNOWN) | {reason.value: reason for reason in Reason}
 _EVENT_TYPES = {event_type.value: event_type for event_type in EventType}
 _COMMON_FIELD_COUNT = 9
+_FILL_ATTRIBUTES_SEPARATOR = "\x1f"
 _EXTENSION_DEFAULTS = tuple(Event._field_defaults.values())
 _DETAILS_INDEX = list(Event._field_defaults).index("venue_details")
 _NO_DENIAL = (0, 0, 0, False)
@@ -170,7 +182,11 @@ def _decode_venue_details(body: bytes, offset: int) -> VenueDetails:
     if len(texts) != text_offset + text_length:
         raise ValueError(f"the venue details have {len(texts)} characters, expected {text_offset + text_length}")
     order_id, execution_id = texts[:order_id_length], texts[order_id_length:text_offset]
-    return VenueDetails(order_id, execution_id, transact_time_ns, texts[text_offset:])
+    text, separator, attributes = texts[text_offset:].partition(_FILL_ATTRIBUTES_SEPARATOR)
+    if not separator:
+        return VenueDetails(order_id, execution_id, transact_time_ns, text)
+    values = attributes.split("|")[: len(FillAttributes._fields)]
+    return VenueDetails(order_id, execution_id, transact_time_ns, text, FillAttributes(*values))
 
 
 def decode_open_order(body: bytes) -> OpenOrder:

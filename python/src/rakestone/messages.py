@@ -187,6 +187,19 @@ class ScopeLimit(NamedTuple):
     """None if it was removed."""
 
 
+class FillAttributes(NamedTuple):
+    """What a FIX venue states about an execution, in its own text. An absent value is empty."""
+
+    liquidity: str = ""
+    """LastLiquidityInd (851), or the venue's own tag: in FIX, 1 added, 2 removed, 3 routed out, 4 auction."""
+    last_market: str = ""
+    commission: str = ""
+    """Is negative for a rebate."""
+    commission_type: str = ""
+    """CommType (13): 1 for each unit, 2 a fraction, 3 an absolute amount."""
+    commission_currency: str = ""
+
+
 class VenueDetails(NamedTuple):
     """OrderID, ExecID, TransactTime as Unix time, and Text of a FIX message. One that it lacks is empty or 0."""
 
@@ -194,6 +207,7 @@ class VenueDetails(NamedTuple):
     execution_id: str
     transact_time_ns: int
     text: str
+    fill_attributes: FillAttributes = FillAttributes()
 
 
 class Event(NamedTuple):

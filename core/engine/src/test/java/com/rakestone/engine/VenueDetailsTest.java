@@ -4,6 +4,7 @@ import static com.rakestone.engine.TestOrder.buy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.protocol.Event;
+import com.rakestone.protocol.FillAttributes;
 import com.rakestone.protocol.InboundMessage;
 import com.rakestone.protocol.VenueDetails;
 import com.rakestone.protocol.sbe.EventType;
@@ -68,6 +69,24 @@ class VenueDetailsTest {
                 .extracting(event -> event.venueDetails)
                 .containsExactly(
                         new VenueDetails().setValues("o".repeat(64), "e".repeat(64), 123, "??" + "t".repeat(198)));
+    }
+
+    @Test
+    void fillAttributesDisplaceTheEndOfALongText() {
+        link.receive(InboundType.ACCEPTED, 1);
+        VenueDetails details = receiveMessage(InboundType.FILLED, 1, message -> {
+                    message.text = "\u001f" + "t".repeat(199);
+                    message.hasFillAttributes = true;
+                    message.fillAttributes.append("1|XNAS|-0.2|3|");
+                })
+                .get(0)
+                .venueDetails;
+
+        assertThat(details.getFillAttributes()).isEqualTo(new FillAttributes("1", "XNAS", "-0.2", "3", ""));
+        assertThat(details.getText()).isEqualTo("?" + "t".repeat(184));
+        assertThat(details.withoutFillAttributes())
+                .isEqualTo(new VenueDetails().setValues("O-7", "E-9", 123, details.getText()));
+        assertDetails(receiveMessage(InboundType.FILLED, 1, message -> message.executionId++), EventType.FILLED);
     }
 
     @Test

@@ -130,7 +130,17 @@ public final class EventCodec {
 
     /** Returns whether a client before protocol version 5 must get another form of the event frame at {@code frameOffset}. */
     public static boolean needsVersion5(DirectBuffer buffer, int frameOffset) {
-        return hasScale(buffer, frameOffset) || hasProtectionPrice(buffer, frameOffset);
+        return hasScale(buffer, frameOffset)
+                || hasProtectionPrice(buffer, frameOffset)
+                || hasFillAttributes(buffer, frameOffset);
+    }
+
+    private static boolean hasFillAttributes(DirectBuffer buffer, int frameOffset) {
+        return hasVenueDetails(buffer, frameOffset)
+                && VenueDetails.hasFillAttributes(
+                        buffer,
+                        frameOffset + Frame.HEADER_LENGTH + getBodyLength(Frame.getType(buffer, frameOffset)),
+                        frameOffset + Frame.getFrameLength(buffer, frameOffset));
     }
 
     private static boolean hasProtectionPrice(DirectBuffer buffer, int frameOffset) {

@@ -76,6 +76,12 @@ public final class InboundMessage {
     public CharSequence venueExecutionId = "";
     public CharSequence text = "";
 
+    /** Whether the message is an execution with {@link #fillAttributes}. */
+    public boolean hasFillAttributes;
+
+    /** Encoded {@link FillAttributes}. */
+    public final StringBuilder fillAttributes = new StringBuilder();
+
     /** The execution's account if {@link #accountId} is {@link #UNKNOWN_ID}; empty unless it is a valid name. */
     public CharSequence unknownAccount = "";
 
@@ -198,6 +204,7 @@ public final class InboundMessage {
         symbolId = UNKNOWN_ID;
         transactTimeNs = 0;
         hasInstructions = false;
+        hasFillAttributes = false;
         hasOrderState = false;
         requestId.setId(0, 0, 0);
         originalId.setId(0, 0, 0);
@@ -211,6 +218,13 @@ public final class InboundMessage {
 
     public void copyDetails(VenueDetails target) {
         target.setValues(venueOrderId, venueExecutionId, transactTimeNs, text);
+        if (hasFillAttributes) {
+            target.addFillAttributes(fillAttributes);
+        }
+    }
+
+    public FillAttributes getFillAttributes() {
+        return hasFillAttributes ? FillAttributes.parse(fillAttributes) : FillAttributes.NONE;
     }
 
     /** Returns whether the message names an order. */

@@ -76,6 +76,7 @@ public final class InboundMessageCodec {
                 + Math.min(MAX_ID_LENGTH, message.venueOrderId.length())
                 + Math.min(MAX_ID_LENGTH, message.venueExecutionId.length())
                 + Math.min(getMaxTextLength(message), message.text.length())
+                + getFillAttributesLength(message)
                 + getSuffixLength(message)
                 + Math.min(Names.LENGTH, message.unknownAccount.length())
                 + Math.min(Names.LENGTH, message.unknownSymbol.length());
@@ -144,7 +145,7 @@ public final class InboundMessageCodec {
         }
         int textOffset = putText(message.venueOrderId, MAX_ID_LENGTH, buffer, encoder.limit());
         textOffset = putText(message.venueExecutionId, MAX_ID_LENGTH, buffer, textOffset);
-        textOffset = putText(message.text, getMaxTextLength(message), buffer, textOffset);
+        textOffset = putReportText(message, buffer, textOffset);
         textOffset = putText(message.unknownAccount, Names.LENGTH, buffer, textOffset);
         textOffset = putText(message.unknownSymbol, Names.LENGTH, buffer, textOffset);
         if (message.mayHaveInstructions()) {
@@ -187,6 +188,9 @@ public final class InboundMessageCodec {
                 wrapText(text, buffer),
                 wrapText(unknownAccount, buffer),
                 wrapText(unknownSymbol, buffer));
+        if (message.isExecution()) {
+            splitFillAttributes(message);
+        }
         if (message.mayHaveInstructions() && buffer.getByte(decoder.limit()) != 0) {
             message.hasInstructions = true;
             buffer.getBytes(decoder.limit() + 1, message.instructions);
@@ -237,6 +241,19 @@ public final class InboundMessageCodec {
         message.isPossibleResend = terms.isPossibleResend() != 0;
     }
 
+    /** Moves the {@link FillAttributes} out of the decoded {@link #text}. */
+    private void splitFillAttributes(InboundMessage message) {
+        for (int index = 0; index < text.length(); index++) {
+            if (text.charAt(index) == FillAttributes.TEXT_SEPARATOR) {
+                message.hasFillAttributes = true;
+                message.fillAttributes.setLength(0);
+                message.fillAttributes.append(text, index + 1, text.length());
+                text.wrap(text.buffer(), text.offset(), index);
+                return;
+            }
+        }
+    }
+
     private AsciiSequenceView wrapText(AsciiSequenceView view, DirectBuffer buffer) {
         int length = getLength(buffer, decoder.limit());
         if (length > 0 || view.length() > 0) {
@@ -263,7 +280,28 @@ public final class InboundMessageCodec {
     }
 
     private static int getMaxTextLength(InboundMessage message) {
-        return MAX_TEXT_LENGTH - getSuffixLength(message) - getScaleLength(getEntryType(message));
+        return MAX_TEXT_LENGTH
+                - getSuffixLength(message)
+                - getScaleLength(getEntryType(message))
+                - getFillAttributesLength(message);
+    }
+
+    /** Includes the separator. */
+    private static int getFillAttributesLength(InboundMessage message) {
+        return message.hasFillAttributes ? 1 + Math.min(FillAttributes.MAX_LENGTH, message.fillAttributes.length()) : 0;
+    }
+
+    /** Writes the Text with any {@link FillAttributes}, and returns the offset after it. */
+    private static int putReportText(InboundMessage message, MutableDirectBuffer buffer, int offset) {
+        int textEndOffset = putText(message.text, getMaxTextLength(message), buffer, offset);
+        if (!message.hasFillAttributes) {
+            return textEndOffset;
+        }
+        int endOffset = textEndOffset + getFillAttributesLength(message);
+        buffer.putByte(textEndOffset, (byte) FillAttributes.TEXT_SEPARATOR);
+        buffer.putStringWithoutLengthAscii(textEndOffset + 1, message.fillAttributes, 0, endOffset - textEndOffset - 1);
+        buffer.putShort(offset, (short) (endOffset - offset - Short.BYTES), LITTLE_ENDIAN);
+        return endOffset;
     }
 
     private static boolean hasTerms(InboundMessage message) {

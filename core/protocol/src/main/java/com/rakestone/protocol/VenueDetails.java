@@ -6,8 +6,10 @@ import static com.rakestone.protocol.InboundMessageCodec.MAX_TEXT_LENGTH;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.List;
 import java.util.StringJoiner;
 import org.agrona.AsciiSequenceView;
+import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * 0   int64  transactTimeNs
  * 8   uint8  the lengths of the order ID, the execution ID and the text
- * 11  ASCII  those three
+ * 11  ASCII  those three; the text of an execution can end with its {@link FillAttributes}
  * </pre>
  */
 public final class VenueDetails {
@@ -53,9 +55,60 @@ public final class VenueDetails {
         return getString(EXECUTION_ID_INDEX);
     }
 
-    /** Returns Text (58), truncated to 200 characters. */
+    /** Returns Text (58), truncated to 200 characters less those of the fill attributes. */
     public String getText() {
-        return getString(TEXT_INDEX);
+        return getString(TEXT_INDEX).substring(0, getPlainTextLength());
+    }
+
+    /** Returns {@link FillAttributes#NONE} unless the message is an execution with any. */
+    public FillAttributes getFillAttributes() {
+        return hasFillAttributes()
+                ? FillAttributes.parse(getString(TEXT_INDEX).substring(getPlainTextLength() + 1))
+                : FillAttributes.NONE;
+    }
+
+    public boolean hasFillAttributes() {
+        return getPlainTextLength() < getStringLength(TEXT_INDEX);
+    }
+
+    /** Returns the details as a client before protocol version 5 gets them. */
+    public VenueDetails withoutFillAttributes() {
+        return hasFillAttributes()
+                ? new VenueDetails().setValues(getOrderId(), getExecutionId(), getTransactTimeNs(), getText())
+                : this;
+    }
+
+    /** Follows {@link #setValues}, whose text it truncates if both do not fit. */
+    public VenueDetails addFillAttributes(CharSequence encodedValues) {
+        int valuesLength = Math.min(FillAttributes.MAX_LENGTH, encodedValues.length());
+        int textLength = Math.min(getStringLength(TEXT_INDEX), MAX_TEXT_LENGTH - 1 - valuesLength);
+        int separatorOffset = getStringOffset(TEXT_INDEX) + textLength;
+        bytes[separatorOffset] = FillAttributes.TEXT_SEPARATOR;
+        for (int index = 0; index < valuesLength; index++) {
+            bytes[separatorOffset + 1 + index] = (byte) encodedValues.charAt(index);
+        }
+        bytes[offset + LENGTHS_OFFSET + TEXT_INDEX] = (byte) (textLength + 1 + valuesLength);
+        return this;
+    }
+
+    /** As {@link #hasFillAttributes()}, for the encoding from {@code startOffset} to {@code endOffset}. */
+    static boolean hasFillAttributes(DirectBuffer buffer, int startOffset, int endOffset) {
+        int textLength = Byte.toUnsignedInt(buffer.getByte(startOffset + LENGTHS_OFFSET + TEXT_INDEX));
+        for (int index = endOffset - textLength; index < endOffset; index++) {
+            if (buffer.getByte(index) == FillAttributes.TEXT_SEPARATOR) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private int getPlainTextLength() {
+        int textOffset = getStringOffset(TEXT_INDEX);
+        int length = 0;
+        while (length < getStringLength(TEXT_INDEX) && bytes[textOffset + length] != FillAttributes.TEXT_SEPARATOR) {
+            length++;
+        }
+        return length;
     }
 
     /** Returns TransactTime (60) as Unix time, or 0 if the message has none. */
@@ -152,6 +205,10 @@ public final class VenueDetails {
             fields.add("venue_time=" + Instant.EPOCH.plusNanos(getTransactTimeNs()));
         }
         addIfSet(fields, "venue_text", getText());
+        List<String> values = getFillAttributes().listValues();
+        for (int index = 0; index < values.size(); index++) {
+            addIfSet(fields, FillAttributes.COLUMN_NAMES.get(index), values.get(index));
+        }
         return fields.toString();
     }
 

@@ -7,6 +7,7 @@ import com.rakestone.audit.replay.GroupJournal;
 import com.rakestone.audit.replay.ReplicaJournal;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.HaltTarget;
+import com.rakestone.protocol.FillAttributes;
 import com.rakestone.protocol.InboundMessage;
 import com.rakestone.protocol.OrderInstructions;
 import com.rakestone.protocol.TradingDays;
@@ -26,8 +27,11 @@ import org.junit.jupiter.api.Test;
 
 /** The export, and through it the choice of replicas and checkpoints that every replay makes. */
 class TrailExportTest {
-    static final String EMPTY_OPTIONAL_COLUMNS =
-            ",".repeat(OrderInstructions.FIELDS.size() + OrderInstructions.TYPE_COLUMN_NAMES.size() + 4);
+    static final String EMPTY_OPTIONAL_COLUMNS = ","
+            .repeat(OrderInstructions.FIELDS.size()
+                    + OrderInstructions.TYPE_COLUMN_NAMES.size()
+                    + FillAttributes.COLUMN_NAMES.size()
+                    + 4);
 
     private static final int SECOND_DAY = JournalScript.FIRST_DAY + 1;
 

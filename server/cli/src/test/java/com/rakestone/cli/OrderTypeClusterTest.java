@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.rakestone.config.ClusterBuilder;
 import com.rakestone.config.TextFiles;
+import com.rakestone.config.VenueSwitches;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -37,6 +38,7 @@ class OrderTypeClusterTest extends ClusterTestBase {
     @Override
     ClusterBuilder configureCluster(ClusterBuilder builder) {
         return builder.fixVenues("ALPHA"::equals, List.of("allow_unprotected_orders=true"))
+                .venueSwitches(VenueSwitches.DEFAULTS.withOverrides(List.of("fix_fill_attributes=true")))
                 .addOverrides(List.of("gateway.watchdog_timeout_ms=3000"));
     }
 
@@ -64,6 +66,9 @@ class OrderTypeClusterTest extends ClusterTestBase {
                                 run("exposure --account ACCOUNT1 --positions").output())
                         .containsPattern("SYM1 +" + 2 * 10 * FILLING_ORDERS.size() + " "));
 
+        run("events --strategy 1 --after 0 --json")
+                .expectOutput("\"liquidity\":\"2\",\"last_market\":\"XSIM\",\"commission\":\"0.003\"");
+
         run("day close").expectDone();
         run("reconcile").expectDone();
         Path trail = directory.resolve("trail.csv");
@@ -75,6 +80,8 @@ class OrderTypeClusterTest extends ClusterTestBase {
                 ",10,110,",
                 ",STOP,109,true,,,",
                 ",MARKET,-1,5",
+                ",2,XSIM,0.003,1,",
+                ",1,XSIM,-0.002,1,",
                 ",AT_THE_CLOSE,");
         openNextDay();
     }

@@ -40,6 +40,7 @@ import java.util.stream.Stream;
  * @param traderTag the FIX tag that carries an order's trader tag; 0 omits it, as for the next two
  * @param unsupportedFeatures the gateway denies an order with any of these
  * @param allowUnprotectedOrders whether a strategy may send a market or stop order without a protection price
+ * @param liquidityTag the tag of a fill's liquidity flag, for a venue that has its own
  * @param symbols {@code NAME=VENUE_NAME} for each symbol that the venue names differently
  * @param tls independent of the cluster's own setting, because the link leaves the firm's network
  * @param tlsCaFile the CAs of the venue's certificate; by default those of the cluster
@@ -73,6 +74,7 @@ public record FixVenueSettings(
         @Default("0") @Range(max = FixField.MAX_TAG) int userTag,
         @Default("[]") List<OrderFeature> unsupportedFeatures,
         @Default("false") boolean allowUnprotectedOrders,
+        @Default("851") @Range(max = 0xFFFF) int liquidityTag,
         @Default("[]") List<String> symbols,
         @Default("'milliseconds'") TimestampPrecision timestampPrecision,
         Optional<FixLogonSignature> logonSignature,
@@ -80,6 +82,9 @@ public record FixVenueSettings(
         Optional<Path> tlsCaFile,
         Optional<Path> tlsCertificateFile,
         Optional<Path> tlsKeyFile) {
+    public static final int LAST_LIQUIDITY_IND = 851;
+
+    private static final int MIN_USER_DEFINED_TAG = 5000;
     private static final String FIXT_VERSION = "5.0SP2";
     private static final List<String> VERSIONS = List.of("4.2", "4.4", FIXT_VERSION);
     private static final int MAX_TAG_COUNT = 16;
@@ -114,6 +119,12 @@ public record FixVenueSettings(
         checkPassThroughTag("user_tag", userTag, usedTags, hasPartiesGroup);
         InvalidSettingException.checkKey(
                 "order_tags", () -> FixOrderTags.parse(orderTags).checkFields(hasPartiesGroup));
+        if (liquidityTag != LAST_LIQUIDITY_IND && liquidityTag < MIN_USER_DEFINED_TAG) {
+            throw new InvalidSettingException(
+                    "liquidity_tag",
+                    "tag " + liquidityTag + " is neither " + LAST_LIQUIDITY_IND + " nor at least "
+                            + MIN_USER_DEFINED_TAG);
+        }
         InvalidSettingException.checkKey("symbols", () -> parseSymbols(symbols));
         if (tlsCertificateFile.isPresent() || tlsKeyFile.isPresent()) {
             InvalidSettingException.requirePresent("tls_certificate_file", tlsCertificateFile);

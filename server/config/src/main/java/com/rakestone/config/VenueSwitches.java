@@ -25,6 +25,8 @@ import java.util.List;
  * @param fixMemoryStore whether a FIX venue keeps its sequence numbers and recent messages in memory instead of in files,
  *     which saves several writes for each message. Off by default because a restart then loses them; {@code bench}
  *     turns it on (journal/fix-venue.md).
+ * @param fixFillAttributes whether a FIX venue's fills have a liquidity flag, a last market and a commission. Off by default
+ *     because they lengthen each fill; turn it on to test what a strategy does with them (journal/order-types.md).
  * @param fixAcceptor the session layer of a FIX venue. The lean one takes a small fraction of QuickFIX/J's time. It is not
  *     the default because it is no independent evidence of conformance; select it to measure a gateway
  *     (journal/lean-fix-acceptor.md).
@@ -42,6 +44,7 @@ public record VenueSwitches(
         @Default("false") boolean cancelOnDisconnect,
         @Default("false") boolean idleSpin,
         @Default("false") boolean fixMemoryStore,
+        @Default("false") boolean fixFillAttributes,
         @Default("'quickfixj'") FixAcceptorName fixAcceptor) {
 
     public static final VenueSwitches DEFAULTS = Toml.createDefaults(VenueSwitches.class);

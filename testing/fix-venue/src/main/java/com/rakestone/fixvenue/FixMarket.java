@@ -69,7 +69,8 @@ public final class FixMarket extends ApplicationAdapter {
         this.clock = clock;
         parser = new RequestParser(options.fix());
         reportLatencyNs = TimeUnit.MICROSECONDS.toNanos(options.switches().reportLatencyUs());
-        ReportEncoder encoder = new ReportEncoder(options.fix());
+        ReportEncoder encoder =
+                new ReportEncoder(options.fix(), options.switches().fixFillAttributes());
         options.sessions().forEach((sessionId, fixId) -> {
             sessionIds.put(fixId, sessionId);
             senders.put(sessionId, new ReportSender(() -> sessionLookup.apply(fixId), encoder));

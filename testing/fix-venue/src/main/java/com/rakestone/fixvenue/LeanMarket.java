@@ -45,7 +45,7 @@ final class LeanMarket {
         this.wallClock = wallClock;
         this.sessionLookup = sessionLookup;
         parser = new LeanRequestParser(options.fix());
-        encoder = new ReportEncoder(options.fix());
+        encoder = new ReportEncoder(options.fix(), options.switches().fixFillAttributes());
         reportLatencyNs = TimeUnit.MICROSECONDS.toNanos(options.switches().reportLatencyUs());
         processor = new RequestProcessor(options, ledger, sizes, nowNs, random, this::sendReport);
     }

@@ -9,6 +9,8 @@ import quickfix.FixVersions;
 import quickfix.field.Account;
 import quickfix.field.AvgPx;
 import quickfix.field.ClOrdID;
+import quickfix.field.CommType;
+import quickfix.field.Commission;
 import quickfix.field.CumQty;
 import quickfix.field.CxlRejReason;
 import quickfix.field.CxlRejResponseTo;
@@ -17,6 +19,8 @@ import quickfix.field.ExecRefID;
 import quickfix.field.ExecRestatementReason;
 import quickfix.field.ExecTransType;
 import quickfix.field.ExecType;
+import quickfix.field.LastLiquidityInd;
+import quickfix.field.LastMkt;
 import quickfix.field.LastPx;
 import quickfix.field.LastQty;
 import quickfix.field.LeavesQty;
@@ -30,12 +34,16 @@ import quickfix.field.Symbol;
 import quickfix.field.Text;
 import quickfix.field.TransactTime;
 
-/** Writes the bodies of ExecutionReport and OrderCancelReject messages, in ascending order of tags, on any thread. */
+/** Writes the bodies of ExecutionReport and OrderCancelReject messages, in ascending order of tags before any fill attributes, on any thread. */
 final class ReportEncoder {
     private final boolean isFix42;
+    private final boolean hasFillAttributes;
+    private final int liquidityTag;
     private final SymbolAliases symbolAliases;
 
-    ReportEncoder(FixVenueSettings settings) {
+    ReportEncoder(FixVenueSettings settings, boolean hasFillAttributes) {
+        this.hasFillAttributes = hasFillAttributes;
+        liquidityTag = settings.liquidityTag();
         isFix42 = settings.getBeginString().equals(FixVersions.BEGINSTRING_FIX42);
         symbolAliases = SymbolAliases.createOutbound(settings);
     }
@@ -48,7 +56,24 @@ final class ReportEncoder {
         }
         encodeExecutionFields(report, body.clear());
         encodeOrderFields(report, unixTimeMs, body);
+        if (hasFillAttributes && report.row.getType() == LedgerRowType.FILLED) {
+            encodeFillAttributes(report, body);
+        }
         return MessageTypes.EXECUTION_REPORT;
+    }
+
+    /** An order removes liquidity if its own request causes the fill. It then pays for each unit, and otherwise gets a rebate. */
+    private void encodeFillAttributes(FixReport report, FieldWriter body) {
+        FixRequest request = report.cause;
+        boolean isTaker = request != null
+                && request.id.getStrategyId() == report.row.getStrategyId()
+                && request.getClientOrderId() == report.row.getClientOrderId();
+        body.putString(Commission.FIELD, isTaker ? "0.003" : "-0.002")
+                .putChar(CommType.FIELD, CommType.PER_UNIT)
+                .putString(LastMkt.FIELD, "XSIM");
+        if (!isFix42 || liquidityTag != FixVenueSettings.LAST_LIQUIDITY_IND) {
+            body.putLong(liquidityTag, isTaker ? LastLiquidityInd.REMOVED_LIQUIDITY : LastLiquidityInd.ADDED_LIQUIDITY);
+        }
     }
 
     private static void encodeCancelReject(FixReport report, long unixTimeMs, FieldWriter body) {

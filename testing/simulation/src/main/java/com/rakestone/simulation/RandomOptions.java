@@ -205,6 +205,7 @@ public final class RandomOptions {
                 random.nextInt(6) == 0,
                 false,
                 false,
+                true,
                 FixAcceptorName.QUICKFIXJ);
     }
 

@@ -3,6 +3,7 @@ package com.rakestone.audit.trail;
 import com.rakestone.audit.replay.Replay;
 import com.rakestone.engine.api.ReferenceSnapshot;
 import com.rakestone.protocol.Event;
+import com.rakestone.protocol.FillAttributes;
 import com.rakestone.protocol.InboundMessage;
 import com.rakestone.protocol.VenueReport;
 import com.rakestone.protocol.sbe.Reason;
@@ -31,6 +32,7 @@ final class EventRecords {
             record.venueOrderId = message.venueOrderId.toString();
             record.venueExecutionId = message.venueExecutionId.toString();
             record.venueText = message.text.toString();
+            record.fillAttributes = report.isExecution ? message.getFillAttributes() : FillAttributes.NONE;
             record.venueTimeNs = message.transactTimeNs;
         }
         if (report.isExecution) {

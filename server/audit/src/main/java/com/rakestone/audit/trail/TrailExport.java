@@ -6,6 +6,7 @@ import com.rakestone.audit.replay.ReplayOptions;
 import com.rakestone.config.InvalidInputException;
 import com.rakestone.config.csv.CsvColumns;
 import com.rakestone.config.csv.CsvWriter;
+import com.rakestone.protocol.FillAttributes;
 import com.rakestone.protocol.OrderInstructions;
 import java.time.Instant;
 import java.util.List;
@@ -45,7 +46,8 @@ public final class TrailExport {
             .withOptional(Stream.of(
                             OrderInstructions.FIELDS.stream().map(OrderInstructions.Field::getColumnName),
                             Stream.of("venue_order_id", "venue_execution_id", "venue_time", "venue_text"),
-                            OrderInstructions.TYPE_COLUMN_NAMES.stream())
+                            OrderInstructions.TYPE_COLUMN_NAMES.stream(),
+                            FillAttributes.COLUMN_NAMES.stream())
                     .flatMap(Function.identity())
                     .toArray(String[]::new));
 
@@ -108,16 +110,12 @@ public final class TrailExport {
                                 ? ""
                                 : Instant.EPOCH.plusNanos(record.venueTimeNs).toString())
                 .addText(record.venueText);
-        addTypeFields(record.instructions);
+        record.instructions.formatTypeFields().forEach(csv::addTextOrNumber);
+        record.fillAttributes.listValues().forEach(csv::addTextOrNumber);
         csv.endRow();
         rowCount++;
         hasStrategyRow |=
                 record.category == TrailRecord.Category.REQUEST || record.category == TrailRecord.Category.EVENT;
-    }
-
-    /** Each is a constant or a number, and the sign of a negative one must not be escaped as a formula. */
-    private void addTypeFields(OrderInstructions instructions) {
-        instructions.formatTypeFields().forEach(csv::addTrustedText);
     }
 
     private void addIntegers(long... values) {

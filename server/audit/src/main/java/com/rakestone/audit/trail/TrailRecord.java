@@ -1,6 +1,7 @@
 package com.rakestone.audit.trail;
 
 import com.rakestone.audit.replay.Replay;
+import com.rakestone.protocol.FillAttributes;
 import com.rakestone.protocol.OrderInstructions;
 import com.rakestone.protocol.sbe.EventType;
 import java.time.Instant;
@@ -65,6 +66,7 @@ public final class TrailRecord {
     public String venueExecutionId = "";
     public String venueText = "";
     public long venueTimeNs;
+    public FillAttributes fillAttributes = FillAttributes.NONE;
 
     TrailRecord(Replay replay, Category category, String type) {
         this.category = category;

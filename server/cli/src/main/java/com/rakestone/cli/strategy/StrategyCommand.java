@@ -17,6 +17,7 @@ import com.rakestone.config.InvalidInputException;
 import com.rakestone.config.KeyDirectory;
 import com.rakestone.config.StrategyClients;
 import com.rakestone.protocol.Event;
+import com.rakestone.protocol.FillAttributes;
 import com.rakestone.protocol.OrderState;
 import com.rakestone.protocol.TradingDays;
 import com.rakestone.protocol.VenueDetails;
@@ -223,5 +224,9 @@ abstract class StrategyCommand extends BaseCommand {
                     Instant.EPOCH.plusNanos(details.getTransactTimeNs()).toString());
         }
         object.put("venue_text", details.getText());
+        List<String> values = details.getFillAttributes().listValues();
+        for (int index = 0; index < values.size() && details.hasFillAttributes(); index++) {
+            object.put(FillAttributes.COLUMN_NAMES.get(index), values.get(index));
+        }
     }
 }

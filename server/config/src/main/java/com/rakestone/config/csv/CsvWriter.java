@@ -6,6 +6,7 @@ import java.io.UncheckedIOException;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.regex.Pattern;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.dataformat.csv.CsvMapper;
 import tools.jackson.dataformat.csv.CsvWriteFeature;
@@ -14,6 +15,8 @@ import tools.jackson.dataformat.csv.CsvWriteFeature;
 public final class CsvWriter implements AutoCloseable {
     private static final CsvMapper MAPPER =
             CsvMapper.builder().enable(CsvWriteFeature.STRICT_CHECK_FOR_QUOTING).build();
+
+    private static final Pattern NEGATIVE_DECIMAL = Pattern.compile("-\\d*\\.?\\d+");
 
     private final JsonGenerator generator;
     private boolean isRowOpen;
@@ -39,9 +42,12 @@ public final class CsvWriter implements AutoCloseable {
         return this;
     }
 
-    /** Adds a cell without escaping. No part of {@code text} may come from a user. */
-    public CsvWriter addTrustedText(String text) {
-        openRow().writeString(text);
+    /** As {@link #addText}, but a negative decimal stays a number. */
+    public CsvWriter addTextOrNumber(String text) {
+        if (!text.startsWith("-") || !NEGATIVE_DECIMAL.matcher(text).matches()) {
+            return addText(text);
+        }
+        openRow().writeNumber(text);
         return this;
     }
 

@@ -209,7 +209,8 @@ final class EventStream {
             readLength += EventCodec.encodeFrame(event, bytes, readLength);
         }
         if (details != null) {
-            readLength += EventCodec.appendVenueDetails(details, bytes, frameOffset);
+            readLength += EventCodec.appendVenueDetails(
+                    supportsVersion5 ? details : details.withoutFillAttributes(), bytes, frameOffset);
         }
     }
 

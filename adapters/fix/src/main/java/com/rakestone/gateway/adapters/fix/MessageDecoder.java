@@ -33,8 +33,8 @@ final class MessageDecoder {
     private final TextView ownCompId;
     private final Framing framing;
     private final AnswerTexts answerTexts;
-    private final ReceivedFields fields = new ReceivedFields(DecodedTags.ALL);
-    private final BodyFilter filter = new BodyFilter(fields);
+    private final ReceivedFields fields;
+    private final BodyFilter filter;
     private final InboundMessage message = new InboundMessage();
     private final ReportDecoder reportDecoder;
     private long sequenceNumber;
@@ -47,6 +47,8 @@ final class MessageDecoder {
         ownCompId = TextView.copyOf(profile.senderCompId());
         this.answerTexts = answerTexts;
         framing = new Framing(profile.venue().getBeginString());
+        fields = new ReceivedFields(DecodedTags.getTags(profile.venue().liquidityTag()));
+        filter = new BodyFilter(fields);
         reportDecoder = new ReportDecoder(fields, message, profile);
     }
 

@@ -8,6 +8,7 @@ import com.rakestone.gateway.adapters.fix.wire.Decimals;
 import com.rakestone.gateway.adapters.fix.wire.InvalidFieldException;
 import com.rakestone.gateway.adapters.fix.wire.ReceivedFields;
 import com.rakestone.gateway.adapters.fix.wire.TimestampParser;
+import com.rakestone.protocol.FillAttributes;
 import com.rakestone.protocol.FixOrderId;
 import com.rakestone.protocol.InboundMessage;
 import com.rakestone.protocol.Names;
@@ -63,6 +64,10 @@ final class ReportDecoder {
     private final VenueNames names;
     private final PassThroughTags passThroughTags;
     private final boolean hasConstantAccount;
+
+    /** In the order of the {@link FillAttributes}. */
+    private final int[] fillAttributeTags;
+
     private final Set<String> configuredAccounts;
 
     /** ClOrdID or BusinessRejectRefID. It is absent unless this gateway can have made it, as is the next. */
@@ -80,6 +85,13 @@ final class ReportDecoder {
         amounts = new ReportAmounts(fields, message);
         names = new VenueNames(settings.getVenueSymbols());
         passThroughTags = new PassThroughTags(settings);
+        fillAttributeTags = new int[] {
+            settings.liquidityTag(),
+            FIX42Tags.LastMkt,
+            FIX42Tags.Commission,
+            FIX42Tags.CommType,
+            DecodedTags.COMM_CURRENCY
+        };
         hasConstantAccount = settings.hasOrderTag(FIX42Tags.Account);
     }
 
@@ -276,10 +288,21 @@ final class ReportDecoder {
             message.price = amounts.getPrice(FIX42Tags.LastPx);
         }
         decodeOrderKey(referenceData);
+        decodeFillAttributes();
         if (type != InboundType.FILLED && message.hasWorkingQuantity()) {
             message.hasInstructions = passThroughTags.decodeEchoedTags(fields, message.instructions);
         }
         return decodeId(type, selectOrderTag());
+    }
+
+    /** No value is invalid, because none may keep an execution from being booked. */
+    private void decodeFillAttributes() {
+        message.fillAttributes.setLength(0);
+        for (int index = 0; index < fillAttributeTags.length; index++) {
+            CharSequence value = fields.getText(fillAttributeTags[index]);
+            FillAttributes.appendValue(message.fillAttributes, index, value);
+            message.hasFillAttributes |= !value.isEmpty();
+        }
     }
 
     private InboundType decodeAcceptance(InboundType type, ReferenceSnapshot referenceData)

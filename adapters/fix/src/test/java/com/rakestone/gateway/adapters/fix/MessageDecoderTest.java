@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.engine.api.ReferenceSnapshot;
 import com.rakestone.gateway.adapters.fix.wire.ReceivedFields;
+import com.rakestone.protocol.FillAttributes;
 import com.rakestone.protocol.InboundMessage;
 import com.rakestone.protocol.OrderInstructions;
 import com.rakestone.protocol.Scale;
@@ -138,6 +139,18 @@ class MessageDecoderTest {
         assertThat(fill.side).isEqualTo(Side.SELL_SHORT);
         assertThat(fill.venueOrderId + " " + fill.venueExecutionId + " " + fill.text)
                 .isEqualTo("V9 42 Hi");
+    }
+
+    @Test
+    void fillHasItsOwnAttributesFromTheConfiguredLiquidityTag() {
+        String fill = createInbound("8", FILL + "851=2|9730=AV|30=X\u007fNAS|12=-0.0021|13=1|479=USD|");
+        assertThat(decodeMessage(fill).getFillAttributes())
+                .isEqualTo(new FillAttributes("2", "X?NAS", "-0.0021", "1", "USD"));
+        assertThat(decodeMessage(createInbound("8", FILL)).hasFillAttributes).isFalse();
+
+        InboundMessage message = new MessageDecoder(CodecFixture.createProfile("liquidity_tag=9730"), answerTexts)
+                .decodeMessage(CodecFixture.toBuffer(fill), CodecFixture.REFERENCE_DATA);
+        assertThat(message.getFillAttributes().liquidity()).isEqualTo("AV");
     }
 
     @Test
