@@ -27,18 +27,32 @@ final class Watchdog implements AutoCloseable {
     private static final int STANDBY = 's';
 
     /**
-     * A shell has no garbage collector that could stall with the gateway's. It counts ticks, so a pause of the whole host
-     * kills nothing, and exits at the end of its input, so it never signals another process with the same ID.
+     * A shell has no garbage collector that could stall with the gateway's. It exits at the end of its input, so it never
+     * signals another process with the same ID. Reading the states of a hundred threads can double a tick, so the clock
+     * ends the timeout. It does so only after half of the ticks, so that a pause of the whole host kills nothing.
      */
     private static final String SCRIPT = """
             trap '' HUP INT TERM
-            pid=$1 tick_seconds=$2 max_tick_count=$3 kills_runnable=$4 role= tick_count=0
+            pid=$1 tick_seconds=$2 max_tick_count=$3 kills_runnable=$4 timeout_ms=$5 role= tick_count=0
             has_runnable_thread() {
               local file status
               for file in /proc/"$pid"/task/*/stat; do
-                read -r status <"$file" && [[ ${status##*) } == R* ]] && return
+                read -r status <"$file" && [[ $status == *') R '* ]] && return
               done 2>/dev/null
               false
+            }
+            # Sets now_ms, which has a resolution of 10 ms.
+            read_clock() {
+              local seconds idle_seconds
+              read -r seconds idle_seconds </proc/uptime && now_ms=$((10#${seconds/./}0))
+            } 2>/dev/null
+            restart_timeout() {
+              read_clock
+              tick_count=0 deadline_ms=$((now_ms + timeout_ms))
+            }
+            has_timeout_expired() {
+              read_clock
+              ((++tick_count >= max_tick_count || (tick_count >= max_tick_count / 2 && now_ms > deadline_ms)))
             }
             has_exited() {
               local status
@@ -60,12 +74,13 @@ final class Watchdog implements AutoCloseable {
               status=$?
               # read reports a timeout even for a byte that arrives just before it.
               if [[ $heartbeat ]]; then
-                role=$heartbeat tick_count=0
+                role=$heartbeat
+                restart_timeout
               elif ((status <= 128)); then
                 exit
               elif [[ $role != p ]] || { [[ $kills_runnable == false ]] && has_runnable_thread; }; then
-                tick_count=0
-              elif ((++tick_count >= max_tick_count)); then
+                restart_timeout
+              elif has_timeout_expired; then
                 kill_gateway
                 exit
               fi
@@ -106,7 +121,8 @@ final class Watchdog implements AutoCloseable {
                             Long.toString(pid),
                             tickSeconds,
                             Integer.toString(TICKS_PER_TIMEOUT),
-                            Boolean.toString(killsRunnableProcess))
+                            Boolean.toString(killsRunnableProcess),
+                            Long.toString(timeout.toMillis()))
                     .redirectError(ProcessBuilder.Redirect.INHERIT)
                     .start();
         } catch (IOException cause) {
