@@ -6,10 +6,16 @@ import com.rakestone.config.AdminRole;
 import com.rakestone.supervisor.LocalCluster;
 import com.rakestone.supervisor.LocalNode;
 import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 
 /** One gateway of a run, with the state that overlapping faults share. Any thread may call its methods. */
 public final class GatewayNode implements AutoCloseable {
     private static final Duration STATUS_TIMEOUT = Duration.ofMillis(250);
+
+    /** A watchdog kills a resumed gateway until its next heartbeat, and a killed process takes time to exit. */
+    private static final long LATE_KILL_TIMEOUT_MS = 1000;
+
+    private static final int SIGKILL_EXIT_CODE = 128 + 9;
 
     private final int groupId;
     private final int replicaId;
@@ -19,6 +25,7 @@ public final class GatewayNode implements AutoCloseable {
     private volatile boolean isPaused;
     private volatile boolean isClosed;
     private boolean isThrottled;
+    private int recentResumeCount;
     private boolean isStopped;
     private boolean hasCrashed;
 
@@ -63,12 +70,17 @@ public final class GatewayNode implements AutoCloseable {
     /** Restarts a gateway that its watchdog has killed, as systemd would. */
     public synchronized void resume() {
         if (isKilledByWatchdog()) {
-            markStopped();
-            startIfStopped();
+            restartKilledGateway();
             return;
         }
         node.getChild().resume();
         isPaused = false;
+        recentResumeCount++;
+        var unused = node.getChild()
+                .getProcess()
+                .onExit()
+                .completeOnTimeout(null, LATE_KILL_TIMEOUT_MS, TimeUnit.MILLISECONDS)
+                .thenRunAsync(this::finishResume);
     }
 
     /** Stops or continues the process for a moment. Another fault's {@link #pause} lasts until its {@link #resume}. */
@@ -144,8 +156,25 @@ public final class GatewayNode implements AutoCloseable {
         }
     }
 
+    /** A later fault that has paused or throttled the gateway restarts it when that fault ends. */
+    private synchronized void finishResume() {
+        if (!isPaused && !isThrottled && isKilledByWatchdog()) {
+            restartKilledGateway();
+        }
+        recentResumeCount--;
+    }
+
+    private void restartKilledGateway() {
+        isStopped = true;
+        startIfStopped();
+    }
+
     private boolean isKilledByWatchdog() {
-        return hasWatchdog && (isPaused || isThrottled) && !isStopped && !node.isRunning();
+        return hasWatchdog
+                && (isPaused || isThrottled || recentResumeCount > 0)
+                && !isStopped
+                && !node.isRunning()
+                && node.getChild().getProcess().exitValue() == SIGKILL_EXIT_CODE;
     }
 
     private void markStopped() {
