@@ -163,7 +163,7 @@ public final class EngineAgent implements Agent, AutoCloseable {
 
     /** Returns the work count. */
     private int pollSnapshot() {
-        int workCount = state.pollSnapshot();
+        int workCount = state.pollSnapshot(budget.getEntryCount());
         if (servingEpoch == 0 && workCount > 0) {
             // Another duty cycle follows at once, but no spin follows the snapshot's last step.
             channels.engine().commits.wakeConsumer();

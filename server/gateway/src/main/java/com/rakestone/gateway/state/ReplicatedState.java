@@ -136,10 +136,13 @@ final class ReplicatedState implements AutoCloseable {
         snapshotSchedule.setRequested(true);
     }
 
-    /** Starts a snapshot when one is due, or writes the next part of the current one. Returns the work count. */
-    int pollSnapshot() {
+    /**
+     * Starts a snapshot when one is due, or writes the next part of the current one, in proportion to the duty cycle's
+     * {@code entryCount}. Returns the work count.
+     */
+    int pollSnapshot(int entryCount) {
         if (capture != null) {
-            int workCount = capture.poll();
+            int workCount = capture.poll(entryCount);
             if (capture.isFinished()) {
                 closeCapture();
             }

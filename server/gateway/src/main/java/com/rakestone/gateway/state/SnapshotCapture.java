@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 final class SnapshotCapture implements AutoCloseable {
     private static final int STEP_LENGTH = 16 * 1024;
 
+    /** A busy stage has few, long duty cycles, so one step in each would take longer than the snapshot interval. */
+    private static final int SCANNED_ROWS_PER_ENTRY = 8;
+
     private final SnapshotWriter writer;
     private final SnapshotCursor engineCursor;
     private final CompletableFuture<EventStoreCapture> eventCapture;
@@ -43,9 +46,9 @@ final class SnapshotCapture implements AutoCloseable {
         this.eventCapture = eventCapture;
     }
 
-    /** Returns the work count. */
-    int poll() {
-        int rowCount = engineCursor.scanRows();
+    /** Follows a duty cycle that has applied {@code entryCount} entries. Returns the work count. */
+    int poll(int entryCount) {
+        int rowCount = scanRows(entryCount * SCANNED_ROWS_PER_ENTRY);
         if (rowCount > 0 || isEncoding) {
             return rowCount;
         }
@@ -73,6 +76,17 @@ final class SnapshotCapture implements AutoCloseable {
         writer.abort();
         engineCursor.close();
         var unused = eventCapture.thenAccept(EventStoreCapture::close);
+    }
+
+    /** Takes at least one step, and stops early if the writer is behind. */
+    private int scanRows(int minRowCount) {
+        int rowCount = 0;
+        int stepRowCount;
+        do {
+            stepRowCount = engineCursor.scanRows();
+            rowCount += stepRowCount;
+        } while (stepRowCount > 0 && rowCount < minRowCount);
+        return rowCount;
     }
 
     private int getStepLength() {

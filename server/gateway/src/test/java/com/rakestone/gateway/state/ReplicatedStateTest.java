@@ -80,7 +80,7 @@ class ReplicatedStateTest {
     void laggingReplicaWithLowDiskSpaceTakesTheSnapshotsThatLetItPruneItsJournal() throws Exception {
         channels.sequencer().isLagging = true;
         disk.setCapacityBytes(disk.getUsedBytes() + StorageOptions.small().getLowDiskSpaceBytes() - 1);
-        environment.runCycles(100, state::pollSnapshot);
+        environment.runCycles(100, () -> state.pollSnapshot(0));
         new CompositeAgent(storage.getBackgroundAgents()).doWork();
         assertThat(storage.isDiskSpaceLow()).isTrue();
 
@@ -117,7 +117,7 @@ class ReplicatedStateTest {
     private void runSnapshotAgents() throws Exception {
         Agent history = new HistoryAgent(channels.history(), channels.engine());
         for (int cycle = 0; cycle < 100; cycle++) {
-            environment.runCycles(1, state::pollSnapshot);
+            environment.runCycles(1, () -> state.pollSnapshot(0));
             eventStage.doWork();
             history.doWork();
             storage.getSnapshots().getAgent().doWork();
