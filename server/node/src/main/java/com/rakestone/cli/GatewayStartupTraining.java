@@ -13,9 +13,10 @@ public final class GatewayStartupTraining {
 
     public static void main(String[] arguments) {
         NodeLibraries.loadAsync().join();
+        Set<VenueProtocolName> protocols = Set.of(VenueProtocolName.values());
         // From JDK 25, the archive keeps the profiles of the methods that this makes hot.
-        WarmUp.startReplay().join();
-        WarmUp.start(Duration.ofSeconds(1), Layout.SHARED, Set.of(VenueProtocolName.values()), () -> false)
+        WarmUp.startReplay(protocols).join();
+        WarmUp.start(Duration.ofSeconds(1), Layout.SHARED, protocols, () -> false)
                 .join();
         GatewayMain.main(new String[] {"gateway", "--help"});
     }

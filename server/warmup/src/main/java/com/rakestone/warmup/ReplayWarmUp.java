@@ -2,19 +2,16 @@ package com.rakestone.warmup;
 
 import static com.rakestone.warmup.WarmUpEngine.STRATEGY_ID;
 
+import com.rakestone.config.VenueProtocolName;
 import com.rakestone.engine.api.ReferenceSnapshot;
-import com.rakestone.engine.api.VenueQueue;
-import com.rakestone.protocol.OrderTerms;
-import com.rakestone.protocol.ReportRunWriter;
-import com.rakestone.protocol.RequestRecord;
-import com.rakestone.protocol.VenueReport;
 import com.rakestone.protocol.sbe.CancelEntryEncoder;
-import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.NewOrderEntryEncoder;
 import com.rakestone.protocol.sbe.ReplaceEntryEncoder;
-import com.rakestone.protocol.sbe.ReportRunEntryEncoder;
 import com.rakestone.protocol.sbe.Side;
 import com.rakestone.protocol.sbe.TimeInForce;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 
 /**
@@ -33,25 +30,23 @@ final class ReplayWarmUp {
     private final NewOrderEntryEncoder newOrder = new NewOrderEntryEncoder();
     private final CancelEntryEncoder cancel = new CancelEntryEncoder();
     private final ReplaceEntryEncoder replace = new ReplaceEntryEncoder();
-    private final VenueQueue[] queues = new VenueQueue[WarmUpMarket.VENUES.size()];
-    private final ReportRunWriter[] runs = new ReportRunWriter[queues.length];
-    private final VenueReport report = new VenueReport();
-    private final long[] request = RequestRecord.allocateRecords(1);
+    private final List<ReplayVenue> venues = new ArrayList<>();
 
     /** The ID of the order at each index, or 0. */
     private final long[] orderIds = new long[MAX_WORKING_ORDERS];
 
     private long lastClientOrderId;
 
-    ReplayWarmUp(WarmUpEngine target) {
+    ReplayWarmUp(WarmUpEngine target, Set<VenueProtocolName> protocols) {
         this.target = target;
         referenceData = target.engine.copyReferenceData();
-        for (int index = 0; index < queues.length; index++) {
-            queues[index] = target.engine.getVenueQueue(index + 1);
-            runs[index] = new ReportRunWriter(index + 1, true);
+        for (String venue : WarmUpMarket.VENUES) {
+            int sessionId = venues.size() + 1;
+            venues.add(
+                    WarmUpMarket.isFixVenue(venue, protocols)
+                            ? new FixReplayVenue(target, sessionId)
+                            : new SimulatedReplayVenue(target, sessionId));
         }
-        report.strategyId = STRATEGY_ID;
-        report.tradingDay = target.engine.getTradingDay();
     }
 
     /** Applies at least {@code requestCount} requests, each with its answer. */
@@ -61,9 +56,7 @@ final class ReplayWarmUp {
                 appendRequest(random.nextInt(MAX_WORKING_ORDERS));
             }
             target.applyBatch();
-            for (int index = 0; index < queues.length; index++) {
-                appendAnswers(queues[index], runs[index]);
-            }
+            venues.forEach(ReplayVenue::appendAnswers);
             target.applyBatch();
         }
     }
@@ -104,57 +97,8 @@ final class ReplayWarmUp {
                 .quantity(random.nextInt(2, MAX_QUANTITY))
                 .price(WarmUpMarket.REFERENCE_PRICE)
                 .symbolId(referenceData.symbols().findId(symbol))
-                .venueId(1 + random.nextInt(queues.length))
+                .venueId(1 + random.nextInt(venues.size()))
                 .side(random.nextBoolean() ? Side.BUY : Side.SELL)
                 .timeInForce(TimeInForce.DAY);
-    }
-
-    private void appendAnswers(VenueQueue queue, ReportRunWriter run) {
-        report.sequence = queue.getLastReportSequence();
-        for (long number = queue.findNextRequestNumber(0);
-                number != VenueQueue.NO_REQUEST;
-                number = queue.findNextRequestNumber(number)) {
-            queue.copyRequest(number, request, 0);
-            report.requestNumber = number;
-            report.orderId = RequestRecord.getOrderId(request, 0);
-            switch (RequestRecord.getKind(request, 0)) {
-                case RequestRecord.CANCEL -> appendReport(run, EventType.CANCELED);
-                case RequestRecord.REPLACE -> appendReport(run, EventType.REPLACED);
-                default -> acceptOrder(run);
-            }
-        }
-        appendRun(run);
-    }
-
-    /** One order in ten gets a partial fill. */
-    private void acceptOrder(ReportRunWriter run) {
-        appendReport(run, EventType.ACCEPTED);
-        if (random.nextInt(10) == 0) {
-            long attributes = RequestRecord.getAttributes(request, 0);
-            report.clientOrderId = report.orderId;
-            report.executionId = report.orderId;
-            report.quantity = 1;
-            report.price = WarmUpMarket.REFERENCE_PRICE;
-            report.sideCode = OrderTerms.getSide(attributes).value();
-            report.accountId = RequestRecord.getAccountId(request, 0);
-            report.symbolId = OrderTerms.getSymbolId(attributes);
-            appendReport(run, EventType.FILLED);
-        }
-    }
-
-    private void appendReport(ReportRunWriter run, EventType type) {
-        report.sequence++;
-        report.typeCode = type.value();
-        report.isExecution = type == EventType.FILLED;
-        while (!run.tryAppendReport(report)) {
-            appendRun(run);
-        }
-    }
-
-    private void appendRun(ReportRunWriter run) {
-        if (!run.isEmpty()) {
-            target.appendEntry(ReportRunEntryEncoder.TEMPLATE_ID, run.getBytes(), run.getLength());
-            run.clear();
-        }
     }
 }

@@ -41,21 +41,21 @@ public final class WarmUp {
     }
 
     /** Applies entries to a private state machine on a daemon thread, which takes about 0.5 s in a cold JVM. */
-    public static CompletableFuture<Void> startReplay() {
-        return CompletableFuture.runAsync(WarmUp::runReplay, WarmUp::startThread);
+    public static CompletableFuture<Void> startReplay(Set<VenueProtocolName> protocols) {
+        return CompletableFuture.runAsync(() -> runReplay(protocols), WarmUp::startThread);
     }
 
-    private static void runReplay() {
+    private static void runReplay(Set<VenueProtocolName> protocols) {
         try (WarmUpEngine engine = new WarmUpEngine()) {
-            new ReplayWarmUp(engine).applyRequests(REPLAY_REQUEST_COUNT);
+            new ReplayWarmUp(engine, protocols).applyRequests(REPLAY_REQUEST_COUNT);
         }
     }
 
     /** An operator can enable these limits or start a price feed at the peak. */
-    static void runOptionalLimits(BooleanSupplier isSuspended) {
+    static void runOptionalLimits(Set<VenueProtocolName> protocols, BooleanSupplier isSuspended) {
         try (WarmUpEngine engine = new WarmUpEngine()) {
             WarmUpMarket.createOptionalLimits(WarmUpEngine.STRATEGY_ID).forEach(engine::applyCommand);
-            ReplayWarmUp requests = new ReplayWarmUp(engine);
+            ReplayWarmUp requests = new ReplayWarmUp(engine, protocols);
             for (int update = 1; update <= PRICE_UPDATE_COUNT && !isSuspended.getAsBoolean(); update++) {
                 requests.applyRequests(update * REQUESTS_PER_PRICE_UPDATE);
                 engine.applyCommand(WarmUpMarket.createPriceUpdate(update));
@@ -73,7 +73,7 @@ public final class WarmUp {
                 LockSupport.parkNanos(SUSPENSION_POLL_INTERVAL_NS);
                 continue;
             }
-            runOptionalLimits(isSuspended);
+            runOptionalLimits(protocols, isSuspended);
             try (WarmUpCluster cluster = new WarmUpCluster(layout, protocols)) {
                 awaitFirstOrder(cluster, isSuspended);
                 long deadlineNs = System.nanoTime() + remainingNs;

@@ -128,8 +128,7 @@ final class WarmUpCluster implements StageThreads, AutoCloseable {
                 .groupCount(1)
                 .venueNames(WarmUpMarket.VENUES)
                 .fixVenues(
-                        name -> protocols.contains(VenueProtocolName.FIX)
-                                && (protocols.size() == 1 || name.equals(WarmUpMarket.VENUES.get(0))),
+                        name -> WarmUpMarket.isFixVenue(name, protocols),
                         List.of("sequence_reset=never", "probe_interval_ms=0"))
                 .strategies(IntStream.rangeClosed(1, STRATEGY_COUNT)
                         .mapToObj(id -> new StrategyConfiguration(id, WarmUpMarket.ACCOUNTS, 1))

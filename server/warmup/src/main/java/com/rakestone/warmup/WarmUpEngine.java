@@ -32,8 +32,8 @@ import org.agrona.sbe.MessageEncoderFlyweight;
 /** A private state machine and event store with an open day, one session for each venue and one logged-on strategy. */
 final class WarmUpEngine implements EngineOutput, AutoCloseable {
     static final int STRATEGY_ID = 1;
+    static final long EPOCH = 1;
 
-    private static final long EPOCH = 1;
     private static final long BATCH_INTERVAL_NS = 100_000;
     private static final int MAX_BATCH_LENGTH = 64 << 10;
 
@@ -57,7 +57,6 @@ final class WarmUpEngine implements EngineOutput, AutoCloseable {
         applyCommand(new Command.ApplySymbols(data.symbols()));
         applyCommand(new Command.ApplyLimits(data.limits(), false));
         applyCommand(new Command.OpenDay(data.tradingDay()));
-        batch.setMemory(0, Frame.HEADER_LENGTH + LogonEntryEncoder.BLOCK_LENGTH, (byte) 0);
         appendEntry(new LogonEntryEncoder())
                 .epoch(EPOCH)
                 .strategyId(STRATEGY_ID)
@@ -66,9 +65,10 @@ final class WarmUpEngine implements EngineOutput, AutoCloseable {
         applyBatch();
     }
 
-    /** Appends a fixed-length entry to the batch, and wraps {@code encoder} around its body. */
+    /** Appends a fixed-length entry of zeros to the batch, and wraps {@code encoder} around its body. */
     <E extends MessageEncoderFlyweight> E appendEntry(E encoder) {
         encoder.wrap(batch, Frame.putHeader(batch, batchLength, encoder.sbeTemplateId(), encoder.sbeBlockLength()));
+        batch.setMemory(encoder.offset(), encoder.sbeBlockLength(), (byte) 0);
         batchLength = encoder.limit();
         return encoder;
     }

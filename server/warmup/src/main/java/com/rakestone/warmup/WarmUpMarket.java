@@ -1,5 +1,6 @@
 package com.rakestone.warmup;
 
+import com.rakestone.config.VenueProtocolName;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.engine.api.LimitValues;
@@ -47,6 +48,11 @@ final class WarmUpMarket {
             LIMITS.stream().map(AccountLimits::account).toList();
 
     private WarmUpMarket() {}
+
+    /** The venues together have the {@code protocols} of the real cluster. */
+    static boolean isFixVenue(String venue, Set<VenueProtocolName> protocols) {
+        return protocols.contains(VenueProtocolName.FIX) && (protocols.size() == 1 || venue.equals(VENUES.get(0)));
+    }
 
     /** Returns the commands that enable every optional limit for the first account and {@code strategyId}. */
     static List<Command> createOptionalLimits(int strategyId) {

@@ -2,15 +2,19 @@ package com.rakestone.warmup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.rakestone.config.VenueProtocolName;
 import com.rakestone.engine.api.VenueQueue;
 import java.util.List;
-import org.junit.jupiter.api.Test;
+import java.util.Set;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class ReplayWarmUpTest {
-    @Test
-    void nearlyEveryRequestIsAdmittedAndAnsweredWithoutAnAlarm() {
+    @ParameterizedTest
+    @EnumSource
+    void nearlyEveryRequestIsAdmittedAndAnsweredWithoutAnAlarm(VenueProtocolName protocol) {
         try (WarmUpEngine target = new WarmUpEngine()) {
-            new ReplayWarmUp(target).applyRequests(20_000);
+            new ReplayWarmUp(target, Set.of(protocol)).applyRequests(20_000);
 
             List<VenueQueue> queues = List.of(target.engine.getVenueQueue(1), target.engine.getVenueQueue(2));
             assertThat(queues.stream()

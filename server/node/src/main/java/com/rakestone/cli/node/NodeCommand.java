@@ -8,10 +8,12 @@ import com.rakestone.cli.ExitCodes;
 import com.rakestone.config.Address;
 import com.rakestone.config.NodeTuning;
 import com.rakestone.config.VenueConfiguration;
+import com.rakestone.config.VenueProtocolName;
 import com.rakestone.storage.disk.StorageException;
 import com.rakestone.warmup.WarmUp;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
@@ -68,7 +70,7 @@ abstract class NodeCommand extends BaseCommand {
             System.gc();
         } else if (!warmUpDuration.isZero() && hasStateMachine()) {
             // Compiles the engine while the snapshot is loaded or copied. See journal/catch-up.md.
-            var unused = logFailure(WarmUp.startReplay());
+            var unused = logFailure(WarmUp.startReplay(getVenueProtocols()));
         }
         RunningNode node = startNode();
         if (!isWarmUpFirst) {
@@ -89,13 +91,13 @@ abstract class NodeCommand extends BaseCommand {
     }
 
     CompletableFuture<@Nullable Void> startWarmUp(Duration duration, BooleanSupplier isSuspended) {
-        return logFailure(WarmUp.start(
-                duration,
-                configuration.get().deriveLayout(),
-                configuration.get().venues().stream()
-                        .map(VenueConfiguration::protocol)
-                        .collect(Collectors.toSet()),
-                isSuspended));
+        return logFailure(WarmUp.start(duration, configuration.get().deriveLayout(), getVenueProtocols(), isSuspended));
+    }
+
+    private Set<VenueProtocolName> getVenueProtocols() {
+        return configuration.get().venues().stream()
+                .map(VenueConfiguration::protocol)
+                .collect(Collectors.toSet());
     }
 
     private static CompletableFuture<@Nullable Void> logFailure(CompletableFuture<Void> warmUp) {
