@@ -57,6 +57,7 @@ final class TakeoverLog {
         private final long inDoubtCount;
         private final long servingTimeNs = clock.nanoTime();
         private final long servingWallClockTimeNs = wallClock.nanoTime();
+        private volatile boolean isComplete;
         private int remainingStageCount;
         private long resentCount;
 
@@ -69,8 +70,14 @@ final class TakeoverLog {
         synchronized void onStageReconciled(long stageResentCount) {
             resentCount += stageResentCount;
             if (--remainingStageCount == 0) {
+                isComplete = true;
                 addReport(createReport());
             }
+        }
+
+        /** Returns whether every session is sending or down. */
+        boolean isComplete() {
+            return isComplete;
         }
 
         private TakeoverReport createReport() {

@@ -133,6 +133,7 @@ public final class VenueStage implements Agent, AutoCloseable {
         context.entries().setEpoch(epoch);
         for (ScheduledSession scheduled : sessionsById.values()) {
             scheduled.session.setServingEpoch(epoch);
+            scheduled.backlogHold.setTakeover(measurement);
             scheduled.sendEntry.markReady();
         }
         takeover = measurement;
@@ -226,6 +227,7 @@ public final class VenueStage implements Agent, AutoCloseable {
         private final ReadyQueue<ScheduledSession>.Entry sendEntry = sendQueue.createEntry(this);
         private final ReadyQueue<ScheduledSession>.Entry receiveEntry = receiveQueue.createEntry(this);
         private final DeadlineQueue.Timer timer = deadlines.createTimer(sendEntry::markReady);
+        private final BacklogHold backlogHold = new BacklogHold();
         private final VenueSession session;
         private boolean isReachable;
         private boolean isRefused;
@@ -253,8 +255,10 @@ public final class VenueStage implements Agent, AutoCloseable {
 
         int sendRequests(long nowNs) {
             session.pollConnection(nowNs);
-            int sentCount = session.pacer.isSendDue(nowNs) ? session.adapter.sendRequests(nowNs) : 0;
+            boolean isSendDue = session.pacer.isSendDue(nowNs) && !backlogHold.pollHold(session.adapter, nowNs);
+            int sentCount = isSendDue ? session.adapter.sendRequests(nowNs) : 0;
             if (sentCount > 0) {
+                backlogHold.recordRequests(sentCount);
                 session.pacer.onSend(sentCount, channels.strategies().getExcessLatencyNs(), nowNs);
                 sendEntry.markReady();
             }
