@@ -16,6 +16,7 @@ import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.engine.api.LimitValues;
 import com.rakestone.engine.api.ResultData;
 import com.rakestone.engine.api.Topology;
+import com.rakestone.protocol.Scale;
 import com.rakestone.protocol.reference.AccountLimits;
 import com.rakestone.protocol.reference.LimitTable;
 import com.rakestone.protocol.reference.LimitType;
@@ -56,7 +57,7 @@ class CommandTest {
         assertAcked(fixture.submitOrder(createUnrelatedOrder(2)));
         assertThat(fixture.applyCommand(new Command.QueryOpenOrders(target)).data())
                 .isEqualTo(new ResultData.OpenOrders(
-                        1, List.of(new ResultData.OpenOrder(1, 1, 1, "MAIN", "XYZ", 10, true))));
+                        1, List.of(new ResultData.OpenOrder(1, 1, 1, "MAIN", "XYZ", 10, true, Scale.DEFAULT_CODE))));
         assertEvents(fixture.getVenue(1).confirmRequests(), "CANCELED 1 KILL_SWITCH");
         assertThat(fixture.applyCommand(new Command.QueryOpenOrders(target)).data())
                 .isEqualTo(new ResultData.OpenOrders(0, List.of()));

@@ -145,9 +145,14 @@ public final class Event {
         return Scale.ofCode(scaleCode);
     }
 
+    /** Returns the decimal places of the three amounts of a denial. */
+    public int getAmountDecimals() {
+        return DenialCauses.getDecimalPlaces(this);
+    }
+
     /** Returns one of the three amounts of a denial as a decimal. */
     public String formatAmount(long amount) {
-        return FixedPoint.formatDecimal(amount, DenialCauses.getDecimalPlaces(this));
+        return FixedPoint.formatDecimal(amount, getAmountDecimals());
     }
 
     /** Returns the cause of a denial in the user's units, or an empty string if its reason has no description. */
@@ -198,9 +203,9 @@ public final class Event {
         if (reason != Reason.NONE) {
             text.append(" reason=").append(reason);
         }
-        appendIfSet(text, "limit", limitAmount, DenialCauses.getDecimalPlaces(this));
-        appendIfSet(text, "used", usedAmount, DenialCauses.getDecimalPlaces(this));
-        appendIfSet(text, "requested", requestedAmount, DenialCauses.getDecimalPlaces(this));
+        appendIfSet(text, "limit", limitAmount, getAmountDecimals());
+        appendIfSet(text, "used", usedAmount, getAmountDecimals());
+        appendIfSet(text, "requested", requestedAmount, getAmountDecimals());
         if (!describeCause().isEmpty()) {
             text.append(" cause=\"").append(describeCause()).append('"');
         }

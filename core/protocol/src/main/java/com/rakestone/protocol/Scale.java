@@ -17,6 +17,9 @@ public record Scale(int priceDecimals, int quantityDecimals) {
     /** The first strategy protocol version that has scales. */
     public static final int STRATEGY_PROTOCOL_VERSION = 5;
 
+    /** The first admin protocol version that has scales. */
+    public static final int ADMIN_PROTOCOL_VERSION = 5;
+
     private static final int FIELD_BIT_COUNT = 4;
     private static final int FIELD_MASK = (1 << FIELD_BIT_COUNT) - 1;
 
@@ -82,6 +85,14 @@ public record Scale(int priceDecimals, int quantityDecimals) {
     /** Returns a decimal without trailing zeros. */
     public BigDecimal toQuantityDecimal(long quantity) {
         return new BigDecimal(formatQuantity(quantity));
+    }
+
+    /**
+     * Returns what divides a quantity times a unit value into a notional amount. A unit value has the decimal places of a price,
+     * but at least those of a notional amount.
+     */
+    public long getNotionalDivisor() {
+        return FixedPoint.getPowerOfTen(Math.max(0, priceDecimals - Prices.DECIMAL_PLACES) + quantityDecimals);
     }
 
     /** Converts a count of whole units, such as an account's limit. It saturates, and leaves a negative value unchanged. */

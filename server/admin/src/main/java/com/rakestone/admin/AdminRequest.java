@@ -58,6 +58,23 @@ public sealed interface AdminRequest {
                 Command.SettleExecutions.class,
                 Command.PackedFile.class);
 
+        /** A halt and a kill work with every release of the command line. */
+        private static final Set<Class<?>> UNSCALED_COMMANDS = Set.of(
+                Command.Halt.class,
+                Command.Kill.class,
+                Command.Resume.class,
+                Command.QueryOpenOrders.class,
+                Command.QueryGroupState.class,
+                Command.QueryTopology.class,
+                Command.SetScopeLimits.class);
+
+        @Override
+        public boolean hasScaledAmounts() {
+            Class<?> type = command.getClass();
+            return (VIEW_COMMANDS.contains(type) || RISK_COMMANDS.contains(type) || type == Command.RegainAccount.class)
+                    && !UNSCALED_COMMANDS.contains(type);
+        }
+
         @Override
         public AdminRole getRequiredRole() {
             if (VIEW_COMMANDS.contains(command.getClass())) {
@@ -101,6 +118,11 @@ public sealed interface AdminRequest {
 
     /** Makes one replica archive its committed entries. It answers UNKNOWN until {@code index} is archived. */
     record ArchiveJournal(long index) implements AdminRequest {}
+
+    /** Returns whether its arguments or its answer may have a price or a quantity in a symbol's scale, which neither states. */
+    default boolean hasScaledAmounts() {
+        return false;
+    }
 
     /** Such a request takes effect without a journal entry, in which the state machine would check its key. */
     default boolean changesMembership() {

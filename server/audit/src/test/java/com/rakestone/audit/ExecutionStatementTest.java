@@ -90,7 +90,7 @@ class ExecutionStatementTest {
 
     @ParameterizedTest
     @CsvSource(textBlock = """
-            32=4, 32=4.5, line 1: tag 32 '4.5' is not a positive integer
+            32=4, 32=-4, line 1: tag 32 '-4' is not a positive number
             31=20.00, 31=abc, line 1: tag 31 'abc' is not a decimal
             54=1, 54=9, line 1: tag 54 '9' is not one of
             17=2, 18=2, line 1: tag 17 is missing
@@ -120,7 +120,7 @@ class ExecutionStatementTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             2,XYZ.N,LONG,4,20 | side 'LONG' is not one of
-            2,XYZ.N,BUY,-4,20 | quantity '-4' must be at least 1
+            2,XYZ.N,BUY,-4,20 | quantity '-4' must be positive
             1.0E+12,XYZ.N,BUY,4,20 | execution_id '1.0E+12' was rounded
             """)
     void invalidCsvNamesTheLineColumnAndValue(String row, String expectedMessage) {

@@ -3,17 +3,18 @@ package com.rakestone.config;
 import com.rakestone.config.csv.CsvColumns;
 import com.rakestone.config.csv.CsvReader;
 import com.rakestone.config.csv.CsvWriter;
+import com.rakestone.protocol.Scale;
 import com.rakestone.protocol.reference.AccountLimits;
 import com.rakestone.protocol.reference.LimitTable;
 import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.reference.SymbolLimits;
+import com.rakestone.protocol.reference.SymbolScales;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.ToLongFunction;
@@ -38,7 +39,13 @@ public final class LimitsFile {
 
     private LimitsFile() {}
 
+    /** Reads a file whose symbols all have the default scale. */
     public static LimitTable read(Path file) {
+        return read(file, SymbolScales.DEFAULT);
+    }
+
+    /** An override is in the scale of its symbol. */
+    public static LimitTable read(Path file, SymbolScales scales) {
         List<AccountLimits> accounts = new ArrayList<>();
         List<SymbolLimits> overrides = new ArrayList<>();
         Map<String, Set<String>> symbolsByAccount = new HashMap<>();
@@ -54,9 +61,9 @@ public final class LimitsFile {
                 }
                 firstLineNumbers.putIfAbsent(account, reader.getLineNumber());
                 if (symbol.equals(ALL_SYMBOLS)) {
-                    accounts.add(AccountLimits.of(account, type -> readLimit(reader, type)));
+                    accounts.add(AccountLimits.of(account, type -> readLimit(reader, type, Scale.DEFAULT)));
                 } else {
-                    overrides.add(readSymbolRow(reader, account, symbol));
+                    overrides.add(readSymbolRow(reader, account, symbol, scales.getScale(symbol)));
                 }
             }
         }
@@ -70,16 +77,26 @@ public final class LimitsFile {
     }
 
     public static void write(Path file, LimitTable limits) {
+        write(file, limits, SymbolScales.DEFAULT);
+    }
+
+    public static void write(Path file, LimitTable limits, SymbolScales scales) {
         try (CsvWriter writer = CsvWriter.create(file, WRITTEN_COLUMNS)) {
-            writeRows(writer, limits);
+            writeRows(writer, limits, scales);
         }
         DurableFiles.syncFile(file);
     }
 
     /** Writes {@code limits} to a writer that was created with {@link #WRITTEN_COLUMNS}. */
-    public static void writeRows(CsvWriter writer, LimitTable limits) {
-        limits.accounts().forEach(row -> writeRow(writer.addText(row.account()).addText(ALL_SYMBOLS), row::getLimit));
-        limits.overrides().forEach(row -> writeRow(writer.addText(row.account()).addText(row.symbol()), row::getLimit));
+    private static void writeRows(CsvWriter writer, LimitTable limits, SymbolScales scales) {
+        limits.accounts()
+                .forEach(row ->
+                        writeRow(writer.addText(row.account()).addText(ALL_SYMBOLS), row::getLimit, Scale.DEFAULT));
+        limits.overrides()
+                .forEach(row -> writeRow(
+                        writer.addText(row.account()).addText(row.symbol()),
+                        row::getLimit,
+                        scales.getScale(row.symbol())));
     }
 
     private static Stream<String> streamLimitColumns(boolean isRequired) {
@@ -88,19 +105,19 @@ public final class LimitsFile {
                 .map(LimitType::getColumnName);
     }
 
-    private static void writeRow(CsvWriter writer, ToLongFunction<LimitType> limits) {
+    private static void writeRow(CsvWriter writer, ToLongFunction<LimitType> limits, Scale scale) {
         for (LimitType type : LimitType.DISPLAY_ORDER) {
             long value = limits.applyAsLong(type);
             if (value == LimitType.UNSET) {
                 writer.addEmpty();
             } else {
-                writer.addText(type.formatValue(value));
+                writer.addText(type.formatValue(value, scale));
             }
         }
         writer.endRow();
     }
 
-    private static SymbolLimits readSymbolRow(CsvReader reader, String account, String symbol) {
+    private static SymbolLimits readSymbolRow(CsvReader reader, String account, String symbol, Scale scale) {
         for (LimitType type : LimitType.ALL) {
             String column = type.getColumnName();
             if (!type.isPerSymbol() && !reader.isEmpty(column)) {
@@ -110,26 +127,25 @@ public final class LimitsFile {
         return new SymbolLimits(
                 account,
                 symbol,
-                readLimit(reader, LimitType.MAX_LONG_POSITION),
-                readLimit(reader, LimitType.MAX_SHORT_POSITION));
+                readLimit(reader, LimitType.MAX_LONG_POSITION, scale),
+                readLimit(reader, LimitType.MAX_SHORT_POSITION, scale));
     }
 
-    private static long readLimit(CsvReader reader, LimitType type) {
+    private static long readLimit(CsvReader reader, LimitType type, Scale scale) {
         String column = type.getColumnName();
         if (!type.isRequired() && reader.isEmpty(column)) {
             return LimitType.UNSET;
         }
-        String text = reader.getText(column).toLowerCase(Locale.ROOT);
         if (type.isMode()) {
-            return switch (text) {
-                case "true", "yes", "1" -> 1;
-                case "false", "no", "0" -> 0;
-                default -> throw reader.createError(column, "must be true or false");
-            };
+            return reader.getBoolean(column) ? 1 : 0;
         }
-        if (type.acceptsNone() && text.equals("none")) {
+        if (type.acceptsNone() && reader.getText(column).equalsIgnoreCase("none")) {
             return LimitType.NONE;
         }
-        return type.isNotional() ? reader.getPrice(column, 0) : reader.getLong(column, 0, Long.MAX_VALUE);
+        long limit = type.isNotional() ? reader.getPrice(column) : reader.getQuantity(column, scale);
+        if (limit < 0) {
+            throw reader.createError(column, "must be at least 0");
+        }
+        return limit;
     }
 }

@@ -3,6 +3,7 @@ package com.rakestone.config;
 import com.rakestone.config.csv.CsvColumns;
 import com.rakestone.config.csv.CsvReader;
 import com.rakestone.protocol.reference.OpeningPosition;
+import com.rakestone.protocol.reference.SymbolScales;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -14,12 +15,19 @@ public final class PositionsFile {
 
     private PositionsFile() {}
 
+    /** Reads a file whose symbols all have the default scale. */
     public static List<OpeningPosition> read(Path file) {
+        return read(file, SymbolScales.DEFAULT);
+    }
+
+    public static List<OpeningPosition> read(Path file, SymbolScales scales) {
         Map<String, OpeningPosition> positions = new LinkedHashMap<>();
         try (CsvReader reader = CsvReader.open(file, COLUMNS)) {
             while (reader.readRow()) {
-                OpeningPosition row = new OpeningPosition(
-                        reader.getRowName("account"), reader.getRowName("symbol"), reader.getLong("position"));
+                String account = reader.getRowName("account");
+                String symbol = reader.getRowName("symbol");
+                OpeningPosition row =
+                        new OpeningPosition(account, symbol, reader.getQuantity("position", scales.getScale(symbol)));
                 if (positions.put(row.account() + '\n' + row.symbol(), row) != null) {
                     throw reader.createError("symbol", "appears twice for account '" + row.account() + "'");
                 }

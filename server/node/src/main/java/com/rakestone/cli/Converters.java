@@ -7,6 +7,7 @@ import com.rakestone.protocol.Prices;
 import com.rakestone.protocol.TradingDays;
 import com.rakestone.protocol.sbe.Side;
 import com.rakestone.protocol.sbe.TimeInForce;
+import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.time.format.DateTimeFormatter;
@@ -30,12 +31,21 @@ public final class Converters {
         }
     }
 
-    /** As {@link Price}, with an optional minus sign. */
-    public static final class PriceOffset implements ITypeConverter<Long> {
+    /** Converts a decimal of either sign, whose scale is not known yet. */
+    public static final class Decimal implements ITypeConverter<BigDecimal> {
         @Override
-        public Long convert(String text) {
-            requireMatch(text, "-?\\d{1,14}(\\.\\d{1,4}0*)?", "a decimal with at most 4 decimal places");
-            return Prices.parse(text);
+        public BigDecimal convert(String text) {
+            requireMatch(text, "-?\\d{1,18}(\\.\\d{1,12}0*)?", "a decimal with at most 12 decimal places");
+            return new BigDecimal(text);
+        }
+    }
+
+    /** As {@link Decimal}, for a value that is not negative. */
+    public static final class Quantity implements ITypeConverter<BigDecimal> {
+        @Override
+        public BigDecimal convert(String text) {
+            requireMatch(text, "\\d{1,18}(\\.\\d{1,9}0*)?", "a non-negative decimal with at most 9 decimal places");
+            return new BigDecimal(text);
         }
     }
 

@@ -1,5 +1,6 @@
 package com.rakestone.cli;
 
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -61,6 +62,8 @@ public final class Table {
     static String toSingleLine(Object value) {
         return value instanceof Optional<?> optional
                 ? optional.map(Table::toSingleLine).orElse("-")
-                : CONTROL_CHARACTER.matcher(value.toString()).replaceAll(" ");
+                : CONTROL_CHARACTER
+                        .matcher(value instanceof BigDecimal number ? number.toPlainString() : value.toString())
+                        .replaceAll(" ");
     }
 }

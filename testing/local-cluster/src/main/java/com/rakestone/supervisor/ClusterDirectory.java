@@ -5,8 +5,7 @@ import com.rakestone.admin.Outcome;
 import com.rakestone.config.ClusterBuilder;
 import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.config.InvalidInputException;
-import com.rakestone.config.LimitsFile;
-import com.rakestone.config.SymbolsFile;
+import com.rakestone.config.ReferenceFiles;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.io.Writer;
@@ -45,8 +44,8 @@ public final class ClusterDirectory {
         // The configuration file appears last, so that an interrupted creation is never resumed as a cluster.
         Path draftFile = configurationFile.resolveSibling("cluster.toml.new");
         configuration.write(draftFile);
-        SymbolsFile.write(configuration.symbolsFile(), referenceData.symbols());
-        LimitsFile.write(configuration.limitsFile(), referenceData.limits());
+        new ReferenceFiles(referenceData.symbols(), referenceData.limits())
+                .write(configuration.symbolsFile(), configuration.limitsFile());
         try {
             runFormat(draftFile);
         } catch (AdminException refusal) {

@@ -79,7 +79,8 @@ final class DetachedOrderQuery {
                 state.accounts.getName(orders.getInt(row, DetachedOrderTable.ACCOUNT_ID)),
                 state.symbols.getName(OrderTerms.getSymbolId(orders.get(row, DetachedOrderTable.ATTRIBUTES))),
                 orders.get(row, DetachedOrderTable.QUANTITY),
-                true);
+                true,
+                state.symbols.getScaleCode(OrderTerms.getSymbolId(orders.get(row, DetachedOrderTable.ATTRIBUTES))));
     }
 
     private OpenOrder describeSum(int row) {
@@ -91,7 +92,8 @@ final class DetachedOrderQuery {
                 key.account(),
                 key.symbol(),
                 sums.get(row, CarriedExposureTable.QUANTITY),
-                true);
+                true,
+                state.symbols.getScaleCode(state.symbols.findId(key.symbol())));
     }
 
     private int getVenueId(int sessionId) {

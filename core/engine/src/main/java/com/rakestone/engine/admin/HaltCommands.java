@@ -118,6 +118,7 @@ final class HaltCommands {
                 key.account(),
                 key.symbol(),
                 orders.getOpenQuantity(order),
-                !orders.isCancelable(order));
+                !orders.isCancelable(order),
+                state.symbols.getScaleCode(state.getSymbolId(order)));
     }
 }

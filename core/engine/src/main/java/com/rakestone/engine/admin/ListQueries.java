@@ -2,10 +2,12 @@ package com.rakestone.engine.admin;
 
 import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
+import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.ResultData;
 import com.rakestone.engine.state.OrderTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.state.SymbolTable;
+import com.rakestone.protocol.Scale;
 import com.rakestone.protocol.reference.SymbolTerms;
 import com.rakestone.protocol.sbe.HaltScope;
 import java.util.ArrayList;
@@ -50,6 +52,9 @@ public final class ListQueries {
 
     /** {@code cursor} is a symbol ID. An empty {@code symbol} selects every symbol. */
     ResultData listSymbols(String symbol, int cursor) {
+        if (symbol.equals(Command.QuerySymbols.SCALED.symbol())) {
+            return listScaledSymbols(cursor);
+        }
         if (!symbol.isEmpty()) {
             return new ResultData.SymbolRows(
                     List.of(describeSymbol(Validation.requireKnownName("symbol", state.symbols, symbol))));
@@ -63,6 +68,20 @@ public final class ListQueries {
                         .toList()),
                 endId,
                 state.symbols.size());
+    }
+
+    private ResultData listScaledSymbols(int cursor) {
+        SymbolTable symbols = state.symbols;
+        Validation.requireRange("cursor", cursor, 0, symbols.size());
+        int[] symbolIds = IntStream.range(cursor, symbols.hasScales() ? symbols.size() : cursor)
+                .filter(symbolId -> symbols.getScaleCode(symbolId) != Scale.DEFAULT_CODE)
+                .limit(MAX_ROW_COUNT)
+                .toArray();
+        return createPage(
+                new ResultData.SymbolRows(
+                        IntStream.of(symbolIds).mapToObj(this::describeSymbol).toList()),
+                symbolIds.length == MAX_ROW_COUNT ? symbolIds[MAX_ROW_COUNT - 1] + 1 : symbols.size(),
+                symbols.size());
     }
 
     private static ResultData createPage(ResultData rows, int nextCursor, int endCursor) {

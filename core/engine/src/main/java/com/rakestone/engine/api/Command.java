@@ -294,7 +294,10 @@ public sealed interface Command {
     record QueryOrders(HaltTarget target) implements Command {}
 
     /** Returns {@link ResultData.SymbolRows} of one symbol, or of all if {@code symbol} is empty. */
-    record QuerySymbols(String symbol) implements Command {}
+    record QuerySymbols(String symbol) implements Command {
+        /** Selects the symbols whose scale is not the default. A group before version 5 refuses it, and has none. */
+        public static final QuerySymbols SCALED = new QuerySymbols(LimitValues.ALL_SYMBOLS);
+    }
 
     /** Returns {@link ResultData.CurrentTopology}. */
     record QueryTopology() implements Command {}

@@ -263,5 +263,6 @@ public sealed interface ResultData {
             String account,
             String symbol,
             long openQuantity,
-            boolean isCancelPending) {}
+            boolean isCancelPending,
+            int scaleCode) {}
 }

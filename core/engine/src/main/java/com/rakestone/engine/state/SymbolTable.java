@@ -5,9 +5,7 @@ import com.rakestone.engine.risk.Amounts;
 import com.rakestone.engine.table.BytesColumn;
 import com.rakestone.engine.table.Column;
 import com.rakestone.engine.table.RowLayout;
-import com.rakestone.protocol.FixedPoint;
 import com.rakestone.protocol.Names;
-import com.rakestone.protocol.Prices;
 import com.rakestone.protocol.Scale;
 import com.rakestone.protocol.reference.SymbolTerms;
 import com.rakestone.protocol.reference.TradingRules;
@@ -127,7 +125,8 @@ public final class SymbolTable extends NamedTable {
     public long computeNotional(int symbolId, long quantity, long value) {
         return getScaleCode(symbolId) == Scale.DEFAULT_CODE
                 ? Amounts.multiplySaturated(quantity, value)
-                : Amounts.multiplyAndDivideUp(quantity, value, getNotionalDivisor(symbolId));
+                : Amounts.multiplyAndDivideUp(
+                        quantity, value, getScale(symbolId).getNotionalDivisor());
     }
 
     /** Returns the highest quantity whose {@link #computeNotional notional} at the positive {@code value} is at most {@code notional}. */
@@ -136,16 +135,10 @@ public final class SymbolTable extends NamedTable {
             return notional / value;
         }
         return BigInteger.valueOf(notional)
-                .multiply(BigInteger.valueOf(getNotionalDivisor(symbolId)))
+                .multiply(BigInteger.valueOf(getScale(symbolId).getNotionalDivisor()))
                 .divide(BigInteger.valueOf(value))
                 .min(BigInteger.valueOf(Long.MAX_VALUE))
                 .longValueExact();
-    }
-
-    private long getNotionalDivisor(int symbolId) {
-        Scale scale = getScale(symbolId);
-        return FixedPoint.getPowerOfTen(
-                Math.max(0, scale.priceDecimals() - Prices.DECIMAL_PLACES) + scale.quantityDecimals());
     }
 
     /** Returns the tick size that applies at {@code price}. */

@@ -3,6 +3,7 @@ package com.rakestone.engine.upgrade;
 import com.rakestone.engine.api.SymbolCatalog;
 import com.rakestone.protocol.InboundMessage;
 import com.rakestone.protocol.NameTable;
+import com.rakestone.protocol.Scale;
 import com.rakestone.protocol.VenueReport;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
@@ -21,6 +22,8 @@ final class FrozenValues {
     static final Map<String, Object> ADDED_COMPONENTS = Map.of(
             "ReferenceSnapshot.catalog",
             SymbolCatalog.EMPTY,
+            "OpenOrder.scaleCode",
+            Scale.DEFAULT_CODE,
             "SymbolRow.terms",
             Optional.empty(),
             "Topology.poolMembers",

@@ -1,7 +1,9 @@
 package com.rakestone.protocol.reference;
 
+import com.rakestone.protocol.FixedPoint;
 import com.rakestone.protocol.Prices;
 import com.rakestone.protocol.Scale;
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
@@ -77,6 +79,12 @@ public enum LimitType {
 
     public long getDisablingValue() {
         return isMode() ? 0 : NONE;
+    }
+
+    /** Returns an amount of this type, in a symbol with {@code scale}, in the user's units. */
+    public BigDecimal toDecimal(long amount, Scale scale) {
+        return new BigDecimal(FixedPoint.formatDecimal(
+                amount, isNotional() ? Prices.DECIMAL_PLACES : isQuantity() ? scale.quantityDecimals() : 0));
     }
 
     /** As {@link #formatValue(long)}, for a limit in a symbol with {@code scale}. */

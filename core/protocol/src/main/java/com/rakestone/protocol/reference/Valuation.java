@@ -45,6 +45,9 @@ public record Valuation(long multiplier, String currency, long exchangeRate) {
 
     /** Returns why the fields are invalid for a symbol with {@code scale}, if they are. */
     public Optional<String> findProblem(Scale scale) {
+        if (equals(IDENTITY)) {
+            return Optional.empty();
+        }
         BigDecimal maxFactor =
                 MAX_FACTOR.movePointLeft(countMissingPlaces(scale)).stripTrailingZeros();
         if (!currency.isEmpty() && !isValidCurrency(currency)) {

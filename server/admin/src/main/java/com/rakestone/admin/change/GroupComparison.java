@@ -11,6 +11,7 @@ import com.rakestone.engine.api.ResultData;
 import com.rakestone.engine.api.ResultData.GroupState;
 import com.rakestone.engine.api.Topology;
 import com.rakestone.protocol.reference.ScopeLimitType;
+import com.rakestone.protocol.reference.SymbolScales;
 import com.rakestone.protocol.sbe.HaltScope;
 import java.util.Collection;
 import java.util.List;
@@ -109,11 +110,13 @@ public final class GroupComparison {
     }
 
     private Stream<String> streamDoubtfulTransfers(Set<String> confirmedAccounts) {
+        SymbolScales scales = new GroupScales(requests, states.getGroupIds());
         return states.getGroupIds().stream()
                 .flatMap(groupId -> ExecutionTransfers.listDoubtfulExecutions(requests, states, groupId).stream()
                         .map(ResultData.MovedExecution::change)
                         .filter(change -> !confirmedAccounts.contains(change.account()))
-                        .map(change -> "group " + groupId + " has recovered a late execution of " + change.position()
+                        .map(change -> "group " + groupId + " has recovered a late execution of "
+                                + scales.getScale(change.symbol()).formatQuantity(change.position())
                                 + " in " + change.symbol() + " for account '" + change.account()
                                 + "', which has moved several times since the backup and may include it; set its"
                                 + " positions to those at the venues, then add --confirm-account " + change.account()));

@@ -7,6 +7,7 @@ import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.ResultData;
 import com.rakestone.engine.api.ResultData.GroupState;
 import com.rakestone.protocol.reference.SymbolDefinition;
+import com.rakestone.protocol.reference.SymbolTerms;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -39,12 +40,14 @@ final class GroupSymbols {
         GroupValues<String> terms = new GroupValues<>();
         rowsByGroupId.forEach((groupId, rows) -> {
             if (holdsAccounts(groupId)) {
-                rows.forEach(row ->
-                        terms.addValue(row.symbol(), groupId, List.of(row.tickSize(), row.lotSize(), row.valuation())));
+                rows.forEach(row -> terms.addValue(
+                        row.symbol(),
+                        groupId,
+                        List.of(row.tickSize(), row.lotSize(), row.valuation(), row.getTerms())));
             }
         });
         return terms.listDifferences(
-                symbol -> "tick size, lot size, multiplier or exchange rate for symbol '" + symbol + "'",
+                symbol -> "tick size, lot size, terms, multiplier or exchange rate for symbol '" + symbol + "'",
                 "'symbols apply' or 'symbols set-rate'");
     }
 
@@ -92,12 +95,13 @@ final class GroupSymbols {
                 row.tickSize(),
                 row.lotSize(),
                 getBasisPoints(row),
-                Optional.of(row.valuation()));
+                Optional.of(row.valuation()),
+                row.terms().or(() -> Optional.of(SymbolTerms.DEFAULT)));
     }
 
     /** A row from an earlier version or release has only the band's ends, which are rounded. */
     static int getBasisPoints(ResultData.SymbolRow row) {
-        if (row.priceBandBasisPoints() != 0) {
+        if (row.priceBandBasisPoints() != 0 || row.terms().isPresent()) {
             return row.priceBandBasisPoints();
         }
         long price = getReferencePrice(row);
@@ -109,6 +113,8 @@ final class GroupSymbols {
     }
 
     private static long getReferencePrice(ResultData.SymbolRow row) {
-        return row.referencePrice() != 0 ? row.referencePrice() : (row.minPrice() + row.maxPrice()) / 2;
+        return row.referencePrice() != 0 || row.terms().isPresent()
+                ? row.referencePrice()
+                : (row.minPrice() + row.maxPrice()) / 2;
     }
 }

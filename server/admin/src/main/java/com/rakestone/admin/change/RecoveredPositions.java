@@ -3,6 +3,8 @@ package com.rakestone.admin.change;
 import com.rakestone.admin.GroupRequests;
 import com.rakestone.engine.api.ResultData.BookedPosition;
 import com.rakestone.engine.api.ResultData.GroupState;
+import com.rakestone.protocol.Scale;
+import com.rakestone.protocol.reference.SymbolScales;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -17,6 +19,7 @@ final class RecoveredPositions {
         if (states.streamStates().filter(GroupState::isRestoreUnconfirmed).count() < 2) {
             return Stream.empty();
         }
+        SymbolScales scales = new GroupScales(requests, states.getGroupIds());
         AccountHolders holders = new AccountHolders(states);
         return states.getGroupIds().stream()
                 .filter(groupId -> states.getState(groupId).isRestoreUnconfirmed())
@@ -27,12 +30,14 @@ final class RecoveredPositions {
                         .flatMap(row -> holders
                                 .findHolderId(row.account())
                                 .filter(holderId -> states.getState(holderId).isRestoreUnconfirmed())
-                                .map(holderId -> describeConflict(row, groupId, holderId))
+                                .map(holderId ->
+                                        describeConflict(row, scales.getScale(row.symbol()), groupId, holderId))
                                 .stream()));
     }
 
-    private static String describeConflict(BookedPosition row, int groupId, int holderId) {
-        return "group " + groupId + " has recovered a position of " + row.netQuantity() + " in " + row.symbol()
+    private static String describeConflict(BookedPosition row, Scale scale, int groupId, int holderId) {
+        return "group " + groupId + " has recovered a position of " + scale.formatQuantity(row.netQuantity()) + " in "
+                + row.symbol()
                 + " for account '" + row.account() + "', which the backup of its holder, group " + holderId
                 + ", may lack; run 'config apply --abandon-account " + row.account()
                 + "' and then set the account's positions to those at the venues";

@@ -14,7 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
 
-/** Applies a file of symbols, unless an empty cell would reset a band width, a multiplier or a currency to its default. */
+/** Applies a file of symbols, unless an empty cell would reset a symbol's own value to the default. */
 public final class SymbolLoad {
     private SymbolLoad() {}
 
@@ -35,8 +35,8 @@ public final class SymbolLoad {
             if (result.data() instanceof ResultData.SymbolRows current) {
                 current.rows()
                         .forEach(symbol -> Optional.ofNullable(rowsBySymbol.get(symbol.symbol()))
-                                .flatMap(row ->
-                                        row.findImplicitReset(GroupSymbols.getBasisPoints(symbol), symbol.valuation()))
+                                .flatMap(row -> row.findImplicitReset(
+                                        GroupSymbols.getBasisPoints(symbol), symbol.valuation(), symbol.getTerms()))
                                 .ifPresent(problem -> {
                                     throw new InvalidInputException(problem);
                                 }));
@@ -45,12 +45,8 @@ public final class SymbolLoad {
         return states.mergeFailures(requests.executeInGroups(groupIds, origin, groupId -> buildCommand(rows)));
     }
 
-    /** Only a row with a valuation can end one. */
     private static Command buildCommand(List<SymbolsFile.Row> rows) {
-        return new Command.ApplySymbols(rows.stream()
-                .map(row -> !row.emptyColumns().containsAll(List.of("multiplier", "currency"))
-                        ? row.symbol().withExplicitValuation()
-                        : row.symbol())
-                .toList());
+        return new Command.ApplySymbols(
+                rows.stream().map(SymbolsFile.Row::toExplicitDefinition).toList());
     }
 }

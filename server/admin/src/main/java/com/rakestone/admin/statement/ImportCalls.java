@@ -17,7 +17,7 @@ final class ImportCalls {
 
     private ImportCalls() {}
 
-    /** Returns an outcome for each of {@code rows}, which must have a strategy's ClOrdID. */
+    /** Returns an outcome for each of {@code rows}, which must have a strategy's ClOrdID and their symbols' decimal places. */
     static List<ImportOutcome> importRows(
             GroupRequests requests, int groupId, List<StatementRow> rows, boolean isDryRun) {
         Command command = new Command.ImportExecutions(
@@ -57,8 +57,8 @@ final class ImportCalls {
                 id.getClientOrderId(),
                 row.executionId(),
                 row.isBust(),
-                row.quantity(),
-                row.price(),
+                row.quantity().unscaledValue().longValueExact(),
+                row.price().unscaledValue().longValueExact(),
                 row.venueTimeNs());
     }
 }

@@ -2,7 +2,7 @@ package com.rakestone.admin.statement;
 
 import com.rakestone.config.csv.StatementRow;
 import com.rakestone.engine.api.ImportOutcome;
-import java.math.BigInteger;
+import java.math.BigDecimal;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,7 +33,7 @@ final class OrderRows {
     }
 
     static boolean hasSameTerms(StatementRow first, StatementRow second) {
-        return first.quantity() == second.quantity() && first.price() == second.price();
+        return first.quantity().equals(second.quantity()) && first.price().equals(second.price());
     }
 
     void recordRejection() {
@@ -58,15 +58,16 @@ final class OrderRows {
                     .map(row -> Rejection.ofStatus(row, ImportOutcome.Status.ORDER_WORKING))
                     .toList();
         }
-        BigInteger addedQuantity = rows.stream()
-                .map(row -> BigInteger.valueOf(row.isBust() ? -row.quantity() : row.quantity()))
-                .reduce(BigInteger.ZERO, BigInteger::add);
-        if (addedQuantity.compareTo(BigInteger.valueOf(Math.max(0, unfilledQuantity))) <= 0) {
+        BigDecimal addedQuantity = rows.stream()
+                .map(row -> row.isBust() ? row.quantity().negate() : row.quantity())
+                .reduce(BigDecimal.ZERO, BigDecimal::add);
+        BigDecimal unfilled = BigDecimal.valueOf(Math.max(0, unfilledQuantity), addedQuantity.scale());
+        if (addedQuantity.compareTo(unfilled) <= 0) {
             return List.of();
         }
         // A statement with IDs other than the reports' ExecIDs would otherwise double every fill.
-        String problem = "is new, but the new rows of its order add " + addedQuantity
-                + " to its fills, and it had only " + Math.max(0, unfilledQuantity) + " unfilled";
+        String problem = "is new, but the new rows of its order add " + addedQuantity.toPlainString()
+                + " to its fills, and it had only " + unfilled.toPlainString() + " unfilled";
         return rows.stream().map(row -> Rejection.ofExecution(row, problem)).toList();
     }
 }

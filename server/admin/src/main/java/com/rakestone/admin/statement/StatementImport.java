@@ -1,6 +1,7 @@
 package com.rakestone.admin.statement;
 
 import com.rakestone.admin.GroupRequests;
+import com.rakestone.admin.change.GroupScales;
 import com.rakestone.config.SessionConfiguration;
 import com.rakestone.config.VenueConfiguration;
 import com.rakestone.config.csv.StatementRow;
@@ -8,9 +9,12 @@ import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.ImportOutcome;
 import com.rakestone.protocol.FixOrderId;
 import com.rakestone.protocol.InboundMessageCodec;
+import com.rakestone.protocol.Scale;
 import com.rakestone.protocol.sbe.Side;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,6 +45,8 @@ public final class StatementImport {
     private final GroupRequests requests;
     private final Map<Integer, VenueConfiguration> venuesById;
     private final List<Integer> groupIds;
+    private final GroupScales scales;
+    private final Map<String, String> symbolsByVenueSymbol = new HashMap<>();
     private final List<StatementRow> chunk = new ArrayList<>();
     private final Map<OrderKey, OrderRows> rowsByOrder = new LinkedHashMap<>();
     private final Map<Integer, List<StatementRow>> newRowsByGroupId = new TreeMap<>();
@@ -48,6 +54,7 @@ public final class StatementImport {
     private long rejectedCount;
     private long knownCount;
     private long bookedCount;
+    private long roundedCount;
 
     /** {@code venues} are the FIX venues that the statement may be from. */
     public StatementImport(GroupRequests requests, List<VenueConfiguration> venues) {
@@ -59,6 +66,10 @@ public final class StatementImport {
                 .map(SessionConfiguration::group)
                 .distinct()
                 .toList();
+        scales = new GroupScales(requests, groupIds);
+        venues.forEach(venue -> venue.getFix()
+                .getVenueSymbols()
+                .forEach((symbol, venueSymbol) -> symbolsByVenueSymbol.put(venueSymbol, symbol)));
     }
 
     /** Changes nothing. */
@@ -73,7 +84,7 @@ public final class StatementImport {
             addRejection(
                     Rejection.ofExecution(row, "was reformatted as a decimal number; use the venue's original file"));
         } else {
-            chunk.add(row);
+            addToChunk(row);
         }
         if (chunk.size() == CHUNK_LENGTH) {
             checkChunk();
@@ -131,6 +142,11 @@ public final class StatementImport {
         return knownCount;
     }
 
+    /** Returns the rows whose price is finer than their symbol's scale. It is rounded, as in a session's report. */
+    public long getRoundedCount() {
+        return roundedCount;
+    }
+
     public long getBookedCount() {
         return bookedCount;
     }
@@ -142,6 +158,30 @@ public final class StatementImport {
     /** Returns at most {@link #MAX_LISTED_REJECTIONS}, starting with those that caused others. */
     public List<Rejection> listRejections() {
         return List.copyOf(rejections);
+    }
+
+    private void addToChunk(StatementRow row) {
+        Scale scale = getScale(row);
+        if (row.quantity().stripTrailingZeros().scale() > scale.quantityDecimals()
+                || !fitsLong(row.quantity(), scale.quantityDecimals())) {
+            addRejection(new Rejection(
+                    row.lineNumber(), "quantity", row.quantity().toPlainString(), "cannot be expressed with " + scale));
+        } else if (!fitsLong(row.price(), scale.priceDecimals())) {
+            addRejection(new Rejection(
+                    row.lineNumber(), "price", row.price().toPlainString(), "cannot be expressed with " + scale));
+        } else {
+            StatementRow roundedRow = row.roundTo(scale);
+            roundedCount += roundedRow.price().compareTo(row.price()) == 0 ? 0 : 1;
+            chunk.add(roundedRow);
+        }
+    }
+
+    private Scale getScale(StatementRow row) {
+        return scales.getScale(symbolsByVenueSymbol.getOrDefault(row.symbol(), row.symbol()));
+    }
+
+    private static boolean fitsLong(BigDecimal value, int decimalPlaces) {
+        return value.movePointRight(decimalPlaces).abs().compareTo(BigDecimal.valueOf(Long.MAX_VALUE)) <= 0;
     }
 
     private void checkChunk() {
@@ -210,6 +250,9 @@ public final class StatementImport {
         String symbol = venue.getFix().getVenueSymbols().getOrDefault(order.symbol(), order.symbol());
         if (!row.symbol().equals(symbol)) {
             return describeDifference(row, "symbol", row.symbol(), symbol);
+        } else if (!getScale(row).equals(scales.getScale(order.symbol()))) {
+            return Optional.of(new Rejection(
+                    row.lineNumber(), "symbol", row.symbol(), "has other decimals at another venue; name the venue"));
         } else if ((row.side() == Side.BUY) != order.isBuy()) {
             return describeDifference(row, "side", row.side().name(), order.isBuy() ? "BUY" : "SELL");
         }

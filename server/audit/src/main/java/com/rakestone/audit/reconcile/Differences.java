@@ -1,6 +1,9 @@
 package com.rakestone.audit.reconcile;
 
-import com.rakestone.protocol.Prices;
+import com.rakestone.protocol.Scale;
+import com.rakestone.venue.ledger.LedgerRow;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -8,10 +11,34 @@ import java.util.List;
 final class Differences {
     private final List<String> descriptions = new ArrayList<>();
 
-    void compareAmounts(long journalQuantity, long journalPrice, long venueQuantity, long venuePrice) {
-        compareNumber("quantity", journalQuantity, venueQuantity);
-        if (journalPrice != venuePrice) {
-            addDifference("price", Prices.format(journalPrice), Prices.format(venuePrice));
+    void compareAmounts(long journalQuantity, long journalPrice, Scale scale, LedgerRow row) {
+        if (journalQuantity != row.getQuantity() || journalPrice != row.getPrice()) {
+            compareAmounts(journalQuantity, journalPrice, scale, VenueAmounts.ofLedgerRow(row));
+        }
+    }
+
+    void compareAmounts(long journalQuantity, long journalPrice, Scale scale, VenueAmounts amounts) {
+        compareQuantity(journalQuantity, scale, amounts);
+        comparePrice(journalPrice, scale, amounts);
+    }
+
+    void compareQuantity(long journalQuantity, Scale scale, VenueAmounts amounts) {
+        compareDecimal(
+                "quantity", BigDecimal.valueOf(journalQuantity, scale.quantityDecimals()), amounts.getQuantity(scale));
+    }
+
+    /** Rounds the venue's price as the gateway does when it books a fill. */
+    void comparePrice(long journalPrice, Scale scale, VenueAmounts amounts) {
+        int decimals = scale.priceDecimals();
+        compareDecimal(
+                "price",
+                BigDecimal.valueOf(journalPrice, decimals),
+                amounts.getPrice(scale).setScale(decimals, RoundingMode.HALF_UP));
+    }
+
+    private void compareDecimal(String fieldName, BigDecimal journalValue, BigDecimal venueValue) {
+        if (journalValue.compareTo(venueValue) != 0) {
+            addDifference(fieldName, VenueAmounts.formatDecimal(journalValue), VenueAmounts.formatDecimal(venueValue));
         }
     }
 

@@ -94,8 +94,7 @@ public final class ExecutionStatement {
                         row.account(),
                         row.symbol(),
                         row.side() == Side.BUY,
-                        row.quantity(),
-                        row.price(),
+                        new VenueAmounts(row.quantity(), row.price(), false),
                         VenueExecution.selectIdText(row.executionId()),
                         row.venueTimeNs())));
         return this;
@@ -145,8 +144,7 @@ public final class ExecutionStatement {
                 names.accounts().getNameOrEmpty(row.getAccountId()),
                 names.symbols().getNameOrEmpty(row.getSymbolId()),
                 row.getSide() == Side.BUY,
-                row.getQuantity(),
-                row.getPrice(),
+                VenueAmounts.ofLedgerRow(row),
                 "",
                 0);
     }

@@ -1,9 +1,7 @@
 package com.rakestone.audit.reconcile;
 
 import com.rakestone.config.InvalidInputException;
-import com.rakestone.protocol.Prices;
 import java.math.BigDecimal;
-import java.math.RoundingMode;
 import java.nio.file.Path;
 import java.time.DateTimeException;
 import java.time.Instant;
@@ -38,18 +36,17 @@ record FixLogMessage(Path file, long lineNumber, Map<String, String> fields) {
         return getText(tag);
     }
 
-    long getQuantity(int tag) {
-        String problem = "is not a positive integer";
-        long quantity = getNumber(tag, 0, RoundingMode.UNNECESSARY, problem);
-        if (quantity <= 0) {
+    BigDecimal getQuantity(int tag) {
+        String problem = "is not a positive number";
+        BigDecimal quantity = getNumber(tag, problem);
+        if (quantity.signum() <= 0) {
             throw createError(tag, problem);
         }
         return quantity;
     }
 
-    /** Rounds as the gateway does when it books a fill. */
-    long getPrice(int tag) {
-        return getNumber(tag, Prices.DECIMAL_PLACES, RoundingMode.HALF_UP, "is not a decimal");
+    BigDecimal getPrice(int tag) {
+        return getNumber(tag, "is not a decimal");
     }
 
     /** Returns 0 for a value that is no UTCTimestamp, as the gateway does. */
@@ -65,9 +62,7 @@ record FixLogMessage(Path file, long lineNumber, Map<String, String> fields) {
         }
     }
 
-    boolean hasCount(int tag, long count) {
-        return DECIMAL.matcher(getText(tag)).matches()
-                && new BigDecimal(getText(tag)).compareTo(BigDecimal.valueOf(count)) == 0;
+    boolean hasNumber(int tag, BigDecimal number) { return DECIMAL.matcher(getText(tag)).matches() && new BigDecimal(getText(tag)).compareTo(number) == 0;
     }
 
     String describeLocation() {
@@ -78,17 +73,11 @@ record FixLogMessage(Path file, long lineNumber, Map<String, String> fields) {
         return new InvalidInputException(file, lineNumber, "tag " + tag + " '" + getText(tag) + "' " + problem);
     }
 
-    private long getNumber(int tag, int decimalPlaces, RoundingMode rounding, String problem) {
+    /** Strips trailing zeros, so that equal numbers are equal objects. */
+    private BigDecimal getNumber(int tag, String problem) {
         if (!DECIMAL.matcher(getRequiredText(tag)).matches()) {
             throw createError(tag, problem);
         }
-        try {
-            return new BigDecimal(getText(tag))
-                    .scaleByPowerOfTen(decimalPlaces)
-                    .setScale(0, rounding)
-                    .longValueExact();
-        } catch (ArithmeticException invalid) {
-            throw createError(tag, problem);
-        }
+        return new BigDecimal(getText(tag)).stripTrailingZeros();
     }
 }

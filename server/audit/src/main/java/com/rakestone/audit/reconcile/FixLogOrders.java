@@ -2,6 +2,7 @@ package com.rakestone.audit.reconcile;
 
 import com.rakestone.audit.reconcile.VenueExecution.OrderKey;
 import com.rakestone.audit.reconcile.VenueOrder.State;
+import java.math.BigDecimal;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
@@ -101,7 +102,7 @@ final class FixLogOrders {
             case "" -> State.NOT_REPORTED;
             case "2", "3", "4", "C" -> State.ENDED;
             case "8" -> State.UNCERTAIN;
-            default -> message.hasCount(LEAVES_QTY, 0) ? State.UNCERTAIN : State.WORKING;
+            default -> message.hasNumber(LEAVES_QTY, BigDecimal.ZERO) ? State.UNCERTAIN : State.WORKING;
         };
     }
 
@@ -122,11 +123,13 @@ final class FixLogOrders {
                 message.getText(SYMBOL),
                 side.isEmpty() ? "" : VenueExecution.formatSide(side.equals("1")),
                 timeInForce,
-                hasAmount(message, ORDER_QTY) ? message.getQuantity(ORDER_QTY) : 0,
-                hasAmount(message, PRICE) ? message.getPrice(PRICE) : 0);
+                new VenueAmounts(
+                        hasAmount(message, ORDER_QTY) ? message.getQuantity(ORDER_QTY) : BigDecimal.ZERO,
+                        hasAmount(message, PRICE) ? message.getPrice(PRICE) : BigDecimal.ZERO,
+                        false));
     }
 
     private static boolean hasAmount(FixLogMessage message, int tag) {
-        return !message.getText(tag).isEmpty() && !message.hasCount(tag, 0);
+        return !message.getText(tag).isEmpty() && !message.hasNumber(tag, BigDecimal.ZERO);
     }
 }

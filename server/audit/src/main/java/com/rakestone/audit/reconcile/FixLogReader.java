@@ -7,6 +7,7 @@ import com.rakestone.config.InvalidInputException;
 import com.rakestone.protocol.InboundMessage;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -50,7 +51,7 @@ final class FixLogReader {
     private record Key(String session, int tradingDay, boolean isBuy, long executionId) {}
 
     /** {@code orderId} is the order's first ClOrdID or its OrderID, since ExecIDs may be unique only within an order. */
-    private record Identity(Key key, String orderId, long quantity, long price) {}
+    private record Identity(Key key, String orderId, VenueAmounts amounts) {}
 
     private final Set<Identity> seenFills = new HashSet<>();
     private final Set<Identity> seenBusts = new HashSet<>();
@@ -62,7 +63,7 @@ final class FixLogReader {
     private final Map<String, String> firstClOrdIds = new HashMap<>();
 
     /** By the first ClOrdID. */
-    private final Map<String, Long> filledQuantities = new HashMap<>();
+    private final Map<String, BigDecimal> filledQuantities = new HashMap<>();
 
     private final ExecutionStatement statement;
     private final FixLogOrders orders;
@@ -131,11 +132,11 @@ final class FixLogReader {
 
     /** An unflagged fill that advances its order's CumQty is new, even if the venue has reused its ExecID. */
     private void readFill(FixLogMessage message) {
-        long quantity = message.getQuantity(LAST_QTY);
-        long filledQuantity = filledQuantities.getOrDefault(getFirstClOrdId(message), 0L) + quantity;
-        boolean advancesOrder = filledQuantity > quantity
+        BigDecimal earlierQuantity = filledQuantities.getOrDefault(getFirstClOrdId(message), BigDecimal.ZERO);
+        BigDecimal filledQuantity = earlierQuantity.add(message.getQuantity(LAST_QTY));
+        boolean advancesOrder = earlierQuantity.signum() > 0
                 && !message.getText(POSS_RESEND).equals("Y")
-                && message.hasCount(CUM_QTY, filledQuantity);
+                && message.hasNumber(CUM_QTY, filledQuantity);
         if (recordFill(message) || advancesOrder) {
             filledQuantities.put(getFirstClOrdId(message), filledQuantity);
             addFill(message);
@@ -144,7 +145,7 @@ final class FixLogReader {
 
     /** As in the journal, a correction is a bust of the execution's latest version and, unless it is to 0, a fill. */
     private void readCorrection(FixLogMessage message) {
-        if (message.hasCount(LAST_QTY, 0)) {
+        if (message.hasNumber(LAST_QTY, BigDecimal.ZERO)) {
             readBust(message);
         } else if (recordFill(message)) {
             Key key = readKey(message, EXEC_ID);
@@ -161,7 +162,7 @@ final class FixLogReader {
 
     private void readBust(FixLogMessage message) {
         Key reference = findLatestVersion(message);
-        if (recordIdentity(seenBusts, message, reference, 0, 0)) {
+        if (recordIdentity(seenBusts, message, reference, VenueAmounts.NONE)) {
             addBust(message, reference);
         }
     }
@@ -192,33 +193,26 @@ final class FixLogReader {
     }
 
     private boolean recordFill(FixLogMessage message) {
-        return recordIdentity(
-                seenFills,
-                message,
-                readKey(message, EXEC_ID),
-                message.getQuantity(LAST_QTY),
-                message.getPrice(LAST_PX));
+        return recordIdentity(seenFills, message, readKey(message, EXEC_ID), readAmounts(message));
     }
 
     /** Returns false for a repetition, which may have any of its order's ClOrdIDs. */
-    private boolean recordIdentity(
-            Set<Identity> identities, FixLogMessage message, Key key, long quantity, long price) {
+    private boolean recordIdentity(Set<Identity> identities, FixLogMessage message, Key key, VenueAmounts amounts) {
         String venueOrderId = message.getText(ORDER_ID);
-        boolean isNewByClOrdId = identities.add(new Identity(key, getFirstClOrdId(message), quantity, price));
+        boolean isNewByClOrdId = identities.add(new Identity(key, getFirstClOrdId(message), amounts));
         boolean isNewByOrderId = venueOrderId.isEmpty()
                 || venueOrderId.equals("NONE")
-                || identities.add(new Identity(key, venueOrderId, quantity, price));
+                || identities.add(new Identity(key, venueOrderId, amounts));
         return isNewByClOrdId && (isNewByOrderId || venueOrderId.equals(getFirstClOrdId(message)));
     }
 
     private void addBust(FixLogMessage message, Key reference) {
-        statement.addExecution(createExecution(message, true, reference, 0, 0));
+        statement.addExecution(createExecution(message, true, reference, VenueAmounts.NONE));
         orders.readBust(message, findOrder(message));
     }
 
     private void addFill(FixLogMessage message) {
-        statement.addExecution(createExecution(
-                message, false, readKey(message, EXEC_ID), message.getQuantity(LAST_QTY), message.getPrice(LAST_PX)));
+        statement.addExecution(createExecution(message, false, readKey(message, EXEC_ID), readAmounts(message)));
     }
 
     private static Kind classifyReport(FixLogMessage message) {
@@ -260,7 +254,7 @@ final class FixLogReader {
                 InboundMessage.toExecutionId(message.getRequiredText(executionIdTag)));
     }
 
-    private VenueExecution createExecution(FixLogMessage message, boolean isBust, Key key, long quantity, long price) {
+    private VenueExecution createExecution(FixLogMessage message, boolean isBust, Key key, VenueAmounts amounts) {
         return new VenueExecution(
                 message.describeLocation(),
                 isBust,
@@ -269,10 +263,10 @@ final class FixLogReader {
                 findOrder(message),
                 message.getText(ACCOUNT),
                 message.getText(SYMBOL),
-                key.isBuy(),
-                quantity,
-                price,
+                key.isBuy(), amounts,
                 isBust ? "" : VenueExecution.selectIdText(message.getText(EXEC_ID)),
                 message.findTimeNs(TRANSACT_TIME));
     }
+
+private static VenueAmounts readAmounts(FixLogMessage message) { return new VenueAmounts(message.getQuantity(LAST_QTY), message.getPrice(LAST_PX), false); }
 }

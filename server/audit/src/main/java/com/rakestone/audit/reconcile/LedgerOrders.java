@@ -67,7 +67,6 @@ final class LedgerOrders {
                 names.symbols().getNameOrEmpty(row.getSymbolId()),
                 VenueExecution.formatSide(row.getSide() == Side.BUY),
                 "",
-                row.getQuantity(),
-                row.getPrice());
+                VenueAmounts.ofLedgerRow(row));
     }
 }

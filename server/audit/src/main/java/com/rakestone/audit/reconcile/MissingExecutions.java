@@ -1,5 +1,6 @@
 package com.rakestone.audit.reconcile;
 
+import com.rakestone.protocol.Scale;
 import com.rakestone.audit.reconcile.VenueExecution.OrderKey;
 import com.rakestone.config.csv.CsvColumns;
 import com.rakestone.config.csv.CsvWriter;
@@ -14,7 +15,7 @@ public final class MissingExecutions {
     private static final CsvColumns COLUMNS = CsvColumns.of(
             "execution_id", "type", "cl_ord_id", "account", "symbol", "side", "quantity", "price", "venue_time");
 
-    private record Row(VenueExecution execution, VenueExecution terms, OrderKey order) {}
+    private record Row(VenueExecution execution, VenueExecution terms, OrderKey order, Scale scale) {}
 
     private final List<Row> rows = new ArrayList<>();
     private long incompleteCount;
@@ -33,15 +34,15 @@ public final class MissingExecutions {
     }
 
     /** {@code terms} is the execution itself, or the fill that it busts. */
-    void addExecution(VenueExecution execution, VenueExecution terms) {
+    void addExecution(VenueExecution execution, VenueExecution terms, Scale scale) {
         OrderKey order = execution.order();
         if (order == null
                 || order.isGatewayCancel()
-                || terms.quantity() == 0
+                || terms.amounts().quantity().signum() == 0
                 || terms.symbol().isEmpty()) {
             incompleteCount++;
         } else {
-            rows.add(new Row(execution, terms, order));
+            rows.add(new Row(execution, terms, order, scale));
         }
     }
 
@@ -57,8 +58,7 @@ public final class MissingExecutions {
                 .addText(terms.account())
                 .addText(terms.symbol())
                 .addText(VenueExecution.formatSide(terms.isBuy()))
-                .addLong(terms.quantity())
-                .addPrice(terms.price())
+                .addText(VenueAmounts.formatDecimal(terms.amounts().getQuantity(row.scale()))).addTextOrNumber(VenueAmounts.formatDecimal(terms.amounts().getPrice(row.scale())))
                 .addText(timeNs <= 0 ? "" : Instant.EPOCH.plusNanos(timeNs).toString())
                 .endRow();
     }

@@ -122,8 +122,9 @@ final class OrderReconciler {
         ExecutionStatement.Replace replace = statement.replaces.get(key);
         if (replace != null && matchedReplaces.add(key) && replay.isCurrentDaySelected()) {
             VenueTerms terms = replace.terms();
-            long quantity = statement.addOrder(replace.order()).hasBust ? terms.quantity() : event.quantity;
-            reportDifferences(replace.order(), terms, terms.compareAmounts(quantity, event.price), replay);
+            long quantity = statement.addOrder(replace.order()).hasBust ? 0 : event.quantity;
+            reportDifferences(
+                    replace.order(), terms, terms.compareAmounts(quantity, event.price, event.getScale()), replay);
         }
     }
 

@@ -4,7 +4,6 @@ import com.rakestone.engine.api.ReferenceSnapshot;
 import com.rakestone.engine.api.VenueQueue;
 import com.rakestone.protocol.OrderInstructions;
 import com.rakestone.protocol.OrderTerms;
-import com.rakestone.protocol.Prices;
 import com.rakestone.protocol.RequestRecord;
 import com.rakestone.protocol.VenueReport;
 import com.rakestone.protocol.sbe.Side;
@@ -52,8 +51,8 @@ final class RowComparator {
             differences.compareAmounts(
                     RequestRecord.getQuantity(request, 0),
                     RequestRecord.getPrice(request, 0),
-                    row.getQuantity(),
-                    row.getPrice());
+                    referenceData.catalog().getScale(OrderTerms.getSymbolId(RequestRecord.getAttributes(request, 0))),
+                    row);
         }
         return differences.takeDescription();
     }
@@ -76,7 +75,8 @@ final class RowComparator {
                 report.getSymbol(referenceData.symbols()),
                 report.getSide(),
                 row);
-        differences.compareAmounts(report.quantity, report.price, row.getQuantity(), row.getPrice());
+        differences.compareAmounts(
+                report.quantity, report.price, referenceData.catalog().getScale(report.symbolId), row);
         return differences.takeDescription();
     }
 
@@ -96,8 +96,9 @@ final class RowComparator {
     }
 
     /** Returns the fields that an operator needs to correct a position for {@code row}. */
-    String describeRow(LedgerRow row) {
-        String amounts = "quantity " + row.getQuantity() + ", price " + Prices.format(row.getPrice());
+    String describeRow(LedgerRow row, ReferenceSnapshot referenceData) {
+        String amounts = VenueAmounts.ofLedgerRow(row)
+                .describeAmounts(referenceData.getScale(names.symbols().getNameOrEmpty(row.getSymbolId())));
         if (row.getAccountId() == LedgerRow.NO_NAME) {
             return amounts;
         }

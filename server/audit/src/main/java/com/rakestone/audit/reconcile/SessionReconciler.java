@@ -147,13 +147,13 @@ final class SessionReconciler implements AutoCloseable {
     private void handleUnmatchedRow(LedgerRow row) {
         long number = row.getRequestNumber();
         if (row.getType().isReport()) {
-            addRowBreak(Kind.REPORT_MISSING_IN_JOURNAL, row, comparator.describeRow(row));
+            addRowBreak(Kind.REPORT_MISSING_IN_JOURNAL, row, comparator.describeRow(row, replay.getReferenceData()));
         } else if (isDeletedByDetach(number)) {
             lastArrivalNumber = Math.max(lastArrivalNumber, number);
         } else if (number <= lastArrivalNumber) {
             addRowBreak(Kind.REQUEST_REPEATED, row, "arrived after request " + lastArrivalNumber);
         } else if (getQueue().findNextRequestNumber(number - 1) != number) {
-            addRowBreak(Kind.REQUEST_MISSING_IN_JOURNAL, row, comparator.describeRow(row));
+            addRowBreak(Kind.REQUEST_MISSING_IN_JOURNAL, row, comparator.describeRow(row, replay.getReferenceData()));
         } else {
             compareArrival(row, number);
         }

@@ -5,8 +5,10 @@ import com.rakestone.audit.reconcile.GroupSelection.Owner;
 import com.rakestone.audit.reconcile.VenueExecution.OrderKey;
 import com.rakestone.audit.replay.Replay;
 import com.rakestone.engine.api.ReferenceSnapshot;
+import com.rakestone.protocol.Scale;
 import com.rakestone.protocol.TradingDays;
 import com.rakestone.protocol.VenueReport;
+import com.rakestone.protocol.reference.SymbolScales;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Side;
 import java.util.ArrayList;
@@ -40,6 +42,9 @@ final class StatementReconciler {
     private final OrderReconciler orders;
     private final Set<Integer> replayedDays = new HashSet<>();
 
+    /** Of the last replayed day. */
+    private SymbolScales scales = SymbolScales.DEFAULT;
+
     /** Those that opened before the selected day. After a correction, they can have later dates. */
     private final Set<Integer> earlierDays = new HashSet<>();
 
@@ -70,6 +75,7 @@ final class StatementReconciler {
             earlierDays.add(day);
         }
         replayedDays.add(day);
+        scales = referenceData::getScale;
     }
 
     OrderReconciler getOrders() {
@@ -108,11 +114,12 @@ final class StatementReconciler {
         String account = report.getAccount(replay.getReferenceData().accounts());
         String symbol = report.getSymbol(replay.getReferenceData().symbols());
         String venueSymbol = statement.venueSymbols.getOrDefault(symbol, symbol);
+        Scale scale = replay.getReferenceData().catalog().getScale(report.symbolId);
         if (report.executionId == 0) {
             countRecoveredFill(
                     report,
                     replay,
-                    VenueExecution.describeTerms(account, symbol, isBuy(report), report.quantity, report.price));
+                    VenueExecution.describeTerms(account, symbol, isBuy(report), describeAmounts(report, scale)));
             return;
         }
         // An ID can recur on another day, in another session and on the other side of the trade.
@@ -120,7 +127,7 @@ final class StatementReconciler {
                 .filter(candidate ->
                         !matchedIndexes.get(candidate) && isCandidate(getExecution(candidate), report, isSelected))
                 .min(Comparator.comparingInt(
-                        candidate -> findDifferences(getExecution(candidate), report, account, venueSymbol)
+                        candidate -> findDifferences(getExecution(candidate), report, account, venueSymbol, scale)
                                 .getCount()))
                 .orElse(-1);
         if (index < 0) {
@@ -129,13 +136,13 @@ final class StatementReconciler {
                         Kind.REPORT_MISSING_AT_VENUE,
                         report,
                         replay,
-                        VenueExecution.describeTerms(account, symbol, isBuy(report), report.quantity, report.price));
+                        VenueExecution.describeTerms(account, symbol, isBuy(report), describeAmounts(report, scale)));
             }
             return;
         }
         matchedIndexes.set(index);
         coveredDays.add(replay.getTradingDay());
-        Differences differences = findDifferences(getExecution(index), report, account, venueSymbol);
+        Differences differences = findDifferences(getExecution(index), report, account, venueSymbol, scale);
         if (differences.getCount() > 0 && (isSelected || isDaySelected(report.tradingDay))) {
             addBreak(
                     Kind.REPORT_MISMATCH,
@@ -184,7 +191,7 @@ final class StatementReconciler {
 
     /** A bust in a FIX log has only its fill's ID, so its terms are those of that fill. */
     private VenueExecution findTerms(VenueExecution execution) {
-        return execution.quantity() != 0
+        return execution.amounts().quantity().signum() != 0
                 ? execution
                 : indexesByExecutionId.getOrDefault(execution.executionId(), List.of()).stream()
                         .map(this::getExecution)
@@ -196,10 +203,13 @@ final class StatementReconciler {
     }
 
     private void reportUnmatchedExecution(VenueExecution execution) {
-        result.getMissingExecutions().addExecution(execution, findTerms(execution));
+        result.getMissingExecutions().addExecution(execution, findTerms(execution), scales.getScale(execution.symbol()));
         OrderKey order = execution.order();
         String terms = VenueExecution.describeTerms(
-                execution.account(), execution.symbol(), execution.isBuy(), execution.quantity(), execution.price());
+                execution.account(),
+                execution.symbol(),
+                execution.isBuy(),
+                execution.amounts().describeAmounts(scales.getScale(execution.symbol())));
         String note = order != null && isSkipped(order.tradingDay())
                 ? "; the journal of its order's trading day " + order.tradingDay() + " could not be read"
                 : "";
@@ -267,7 +277,7 @@ final class StatementReconciler {
 
     /** The client order ID is not compared, because a venue may name any version of a replaced order. */
     private Differences findDifferences(
-            VenueExecution execution, VenueReport report, String account, String venueSymbol) {
+            VenueExecution execution, VenueReport report, String account, String venueSymbol, Scale scale) {
         Differences differences = new Differences();
         if (execution.order() != null && !execution.order().isGatewayCancel()) {
             differences.compareNumber(
@@ -281,10 +291,14 @@ final class StatementReconciler {
         }
         differences.compareValue(
                 "side", VenueExecution.formatSide(isBuy(report)), VenueExecution.formatSide(execution.isBuy()));
-        if (execution.quantity() != 0) {
-            differences.compareAmounts(report.quantity, report.price, execution.quantity(), execution.price());
+        if (execution.amounts().quantity().signum() != 0) {
+            differences.compareAmounts(report.quantity, report.price, scale, execution.amounts());
         }
         return differences;
+    }
+
+    private static String describeAmounts(VenueReport report, Scale scale) {
+        return "quantity " + scale.formatQuantity(report.quantity) + ", price " + scale.formatPrice(report.price);
     }
 
     private static boolean isBuy(VenueReport report) {

@@ -22,9 +22,7 @@ record VenueExecution(
         String account,
         String symbol,
         boolean isBuy,
-        long quantity,
-        long price,
-        String executionIdText,
+        VenueAmounts amounts, String executionIdText,
         long venueTimeNs) {
     /** @param clientOrderId any ID of the order's chain */
     record OrderKey(int tradingDay, int strategyId, long clientOrderId) {
@@ -43,9 +41,9 @@ record VenueExecution(
     }
 
     /** Returns the fields that an operator needs to correct a position. */
-    static String describeTerms(String account, String symbol, boolean isBuy, long quantity, long price) {
+    static String describeTerms(String account, String symbol, boolean isBuy, String amounts) {
         return (account.isEmpty() ? "" : "account " + account + ", ") + "symbol " + symbol + ", side "
-                + formatSide(isBuy) + ", quantity " + quantity + ", price " + Prices.format(price);
+                + formatSide(isBuy) + ", " + amounts;
     }
 
     /** A statement can have millions of rows, so the text of a decimal ID is not kept. */

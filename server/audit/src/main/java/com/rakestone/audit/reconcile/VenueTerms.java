@@ -1,7 +1,8 @@
 package com.rakestone.audit.reconcile;
 
-import com.rakestone.audit.trail.TrailRecord;
 import com.rakestone.protocol.PegType;
+import com.rakestone.audit.trail.TrailRecord;
+import com.rakestone.protocol.Scale;
 import com.rakestone.protocol.sbe.Side;
 
 /**
@@ -13,11 +14,11 @@ import com.rakestone.protocol.sbe.Side;
  * @param side BUY or SELL
  */
 record VenueTerms(
-        String location, String account, String symbol, String side, String timeInForce, long quantity, long price) {
+        String location, String account, String symbol, String side, String timeInForce, VenueAmounts amounts) {
     Differences compareOrder(TrailRecord request, ExecutionStatement statement) {
         // A venue may report the current price of a pegged order.
         boolean isPegged = request.instructions.getPegType() != PegType.NONE;
-        Differences differences = compareAmounts(request.quantity, isPegged ? 0 : request.price);
+        Differences differences = compareAmounts(request.quantity, isPegged ? 0 : request.price, request.scale);
         compareText(differences, "account", request.account, statement.hasConstantAccount ? "" : account);
         compareText(differences, "symbol", statement.venueSymbols.getOrDefault(request.symbol, request.symbol), symbol);
         compareText(differences, "side", VenueExecution.formatSide(request.side.equals(Side.BUY.name())), side);
@@ -25,14 +26,15 @@ record VenueTerms(
         return differences;
     }
 
-    /** A {@code journalPrice} of 0, as in a market or stop order, is not compared. */
-    Differences compareAmounts(long journalQuantity, long journalPrice) {
+    /** A {@code journalQuantity} of 0 is not compared either, nor a {@code journalPrice} of 0, as in a market order. */
+    Differences compareAmounts(long journalQuantity, long journalPrice, Scale scale) {
         Differences differences = new Differences();
-        differences.compareAmounts(
-                journalQuantity,
-                journalPrice,
-                quantity == 0 ? journalQuantity : quantity,
-                price == 0 || journalPrice == 0 ? journalPrice : price);
+        if (journalQuantity != 0 && amounts.quantity().signum() != 0) {
+            differences.compareQuantity(journalQuantity, scale, amounts);
+        }
+        if (journalPrice != 0 && amounts.price().signum() != 0) {
+            differences.comparePrice(journalPrice, scale, amounts);
+        }
         return differences;
     }
 

@@ -6,6 +6,7 @@ import com.rakestone.engine.api.CommandResult;
 import com.rakestone.engine.api.KeyIdentity;
 import com.rakestone.engine.api.LimitValues;
 import com.rakestone.engine.api.ResultData;
+import com.rakestone.protocol.Scale;
 import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.sbe.CommandEntryDecoder;
 import com.rakestone.protocol.sbe.HaltScope;
@@ -75,12 +76,13 @@ final class CommandRecords {
         record.author = change.attribution().author();
         record.key = change.attribution().key();
         record.reason = change.attribution().reason();
-        record.detail = change.type().getColumnName() + " from " + formatLimit(change.type(), change.oldValue())
-                + " to " + formatLimit(change.type(), change.newValue());
+        Scale scale = replay.getReferenceData().getScale(change.symbol());
+        record.detail = change.type().getColumnName() + " from " + formatLimit(change.type(), change.oldValue(), scale)
+                + " to " + formatLimit(change.type(), change.newValue(), scale);
         return record;
     }
 
-    private static String formatLimit(LimitType type, long value) {
-        return value == LimitValues.UNSET ? "unset" : type.formatValue(value);
+    private static String formatLimit(LimitType type, long value, Scale scale) {
+        return value == LimitValues.UNSET ? "unset" : type.formatValue(value, scale);
     }
 }

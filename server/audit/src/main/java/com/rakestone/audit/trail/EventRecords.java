@@ -5,7 +5,9 @@ import com.rakestone.engine.api.ReferenceSnapshot;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.FillAttributes;
 import com.rakestone.protocol.InboundMessage;
+import com.rakestone.protocol.OrderKeys;
 import com.rakestone.protocol.VenueReport;
+import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Reason;
 import org.jspecify.annotations.Nullable;
 
@@ -55,12 +57,15 @@ final class EventRecords {
         record.clientOrderId = event.clientOrderId;
         record.quantity = event.quantity;
         record.price = event.price;
+        record.scale = event.type == EventType.ACKED && event.getOrderKey() != OrderKeys.NONE
+                ? replay.getReferenceData().catalog().getScale(OrderKeys.getSymbolId(event.getOrderKey()))
+                : event.getScale();
         record.executionId = event.executionId;
         record.reason = event.reason == Reason.NONE ? "" : event.reason.name();
         record.limitAmount = event.limitAmount;
         record.usedAmount = event.usedAmount;
         record.requestedAmount = event.requestedAmount;
-        record.isNotional = event.isNotional;
+        record.amountDecimals = event.getAmountDecimals();
         if (event.venueId != 0) {
             record.venue = VenueNames.findByVenueId(replay.getReferenceData(), event.venueId);
         }

@@ -4,7 +4,7 @@ import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.engine.api.LimitValues;
 import com.rakestone.engine.api.ResultData;
 import com.rakestone.engine.upgrade.VersionedEngine;
-import com.rakestone.protocol.Prices;
+import com.rakestone.protocol.Scale;
 import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.reference.ScopeLimitType;
 import java.math.BigDecimal;
@@ -25,7 +25,8 @@ import java.util.stream.Stream;
 public record LimitUsage(
         String name, Optional<BigDecimal> limit, Optional<BigDecimal> allocation, Optional<BigDecimal> used) {
     /** Returns the current usage of each limit; nothing if the account or the symbol is unknown. */
-    static List<LimitUsage> measureAll(VersionedEngine engine, int strategyId, String account, String symbol) {
+    static List<LimitUsage> measureAll(
+            VersionedEngine engine, int strategyId, String account, String symbol, Scale scale) {
         if (account.isEmpty() || symbol.isEmpty()) {
             return List.of();
         }
@@ -34,7 +35,7 @@ public record LimitUsage(
                         .contains(row.target()))
                 .flatMap(
                         row -> new TreeSet<>(row.limits().keySet()).stream().map(type -> measureScopeLimit(row, type)));
-        return Stream.concat(measureAccountLimits(engine, account, symbol), scopeUsages)
+        return Stream.concat(measureAccountLimits(engine, account, symbol, scale), scopeUsages)
                 .toList();
     }
 
@@ -49,7 +50,8 @@ public record LimitUsage(
                 selector.apply(row.usages()));
     }
 
-    private static Stream<LimitUsage> measureAccountLimits(VersionedEngine engine, String account, String symbol) {
+    private static Stream<LimitUsage> measureAccountLimits(
+            VersionedEngine engine, String account, String symbol, Scale scale) {
         ResultData.AccountExposure exposure = engine.getExposure(account);
         LimitValues limits = engine.getEffectiveLimits(account, symbol);
         List<ResultData.Allocation> allocations = engine.getAllocations().stream()
@@ -62,21 +64,17 @@ public record LimitUsage(
                         Optional.of(limits.getLimit(type))
                                 .filter(value ->
                                         value != LimitValues.UNSET && !(value == LimitType.NONE && type.acceptsNone()))
-                                .map(value -> toDecimal(type, value)),
-                        findAllocation(allocations, type, symbol)
-                                .or(() -> findAllocation(allocations, type, LimitValues.ALL_SYMBOLS)),
-                        findUsage(exposure, type, symbol).map(value -> toDecimal(type, value))));
-    }
-
-    static BigDecimal toDecimal(LimitType type, long value) {
-        return type.isNotional() ? new BigDecimal(Prices.format(value)) : BigDecimal.valueOf(value);
+                                .map(value -> type.toDecimal(value, scale)),
+                        findAllocation(allocations, type, symbol, scale)
+                                .or(() -> findAllocation(allocations, type, LimitValues.ALL_SYMBOLS, scale)),
+                        findUsage(exposure, type, symbol).map(value -> type.toDecimal(value, scale))));
     }
 
     private static Optional<BigDecimal> findAllocation(
-            List<ResultData.Allocation> allocations, LimitType type, String symbol) {
+            List<ResultData.Allocation> allocations, LimitType type, String symbol, Scale scale) {
         return allocations.stream()
                 .filter(row -> row.type() == type && row.symbol().equals(symbol))
-                .map(row -> toDecimal(type, row.allocation()))
+                .map(row -> type.toDecimal(row.allocation(), scale))
                 .findFirst();
     }
 

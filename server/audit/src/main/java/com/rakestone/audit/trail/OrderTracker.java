@@ -3,7 +3,7 @@ package com.rakestone.audit.trail;
 import com.rakestone.audit.replay.Replay;
 import com.rakestone.audit.trail.TrailRecord.Category;
 import com.rakestone.engine.api.HaltTarget;
-import com.rakestone.protocol.Prices;
+import com.rakestone.protocol.FixedPoint;
 import com.rakestone.protocol.sbe.Reason;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -91,7 +91,11 @@ final class OrderTracker {
 
     private List<LimitUsage> measureUsages() {
         return LimitUsage.measureAll(
-                replay.getEngine(), firstRequest.strategyId, firstRequest.account, firstRequest.symbol);
+                replay.getEngine(),
+                firstRequest.strategyId,
+                firstRequest.account,
+                firstRequest.symbol,
+                replay.getReferenceData().getScale(firstRequest.symbol));
     }
 
     private static String describeDenial(TrailRecord denial) {
@@ -100,7 +104,7 @@ final class OrderTracker {
         }
         return "limit %s, used %s, requested %s"
                 .formatted(LongStream.of(denial.limitAmount, denial.usedAmount, denial.requestedAmount)
-                        .mapToObj(amount -> denial.isNotional ? Prices.format(amount) : Long.toString(amount))
+                        .mapToObj(amount -> FixedPoint.formatDecimal(amount, denial.amountDecimals))
                         .toArray());
     }
 

@@ -5,6 +5,8 @@ import com.rakestone.engine.api.ReferenceSnapshot;
 import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.OrderInstructions;
 import com.rakestone.protocol.OrderTerms;
+import com.rakestone.protocol.Scale;
+import com.rakestone.protocol.ScaleSuffix;
 import com.rakestone.protocol.sbe.CancelAllEntryDecoder;
 import com.rakestone.protocol.sbe.CancelEntryDecoder;
 import com.rakestone.protocol.sbe.DeadlineOrderEntryDecoder;
@@ -72,6 +74,7 @@ public final class RequestRecords {
         decodeInstructions(record, buffer, frameOffset);
         record.quantity = newOrder.quantity();
         record.price = newOrder.price();
+        record.scale = record.instructions.getScale();
         int entryType = Frame.getType(buffer, frameOffset);
         if (entryType != NewOrderEntryDecoder.TEMPLATE_ID
                 && Replay.decodeEntry(deadlineOrder, buffer, frameOffset).sendDeadlineNs() != 0) {
@@ -127,6 +130,11 @@ public final class RequestRecords {
                 Replay.decodeEntry(replace, buffer, frameOffset).origClientOrderId();
         record.quantity = replace.quantity();
         record.price = replace.price();
+        int blockLength = Frame.getType(buffer, frameOffset) == ReplaceEntryDecoder.TEMPLATE_ID
+                ? ReplaceEntryDecoder.BLOCK_LENGTH
+                : ExpiredReplaceEntryDecoder.BLOCK_LENGTH;
+        record.scale = Scale.ofCode(ScaleSuffix.getCode(
+                buffer, frameOffset + Frame.HEADER_LENGTH, Frame.getBodyLength(buffer, frameOffset), blockLength));
         return record;
     }
 

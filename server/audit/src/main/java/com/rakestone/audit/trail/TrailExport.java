@@ -93,11 +93,11 @@ public final class TrailExport {
                 .addText(record.symbol)
                 .addText(record.side)
                 .addText(record.timeInForce);
-        addIntegers(record.quantity);
-        addNumbers(true, record.price);
+        addNumbers(record.scale.quantityDecimals(), record.quantity);
+        addPrice(record);
         addIntegers(record.executionId);
         csv.addText(record.reason);
-        addNumbers(record.isNotional, record.limitAmount, record.usedAmount, record.requestedAmount);
+        addNumbers(record.amountDecimals, record.limitAmount, record.usedAmount, record.requestedAmount);
         csv.addText(record.author).addText(record.detail).addText(record.key);
         addIntegers(record.journalGeneration);
         for (OrderInstructions.Field field : OrderInstructions.FIELDS) {
@@ -119,17 +119,23 @@ public final class TrailExport {
     }
 
     private void addIntegers(long... values) {
-        addNumbers(false, values);
+        addNumbers(0, values);
     }
 
-    private void addNumbers(boolean isDecimal, long... values) {
+    private void addPrice(TrailRecord record) {
+        if (record.hasPrice()) {
+            csv.addPrice(record.price, record.scale);
+        } else {
+            csv.addEmpty();
+        }
+    }
+
+    private void addNumbers(int decimalPlaces, long... values) {
         for (long value : values) {
             if (value == 0) {
                 csv.addEmpty();
-            } else if (isDecimal) {
-                csv.addPrice(value);
             } else {
-                csv.addLong(value);
+                csv.addDecimal(value, decimalPlaces);
             }
         }
     }

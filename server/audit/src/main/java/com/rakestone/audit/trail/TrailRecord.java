@@ -3,10 +3,11 @@ package com.rakestone.audit.trail;
 import com.rakestone.audit.replay.Replay;
 import com.rakestone.protocol.FillAttributes;
 import com.rakestone.protocol.OrderInstructions;
+import com.rakestone.protocol.Scale;
 import com.rakestone.protocol.sbe.EventType;
 import java.time.Instant;
 
-/** One line of the audit trail. A field that does not apply is 0 or empty. Prices are in units of 0.0001. */
+/** One line of the audit trail. A field that does not apply is 0 or empty.  */
 public final class TrailRecord {
     public enum Category {
         /** A strategy's request, as journaled. */
@@ -45,6 +46,9 @@ public final class TrailRecord {
     public long quantity;
     public long price;
 
+    /** Of {@link #quantity} and {@link #price}. */
+    public Scale scale = Scale.DEFAULT;
+
     /** An event's reason code, or the reason that an operator gave. */
     public String reason = "";
 
@@ -59,7 +63,9 @@ public final class TrailRecord {
     public long limitAmount;
     public long usedAmount;
     public long requestedAmount;
-    public boolean isNotional;
+
+    /** The decimal places of the three amounts of a denial. */
+    public int amountDecimals;
 
     // From the message of a FIX venue that caused an event.
     public String venueOrderId = "";
@@ -86,5 +92,10 @@ public final class TrailRecord {
     /** Returns whether this is the original ACKED or DENIED event of a request, and not the answer to a retry. */
     boolean isOutcome() {
         return sequence != 0 && (type.equals(EventType.ACKED.name()) || type.equals(EventType.DENIED.name()));
+    }
+
+    /** An execution or a replace can have the price 0. */
+    public boolean hasPrice() {
+        return price != 0 || (quantity != 0 && !type.equals(EventType.CANCELED.name()));
     }
 }

@@ -7,11 +7,13 @@ import com.rakestone.admin.GroupRequests;
 import com.rakestone.admin.GroupResult;
 import com.rakestone.admin.Outcome;
 import com.rakestone.admin.change.GroupComparison;
+import com.rakestone.admin.change.GroupScales;
 import com.rakestone.admin.change.ScopedRequests;
 import com.rakestone.admin.status.ClusterStatus;
 import com.rakestone.admin.status.GroupStatus;
 import com.rakestone.cli.Report;
 import com.rakestone.config.ClusterConfiguration;
+import com.rakestone.config.GroupConfiguration;
 import com.rakestone.config.InvalidInputException;
 import com.rakestone.config.Routes;
 import com.rakestone.engine.CommandEncoder;
@@ -93,6 +95,23 @@ public record AdminSession(
         } catch (IllegalArgumentException cause) {
             throw new InvalidInputException(String.valueOf(cause.getMessage()));
         }
+    }
+
+    /** Returns the scales for a command's input. */
+    GroupScales getScales() {
+        return new GroupScales(
+                createRequests(createQueryOrigin()),
+                configuration.groups().stream().map(GroupConfiguration::id).toList());
+    }
+
+    /** Returns the scales for the rows of {@code results}. It does not wait for a group that has not answered. */
+    GroupScales getScales(GroupResults results) {
+        return new GroupScales(
+                createRequests(createQueryOrigin()),
+                results.results().stream()
+                        .filter(result -> result.outcome() == Outcome.DONE)
+                        .map(GroupResult::groupId)
+                        .toList());
     }
 
     /** Executes a query in each group that serves {@code target}. */

@@ -10,9 +10,9 @@ import com.rakestone.config.Layout;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.engine.api.ResultData;
-import com.rakestone.protocol.reference.LimitType;
+import com.rakestone.protocol.Scale;
+import com.rakestone.protocol.reference.SymbolScales;
 import com.rakestone.supervisor.Polling;
-import java.math.BigDecimal;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -43,18 +43,19 @@ final class AllocationTables {
                 "allocation",
                 "usage",
                 "frozen");
+        SymbolScales scales = session.getScales(results);
         results.forEachData(ResultData.Allocations.class, (groupId, allocations) -> {
             for (ResultData.Allocation row : allocations.rows()) {
-                boolean isNotional = row.type() == LimitType.MAX_GROSS_NOTIONAL;
+                Scale scale = scales.getScale(row.symbol());
                 table.addRow(
                         groupId,
                         row.account(),
                         row.symbol(),
                         row.type().getColumnName(),
                         row.homeGroupId(),
-                        LimitTables.toCell(row.limit(), row.type()),
-                        toAmount(row.allocation(), isNotional),
-                        toAmount(row.usage(), isNotional),
+                        LimitTables.toCell(row.limit(), row.type(), scale),
+                        row.type().toDecimal(row.allocation(), scale),
+                        row.type().toDecimal(row.usage(), scale),
                         row.isFrozen());
             }
         });
@@ -116,9 +117,5 @@ final class AllocationTables {
         return results.results().stream()
                 .allMatch(result -> result.data() instanceof ResultData.Allocations allocations
                         && !allocations.summary().hasPendingCut());
-    }
-
-    private static BigDecimal toAmount(long amount, boolean isNotional) {
-        return isNotional ? Report.toDecimal(amount) : BigDecimal.valueOf(amount);
     }
 }

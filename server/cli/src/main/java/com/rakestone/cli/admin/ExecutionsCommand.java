@@ -98,6 +98,9 @@ public final class ExecutionsCommand {
             report.addValue("known_count", statement.getKnownCount());
             report.addValue("missing_count", statement.countNewRows());
             report.addValue("rejected_count", statement.getRejectedCount());
+            if (statement.getRoundedCount() > 0) {
+                report.addValue("rounded_price_count", statement.getRoundedCount());
+            }
             Table table = report.addTable("rejected_rows", "line", "column", "value", "problem");
             statement
                     .listRejections()

@@ -7,7 +7,9 @@ import com.rakestone.cli.Table;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.LimitValues;
 import com.rakestone.engine.api.ResultData;
+import com.rakestone.protocol.Scale;
 import com.rakestone.protocol.reference.LimitType;
+import com.rakestone.protocol.reference.SymbolScales;
 import java.util.Collection;
 import java.util.Map;
 import java.util.Optional;
@@ -64,18 +66,24 @@ public final class ExposureCommand extends AccountQueryCommand {
                         && firm.exposure().openNotional().isPresent());
         Map<String, Long> openNotionalsByAccount =
                 hasSharedLimit && results.getExitCode() == ExitCodes.DONE ? queryOpenNotionals(session) : Map.of();
+        SymbolScales scales = session.getScales(results);
         for (FirmExposure firm : sums) {
             ResultData.AccountExposure exposure = firm.exposure();
             addAccount(accounts, firm.groupId(), exposure, openNotionalsByAccount);
             exposure.positions()
-                    .forEach(position -> addPosition(positions, firm.groupId(), exposure.account(), position));
+                    .forEach(position -> addPosition(
+                            positions,
+                            firm.groupId(),
+                            exposure.account(),
+                            position,
+                            scales.getScale(position.symbol())));
         }
     }
 
     private Map<String, Long> queryOpenNotionals(AdminSession session) {
         GroupResults results = session.query(getTarget(), new Command.QueryExposure(account, true));
         results.results().forEach(GroupResult::requireDone);
-        Map<String, Long> bandTopsBySymbol = FirmExposure.queryBandTops(session);
+        Map<String, ResultData.SymbolRow> bandTopsBySymbol = FirmExposure.queryBandTops(session);
         return FirmExposure.sumGroups(results).stream()
                 .map(FirmExposure::exposure)
                 .collect(Collectors.toMap(
@@ -98,7 +106,7 @@ public final class ExposureCommand extends AccountQueryCommand {
                 account.openNotional().map(open -> Report.toDecimal(open.limit())),
                 Report.toDecimal(account.workingNotional()),
                 Report.toDecimal(account.filledNotional()),
-                LimitTables.toCell(limit, LimitType.MAX_GROSS_NOTIONAL),
+                LimitTables.toCell(limit, LimitType.MAX_GROSS_NOTIONAL, Scale.DEFAULT),
                 limit == LimitType.NONE
                         ? Optional.empty()
                         : Optional.of(Report.toDecimal(limit - account.workingNotional() - account.filledNotional())),
@@ -107,7 +115,7 @@ public final class ExposureCommand extends AccountQueryCommand {
     }
 
     private static void addPosition(
-            Table table, Optional<Integer> groupId, String account, ResultData.PositionExposure exposure) {
+            Table table, Optional<Integer> groupId, String account, ResultData.PositionExposure exposure, Scale scale) {
         long longHeadroom =
                 toEffectiveLimit(exposure.maxLongPosition()) - exposure.position() - exposure.workingBuyQuantity();
         long shortHeadroom =
@@ -116,11 +124,11 @@ public final class ExposureCommand extends AccountQueryCommand {
                 groupId,
                 account,
                 exposure.symbol(),
-                exposure.position(),
-                exposure.workingBuyQuantity(),
-                exposure.workingSellQuantity(),
-                longHeadroom,
-                shortHeadroom);
+                scale.toQuantityDecimal(exposure.position()),
+                scale.toQuantityDecimal(exposure.workingBuyQuantity()),
+                scale.toQuantityDecimal(exposure.workingSellQuantity()),
+                scale.toQuantityDecimal(longHeadroom),
+                scale.toQuantityDecimal(shortHeadroom));
     }
 
     /** A missing limit denies every order. */

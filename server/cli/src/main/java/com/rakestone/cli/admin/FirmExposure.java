@@ -7,10 +7,13 @@ import com.rakestone.engine.api.ResultData;
 import com.rakestone.engine.risk.Amounts;
 import com.rakestone.protocol.reference.Valuation;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An account's exposure over all its groups, with the limits of the first: its home group.
@@ -31,23 +34,39 @@ record FirmExposure(Optional<Integer> groupId, ResultData.AccountExposure exposu
         return sums.values();
     }
 
-    /** Returns the value of one unit at the top of each symbol's band. */
-    static Map<String, Long> queryBandTops(AdminSession session) {
+    /** Returns each symbol's row in the group where its band has the highest value. */
+    static Map<String, ResultData.SymbolRow> queryBandTops(AdminSession session) {
         return session.query(HaltTarget.FIRM, new Command.QuerySymbols("")).results().stream()
                 .flatMap(result -> result.getData(ResultData.SymbolRows.class).rows().stream())
                 .collect(Collectors.toMap(
                         ResultData.SymbolRow::symbol,
-                        row -> Valuation.convertPrice(
-                                row.maxPrice(), row.valuation().computeFactor()),
-                        Math::max));
+                        row -> row,
+                        BinaryOperator.maxBy(Comparator.comparingLong(FirmExposure::getBandTopValue))));
+    }
+
+    private static long getBandTopValue(ResultData.SymbolRow row) {
+        return Valuation.convertPrice(
+                Math.max(row.maxPrice(), -row.minPrice()),
+                row.valuation().computeFactor(row.getTerms().scale()));
+    }
+
+    private static long computeTerm(ResultData.PositionExposure position, ResultData.@Nullable SymbolRow symbol) {
+        long quantity = Math.max(
+                position.workingBuyQuantity() + position.position(),
+                position.workingSellQuantity() - position.position());
+        return symbol == null
+                ? 0
+                : Amounts.multiplyAndDivideUp(
+                        quantity,
+                        getBandTopValue(symbol),
+                        symbol.getTerms().scale().getNotionalDivisor());
     }
 
     /** A gateway maintains this amount only under a limit, and includes the unused allocations of other groups. */
-    static long computeOpenNotional(ResultData.AccountExposure exposure, Map<String, Long> bandTopsBySymbol) {
+    static long computeOpenNotional(
+            ResultData.AccountExposure exposure, Map<String, ResultData.SymbolRow> bandTopsBySymbol) {
         return exposure.positions().stream()
-                .mapToLong(row -> Amounts.multiplySaturated(
-                        Math.max(row.workingBuyQuantity() + row.position(), row.workingSellQuantity() - row.position()),
-                        bandTopsBySymbol.getOrDefault(row.symbol(), 0L)))
+                .mapToLong(row -> computeTerm(row, bandTopsBySymbol.get(row.symbol())))
                 .reduce(0, Amounts::addSaturated);
     }
 

@@ -7,6 +7,7 @@ import com.rakestone.cli.ExitCodes;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.EngineSummary;
 import com.rakestone.engine.api.ResultData;
+import com.rakestone.protocol.Scale;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -22,13 +23,15 @@ final class GroupFeed {
     /** A frozen replica delays one update by this long. The next one asks another replica. */
     private static final Duration STATUS_TIMEOUT = Duration.ofMillis(700);
 
+    record Price(long value, Scale scale) {}
+
     private final int groupId;
     private final Duration interval;
     private final Consumer<String> warningPrinter;
     private final KnownSymbols symbols = new KnownSymbols();
 
     /** The reader thread overwrites a price that is not sent yet, so an outage leaves no backlog of old prices. */
-    private final Map<String, Long> unsentPrices = new ConcurrentHashMap<>();
+    private final Map<String, Price> unsentPrices = new ConcurrentHashMap<>();
 
     private volatile boolean isAnswering = true;
     private long updateCount;
@@ -53,7 +56,7 @@ final class GroupFeed {
         return updateCount;
     }
 
-    void putPrice(String symbol, long price) {
+    void putPrice(String symbol, Price price) {
         unsentPrices.put(symbol, price);
     }
 
@@ -88,14 +91,14 @@ final class GroupFeed {
 
     private int sendPrices(GroupRequests requests) {
         requireCurrentFile(requests);
-        Map<String, Long> prices = new TreeMap<>(unsentPrices);
-        Map<String, Long> knownPrices = new TreeMap<>(prices);
+        Map<String, Price> prices = new TreeMap<>(unsentPrices);
+        Map<String, Price> knownPrices = new TreeMap<>(prices);
         knownPrices
                 .keySet()
                 .removeIf(symbol -> !symbols.contains(
                         symbol, () -> Optional.of(requests.executeStep(groupId, new Command.QuerySymbols("")))));
         if (!knownPrices.isEmpty()) {
-            requests.executeStep(groupId, new Command.SetReferencePrices(knownPrices));
+            requests.executeStep(groupId, createCommand(knownPrices));
             updateCount++;
         }
         knownPrices.forEach(unsentPrices::remove);
@@ -105,6 +108,18 @@ final class GroupFeed {
                 .ifPresent(symbol -> warningPrinter.accept("group " + groupId + " lacks " + prices.size()
                         + " symbols that another group has (first: " + symbol + "); repeat 'symbols apply'"));
         return prices.isEmpty() ? ExitCodes.DONE : ExitCodes.REFUSED;
+    }
+
+    private static Command createCommand(Map<String, Price> prices) {
+        Map<String, Long> valuesBySymbol = new TreeMap<>();
+        Map<String, Scale> scalesBySymbol = new TreeMap<>();
+        prices.forEach((symbol, price) -> {
+            valuesBySymbol.put(symbol, price.value());
+            if (!price.scale().isDefault()) {
+                scalesBySymbol.put(symbol, price.scale());
+            }
+        });
+        return new Command.SetReferencePrices(valuesBySymbol, scalesBySymbol);
     }
 
     private void requireCurrentFile(GroupRequests requests) {

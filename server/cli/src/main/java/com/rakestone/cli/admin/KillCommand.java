@@ -7,6 +7,7 @@ import com.rakestone.cli.Table;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.engine.api.ResultData;
+import com.rakestone.protocol.Scale;
 import com.rakestone.supervisor.Polling;
 import java.time.Duration;
 import picocli.CommandLine;
@@ -63,7 +64,7 @@ public final class KillCommand extends ScopedCommand {
                         configuration.get().getVenue(order.venueId()).name(),
                         order.account(),
                         order.symbol(),
-                        order.openQuantity());
+                        Scale.ofCode(order.scaleCode()).toQuantityDecimal(order.openQuantity()));
             }
         });
     }

@@ -8,6 +8,7 @@ import com.rakestone.protocol.reference.AccountLimits;
 import com.rakestone.protocol.reference.LimitTable;
 import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.reference.SymbolLimits;
+import com.rakestone.protocol.reference.SymbolScales;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,7 +20,11 @@ import java.util.stream.Collectors;
 record LimitExcess(String account, String symbol, LimitType type, long limit, long usage) {
     /** Adds the accounts that would be over {@code limits} to {@code report}. A limit that the file omits counts as 0. */
     static void reportExcesses(
-            LimitTable limits, GroupResults exposures, Map<String, Long> bandTopsBySymbol, Report report) {
+            LimitTable limits,
+            GroupResults exposures,
+            Map<String, ResultData.SymbolRow> bandTopsBySymbol,
+            SymbolScales scales,
+            Report report) {
         Map<String, AccountLimits> limitsByAccount =
                 limits.accounts().stream().collect(Collectors.toMap(AccountLimits::account, row -> row));
         Map<List<String>, SymbolLimits> overrides = limits.overrides().stream()
@@ -31,7 +36,8 @@ record LimitExcess(String account, String symbol, LimitType type, long limit, lo
                             firm.exposure(),
                             limitsByAccount.getOrDefault(account, new AccountLimits(account, Map.of())),
                             overrides,
-                            bandTopsBySymbol)
+                            bandTopsBySymbol,
+                            scales)
                     .stream()
                     .filter(row -> row.usage > Math.max(0, row.limit))
                     .forEach(row -> table.addRow(
@@ -40,8 +46,8 @@ record LimitExcess(String account, String symbol, LimitType type, long limit, lo
                             row.type.getColumnName(),
                             Optional.of(row.limit)
                                     .filter(limit -> limit != LimitType.UNSET)
-                                    .map(row::toUserUnits),
-                            row.toUserUnits(row.usage)));
+                                    .map(limit -> row.toUserUnits(limit, scales)),
+                            row.toUserUnits(row.usage, scales)));
         }
     }
 
@@ -49,7 +55,8 @@ record LimitExcess(String account, String symbol, LimitType type, long limit, lo
             ResultData.AccountExposure exposure,
             AccountLimits limits,
             Map<List<String>, SymbolLimits> overrides,
-            Map<String, Long> bandTopsBySymbol) {
+            Map<String, ResultData.SymbolRow> bandTopsBySymbol,
+            SymbolScales scales) {
         String account = exposure.account();
         List<LimitExcess> usages = new ArrayList<>();
         long maxOpenNotional = limits.getLimit(LimitType.MAX_OPEN_NOTIONAL);
@@ -75,7 +82,9 @@ record LimitExcess(String account, String symbol, LimitType type, long limit, lo
                         account,
                         position.symbol(),
                         type,
-                        overrideLimit == LimitType.UNSET ? limits.getLimit(type) : overrideLimit,
+                        overrideLimit == LimitType.UNSET
+                                ? scales.getScale(position.symbol()).fromWholeQuantity(limits.getLimit(type))
+                                : overrideLimit,
                         type == LimitType.MAX_LONG_POSITION
                                 ? position.position() + position.workingBuyQuantity()
                                 : position.workingSellQuantity() - position.position()));
@@ -84,7 +93,7 @@ record LimitExcess(String account, String symbol, LimitType type, long limit, lo
         return usages;
     }
 
-    private BigDecimal toUserUnits(long amount) {
-        return type.isNotional() ? Report.toDecimal(amount) : BigDecimal.valueOf(amount);
+    private BigDecimal toUserUnits(long amount, SymbolScales scales) {
+        return type.toDecimal(amount, scales.getScale(symbol));
     }
 }

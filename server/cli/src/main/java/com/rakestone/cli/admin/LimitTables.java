@@ -8,8 +8,10 @@ import com.rakestone.config.LimitsFile;
 import com.rakestone.engine.api.Attribution;
 import com.rakestone.engine.api.LimitValues;
 import com.rakestone.engine.api.ResultData;
+import com.rakestone.protocol.Scale;
 import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.reference.ScopeLimitType;
+import com.rakestone.protocol.reference.SymbolScales;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.Comparator;
@@ -25,7 +27,7 @@ import java.util.stream.Stream;
 final class LimitTables {
     private LimitTables() {}
 
-    static void addLimits(GroupResults results, Report report) {
+    static void addLimits(GroupResults results, SymbolScales scales, Report report) {
         Table table = report.addTable(
                 "limits",
                 Stream.concat(Stream.of("group"), LimitsFile.WRITTEN_COLUMNS.getNames().stream())
@@ -34,7 +36,8 @@ final class LimitTables {
             for (LimitValues row : sortOverrides(limits.rows())) {
                 table.addRow(Stream.concat(
                                 Stream.of(groupId, row.account(), row.symbol()),
-                                LimitType.DISPLAY_ORDER.stream().map(type -> toCell(row.getLimit(type), type)))
+                                LimitType.DISPLAY_ORDER.stream()
+                                        .map(type -> toCell(row.getLimit(type), type, scales.getScale(row.symbol()))))
                         .toArray());
             }
         });
@@ -63,7 +66,7 @@ final class LimitTables {
         }
     }
 
-    static void addChanges(GroupResults results, Report report) {
+    static void addChanges(GroupResults results, SymbolScales scales, Report report) {
         Table table = report.addTable(
                 "changes",
                 "group",
@@ -87,8 +90,8 @@ final class LimitTables {
                         change.account(),
                         change.symbol(),
                         change.type().getColumnName(),
-                        toCell(change.oldValue(), change.type()),
-                        toCell(change.newValue(), change.type()),
+                        toCell(change.oldValue(), change.type(), scales.getScale(change.symbol())),
+                        toCell(change.newValue(), change.type(), scales.getScale(change.symbol())),
                         origin.author(),
                         origin.key(),
                         origin.reason());
@@ -96,8 +99,8 @@ final class LimitTables {
         });
     }
 
-    static void addHistory(GroupResults results, Report report) {
-        addChanges(results, report);
+    static void addHistory(GroupResults results, SymbolScales scales, Report report) {
+        addChanges(results, scales, report);
         Table table = report.addTable(
                 "scope_changes",
                 "group",
@@ -131,7 +134,7 @@ final class LimitTables {
     }
 
     /** Adds the listed changes of a limits file, and the number of those that the groups did not list. */
-    static void addFileChanges(GroupResults results, Report report) {
+    static void addFileChanges(GroupResults results, SymbolScales scales, Report report) {
         report.addValue(
                 "unlisted_change_count",
                 results.results().stream()
@@ -139,10 +142,10 @@ final class LimitTables {
                                 ? result.affectedCount() - listed.changes().size()
                                 : 0)
                         .sum());
-        addChanges(results, report);
+        addChanges(results, scales, report);
     }
 
-    static Optional<Object> toCell(long limit, LimitType type) {
+    static Optional<Object> toCell(long limit, LimitType type, Scale scale) {
         if (limit == LimitValues.UNSET) {
             return Optional.empty();
         }
@@ -152,7 +155,7 @@ final class LimitTables {
         if (limit == LimitType.NONE && type.acceptsNone()) {
             return Optional.of(type.formatValue(limit));
         }
-        return Optional.of(type.isNotional() ? Report.toDecimal(limit) : BigDecimal.valueOf(limit));
+        return Optional.of(type.toDecimal(limit, scale));
     }
 
     private static Object toCell(long amount, ScopeLimitType type) {

@@ -12,6 +12,7 @@ import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.protocol.reference.AccountLimits;
 import com.rakestone.protocol.reference.LimitTable;
+import com.rakestone.protocol.reference.SymbolScales;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Optional;
@@ -35,7 +36,7 @@ public final class LimitsCommand {
     static final class Show extends AccountQueryCommand {
         @Override
         void addResults(AdminSession session, GroupResults results, Report report) {
-            LimitTables.addLimits(results, report);
+            LimitTables.addLimits(results, session.getScales(results), report);
         }
 
         @Override
@@ -75,7 +76,8 @@ public final class LimitsCommand {
 
         @Override
         protected int runRequests(AdminSession session, Report report) {
-            LimitTable limits = LimitsFile.read(file);
+            SymbolScales scales = session.getScales();
+            LimitTable limits = LimitsFile.read(file, scales);
             if (limits.accounts().isEmpty()) {
                 throw new InvalidInputException(file + " has no rows, so it would remove every limit");
             }
@@ -85,7 +87,7 @@ public final class LimitsCommand {
             CommandOrigin origin = createOrigin(report);
             GroupResults results =
                     new GroupResults(LimitLoad.replaceLimits(session.createRequests(origin), limits, isDryRun, origin));
-            LimitTables.addFileChanges(results, report);
+            LimitTables.addFileChanges(results, scales, report);
             if (isDryRun && results.getExitCode() == ExitCodes.DONE) {
                 GroupResults exposures = session.query(HaltTarget.FIRM, new Command.QueryExposure("", true));
                 exposures.results().forEach(GroupResult::requireDone);
@@ -93,6 +95,7 @@ public final class LimitsCommand {
                         limits,
                         exposures,
                         limits.hasOptionalLimit() ? FirmExposure.queryBandTops(session) : Map.of(),
+                        scales,
                         report);
             }
             return isDryRun ? results.reportOutcomes(report) : AllocationTables.awaitCut(session, results, report);
@@ -103,7 +106,7 @@ public final class LimitsCommand {
     static final class History extends AccountQueryCommand {
         @Override
         void addResults(AdminSession session, GroupResults results, Report report) {
-            LimitTables.addHistory(results, report);
+            LimitTables.addHistory(results, session.getScales(results), report);
         }
 
         @Override

@@ -4,6 +4,7 @@ import com.rakestone.admin.CommandOrigin;
 import com.rakestone.admin.change.LimitShares;
 import com.rakestone.admin.change.RateShareChange;
 import com.rakestone.cli.Converters;
+import com.rakestone.cli.DecimalOptions;
 import com.rakestone.cli.Report;
 import com.rakestone.config.AdminRole;
 import com.rakestone.config.ClusterConfiguration;
@@ -11,9 +12,12 @@ import com.rakestone.config.InvalidInputException;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.engine.api.LimitValues;
+import com.rakestone.protocol.Scale;
 import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.reference.ScopeLimitType;
+import com.rakestone.protocol.reference.SymbolScales;
 import com.rakestone.supervisor.Polling;
+import java.math.BigDecimal;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -66,6 +70,8 @@ final class LimitsSetCommand extends ChangeCommand {
         for (LimitType type : LimitType.DISPLAY_ORDER) {
             if (type.isMode()) {
                 addOption(command, type.getColumnName(), "true|false", LimitsSetCommand::parseMode);
+            } else if (type.isPerSymbol()) {
+                addPositionOption(command, type.getColumnName());
             } else {
                 addAmountOption(command, type.getColumnName(), type.isNotional());
             }
@@ -96,14 +102,16 @@ final class LimitsSetCommand extends ChangeCommand {
     private int setAccountLimits(AdminSession session, Report report) {
         requireOnlyColumns(LimitType.ALL.stream().map(LimitType::getColumnName).toList(), "--account");
         for (LimitType type : LimitType.ALL) {
-            if (getLimit(type.getColumnName()) == LimitType.NONE && !type.acceptsNone()) {
+            if (getValue(type.getColumnName()).equals(LimitType.NONE) && !type.acceptsNone()) {
                 throw new InvalidInputException(toOptionName(type.getColumnName()) + " of an account cannot be none");
             }
         }
-        Command command =
-                new Command.SetLimits(LimitValues.of(owner.account, symbol, type -> getLimit(type.getColumnName())));
+        SymbolScales scales = session.getScales();
+        Scale scale = scales.getScale(symbol);
+        Command command = new Command.SetLimits(
+                LimitValues.of(owner.account, symbol, type -> getLimit(type.getColumnName(), scale)));
         GroupResults results = session.execute(HaltTarget.ofAccount(owner.account), createOrigin(report), command);
-        LimitTables.addChanges(results, report);
+        LimitTables.addChanges(results, scales, report);
         return AllocationTables.awaitCut(session, results, report);
     }
 
@@ -173,10 +181,20 @@ final class LimitsSetCommand extends ChangeCommand {
                 text -> text.equalsIgnoreCase("none") ? Long.valueOf(LimitType.NONE) : converter.convert(text));
     }
 
-    private void addOption(
-            CommandSpec command, String column, String label, CommandLine.ITypeConverter<Long> converter) {
+    /** The value stays a decimal until the symbol's scale is known. */
+    private void addPositionOption(CommandSpec command, String column) {
+        addOption(
+                command,
+                column,
+                "N",
+                text -> text.equalsIgnoreCase("none")
+                        ? (Object) LimitType.NONE
+                        : new Converters.Quantity().convert(text));
+    }
+
+    private void addOption(CommandSpec command, String column, String label, CommandLine.ITypeConverter<?> converter) {
         OptionSpec option = OptionSpec.builder(toOptionName(column))
-                .type(long.class)
+                .type(Object.class)
                 .paramLabel(label)
                 .converters(converter)
                 .initialValue(LimitType.UNSET)
@@ -186,11 +204,21 @@ final class LimitsSetCommand extends ChangeCommand {
     }
 
     private boolean isGiven(String column) {
-        return getLimit(column) != LimitType.UNSET;
+        return !getValue(column).equals(LimitType.UNSET);
     }
 
     private long getLimit(String column) {
-        return Objects.requireNonNull(optionsByColumn.get(column)).<Long>getValue();
+        return getLimit(column, Scale.DEFAULT);
+    }
+
+    private long getLimit(String column, Scale scale) {
+        return getValue(column) instanceof BigDecimal quantity
+                ? DecimalOptions.toQuantity(toOptionName(column), quantity, scale)
+                : (Long) getValue(column);
+    }
+
+    private Object getValue(String column) {
+        return Objects.requireNonNull(optionsByColumn.get(column)).getValue();
     }
 
     private static String toOptionName(String column) {

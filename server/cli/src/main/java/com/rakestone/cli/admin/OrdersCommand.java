@@ -9,6 +9,7 @@ import com.rakestone.config.VenueConfiguration;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.engine.api.ResultData;
+import com.rakestone.protocol.reference.SymbolScales;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -58,6 +59,7 @@ public final class OrdersCommand {
                     "filled",
                     "price",
                     "cancel_pending");
+            SymbolScales scales = session.getScales(results);
             results.forEachData(
                     ResultData.OrderRows.class,
                     (groupId, orders) -> orders.rows().stream()
@@ -73,9 +75,9 @@ public final class OrdersCommand {
                                     order.account(),
                                     order.symbol(),
                                     order.side(),
-                                    order.quantity(),
-                                    order.filledQuantity(),
-                                    Report.toDecimal(order.price()),
+                                    scales.getScale(order.symbol()).toQuantityDecimal(order.quantity()),
+                                    scales.getScale(order.symbol()).toQuantityDecimal(order.filledQuantity()),
+                                    scales.getScale(order.symbol()).toPriceDecimal(order.price()),
                                     order.isCancelPending())));
             return results.reportFailures(report);
         }

@@ -5,6 +5,8 @@ import com.rakestone.admin.CommandOrigin;
 import com.rakestone.admin.GroupResult;
 import com.rakestone.admin.Outcome;
 import com.rakestone.admin.change.PositionLoad;
+import com.rakestone.cli.Converters;
+import com.rakestone.cli.DecimalOptions;
 import com.rakestone.cli.ExitCodes;
 import com.rakestone.cli.Report;
 import com.rakestone.cli.Table;
@@ -12,8 +14,11 @@ import com.rakestone.config.AdminRole;
 import com.rakestone.config.InvalidInputException;
 import com.rakestone.config.PositionsFile;
 import com.rakestone.protocol.reference.OpeningPosition;
+import com.rakestone.protocol.reference.SymbolScales;
+import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -36,8 +41,21 @@ public final class PositionsCommand {
                         "Confirm that the positions include no execution that the gateway has yet to book. Required if a venue may hold one.")
         boolean isBookedOnly;
 
+        private @Nullable SymbolScales scales;
+
         PositionChange() {
             super(AdminRole.RISK);
+        }
+
+        final SymbolScales getScales(AdminSession session) {
+            if (scales == null) {
+                scales = session.getScales();
+            }
+            return scales;
+        }
+
+        final BigDecimal toDecimal(String symbol, long quantity) {
+            return Objects.requireNonNull(scales).getScale(symbol).toQuantityDecimal(quantity);
         }
 
         /** Throws {@link AdminException} to refuse the planned {@code changes}. */
@@ -68,7 +86,8 @@ public final class PositionsCommand {
             if (mode == PositionLoad.Mode.LOAD) {
                 Table table = report.addTable("omitted_positions", "account", "symbol", "old_position");
                 load.listOmittedPositions(positions)
-                        .forEach(row -> table.addRow(row.account(), row.symbol(), row.position()));
+                        .forEach(row ->
+                                table.addRow(row.account(), row.symbol(), toDecimal(row.symbol(), row.position())));
             }
             return exitCode;
         }
@@ -85,9 +104,13 @@ public final class PositionsCommand {
             });
         }
 
-        private static void reportChanges(List<PositionLoad.Change> changes, Report report) {
+        private void reportChanges(List<PositionLoad.Change> changes, Report report) {
             Table table = report.addTable("positions", "account", "symbol", "old_position", "new_position");
-            changes.forEach(row -> table.addRow(row.account(), row.symbol(), row.oldPosition(), row.newPosition()));
+            changes.forEach(row -> table.addRow(
+                    row.account(),
+                    row.symbol(),
+                    toDecimal(row.symbol(), row.oldPosition()),
+                    toDecimal(row.symbol(), row.newPosition())));
         }
     }
 
@@ -126,9 +149,12 @@ public final class PositionsCommand {
                 if (change.filledQuantity() != 0 && !isOpening && !isAppliedRetry) {
                     throw new AdminException(
                             Outcome.REFUSED,
-                            file + ": account " + change.account() + " has net fills of " + change.filledQuantity()
+                            file + ": account " + change.account() + " has net fills of "
+                                    + toDecimal(change.symbol(), change.filledQuantity())
+                                            .toPlainString()
                                     + " in " + change.symbol() + " today, so its position would be "
-                                    + change.newPosition()
+                                    + toDecimal(change.symbol(), change.newPosition())
+                                            .toPlainString()
                                     + "; use 'positions set' if the file includes the day's fills, or add --opening if not; nothing was changed");
                 }
             }
@@ -138,7 +164,7 @@ public final class PositionsCommand {
         protected int runRequests(AdminSession session, Report report) {
             return changePositions(
                     session,
-                    readFile(session, file),
+                    readFile(session, file, getScales(session)),
                     isPartial ? PositionLoad.Mode.PARTIAL_LOAD : PositionLoad.Mode.LOAD,
                     parseCutoffNs(),
                     report);
@@ -168,8 +194,9 @@ public final class PositionsCommand {
                     names = "--position",
                     required = true,
                     paramLabel = "N",
+                    converter = Converters.Decimal.class,
                     description = "Negative for a short position.")
-            long position;
+            BigDecimal position = BigDecimal.ZERO;
         }
 
         @Parameters(paramLabel = "FILE", arity = "0..1", description = "A positions.csv file.")
@@ -187,18 +214,22 @@ public final class PositionsCommand {
 
         private List<OpeningPosition> readPositions(AdminSession session) {
             if (file != null && row == null) {
-                return readFile(session, file);
+                return readFile(session, file, getScales(session));
             }
             if (file != null || row == null) {
                 throw new InvalidInputException("expected either FILE, or --account, --symbol and --position");
             }
             session.requireRoutes(configuration.getFile(), Stream.of(row.account));
-            return List.of(new OpeningPosition(row.account, row.symbol, row.position));
+            return List.of(new OpeningPosition(
+                    row.account,
+                    row.symbol,
+                    DecimalOptions.toQuantity(
+                            "--position", row.position, getScales(session).getScale(row.symbol))));
         }
     }
 
-    private static List<OpeningPosition> readFile(AdminSession session, Path file) {
-        List<OpeningPosition> positions = PositionsFile.read(file);
+    private static List<OpeningPosition> readFile(AdminSession session, Path file, SymbolScales scales) {
+        List<OpeningPosition> positions = PositionsFile.read(file, scales);
         session.requireRoutes(file, positions.stream().map(OpeningPosition::account));
         return positions;
     }

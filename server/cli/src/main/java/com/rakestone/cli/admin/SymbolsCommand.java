@@ -10,6 +10,7 @@ import com.rakestone.config.SymbolsFile;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.engine.api.ResultData;
+import com.rakestone.protocol.Scale;
 import com.rakestone.protocol.reference.SymbolDefinition;
 import com.rakestone.protocol.reference.Valuation;
 import java.math.BigDecimal;
@@ -60,24 +61,34 @@ public final class SymbolsCommand {
                     "lot_size",
                     "multiplier",
                     "currency",
-                    "exchange_rate");
+                    "exchange_rate",
+                    "price_decimals",
+                    "quantity_decimals",
+                    "tick_table");
             results.forEachData(
                     ResultData.SymbolRows.class,
-                    (groupId, symbols) -> symbols.rows()
-                            .forEach(row -> table.addRow(
-                                    groupId,
-                                    row.symbol(),
-                                    Optional.of(row.referencePrice())
-                                            .filter(price -> price != 0)
-                                            .map(Report::toDecimal),
-                                    Report.toDecimal(row.minPrice()),
-                                    Report.toDecimal(row.maxPrice()),
-                                    Report.toDecimal(row.tickSize()),
-                                    row.lotSize(),
-                                    Report.toDecimal(row.valuation().multiplier()),
-                                    Optional.of(row.valuation().currency()).filter(currency -> !currency.isEmpty()),
-                                    new BigDecimal(row.valuation().formatRate()))));
+                    (groupId, symbols) -> symbols.rows().forEach(row -> addSymbol(table, groupId, row)));
             return results.reportFailures(report);
+        }
+
+        private static void addSymbol(Table table, int groupId, ResultData.SymbolRow row) {
+            Scale scale = row.getTerms().scale();
+            table.addRow(
+                    groupId,
+                    row.symbol(),
+                    Optional.of(row.referencePrice())
+                            .filter(price -> price != 0 || row.terms().isPresent())
+                            .map(scale::toPriceDecimal),
+                    scale.toPriceDecimal(row.minPrice()),
+                    scale.toPriceDecimal(row.maxPrice()),
+                    scale.toPriceDecimal(row.tickSize()),
+                    scale.toQuantityDecimal(row.lotSize()),
+                    Report.toDecimal(row.valuation().multiplier()),
+                    Optional.of(row.valuation().currency()).filter(currency -> !currency.isEmpty()),
+                    new BigDecimal(row.valuation().formatRate()),
+                    scale.priceDecimals(),
+                    scale.quantityDecimals(),
+                    Optional.of(row.getTerms().formatTickTable()).filter(text -> !text.isEmpty()));
         }
     }
 

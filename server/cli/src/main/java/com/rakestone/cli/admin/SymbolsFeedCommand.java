@@ -10,11 +10,12 @@ import com.rakestone.cli.Report;
 import com.rakestone.config.AdminRole;
 import com.rakestone.config.InvalidInputException;
 import com.rakestone.engine.api.Command;
-import com.rakestone.protocol.Prices;
+import com.rakestone.protocol.reference.SymbolTerms;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.UncheckedIOException;
+import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -42,8 +43,10 @@ final class SymbolsFeedCommand extends ChangeCommand {
     /** Exceeds a failover, and bounds the reader's wait for a list of symbols. */
     private static final Duration LOOKUP_TIMEOUT = Duration.ofSeconds(2);
 
+    private static final int MAX_PRICE_BIT_COUNT = 59;
+
     private static final Pattern LINE =
-            Pattern.compile("\\uFEFF?\\s*([^,;\\t]+?)\\s*[,;\\s]\\s*(\\d{1,9}(?:\\.\\d{1,4}0*)?)\\s*");
+            Pattern.compile("\\uFEFF?\\s*([^,;\\t]+?)\\s*[,;\\s]\\s*(-?\\d{1,9}(?:\\.\\d{1,12}0*)?)\\s*");
 
     @Parameters(paramLabel = "FILE", arity = "0..1", description = "A file or a named pipe (default: standard input).")
     Path file = Path.of("/dev/stdin");
@@ -162,10 +165,21 @@ final class SymbolsFeedCommand extends ChangeCommand {
             return Optional.of("the input ended before the line break, so the price may be incomplete");
         }
         Matcher fields = LINE.matcher(line.text());
-        if (!fields.matches() || !isKnownSymbol(fields.group(1), requests) || Prices.parse(fields.group(2)) <= 0) {
-            return Optional.of("expected a known symbol and a positive price with at most 4 decimal places");
+        if (!fields.matches() || !isKnownSymbol(fields.group(1), requests)) {
+            return Optional.of("expected a known symbol and a price");
         }
-        groupFeeds.forEach(feed -> feed.putPrice(fields.group(1), Prices.parse(fields.group(2))));
+        SymbolTerms terms = symbols.getTerms(fields.group(1));
+        BigDecimal price = new BigDecimal(fields.group(2))
+                .movePointRight(terms.scale().priceDecimals())
+                .stripTrailingZeros();
+        if (price.scale() > 0
+                || price.toBigInteger().bitLength() > MAX_PRICE_BIT_COUNT
+                || (price.signum() <= 0 && !terms.allowsNegativePrices())) {
+            return Optional.of("expected a " + (terms.allowsNegativePrices() ? "" : "positive ")
+                    + "price in range, with at most " + terms.scale().priceDecimals() + " decimal places");
+        }
+        groupFeeds.forEach(
+                feed -> feed.putPrice(fields.group(1), new GroupFeed.Price(price.longValueExact(), terms.scale())));
         return Optional.empty();
     }
 

@@ -8,7 +8,7 @@ import com.rakestone.bench.workload.Workload;
 import com.rakestone.cli.ConfigurationOption;
 import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.config.InvalidInputException;
-import com.rakestone.config.LimitsFile;
+import com.rakestone.config.ReferenceFiles;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -86,6 +86,6 @@ public final class LoadCommand extends RunCommand {
         return Workload.generate(
                 load.createTraffic(true),
                 Market.fromConfiguration(configuration.get()),
-                LimitsFile.read(configuration.get().limitsFile()));
+                ReferenceFiles.read(configuration.get()).limits());
     }
 }

@@ -6,9 +6,8 @@ import com.rakestone.cli.InitialCommands;
 import com.rakestone.cli.Report;
 import com.rakestone.cli.ReportingCommand;
 import com.rakestone.config.ClusterConfiguration;
-import com.rakestone.config.LimitsFile;
+import com.rakestone.config.ReferenceFiles;
 import com.rakestone.config.Routes;
-import com.rakestone.config.SymbolsFile;
 import com.rakestone.protocol.reference.AccountLimits;
 import com.rakestone.protocol.reference.LimitTable;
 import com.rakestone.protocol.reference.SymbolDefinition;
@@ -33,10 +32,10 @@ final class ConfigCheckCommand extends ReportingCommand {
     @Override
     protected int buildReport(Report report) {
         ClusterConfiguration cluster = configuration.get();
-        Set<String> symbols = SymbolsFile.read(cluster.symbolsFile()).stream()
-                .map(SymbolDefinition::symbol)
-                .collect(Collectors.toSet());
-        LimitTable limits = LimitsFile.read(cluster.limitsFile());
+        ReferenceFiles files = ReferenceFiles.read(cluster);
+        Set<String> symbols =
+                files.symbols().stream().map(SymbolDefinition::symbol).collect(Collectors.toSet());
+        LimitTable limits = files.limits();
         InitialCommands.validateCommands(cluster, limits);
         Routes routes = cluster.buildRoutes();
         Set<String> accounts = limits.accounts().stream()

@@ -20,6 +20,7 @@ import com.rakestone.engine.api.Topology;
 import com.rakestone.protocol.TradingDays;
 import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.reference.SymbolDefinition;
+import com.rakestone.protocol.reference.SymbolTerms;
 import com.rakestone.protocol.reference.Valuation;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
@@ -160,20 +161,23 @@ public final class PreflightCommand extends AdminCommand {
     /** Ignores the bands and exchange rates, which a feed or {@code symbols set-rate} may have changed. */
     private static Stream<String> checkSymbols(List<ResultData.SymbolRow> current, List<SymbolDefinition> planned) {
         Set<List<Object>> terms = new HashSet<>();
-        current.forEach(row -> terms.add(listTerms(row.symbol(), row.tickSize(), row.lotSize(), row.valuation())));
+        current.forEach(row ->
+                terms.add(listTerms(row.symbol(), row.tickSize(), row.lotSize(), row.valuation(), row.getTerms())));
         return planned.stream()
                 .filter(row -> !terms.contains(listTerms(
                         row.symbol(),
                         row.tickSize(),
                         row.lotSize(),
-                        row.valuation().orElse(Valuation.IDENTITY))))
+                        row.valuation().orElse(Valuation.IDENTITY),
+                        row.getTerms())))
                 .map(
                         row -> "symbol '" + row.symbol()
-                                + "' is missing, or has another tick_size, lot_size, multiplier or currency; next: rakestone symbols apply FILE");
+                                + "' is missing, or has another tick_size, lot_size, multiplier, currency or other term; next: rakestone symbols apply FILE");
     }
 
-    private static List<Object> listTerms(String symbol, long tickSize, long lotSize, Valuation valuation) {
-        return List.of(symbol, tickSize, lotSize, valuation.multiplier(), valuation.currency());
+    private static List<Object> listTerms(
+            String symbol, long tickSize, long lotSize, Valuation valuation, SymbolTerms terms) {
+        return List.of(symbol, tickSize, lotSize, terms, valuation.multiplier(), valuation.currency());
     }
 
     private static <T> List<String> checkGroups(

@@ -124,8 +124,8 @@ public final class OrderExplainCommand extends ReplayCommand {
                 record.getTime(),
                 record.type,
                 toCell(record.clientOrderId),
-                toCell(record.quantity),
-                toCell(record.price).map(Report::toDecimal),
+                toCell(record.quantity).map(record.scale::toQuantityDecimal),
+                Optional.of(record.price).filter(price -> record.hasPrice()).map(record.scale::toPriceDecimal),
                 toCell(record.executionId),
                 toCell(record.reason),
                 toCell(describeStep(record)));

@@ -13,8 +13,7 @@ import com.rakestone.config.AdminKeyConfiguration;
 import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.config.GroupConfiguration;
 import com.rakestone.config.KeyDirectory;
-import com.rakestone.config.LimitsFile;
-import com.rakestone.config.SymbolsFile;
+import com.rakestone.config.ReferenceFiles;
 import com.rakestone.gateway.GatewayProcess;
 import com.rakestone.protocol.reference.LimitTable;
 import com.rakestone.storage.Storage;
@@ -52,8 +51,9 @@ public final class FormatCommand extends ReportingCommand {
         List<Target> targets = selectTargets(cluster);
         targets.forEach(FormatCommand::requireNoData);
         requireUnusedGroupIds(cluster, targets);
-        report.addValue("symbols", SymbolsFile.read(cluster.symbolsFile()).size());
-        LimitTable limits = LimitsFile.read(cluster.limitsFile());
+        ReferenceFiles files = ReferenceFiles.read(cluster);
+        report.addValue("symbols", files.symbols().size());
+        LimitTable limits = files.limits();
         report.addValue("accounts", limits.accounts().size());
         InitialCommands.validateCommands(cluster, limits);
 

@@ -8,6 +8,8 @@ import com.rakestone.config.StrategyConfiguration;
 import com.rakestone.config.SymbolsFile;
 import com.rakestone.config.VenueSwitches;
 import com.rakestone.protocol.reference.LimitTable;
+import com.rakestone.protocol.reference.SymbolDefinition;
+import com.rakestone.protocol.reference.SymbolScales;
 import com.rakestone.supervisor.LocalCluster;
 import com.rakestone.supervisor.ReferenceData;
 import java.nio.file.Path;
@@ -64,19 +66,16 @@ final class NewClusterOptions extends CommonClusterOptions {
                 .strategies(ClusterBuilder.createStrategies(strategyCount))
                 .addOverrides(listOverrides());
         createVenueProtocolOptions().configureBuilder(builder);
+        List<SymbolDefinition> symbols =
+                symbolsFile == null ? ReferenceData.createDefaultSymbols() : SymbolsFile.read(symbolsFile);
         LimitTable limits = ReferenceData.createDefaultLimits(builder.getStrategies());
         if (limitsFile != null) {
-            limits = LimitsFile.read(limitsFile);
+            limits = LimitsFile.read(limitsFile, SymbolScales.of(symbols));
             assignAccounts(builder, limits);
         } else if (layout != Layout.PER_VENUE) {
             limits = ReferenceData.convertToOpenNotional(limits);
         }
-        return LocalCluster.create(
-                directory,
-                builder,
-                new ReferenceData(
-                        symbolsFile == null ? ReferenceData.createDefaultSymbols() : SymbolsFile.read(symbolsFile),
-                        limits));
+        return LocalCluster.create(directory, builder, new ReferenceData(symbols, limits));
     }
 
     private void assignAccounts(ClusterBuilder builder, LimitTable limits) {

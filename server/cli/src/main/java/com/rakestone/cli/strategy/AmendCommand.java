@@ -30,7 +30,7 @@ abstract class AmendCommand extends RequestCommand {
     }
 
     @Override
-    final void validateRequest() {
+    void validateRequest() {
         resolveVenue();
     }
 

@@ -1,10 +1,14 @@
 package com.rakestone.cli.strategy;
 
 import com.rakestone.cli.Converters;
+import com.rakestone.cli.DecimalOptions;
 import com.rakestone.cli.inspect.OrderExplainCommand;
 import com.rakestone.client.GatewayClient;
 import com.rakestone.client.StateImage;
+import com.rakestone.protocol.Scale;
+import java.math.BigDecimal;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -49,15 +53,50 @@ public final class OrderCommand {
                 names = "--quantity",
                 required = true,
                 paramLabel = "N",
+                converter = Converters.Decimal.class,
                 description = "The new total, including what has filled.")
-        long quantity;
+        BigDecimal quantity = BigDecimal.ZERO;
 
-        @Option(names = "--price", required = true, paramLabel = "PRICE", converter = Converters.Price.class)
-        long price;
+        @Option(names = "--price", required = true, paramLabel = "PRICE", converter = Converters.Decimal.class)
+        BigDecimal price = BigDecimal.ZERO;
+
+        @Option(
+                names = "--symbol",
+                paramLabel = "NAME",
+                description =
+                        "The order's symbol. Required only if it has its own decimals, and --orig-id is neither the first nor the current ID of an open order.")
+        @Nullable
+        String symbol;
+
+        @Override
+        void validateRequest() {
+            super.validateRequest();
+            RecordingListener image = new RecordingListener((groupId, event) -> {});
+            checkBeforeSuperseding(
+                    observer -> {
+                        Scale scale = findScale(observer, image);
+                        DecimalOptions.toQuantity("--quantity", quantity, scale);
+                        DecimalOptions.toPrice("--price", price, scale);
+                    },
+                    image);
+        }
+
+        private Scale findScale(GatewayClient client, RecordingListener image) {
+            return image.findOpenOrder(origClientOrderId)
+                    .map(StateImage.OpenOrder::getScale)
+                    .orElseGet(() -> symbol == null ? Scale.DEFAULT : queryScale(client, resolveVenue(), symbol));
+        }
 
         @Override
         int sendRequest(GatewayClient client, long clientOrderId) {
-            client.replaceOrder(resolveVenue(), clientOrderId, origClientOrderId, quantity, price);
+            Scale scale = findScale(client, listener);
+            client.replaceOrder(
+                    resolveVenue(),
+                    clientOrderId,
+                    origClientOrderId,
+                    DecimalOptions.toQuantity("--quantity", quantity, scale),
+                    DecimalOptions.toPrice("--price", price, scale),
+                    scale);
             return 1;
         }
     }

@@ -4,7 +4,6 @@ import com.rakestone.admin.AdminException;
 import com.rakestone.admin.AdminJson;
 import com.rakestone.admin.Outcome;
 import com.rakestone.cli.ExitCodes;
-import com.rakestone.cli.Report;
 import com.rakestone.client.ClientOptions;
 import com.rakestone.client.ClientTerminatedException;
 import com.rakestone.client.GatewayClient;
@@ -109,8 +108,11 @@ final class OrderShowCommand extends StrategyCommand {
     }
 
     private void printOpenOrder(StateImage.OpenOrder order) {
-        ObjectNode fields =
-                AdminJson.MAPPER.<ObjectNode>valueToTree(order).put("price", Report.toDecimal(order.price()));
+        ObjectNode fields = AdminJson.MAPPER
+                .<ObjectNode>valueToTree(order)
+                .put("quantity", order.getScale().toQuantityDecimal(order.quantity()))
+                .put("filled_quantity", order.getScale().toQuantityDecimal(order.filledQuantity()))
+                .put("price", order.getScale().toPriceDecimal(order.price()));
         fields.remove("instructions");
         order.instructions().formatFields().forEach(fields::put);
         if (isJson) {
@@ -118,8 +120,10 @@ final class OrderShowCommand extends StrategyCommand {
         } else {
             getOutput()
                     .println(fields.propertyStream()
-                            .map(field ->
-                                    field.getKey() + "=" + field.getValue().asString())
+                            .map(field -> field.getKey() + "="
+                                    + (field.getValue().isNumber()
+                                            ? field.getValue().decimalValue().toPlainString()
+                                            : field.getValue().asString()))
                             .collect(Collectors.joining(" ", "OPEN ", "")));
         }
     }

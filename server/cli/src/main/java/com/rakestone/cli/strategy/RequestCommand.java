@@ -4,12 +4,15 @@ import com.rakestone.admin.AdminException;
 import com.rakestone.admin.Outcome;
 import com.rakestone.cli.Converters;
 import com.rakestone.cli.ExitCodes;
+import com.rakestone.client.ClientListener;
 import com.rakestone.client.ClientTerminatedException;
 import com.rakestone.client.GatewayClient;
 import com.rakestone.client.GroupRoute;
 import com.rakestone.client.TerminationReason;
 import com.rakestone.config.InvalidInputException;
 import com.rakestone.protocol.Event;
+import com.rakestone.protocol.Scale;
+import com.rakestone.protocol.reference.TradingRules;
 import com.rakestone.protocol.sbe.EventType;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -17,6 +20,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -102,6 +107,26 @@ abstract class RequestCommand extends StrategyCommand {
             }
             boolean isRetry = answers.get(0).sequence == 0;
             return !isRetry && isRejectedByVenue(client, clientOrderId) ? ExitCodes.REFUSED : ExitCodes.DONE;
+        }
+    }
+
+    /** Returns the default scale for an unknown symbol, whose request the gateway denies, and for a gateway that has no other. */
+    final Scale queryScale(GatewayClient client, String venue, String symbol) {
+        CompletableFuture<Scale> scale = client.queryRules(venue, symbol)
+                .thenApply(rules -> rules.map(TradingRules::scale).orElse(Scale.DEFAULT))
+                .exceptionally(failure -> Scale.DEFAULT);
+        awaitCondition(client, scale::isDone, "nothing was sent, because the symbol's decimals are unknown");
+        return scale.join();
+    }
+
+    /** Runs {@code check} as an observer if the logon may supersede an instance, so that a usage error does not. */
+    final void checkBeforeSuperseding(Consumer<GatewayClient> check, ClientListener observerListener) {
+        if (supersedesInstance) {
+            try (GatewayClient observer = GatewayClient.connect(
+                    buildOptions(selectRoutes()).observer(true).build(), observerListener)) {
+                awaitReady(observer);
+                check.accept(observer);
+            }
         }
     }
 

@@ -5,7 +5,6 @@ import com.rakestone.admin.AdminJson;
 import com.rakestone.admin.Outcome;
 import com.rakestone.cli.BaseCommand;
 import com.rakestone.cli.ConfigurationOption;
-import com.rakestone.cli.Report;
 import com.rakestone.client.ClientListener;
 import com.rakestone.client.ClientOptions;
 import com.rakestone.client.ClientTerminatedException;
@@ -19,10 +18,12 @@ import com.rakestone.config.StrategyClients;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.FillAttributes;
 import com.rakestone.protocol.OrderState;
+import com.rakestone.protocol.Scale;
 import com.rakestone.protocol.TradingDays;
 import com.rakestone.protocol.VenueDetails;
 import com.rakestone.transport.Credential;
 import java.io.PrintWriter;
+import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -177,15 +178,16 @@ abstract class StrategyCommand extends BaseCommand {
 
     static ObjectNode convertToJson(int groupId, Event event) {
         ObjectNode object = AdminJson.MAPPER.valueToTree(event);
-        object.remove(List.of("order_key", "order_day_code", "order", "wall_clock_ns", "venue_details"));
+        object.remove(List.of("order_key", "order_day_code", "order", "wall_clock_ns", "venue_details", "scale_code"));
+        Scale scale = event.getScale();
         if (event.executedOrder == null) {
             object.remove("executed_order");
         }
-        if (event.isNotional) {
-            object.put("limit_amount", Report.toDecimal(event.limitAmount))
-                    .put("used_amount", Report.toDecimal(event.usedAmount))
-                    .put("requested_amount", Report.toDecimal(event.requestedAmount));
-        }
+        object.put("quantity", scale.toQuantityDecimal(event.quantity))
+                .put("replace_quantity", scale.toQuantityDecimal(event.replaceQuantity))
+                .put("limit_amount", new BigDecimal(event.formatAmount(event.limitAmount)))
+                .put("used_amount", new BigDecimal(event.formatAmount(event.usedAmount)))
+                .put("requested_amount", new BigDecimal(event.formatAmount(event.requestedAmount)));
         if (!event.describeCause().isEmpty()) {
             object.put("cause", event.describeCause());
         }
@@ -198,20 +200,21 @@ abstract class StrategyCommand extends BaseCommand {
         if (event.order != null) {
             addOrder(event.order, object.putObject("order"));
         }
-        return object.put("price", Report.toDecimal(event.price)).put("group", groupId);
+        return object.put("price", scale.toPriceDecimal(event.price)).put("group", groupId);
     }
 
     private static void addOrder(OrderState order, ObjectNode object) {
+        Scale scale = order.getScale();
         object.put("order_id", order.orderId())
                 .put("venue", order.venue())
                 .put("account", order.account())
                 .put("symbol", order.symbol())
                 .put("side", order.side().name())
                 .put("time_in_force", order.timeInForce().name())
-                .put("quantity", order.quantity())
-                .put("price", Report.toDecimal(order.price()))
-                .put("filled_quantity", order.filledQuantity())
-                .put("remaining_quantity", order.getRemainingQuantity())
+                .put("quantity", scale.toQuantityDecimal(order.quantity()))
+                .put("price", scale.toPriceDecimal(order.price()))
+                .put("filled_quantity", scale.toQuantityDecimal(order.filledQuantity()))
+                .put("remaining_quantity", scale.toQuantityDecimal(order.getRemainingQuantity()))
                 .put("status", order.status().name());
     }
 

@@ -1,7 +1,7 @@
 package com.rakestone.config.csv;
 
+import com.rakestone.protocol.Prices;
 import java.math.BigDecimal;
-import java.math.RoundingMode;
 import java.nio.file.Path;
 import java.util.EnumSet;
 import java.util.List;
@@ -42,23 +42,37 @@ final class CsvNumbers {
      *
      * @throws IllegalArgumentException with a message that completes the phrase "the value ..."
      */
-    long parseScaled(String cell, int decimalPlaces, NumberUnit unit, RoundingMode rounding) {
+    long parseScaled(String cell, int decimalPlaces, NumberUnit unit) {
         long value = parsePlain(cell, decimalPlaces, isPointDecimal(cell));
         if (value >= 0) {
             return value;
         }
         String text = unit.normalizeNumber(cell);
         try {
-            BigDecimal number = selectMark(text).parseDecimal(text).scaleByPowerOfTen(decimalPlaces);
-            // An exponent can make the scale so large that rounding would not finish.
-            boolean mayRound = number.scale() > 0 && number.scale() <= text.length();
-            return (mayRound ? number.setScale(0, rounding) : number).longValueExact();
+            return selectMark(text)
+                    .parseDecimal(text)
+                    .scaleByPowerOfTen(decimalPlaces)
+                    .longValueExact();
         } catch (NumberFormatException | ArithmeticException cause) {
             throw new IllegalArgumentException(
                     decimalPlaces == 0
                             ? "is not a 64-bit integer"
                             : "is not a number in range with at most " + decimalPlaces + " decimal places",
                     cause);
+        }
+    }
+
+    /** As {@link #parseScaled}, for a number with any decimal places. The result has no trailing zeros. */
+    BigDecimal parseDecimal(String cell, NumberUnit unit) {
+        long value = parsePlain(cell, Prices.DECIMAL_PLACES, isPointDecimal(cell));
+        if (value >= 0) {
+            return Prices.toDecimal(value).stripTrailingZeros();
+        }
+        String text = unit.normalizeNumber(cell);
+        try {
+            return selectMark(text).parseDecimal(text).stripTrailingZeros();
+        } catch (NumberFormatException cause) {
+            throw new IllegalArgumentException("is not a number", cause);
         }
     }
 

@@ -3,11 +3,13 @@ package com.rakestone.config.csv;
 import com.rakestone.config.InvalidInputException;
 import com.rakestone.protocol.Names;
 import com.rakestone.protocol.Prices;
-import java.math.RoundingMode;
+import com.rakestone.protocol.Scale;
+import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Pattern;
@@ -135,9 +137,41 @@ public final class CsvReader implements AutoCloseable {
         return price;
     }
 
-    /** Like {@link #getPrice(String)}, but rounds further decimal places half up. */
-    public long getRoundedPrice(String column) {
-        return parseNumber(column, Prices.DECIMAL_PLACES, NumberUnit.CURRENCY, RoundingMode.HALF_UP);
+    /** Returns a price in {@code scale}. */
+    public long getPrice(String column, Scale scale) {
+        return parseNumber(column, scale.priceDecimals(), NumberUnit.CURRENCY);
+    }
+
+    /** Returns a quantity in {@code scale}. */
+    public long getQuantity(String column, Scale scale) {
+        return getScaled(column, scale.quantityDecimals());
+    }
+
+    /** Returns a price with all its decimal places, for a caller that does not know its scale. */
+    public BigDecimal getExactPrice(String column) {
+        return parseExactNumber(column, NumberUnit.CURRENCY);
+    }
+
+    /** As {@link #getExactPrice}. */
+    public BigDecimal getExactQuantity(String column) {
+        return parseExactNumber(column, NumberUnit.NONE);
+    }
+
+    private BigDecimal parseExactNumber(String column, NumberUnit unit) {
+        String text = getNumberText(column);
+        try {
+            return numbers.parseDecimal(text, unit);
+        } catch (IllegalArgumentException cause) {
+            throw createError(column, String.valueOf(cause.getMessage()));
+        }
+    }
+
+    private String getNumberText(String column) {
+        String text = getText(column);
+        if (text.isEmpty()) {
+            throw createError(column, "is empty; expected a number");
+        }
+        return text;
     }
 
     /** Returns a decimal multiplied by 10 to the power of {@code decimalPlaces}, without rounding. */
@@ -151,19 +185,20 @@ public final class CsvReader implements AutoCloseable {
     }
 
     private long parseNumber(String column, int decimalPlaces, NumberUnit unit) {
-        return parseNumber(column, decimalPlaces, unit, RoundingMode.UNNECESSARY);
-    }
-
-    private long parseNumber(String column, int decimalPlaces, NumberUnit unit, RoundingMode rounding) {
-        String text = getText(column);
-        if (text.isEmpty()) {
-            throw createError(column, "is empty; expected a number");
-        }
+        String text = getNumberText(column);
         try {
-            return numbers.parseScaled(text, decimalPlaces, unit, rounding);
+            return numbers.parseScaled(text, decimalPlaces, unit);
         } catch (IllegalArgumentException cause) {
             throw createError(column, String.valueOf(cause.getMessage()));
         }
+    }
+
+    public boolean getBoolean(String column) {
+        return switch (getText(column).toLowerCase(Locale.ROOT)) {
+            case "true", "yes", "1" -> true;
+            case "false", "no", "0" -> false;
+            default -> throw createError(column, "must be true or false");
+        };
     }
 
     /** Returns the one of {@code constants} that the cell names, in any letter case. */

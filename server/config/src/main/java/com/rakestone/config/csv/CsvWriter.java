@@ -1,6 +1,8 @@
 package com.rakestone.config.csv;
 
+import com.rakestone.protocol.FixedPoint;
 import com.rakestone.protocol.Prices;
+import com.rakestone.protocol.Scale;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.io.Writer;
@@ -62,7 +64,23 @@ public final class CsvWriter implements AutoCloseable {
 
     /** Adds a price or a notional amount, given in units of 0.0001, as a decimal. */
     public CsvWriter addPrice(long price) {
-        openRow().writeNumber(Prices.format(price));
+        return addDecimal(price, Prices.DECIMAL_PLACES);
+    }
+
+    public CsvWriter addPrice(long price, Scale scale) {
+        return addDecimal(price, scale.priceDecimals());
+    }
+
+    public CsvWriter addQuantity(long quantity, Scale scale) {
+        return addDecimal(quantity, scale.quantityDecimals());
+    }
+
+    /** Adds {@code value} divided by 10 to the power of {@code decimalPlaces}. */
+    public CsvWriter addDecimal(long value, int decimalPlaces) {
+        if (decimalPlaces == 0) {
+            return addLong(value);
+        }
+        openRow().writeNumber(FixedPoint.formatDecimal(value, decimalPlaces));
         return this;
     }
 

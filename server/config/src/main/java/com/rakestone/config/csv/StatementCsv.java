@@ -2,6 +2,7 @@ package com.rakestone.config.csv;
 
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Side;
+import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
@@ -29,11 +30,19 @@ public final class StatementCsv {
                         reader.getText("account"),
                         reader.getName("symbol"),
                         reader.getEnum("side", SIDES),
-                        reader.getLong("quantity", 1, Long.MAX_VALUE),
-                        reader.getRoundedPrice("price"),
+                        readQuantity(reader),
+                        reader.getExactPrice("price"),
                         readVenueTimeNs(reader)));
             }
         }
+    }
+
+    private static BigDecimal readQuantity(CsvReader reader) {
+        BigDecimal quantity = reader.getExactQuantity("quantity");
+        if (quantity.signum() <= 0) {
+            throw reader.createError("quantity", "must be positive");
+        }
+        return quantity;
     }
 
     private static String readExecutionId(CsvReader reader) {

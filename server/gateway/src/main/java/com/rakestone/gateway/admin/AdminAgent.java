@@ -10,6 +10,7 @@ import com.rakestone.engine.CommandEncoder;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.engine.api.KeyIdentity;
+import com.rakestone.protocol.Scale;
 import com.rakestone.transport.Acceptor;
 import com.rakestone.transport.Connection;
 import com.rakestone.transport.Principal;
@@ -105,10 +106,23 @@ public final class AdminAgent implements Agent {
     private void addSession(Principal principal, Connection connection) {
         long nowNs = clock.nanoTime();
         sessions.addSession(
-                new AdminSession(principal, connection, request -> answerRequest(principal, request), nowNs), nowNs);
+                new AdminSession(
+                        principal,
+                        connection,
+                        request -> answerRequest(principal, request, connection.getProtocolVersion()),
+                        nowNs),
+                nowNs);
     }
 
-    private CompletableFuture<AdminReply> answerRequest(Principal principal, AdminRequest request) {
+    private CompletableFuture<AdminReply> answerRequest(
+            Principal principal, AdminRequest request, int protocolVersion) {
+        if (protocolVersion < Scale.ADMIN_PROTOCOL_VERSION
+                && request.hasScaledAmounts()
+                && control.getReferenceData().catalog().hasScales()) {
+            return CompletableFuture.completedFuture(
+                    AdminReply.ofRefusal(
+                            "a symbol has its own price_decimals or quantity_decimals, which this release of the command line would misread; upgrade it"));
+        }
         if (!request.changesMembership() || principal.keyGeneration() == Principal.SECRET_HOLDER_GENERATION) {
             return answerIfAuthorized(principal, request);
         }

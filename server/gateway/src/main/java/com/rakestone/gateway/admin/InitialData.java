@@ -2,8 +2,7 @@ package com.rakestone.gateway.admin;
 
 import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.config.KeyDirectory;
-import com.rakestone.config.LimitsFile;
-import com.rakestone.config.SymbolsFile;
+import com.rakestone.config.ReferenceFiles;
 import com.rakestone.protocol.TradingDays;
 import com.rakestone.protocol.reference.LimitTable;
 import com.rakestone.protocol.reference.SymbolDefinition;
@@ -25,9 +24,10 @@ public record InitialData(
     /** Reads the configured symbol and limit files. The trading day is the current date in UTC. */
     public static InitialData read(ClusterConfiguration configuration, EpochNanoClock clock) {
         LocalDate date = LocalDate.ofInstant(Instant.EPOCH.plusNanos(clock.nanoTime()), ZoneOffset.UTC);
+        ReferenceFiles files = ReferenceFiles.read(configuration);
         return new InitialData(
-                SymbolsFile.read(configuration.symbolsFile()),
-                LimitsFile.read(configuration.limitsFile()),
+                files.symbols(),
+                files.limits(),
                 TradingDays.fromDate(date),
                 new KeyDirectory(configuration).loadAddedGroupIds());
     }

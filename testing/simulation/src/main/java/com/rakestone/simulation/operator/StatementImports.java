@@ -3,6 +3,8 @@ package com.rakestone.simulation.operator;
 import com.rakestone.admin.statement.StatementImport;
 import com.rakestone.config.csv.StatementRow;
 import com.rakestone.protocol.FixOrderId;
+import com.rakestone.protocol.Scale;
+import com.rakestone.protocol.reference.SymbolScales;
 import com.rakestone.simulation.cluster.SimulatedCluster;
 import com.rakestone.simulation.cluster.VenueNode;
 import com.rakestone.simulation.invariant.HistoryCheck;
@@ -76,6 +78,7 @@ final class StatementImports {
     private StatementRow convertRow(VenueNode venue, LedgerRow row, int lineNumber) {
         Map<String, String> venueSymbols =
                 cluster.getConfiguration().getVenue(venue.getName()).getFix().getVenueSymbols();
+        Scale scale = SymbolScales.of(cluster.getSymbols()).getScale(venue.getSymbol(row));
         return new StatementRow(
                 lineNumber,
                 row.getType() == LedgerRowType.BUSTED,
@@ -84,8 +87,8 @@ final class StatementImports {
                 "",
                 venueSymbols.getOrDefault(venue.getSymbol(row), venue.getSymbol(row)),
                 row.getSide(),
-                row.getQuantity(),
-                row.getPrice(),
+                scale.toQuantityDecimal(row.getQuantity()),
+                scale.toPriceDecimal(row.getPrice()),
                 0);
     }
 }
