@@ -3,6 +3,7 @@ package com.rakestone.admin;
 import com.rakestone.config.InvalidInputException;
 import com.rakestone.engine.api.Attribution;
 import java.nio.charset.StandardCharsets;
+import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 
 /**
@@ -24,6 +25,23 @@ public record CommandOrigin(long commandId, String author, String reason) {
 
     public static CommandOrigin generate(RandomGenerator random, String author, String reason) {
         return new CommandOrigin(random.nextLong(1, GENERATED_ID_BOUND), author, reason);
+    }
+
+    /** Returns the origin of one part of a command that is sent in parts. A retry gets the same IDs, and part 0 has this one's. */
+    public CommandOrigin derivePart(int partIndex) {
+        return partIndex == 0
+                ? this
+                : new CommandOrigin(
+                        1
+                                + Math.floorMod(
+                                        new SplittableRandom(commandId)
+                                                .longs()
+                                                .skip(partIndex)
+                                                .findFirst()
+                                                .orElseThrow(),
+                                        GENERATED_ID_BOUND - 1),
+                        author,
+                        reason);
     }
 
     private static void requireSingleLine(String fieldName, String text, int maxByteCount) {

@@ -42,6 +42,7 @@ import java.util.stream.Stream;
  * @param allowUnprotectedOrders whether a strategy may send a market or stop order without a protection price
  * @param liquidityTag the tag of a fill's liquidity flag, for a venue that has its own
  * @param symbols {@code NAME=VENUE_NAME} for each symbol that the venue names differently
+ * @param securityIds {@code NAME=SOURCE:ID} for each symbol whose requests have SecurityID and its source
  * @param tls independent of the cluster's own setting, because the link leaves the firm's network
  * @param tlsCaFile the CAs of the venue's certificate; by default those of the cluster
  * @param tlsCertificateFile the client certificate, for a venue that asks for one
@@ -76,6 +77,7 @@ public record FixVenueSettings(
         @Default("false") boolean allowUnprotectedOrders,
         @Default("851") @Range(max = 0xFFFF) int liquidityTag,
         @Default("[]") List<String> symbols,
+        @Default("[]") List<String> securityIds,
         @Default("'milliseconds'") TimestampPrecision timestampPrecision,
         Optional<FixLogonSignature> logonSignature,
         @Default("'auto'") TlsMode tls,
@@ -126,6 +128,11 @@ public record FixVenueSettings(
                             + MIN_USER_DEFINED_TAG);
         }
         InvalidSettingException.checkKey("symbols", () -> parseSymbols(symbols));
+        InvalidSettingException.checkKey("security_ids", () -> SecurityId.parseMappings(securityIds));
+        if (!securityIds.isEmpty()
+                && (usedTags.contains(SecurityId.ID_TAG) || usedTags.contains(SecurityId.SOURCE_TAG))) {
+            throw new InvalidSettingException("security_ids", "sets tags 22 and 48, one of which another key sets too");
+        }
         if (tlsCertificateFile.isPresent() || tlsKeyFile.isPresent()) {
             InvalidSettingException.requirePresent("tls_certificate_file", tlsCertificateFile);
             InvalidSettingException.requirePresent("tls_key_file", tlsKeyFile);
@@ -192,6 +199,10 @@ public record FixVenueSettings(
     /** Returns the venue's name for each symbol that has another one there. */
     public Map<String, String> getVenueSymbols() {
         return parseSymbols(symbols);
+    }
+
+    public Map<String, SecurityId> getSecurityIdsBySymbol() {
+        return SecurityId.parseMappings(securityIds);
     }
 
     public TradingHours parseTradingHours() {

@@ -127,12 +127,19 @@ final class StrategyReplay implements AutoCloseable {
                         .setSide(row.side)
                         .setQuantity(row.quantity)
                         .setPrice(row.price)
+                        .setScale(row.scale)
                         .setCreationTimeNs(dueTimeNs)
                         .setTimeInForce(row.timeInForce));
             case CANCEL -> client.cancelOrder(row.venue, row.clientOrderId, row.origClientOrderId);
             case REPLACE ->
                 client.replaceOrder(
-                        row.venue, row.clientOrderId, row.origClientOrderId, row.quantity, row.price, dueTimeNs);
+                        row.venue,
+                        row.clientOrderId,
+                        row.origClientOrderId,
+                        row.quantity,
+                        row.price,
+                        row.scale,
+                        dueTimeNs);
             case CANCEL_ALL -> client.cancelAll(row.clientOrderId);
         };
     }

@@ -35,6 +35,7 @@ final class EventReader implements RowReader<EventRow> {
         event.reason = Reason.get((short) records.getInt());
         event.quantity = records.getLong();
         event.price = records.getLong();
+        event.scaleCode = records.getInt();
         event.executionId = records.getLong();
         return row;
     }

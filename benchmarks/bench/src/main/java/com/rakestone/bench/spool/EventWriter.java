@@ -24,6 +24,7 @@ public final class EventWriter implements AutoCloseable {
         records.putLong(event.reason.value());
         records.putLong(event.quantity);
         records.putLong(event.price);
+        records.putLong(event.scaleCode);
         records.putLong(event.executionId);
         records.endRecord();
         previousTimeNs = receiveTimeNs;

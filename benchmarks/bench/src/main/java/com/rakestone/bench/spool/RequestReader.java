@@ -3,6 +3,7 @@ package com.rakestone.bench.spool;
 import com.rakestone.checker.history.Action;
 import com.rakestone.checker.history.RowReader;
 import com.rakestone.checker.history.TraceRow;
+import com.rakestone.protocol.Scale;
 import com.rakestone.protocol.sbe.Side;
 import com.rakestone.protocol.sbe.TimeInForce;
 import java.io.InputStream;
@@ -38,6 +39,7 @@ public final class RequestReader implements RowReader<TraceRow> {
         row.side = Side.get((short) records.getInt());
         row.quantity = records.getLong();
         row.price = records.getLong();
+        row.scale = Scale.ofCode(records.getInt());
         row.timeInForce = TimeInForce.get((short) records.getInt());
         return row;
     }

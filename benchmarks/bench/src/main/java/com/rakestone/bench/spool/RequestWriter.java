@@ -28,6 +28,7 @@ final class RequestWriter implements AutoCloseable {
         records.putLong(row.side.value());
         records.putLong(row.quantity);
         records.putLong(row.price);
+        records.putLong(row.scale.getCode());
         records.putLong(row.timeInForce.value());
         records.endRecord();
         previousTimeUs = row.timeUs;

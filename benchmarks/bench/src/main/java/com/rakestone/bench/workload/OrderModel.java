@@ -2,6 +2,7 @@ package com.rakestone.bench.workload;
 
 import com.rakestone.checker.history.TraceRow;
 import com.rakestone.protocol.reference.SymbolDefinition;
+import com.rakestone.protocol.reference.SymbolTerms;
 import com.rakestone.protocol.sbe.Side;
 import com.rakestone.protocol.sbe.TimeInForce;
 import java.util.HashMap;
@@ -55,8 +56,12 @@ final class OrderModel {
 
     private void drawQuantityAndPrice(TraceRow row, SymbolDefinition symbol, Style style) {
         int ticksAway = random.nextInt(style.minTicksAway(), style.maxTicksAway() + 1);
-        long ticks = symbol.referencePrice() / symbol.tickSize() + (row.side == Side.BUY ? -ticksAway : ticksAway);
-        row.price = Math.max(1, ticks) * symbol.tickSize();
+        SymbolTerms terms = symbol.getTerms();
+        long tickSize = terms.tickTable().isEmpty()
+                ? symbol.tickSize()
+                : symbol.toTradingRules().getTickSize(symbol.referencePrice());
+        long ticks = symbol.referencePrice() / tickSize + (row.side == Side.BUY ? -ticksAway : ticksAway);
+        row.price = (terms.allowsNegativePrices() ? ticks : Math.max(1, ticks)) * tickSize;
         row.quantity = symbol.lotSize() * random.nextInt(1, MAX_LOT_COUNT + 1);
     }
 

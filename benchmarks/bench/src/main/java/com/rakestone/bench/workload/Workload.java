@@ -6,10 +6,10 @@ import com.rakestone.checker.history.RowReader;
 import com.rakestone.checker.history.RowSource;
 import com.rakestone.checker.history.TraceRow;
 import com.rakestone.config.ClusterBuilder;
-import com.rakestone.config.LimitsFile;
-import com.rakestone.config.SymbolsFile;
+import com.rakestone.config.ReferenceFiles;
 import com.rakestone.protocol.reference.LimitTable;
 import com.rakestone.protocol.reference.SymbolDefinition;
+import com.rakestone.protocol.reference.SymbolScales;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -39,14 +39,18 @@ public record Workload(
     /** Opens trace.csv, symbols.csv and limits.csv in {@code directory}. The trace is validated as it is read. */
     public static Workload read(Path directory) {
         Path traceFile = directory.resolve(HistoryDirectory.TRACE_FILE_NAME);
+        ReferenceFiles files = ReferenceFiles.read(
+                directory.resolve(HistoryDirectory.SYMBOLS_FILE_NAME),
+                directory.resolve(HistoryDirectory.LIMITS_FILE_NAME));
         return new Workload(
-                new TraceCsv().getSource(traceFile),
-                SymbolsFile.read(directory.resolve(HistoryDirectory.SYMBOLS_FILE_NAME)),
-                LimitsFile.read(directory.resolve(HistoryDirectory.LIMITS_FILE_NAME)),
-                List.of(),
-                traceFile.toFile().length() / TYPICAL_TRACE_ROW_LENGTH,
-                false,
-                Long.MAX_VALUE);
+                        new TraceCsv(SymbolScales.of(files.symbols())).getSource(traceFile),
+                        files.symbols(),
+                        files.limits(),
+                        List.of(),
+                        traceFile.toFile().length() / TYPICAL_TRACE_ROW_LENGTH,
+                        false,
+                        Long.MAX_VALUE)
+                .addScales();
     }
 
     /** As {@link #generate(TrafficOptions, MarketOptions)}, with the default venues and no hot account. */
@@ -65,13 +69,14 @@ public record Workload(
     public static Workload generate(TrafficOptions traffic, Market market, LimitTable limits) {
         long requestCount = (long) (traffic.getTotalRate() * traffic.durationSeconds());
         return new Workload(
-                () -> new TraceGenerator(traffic, market),
-                market.symbols(),
-                limits,
-                market.venues(),
-                requestCount,
-                traffic.floodRate() > 0,
-                traffic.cancelsAtEnd() ? Math.round(traffic.durationSeconds() * 1e6) : Long.MAX_VALUE);
+                        () -> new TraceGenerator(traffic, market),
+                        market.symbols(),
+                        limits,
+                        market.venues(),
+                        requestCount,
+                        traffic.floodRate() > 0,
+                        traffic.cancelsAtEnd() ? Math.round(traffic.durationSeconds() * 1e6) : Long.MAX_VALUE)
+                .addScales();
     }
 
     public boolean isGenerated() {
@@ -90,6 +95,16 @@ public record Workload(
             row.origClientOrderId = shiftId(row.origClientOrderId, offset);
             return true;
         });
+    }
+
+    private Workload addScales() {
+        SymbolScales scales = SymbolScales.of(symbols);
+        return scales.equals(SymbolScales.DEFAULT)
+                ? this
+                : mapRows(row -> {
+                    row.scale = scales.getScale(row.symbol);
+                    return true;
+                });
     }
 
     private static long shiftId(long id, long offset) {

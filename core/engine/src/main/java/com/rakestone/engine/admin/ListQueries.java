@@ -7,18 +7,23 @@ import com.rakestone.engine.api.ResultData;
 import com.rakestone.engine.state.OrderTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.state.SymbolTable;
-import com.rakestone.protocol.Scale;
+import com.rakestone.protocol.reference.SymbolOption;
 import com.rakestone.protocol.reference.SymbolTerms;
 import com.rakestone.protocol.sbe.HaltScope;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /** Lists open orders and symbols, one bounded page at a time. */
 public final class ListQueries {
     private static final int MAX_ROW_COUNT = 1024;
     private static final int MAX_SCANNED_ORDER_COUNT = 1 << 17;
+    private static final int MAX_SCANNED_SYMBOL_COUNT = 1 << 16;
+    private static final Pattern OPTION_MASK =
+            Pattern.compile(Pattern.quote(Command.QuerySymbols.OPTION_MASK_PREFIX) + "(\\d{1,9})");
 
     private final State state;
 
@@ -53,7 +58,12 @@ public final class ListQueries {
     /** {@code cursor} is a symbol ID. An empty {@code symbol} selects every symbol. */
     ResultData listSymbols(String symbol, int cursor) {
         if (symbol.equals(Command.QuerySymbols.SCALED.symbol())) {
-            return listScaledSymbols(cursor);
+            return listCustomizedSymbols(
+                    SymbolOption.PRICE_DECIMALS.getMask() | SymbolOption.QUANTITY_DECIMALS.getMask(), cursor);
+        }
+        Matcher optionMask = OPTION_MASK.matcher(symbol);
+        if (optionMask.matches()) {
+            return listCustomizedSymbols(Integer.parseInt(optionMask.group(1)), cursor);
         }
         if (!symbol.isEmpty()) {
             return new ResultData.SymbolRows(
@@ -70,17 +80,19 @@ public final class ListQueries {
                 state.symbols.size());
     }
 
-    private ResultData listScaledSymbols(int cursor) {
+    private ResultData listCustomizedSymbols(int optionMask, int cursor) {
         SymbolTable symbols = state.symbols;
         Validation.requireRange("cursor", cursor, 0, symbols.size());
-        int[] symbolIds = IntStream.range(cursor, symbols.hasScales() ? symbols.size() : cursor)
-                .filter(symbolId -> symbols.getScaleCode(symbolId) != Scale.DEFAULT_CODE)
+        int endId = Math.min(symbols.size(), cursor + MAX_SCANNED_SYMBOL_COUNT);
+        int[] symbolIds = IntStream.range(cursor, endId)
+                .filter(symbolId ->
+                        !symbols.isPlaceholder(symbolId) && (symbols.findCustomOptions(symbolId) & optionMask) != 0)
                 .limit(MAX_ROW_COUNT)
                 .toArray();
         return createPage(
                 new ResultData.SymbolRows(
                         IntStream.of(symbolIds).mapToObj(this::describeSymbol).toList()),
-                symbolIds.length == MAX_ROW_COUNT ? symbolIds[MAX_ROW_COUNT - 1] + 1 : symbols.size(),
+                symbolIds.length == MAX_ROW_COUNT ? symbolIds[MAX_ROW_COUNT - 1] + 1 : endId,
                 symbols.size());
     }
 

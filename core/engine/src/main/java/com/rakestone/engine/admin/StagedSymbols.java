@@ -2,6 +2,7 @@ package com.rakestone.engine.admin;
 
 import static com.rakestone.engine.admin.Validation.requireRange;
 
+import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.LimitValues;
 import com.rakestone.engine.risk.Amounts;
 import com.rakestone.engine.state.StagingStatusTable;
@@ -62,8 +63,9 @@ final class StagedSymbols implements RowHandler {
             return;
         }
         if (symbolId < 0) {
-            if (Validation.requireName("symbol", decoder.symbol()).equals(LimitValues.ALL_SYMBOLS)) {
-                throw new CommandRefusal("symbol '" + LimitValues.ALL_SYMBOLS + "' is reserved");
+            String name = Validation.requireName("symbol", decoder.symbol());
+            if (name.equals(LimitValues.ALL_SYMBOLS) || name.startsWith(Command.QuerySymbols.OPTION_MASK_PREFIX)) {
+                throw new CommandRefusal("symbol '" + name + "' is reserved");
             }
             staging.status.add(StagingStatusTable.NEW_SYMBOL_COUNT, 1);
         }

@@ -297,6 +297,14 @@ public sealed interface Command {
     record QuerySymbols(String symbol) implements Command {
         /** Selects the symbols whose scale is not the default. A group before version 5 refuses it, and has none. */
         public static final QuerySymbols SCALED = new QuerySymbols(LimitValues.ALL_SYMBOLS);
+
+        /** No symbol's name starts with it. */
+        public static final String OPTION_MASK_PREFIX = LimitValues.ALL_SYMBOLS + " ";
+
+        /** Selects the symbols in which a {@link SymbolOption} of {@code mask} is not the default. A group before version 5 refuses it. */
+        public static QuerySymbols selectCustomized(int mask) {
+            return new QuerySymbols(OPTION_MASK_PREFIX + mask);
+        }
     }
 
     /** Returns {@link ResultData.CurrentTopology}. */

@@ -6,7 +6,10 @@ import com.rakestone.engine.table.BytesColumn;
 import com.rakestone.engine.table.Column;
 import com.rakestone.engine.table.RowLayout;
 import com.rakestone.protocol.Names;
+import com.rakestone.protocol.Prices;
 import com.rakestone.protocol.Scale;
+import com.rakestone.protocol.reference.SymbolDefinition;
+import com.rakestone.protocol.reference.SymbolOption;
 import com.rakestone.protocol.reference.SymbolTerms;
 import com.rakestone.protocol.reference.TradingRules;
 import com.rakestone.protocol.reference.Valuation;
@@ -153,6 +156,28 @@ public final class SymbolTable extends NamedTable {
         return !isSet(symbolId, SCALE)
                 && !isSet(symbolId, TICK_TABLE)
                 && extensions.getValue(symbolId, SymbolExtensionTable.BAND_AMOUNT) == 0;
+    }
+
+    /** Returns the mask of each {@link SymbolOption} whose value is not the default. */
+    public int findCustomOptions(int symbolId) {
+        Valuation valuation = getValuation(symbolId);
+        Scale scale = getScale(symbolId);
+        return getMaskIf(
+                        SymbolOption.PRICE_BAND_PERCENT,
+                        get(symbolId, BAND_BASIS_POINTS) != SymbolDefinition.DEFAULT_PRICE_BAND_BASIS_POINTS)
+                | getMaskIf(SymbolOption.MULTIPLIER, valuation.multiplier() != Prices.SCALE)
+                | getMaskIf(SymbolOption.CURRENCY, !valuation.currency().isEmpty())
+                | getMaskIf(SymbolOption.PRICE_DECIMALS, scale.priceDecimals() != Prices.DECIMAL_PLACES)
+                | getMaskIf(SymbolOption.QUANTITY_DECIMALS, scale.quantityDecimals() != 0)
+                | getMaskIf(SymbolOption.ALLOW_NEGATIVE_PRICES, allowsNegativePrices(symbolId))
+                | getMaskIf(
+                        SymbolOption.PRICE_BAND_AMOUNT,
+                        extensions.getValue(symbolId, SymbolExtensionTable.BAND_AMOUNT) != 0)
+                | getMaskIf(SymbolOption.TICK_TABLE, isSet(symbolId, TICK_TABLE));
+    }
+
+    private static int getMaskIf(SymbolOption option, boolean isCustom) {
+        return isCustom ? option.getMask() : 0;
     }
 
     public SymbolTerms getTerms(int symbolId) {

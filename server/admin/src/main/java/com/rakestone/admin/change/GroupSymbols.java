@@ -6,6 +6,7 @@ import com.rakestone.admin.Outcome;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.ResultData;
 import com.rakestone.engine.api.ResultData.GroupState;
+import com.rakestone.engine.api.SymbolBatches;
 import com.rakestone.protocol.reference.SymbolDefinition;
 import com.rakestone.protocol.reference.SymbolTerms;
 import java.util.List;
@@ -79,7 +80,8 @@ final class GroupSymbols {
                         .map(GroupSymbols::toDefinition)
                         .toList())
                 .filter(symbols -> !symbols.isEmpty())
-                .ifPresent(symbols -> requests.executeStep(targetId, new Command.ApplySymbols(symbols)));
+                .ifPresent(symbols -> SymbolBatches.splitSymbols(symbols)
+                        .forEach(command -> requests.executeStep(targetId, command)));
     }
 
     private boolean holdsAccounts(int groupId) {

@@ -33,7 +33,7 @@ final class OrderRows {
     }
 
     static boolean hasSameTerms(StatementRow first, StatementRow second) {
-        return first.quantity().equals(second.quantity()) && first.price().equals(second.price());
+        return first.quantity().compareTo(second.quantity()) == 0 && first.price().compareTo(second.price()) == 0;
     }
 
     void recordRejection() {

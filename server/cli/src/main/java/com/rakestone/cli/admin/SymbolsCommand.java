@@ -112,7 +112,11 @@ public final class SymbolsCommand {
             CommandOrigin origin = createOrigin(report);
             GroupResults results =
                     new GroupResults(SymbolLoad.applySymbols(session.createRequests(origin), rows, origin));
-            warnIfVenuesDiffer(rows.stream().map(SymbolsFile.Row::symbol).toList());
+            if (!file.toAbsolutePath()
+                    .normalize()
+                    .equals(configuration.get().symbolsFile().toAbsolutePath().normalize())) {
+                warnIfVenuesDiffer(rows.stream().map(SymbolsFile.Row::symbol).toList());
+            }
             return AllocationTables.awaitCut(session, results, report);
         }
 

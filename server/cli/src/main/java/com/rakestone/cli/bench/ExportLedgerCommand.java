@@ -11,8 +11,10 @@ import com.rakestone.cli.OutputFiles;
 import com.rakestone.cli.Report;
 import com.rakestone.cli.ReportingCommand;
 import com.rakestone.config.InvalidInputException;
+import com.rakestone.config.SymbolsFile;
 import com.rakestone.config.VenueConfiguration;
 import com.rakestone.protocol.TradingDays;
+import com.rakestone.protocol.reference.SymbolScales;
 import com.rakestone.supervisor.FileTrees;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -63,7 +65,9 @@ public final class ExportLedgerCommand extends ReportingCommand {
         ledgers.forEach(ledger -> ledger.openReader().close());
         Path file = outputDirectory.resolve(HistoryDirectory.VENUE_FILE_NAME);
         FileTrees.createDirectories(outputDirectory);
-        OutputFiles.replaceFile(file, partialFile -> HistoryDirectory.writeLedgers(partialFile, ledgers));
+        SymbolScales scales =
+                SymbolScales.of(SymbolsFile.read(configuration.get().symbolsFile()));
+        OutputFiles.replaceFile(file, partialFile -> HistoryDirectory.writeLedgers(partialFile, ledgers, scales));
         report.addValue("trading_day", exportedDay);
         report.addValue("file", file.toString());
         return ExitCodes.DONE;

@@ -8,6 +8,7 @@ import com.rakestone.admin.Outcome;
 import com.rakestone.config.InvalidInputException;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.ReferenceSnapshot;
+import com.rakestone.engine.api.SymbolBatches;
 import com.rakestone.engine.api.Topology;
 import com.rakestone.transport.TransportContext;
 import java.util.ArrayDeque;
@@ -122,7 +123,7 @@ final class GroupBootstrap {
         }
         remainingCommands.add(new Command.ApplyTopology(group.buildTopology()));
         remainingCommands.add(new Command.ApplyKeys(GroupCommands.listKeys(options.configuration())));
-        remainingCommands.add(new Command.ApplySymbols(data.symbols()));
+        remainingCommands.addAll(SymbolBatches.splitSymbols(data.symbols()));
         remainingCommands.add(new Command.ApplyLimits(group.selectLimits(data.limits()), false));
         if (options.configuration().groups().size() > 1) {
             options.configuration()
@@ -141,7 +142,7 @@ final class GroupBootstrap {
             // The first topology sets the capacities, and the sessions of the second mark the end.
             remainingCommands.add(buildUnroutedTopology(planned, List.of()));
             remainingCommands.add(new Command.ApplyKeys(GroupCommands.listKeys(options.configuration())));
-            remainingCommands.add(new Command.ApplySymbols(data.symbols()));
+            remainingCommands.addAll(SymbolBatches.splitSymbols(data.symbols()));
             remainingCommands.add(buildUnroutedTopology(planned, planned.sessions()));
         }
     }

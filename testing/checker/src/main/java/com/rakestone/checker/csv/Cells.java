@@ -3,6 +3,8 @@ package com.rakestone.checker.csv;
 import com.rakestone.config.csv.CsvReader;
 import com.rakestone.config.csv.CsvWriter;
 import com.rakestone.protocol.OrderTerms;
+import com.rakestone.protocol.Prices;
+import com.rakestone.protocol.Scale;
 import com.rakestone.protocol.sbe.Side;
 import java.util.List;
 
@@ -17,8 +19,24 @@ final class Cells {
         return reader.isEmpty(column) ? 0 : reader.getLong(column);
     }
 
-    static long readOptionalPrice(CsvReader reader) {
-        return reader.isEmpty("price") ? 0 : reader.getPrice("price");
+    static long readOptionalQuantity(CsvReader reader, Scale scale) {
+        return reader.isEmpty("quantity") ? 0 : reader.getQuantity("quantity", scale);
+    }
+
+    static long readOptionalPrice(CsvReader reader, Scale scale) {
+        return reader.isEmpty("price") ? 0 : reader.getPrice("price", scale);
+    }
+
+    /** Returns the coarsest scale, from the default up, that expresses the quantity and price cells. */
+    static Scale inferScale(CsvReader reader) {
+        int priceDecimals =
+                reader.isEmpty("price") ? 0 : reader.getExactPrice("price").scale();
+        int quantityDecimals = reader.isEmpty("quantity")
+                ? 0
+                : reader.getExactQuantity("quantity").scale();
+        return new Scale(
+                Math.min(Scale.MAX_PRICE_DECIMALS, Math.max(Prices.DECIMAL_PLACES, priceDecimals)),
+                Math.min(Scale.MAX_QUANTITY_DECIMALS, Math.max(0, quantityDecimals)));
     }
 
     static Side readOptionalSide(CsvReader reader) {
@@ -50,9 +68,9 @@ final class Cells {
     }
 
     /** Writes the quantity and price cells, which are empty if both are zero and not required. */
-    static void writeAmounts(CsvWriter writer, long quantity, long price, boolean isRequired) {
+    static void writeAmounts(CsvWriter writer, long quantity, long price, Scale scale, boolean isRequired) {
         if (isRequired || quantity != 0 || price != 0) {
-            writer.addLong(quantity).addPrice(price);
+            writer.addQuantity(quantity, scale).addPrice(price, scale);
         } else {
             writer.addEmpty().addEmpty();
         }

@@ -6,8 +6,8 @@ import com.rakestone.checker.history.RowSource;
 import com.rakestone.checker.history.RunMetadata;
 import com.rakestone.checker.history.VenueRow;
 import com.rakestone.config.InvalidInputException;
-import com.rakestone.config.LimitsFile;
-import com.rakestone.config.SymbolsFile;
+import com.rakestone.config.ReferenceFiles;
+import com.rakestone.protocol.reference.SymbolScales;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -33,31 +33,35 @@ public final class HistoryDirectory {
      * @throws InvalidInputException if a file is missing or invalid
      */
     public static History readHistory(Path directory) {
+        ReferenceFiles files =
+                ReferenceFiles.read(directory.resolve(SYMBOLS_FILE_NAME), directory.resolve(LIMITS_FILE_NAME));
+        SymbolScales scales = SymbolScales.of(files.symbols());
         return new History(
-                findSources(directory, TRACE_FILE_NAME, new TraceCsv()),
-                findSources(directory, EVENTS_FILE_NAME, new EventsCsv()),
-                findSources(directory, VENUE_FILE_NAME, new VenueCsv()),
-                SymbolsFile.read(directory.resolve(SYMBOLS_FILE_NAME)),
-                LimitsFile.read(directory.resolve(LIMITS_FILE_NAME)),
+                findSources(directory, TRACE_FILE_NAME, new TraceCsv(scales)),
+                findSources(directory, EVENTS_FILE_NAME, new EventsCsv(!scales.equals(SymbolScales.DEFAULT))),
+                findSources(directory, VENUE_FILE_NAME, new VenueCsv(scales)),
+                files.symbols(),
+                files.limits(),
                 readMergedMetadata(directory));
     }
 
     /** Writes {@code history}, with its three large files in parallel on {@code executor}. */
     public static void writeHistory(Path directory, History history, Executor executor) {
         MetadataJson.writeMetadata(directory, history.metadata());
-        SymbolsFile.write(directory.resolve(SYMBOLS_FILE_NAME), history.symbols());
-        LimitsFile.write(directory.resolve(LIMITS_FILE_NAME), history.limits());
+        new ReferenceFiles(history.symbols(), history.limits())
+                .write(directory.resolve(SYMBOLS_FILE_NAME), directory.resolve(LIMITS_FILE_NAME));
+        SymbolScales scales = SymbolScales.of(history.symbols());
         List<Runnable> writes = new ArrayList<>();
-        writes.add(() -> new TraceCsv().writeRows(directory.resolve(TRACE_FILE_NAME), history.traces()));
+        writes.add(() -> new TraceCsv(scales).writeRows(directory.resolve(TRACE_FILE_NAME), history.traces()));
         writes.add(() -> new EventsCsv().writeRows(directory.resolve(EVENTS_FILE_NAME), history.events()));
         if (!history.ledgers().isEmpty()) {
-            writes.add(() -> writeLedgers(directory.resolve(VENUE_FILE_NAME), history.ledgers()));
+            writes.add(() -> writeLedgers(directory.resolve(VENUE_FILE_NAME), history.ledgers(), scales));
         }
         Tasks.runAll(writes, executor);
     }
 
-    public static void writeLedgers(Path file, List<RowSource<VenueRow>> ledgers) {
-        new VenueCsv()
+    public static void writeLedgers(Path file, List<RowSource<VenueRow>> ledgers, SymbolScales scales) {
+        new VenueCsv(scales)
                 .writeRows(
                         file,
                         ledgers.stream()

@@ -6,6 +6,8 @@ import com.rakestone.checker.history.TraceRow;
 import com.rakestone.config.csv.CsvReader;
 import com.rakestone.config.csv.CsvWriter;
 import com.rakestone.protocol.OrderTerms;
+import com.rakestone.protocol.Scale;
+import com.rakestone.protocol.reference.SymbolScales;
 import com.rakestone.protocol.sbe.Side;
 import com.rakestone.protocol.sbe.TimeInForce;
 import java.nio.file.Path;
@@ -22,9 +24,17 @@ public final class TraceCsv extends CsvFormat<TraceRow> {
     private static final List<String> REPLACE_COLUMNS = List.of("orig_client_order_id", "quantity", "price");
     private static final long MAX_TIME_US = TimeUnit.DAYS.toMicros(365);
 
+    private final SymbolScales scales;
+
     public TraceCsv() {
+        this(SymbolScales.DEFAULT);
+    }
+
+    /** A row without a symbol has the default scale. */
+    public TraceCsv(SymbolScales scales) {
         super("time_us,strategy,action,client_order_id,orig_client_order_id,venue,account,symbol,side,quantity,price,"
                 + "time_in_force");
+        this.scales = scales;
     }
 
     /** Merges {@code sources}, each sorted by time, because the file must be sorted too. */
@@ -55,8 +65,9 @@ public final class TraceCsv extends CsvFormat<TraceRow> {
         row.account = reader.isEmpty("account") ? "" : reader.getName("account");
         row.symbol = reader.isEmpty("symbol") ? "" : reader.getName("symbol");
         row.side = Cells.readOptionalSide(reader);
-        row.quantity = Cells.readOptionalLong(reader, "quantity");
-        row.price = Cells.readOptionalPrice(reader);
+        Scale scale = scales.getScale(row.symbol);
+        row.quantity = Cells.readOptionalQuantity(reader, scale);
+        row.price = Cells.readOptionalPrice(reader, scale);
         row.timeInForce = reader.isEmpty("time_in_force")
                 ? TimeInForce.NULL_VAL
                 : reader.getEnum("time_in_force", OrderTerms.TIMES_IN_FORCE);
@@ -75,7 +86,12 @@ public final class TraceCsv extends CsvFormat<TraceRow> {
         }
         writer.addText(row.venue).addText(row.account).addText(row.symbol);
         Cells.writeOptionalEnum(writer, row.side, Side.NULL_VAL);
-        Cells.writeAmounts(writer, row.quantity, row.price, row.action == Action.NEW || row.action == Action.REPLACE);
+        Cells.writeAmounts(
+                writer,
+                row.quantity,
+                row.price,
+                scales.getScale(row.symbol),
+                row.action == Action.NEW || row.action == Action.REPLACE);
         Cells.writeOptionalEnum(writer, row.timeInForce, TimeInForce.NULL_VAL);
     }
 

@@ -4,6 +4,8 @@ import com.rakestone.checker.history.VenueRow;
 import com.rakestone.checker.history.VenueRowType;
 import com.rakestone.config.csv.CsvReader;
 import com.rakestone.config.csv.CsvWriter;
+import com.rakestone.protocol.Scale;
+import com.rakestone.protocol.reference.SymbolScales;
 import com.rakestone.protocol.sbe.Side;
 import java.util.List;
 
@@ -11,9 +13,17 @@ import java.util.List;
 public final class VenueCsv extends CsvFormat<VenueRow> {
     private static final List<VenueRowType> TYPES = List.of(VenueRowType.values());
 
+    private final SymbolScales scales;
+
     public VenueCsv() {
+        this(SymbolScales.DEFAULT);
+    }
+
+    /** A row without a symbol has the default scale. */
+    public VenueCsv(SymbolScales scales) {
         super("time_ns,venue,session,epoch,type,strategy,client_order_id,orig_client_order_id,account,symbol,side,"
                 + "quantity,price,execution_id");
+        this.scales = scales;
     }
 
     @Override
@@ -35,8 +45,9 @@ public final class VenueCsv extends CsvFormat<VenueRow> {
         row.account = reader.getText("account");
         row.symbol = reader.getText("symbol");
         row.side = Cells.readOptionalSide(reader);
-        row.quantity = Cells.readOptionalLong(reader, "quantity");
-        row.price = Cells.readOptionalPrice(reader);
+        Scale scale = scales.getScale(row.symbol);
+        row.quantity = Cells.readOptionalQuantity(reader, scale);
+        row.price = Cells.readOptionalPrice(reader, scale);
         row.executionId = Cells.readOptionalLong(reader, "execution_id");
     }
 
@@ -49,7 +60,7 @@ public final class VenueCsv extends CsvFormat<VenueRow> {
         Cells.writeOptionalLong(writer, row.origClientOrderId);
         writer.addText(row.account).addText(row.symbol);
         Cells.writeOptionalEnum(writer, row.side, Side.NULL_VAL);
-        Cells.writeAmounts(writer, row.quantity, row.price, false);
+        Cells.writeAmounts(writer, row.quantity, row.price, scales.getScale(row.symbol), false);
         Cells.writeOptionalLong(writer, row.executionId);
     }
 }

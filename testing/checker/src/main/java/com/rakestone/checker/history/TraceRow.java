@@ -1,6 +1,7 @@
 package com.rakestone.checker.history;
 
 import com.rakestone.protocol.OrderInstructions;
+import com.rakestone.protocol.Scale;
 import com.rakestone.protocol.sbe.Side;
 import com.rakestone.protocol.sbe.TimeInForce;
 import org.jspecify.annotations.Nullable;
@@ -20,8 +21,11 @@ public final class TraceRow {
     public Side side = Side.NULL_VAL;
     public long quantity;
 
-    /** In units of 0.0001. */
+    /** In the scale of the symbol, like {@link #quantity}. */
     public long price;
+
+    /** That of the symbol, in a row that is to be sent. */
+    public Scale scale = Scale.DEFAULT;
 
     public TimeInForce timeInForce = TimeInForce.NULL_VAL;
 
@@ -45,6 +49,7 @@ public final class TraceRow {
         side = source.side;
         quantity = source.quantity;
         price = source.price;
+        scale = source.scale;
         timeInForce = source.timeInForce;
         instructions = source.instructions;
         return this;

@@ -83,7 +83,7 @@ final class ReportDecoder {
         this.fields = fields;
         this.message = message;
         amounts = new ReportAmounts(fields, message);
-        names = new VenueNames(settings.getVenueSymbols());
+        names = new VenueNames(settings);
         passThroughTags = new PassThroughTags(settings);
         fillAttributeTags = new int[] {
             settings.liquidityTag(),
@@ -330,9 +330,9 @@ final class ReportDecoder {
                 message.unknownAccount = fields.getText(FIX42Tags.Account);
             }
         }
-        message.symbolId = names.findSymbolId(referenceData, fields.getText(FIX42Tags.Symbol));
+        message.symbolId = names.findSymbolId(referenceData, fields);
         if (message.symbolId == InboundMessage.UNKNOWN_ID) {
-            CharSequence symbol = names.translateSymbol(fields.getText(FIX42Tags.Symbol));
+            CharSequence symbol = names.translateSymbol(fields);
             message.unknownSymbol = Names.isValid(symbol) ? symbol : "";
         }
     }

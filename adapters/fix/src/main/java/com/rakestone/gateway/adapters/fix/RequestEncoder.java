@@ -45,7 +45,7 @@ final class RequestEncoder {
     RequestEncoder(int sessionId, FixVenueSettings settings, MessageWriter writer) {
         this.sessionId = sessionId;
         this.writer = writer;
-        names = new VenueNames(settings.getVenueSymbols());
+        names = new VenueNames(settings);
         passThroughTags = new PassThroughTags(settings);
         typeEncoder = new OrderTypeEncoder(settings, writer);
         sendsOrderId = settings.sendOrderId();

@@ -1,16 +1,20 @@
 package com.rakestone.gateway.adapters.fix;
 
 import com.paritytrading.philadelphia.fix42.FIX42Tags;
+import com.rakestone.config.FixVenueSettings;
+import com.rakestone.config.SecurityId;
 import com.rakestone.engine.api.ReferenceSnapshot;
 import com.rakestone.gateway.adapters.fix.wire.MessageWriter;
+import com.rakestone.gateway.adapters.fix.wire.ReceivedFields;
 import com.rakestone.protocol.AsciiWords;
 import com.rakestone.protocol.InboundMessage;
 import com.rakestone.protocol.LittleEndian;
 import com.rakestone.protocol.NameTable;
 import com.rakestone.protocol.Names;
 import com.rakestone.protocol.TextView;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Map;
+import java.util.List;
 
 /** Converts between the journal's IDs of accounts and symbols and their names at one venue, without allocating. */
 final class VenueNames {
@@ -21,8 +25,19 @@ final class VenueNames {
     private final byte[] name = new byte[Names.LENGTH + TextView.PADDING_LENGTH];
     private final TextView nameView = new TextView();
 
-    VenueNames(Map<String, String> venueSymbolsByName) {
-        venueSymbolsByName.forEach((symbol, venueSymbol) -> {
+    /** A symbol with a SecurityID has the same index in these three. */
+    private final NameTable identifiedSymbols = new NameTable();
+
+    private final NameTable securityIdTexts = new NameTable();
+    private final List<SecurityId> securityIds = new ArrayList<>();
+
+    VenueNames(FixVenueSettings settings) {
+        settings.getSecurityIdsBySymbol().forEach((symbol, securityId) -> {
+            identifiedSymbols.intern(symbol);
+            securityIdTexts.intern(securityId.id());
+            securityIds.add(securityId);
+        });
+        settings.getVenueSymbols().forEach((symbol, venueSymbol) -> {
             mappedSymbols.intern(symbol);
             venueSymbols.intern(venueSymbol);
         });
@@ -37,8 +52,13 @@ final class VenueNames {
     void putSymbol(MessageWriter writer, ReferenceSnapshot referenceData, int symbolId) {
         int offset = writer.startField(FIX42Tags.Symbol);
         referenceData.symbols().putName(symbolId, writer.getBytes(), offset);
+        int index = securityIds.isEmpty() ? -1 : identifiedSymbols.findId(writer.getBytes(), offset);
         translateName(mappedSymbols, venueSymbols, writer.getBytes(), offset);
         writer.endField(offset + getLength(writer.getBytes(), offset));
+        if (index >= 0) {
+            writer.putText(SecurityId.ID_TAG, securityIds.get(index).id());
+            writer.putText(SecurityId.SOURCE_TAG, securityIds.get(index).source());
+        }
     }
 
     /** Returns false for an unmapped symbol whose name means another instrument at the venue. */
@@ -54,17 +74,27 @@ final class VenueNames {
         return tryCopyName(account) ? findId(referenceData.accounts()) : InboundMessage.UNKNOWN_ID;
     }
 
-    int findSymbolId(ReferenceSnapshot referenceData, TextView venueSymbol) {
-        return tryCopySymbol(venueSymbol) ? findId(referenceData.symbols()) : InboundMessage.UNKNOWN_ID;
+    int findSymbolId(ReferenceSnapshot referenceData, ReceivedFields fields) {
+        return tryCopySymbol(fields) ? findId(referenceData.symbols()) : InboundMessage.UNKNOWN_ID;
     }
 
-    /** Returns the gateway's name of {@code venueSymbol}, or "" if there is none. It is valid until the next call of any method. */
-    CharSequence translateSymbol(TextView venueSymbol) {
-        return tryCopySymbol(venueSymbol) ? nameView.wrap(name, 0, getLength(name, 0)) : "";
+    /** Returns the gateway's name of a report's instrument, or "" if there is none. It is valid until the next call of any method. */
+    CharSequence translateSymbol(ReceivedFields fields) {
+        return tryCopySymbol(fields) ? nameView.wrap(name, 0, getLength(name, 0)) : "";
     }
 
-    private boolean tryCopySymbol(TextView venueSymbol) {
-        return tryCopyName(venueSymbol) && translateName(venueSymbols, mappedSymbols, name, 0);
+    /** A configured SecurityID takes precedence over Symbol, which a venue may omit or fill with a placeholder. */
+    private boolean tryCopySymbol(ReceivedFields fields) {
+        int index = !securityIds.isEmpty() && tryCopyName(fields.getText(SecurityId.ID_TAG))
+                ? securityIdTexts.findId(name, 0)
+                : -1;
+        if (index >= 0
+                && (!fields.hasTag(SecurityId.SOURCE_TAG)
+                        || securityIds.get(index).source().contentEquals(fields.getText(SecurityId.SOURCE_TAG)))) {
+            identifiedSymbols.putName(index, name, 0);
+            return true;
+        }
+        return tryCopyName(fields.getText(FIX42Tags.Symbol)) && translateName(venueSymbols, mappedSymbols, name, 0);
     }
 
     /** Returns false if the name is unmapped, but is the target of another name's mapping. */

@@ -1,0 +1,36 @@
+package com.rakestone.engine.api;
+
+import com.rakestone.protocol.reference.SymbolDefinition;
+import com.rakestone.protocol.reference.TickRange;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Splits a list of symbols into commands that each fit the rows that a group stages. */
+public final class SymbolBatches {
+    /** The rows of one command: one for each symbol, and one for each range of each distinct tick table. */
+    public static final int MAX_ROW_COUNT = 262_144;
+
+    private SymbolBatches() {}
+
+    /** Returns at least one command. */
+    public static List<Command.ApplySymbols> splitSymbols(List<SymbolDefinition> symbols) {
+        List<Command.ApplySymbols> commands = new ArrayList<>();
+        Set<List<TickRange>> tickTables = new HashSet<>();
+        int startIndex = 0;
+        int rowCount = 0;
+        for (int index = 0; index < symbols.size(); index++) {
+            List<TickRange> tickTable = symbols.get(index).getTerms().tickTable();
+            if (rowCount + 1 + (tickTables.contains(tickTable) ? 0 : tickTable.size()) > MAX_ROW_COUNT) {
+                commands.add(new Command.ApplySymbols(symbols.subList(startIndex, index)));
+                tickTables.clear();
+                startIndex = index;
+                rowCount = 0;
+            }
+            rowCount += 1 + (tickTables.add(tickTable) ? tickTable.size() : 0);
+        }
+        commands.add(new Command.ApplySymbols(symbols.subList(startIndex, symbols.size())));
+        return commands;
+    }
+}
