@@ -34,7 +34,7 @@ from .messages import (
     VenueDetails,
 )
 from .options import PREVIOUS_DAY, ClientOptions, ResumePoint
-from .prices import format_price, parse_price, to_decimal
+from .prices import Scale, TickRange, TradingRules, format_price, parse_price, to_decimal
 
 __all__ = [
     "PREVIOUS_DAY",
@@ -66,12 +66,15 @@ __all__ = [
     "Reason",
     "ResumePoint",
     "Route",
+    "Scale",
     "ScopeLimit",
     "Side",
     "StateImage",
     "TerminationReason",
+    "TickRange",
     "TimeInForce",
     "TlsMode",
+    "TradingRules",
     "UnansweredRequestsWarning",
     "VenueDetails",
     "format_price",

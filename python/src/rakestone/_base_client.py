@@ -15,6 +15,7 @@ from . import _wire
 from ._cached_orders import CachedOrders
 from ._clock import CLOCK
 from ._day_end import DayEnd
+from ._rule_queries import RuleQuery
 from ._session import GroupSession
 from ._signals import call_uninterrupted
 from ._tls import load_trusted_certificates
@@ -27,10 +28,10 @@ from .errors import (
     DiscardedOrdersWarning,
     UnansweredRequestsWarning,
 )
-from .instructions import NO_INSTRUCTIONS, OrderInstructions
+from .instructions import NO_INSTRUCTIONS, OrderInstructions, apply_scale
 from .messages import Event, EventType, Order, Side, StateImage, TerminationReason, TimeInForce
 from .options import ClientOptions, ResumePoint, require_integer
-from .prices import convert_price
+from .prices import DEFAULT_SCALE, Scale, convert_price, convert_quantity
 
 TIMER_INTERVAL_S = 0.02
 _CALLER_STACK_LEVEL = 4
@@ -94,29 +95,33 @@ class BaseClient:
         account: str,
         symbol: str,
         side: Side,
-        quantity: int,
+        quantity: int | Decimal,
         price: int | Decimal | None = None,
+        scale: Scale | None = None,
         time_in_force: TimeInForce = TimeInForce.DAY,
         instructions: OrderInstructions = NO_INSTRUCTIONS,
         send_deadline_ns: int = 0,
         creation_time_ns: int | None = None,
         client_order_id: int | None = None,
     ) -> int:
-        """Queue a new order. `price` is a Decimal, or an integer in units of 0.0001.
+        """Queue a new order. `quantity` and `price` are Decimals, or integers in the scale.
 
+        The scale is `scale` or `instructions.scale`, and must be the symbol's: see `query_rules`.
         A market or stop order, whose type is in `instructions`, has no `price`.
         `send_deadline_ns` is Unix time, or 0 for the default.
         The gateway measures the order's age from `creation_time_ns`, a value of `time.monotonic_ns()`; by default now.
         """
-        require_integer("quantity", quantity)
+        if scale is not None:
+            instructions = apply_scale(instructions, scale)
+        quantity_units = convert_quantity("quantity", quantity, instructions.scale)
         if (price is None) is (not instructions.encoded or instructions.order_type.has_limit_price):
             raise ValueError(f"price {price!r} conflicts with order_type {instructions.order_type.name}")
-        price_units = 0 if price is None else convert_price(price)
+        price_units = 0 if price is None else convert_price(price, instructions.scale)
         require_integer("send_deadline_ns", send_deadline_ns, 0)
         route = self._get_route(venue)
         if type(side) is not Side or type(time_in_force) is not TimeInForce:
             side, time_in_force = Side(side), TimeInForce(time_in_force)
-        terms = (venue, account, symbol, side, time_in_force, quantity, price_units)
+        terms = (venue, account, symbol, side, time_in_force, quantity_units, price_units)
         suffix = (instructions.encoded,) if instructions.encoded else ()
         return self._queue_request(
             (self._sessions[route.group_id],),
@@ -124,7 +129,7 @@ class BaseClient:
             MessageType.NEW_ORDER,
             _wire.NEW_ORDER_WITH_INSTRUCTIONS if suffix else _wire.NEW_ORDER,
             client_order_id,
-            quantity,
+            quantity_units,
             price_units,
             send_deadline_ns,
             encode_name("account", account),
@@ -155,30 +160,33 @@ class BaseClient:
         *,
         venue: str,
         orig_client_order_id: int,
-        quantity: int,
+        quantity: int | Decimal,
         price: int | Decimal,
+        scale: Scale = DEFAULT_SCALE,
         creation_time_ns: int | None = None,
         client_order_id: int | None = None,
     ) -> int:
-        """Queue a replace. `quantity` is the new total, including what has filled.
+        """Queue a replace. `quantity` is the new total, including what has filled. `scale` is the symbol's.
 
         The `price` of a market or stop order's replace must be 0 or the order's protection price.
         """
         require_integer("orig_client_order_id", orig_client_order_id, 1)
-        require_integer("quantity", quantity)
-        price_units = convert_price(price)
+        quantity_units = convert_quantity("quantity", quantity, scale)
+        price_units = convert_price(price, scale)
+        suffix = (scale.code,) if scale.code else ()
         session = self._sessions[self._get_route(venue).group_id]
         target_id = session.pending.resolve_target(orig_client_order_id)
         return self._queue_request(
             (session,),
-            lambda orders, request_id: orders.add_amendment(request_id, target_id, quantity),
+            lambda orders, request_id: orders.add_amendment(request_id, target_id, quantity_units),
             MessageType.REPLACE_ORDER,
-            _wire.REPLACE_ORDER,
+            _wire.REPLACE_ORDER_WITH_SCALE if suffix else _wire.REPLACE_ORDER,
             client_order_id,
             target_id,
-            quantity,
+            quantity_units,
             price_units,
             _resolve_creation_time(creation_time_ns),
+            *suffix,
         )
 
     def cancel_all(self, *, client_order_id: int | None = None) -> int:
@@ -203,6 +211,12 @@ class BaseClient:
             if session.pending.has_unsent_request:
                 call_uninterrupted(self._update_sessions, self._flush_sessions)
                 return
+
+    def _start_rule_query(self, venue: str, symbol: str) -> RuleQuery:
+        self._require_open()
+        query = self._sessions[self._get_route(venue).group_id].rule_queries.add_query(symbol)
+        self._handle_queued_request()
+        return query
 
     def _is_connect_complete(self) -> bool:
         """A group can refuse the logon for a day that has ended, while another has sent its last events of that day."""

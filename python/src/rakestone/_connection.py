@@ -86,6 +86,10 @@ class ReplicaConnection:
     def free_capacity(self) -> int:
         return BUFFER_SIZE - self._socket.unsent_length if self._socket else 0
 
+    @property
+    def protocol_version(self) -> int:
+        return self._handshake.protocol_version if self._handshake else 0
+
     def write(self, frames: bytes | bytearray) -> None:
         if self._socket:
             self._socket.output += frames

@@ -4,6 +4,7 @@ from collections import Counter
 from collections.abc import Sequence
 
 from ._cached_orders import CachedOrders, ImageReplace
+from ._own_positions import OwnPositions
 from ._risk_status import RiskStatus
 from ._wall_clock import WallClockOffsets
 from .configuration import ClientConfiguration
@@ -14,10 +15,8 @@ _ORDER_INDEX = Event._fields.index("order")
 
 
 class GroupCache:
-    def __init__(
-        self, group_id: int, configuration: ClientConfiguration, own_positions: Counter[tuple[str, str]]
-    ) -> None:
-        """All groups share `own_positions`, whose keys are an account and a symbol."""
+    def __init__(self, group_id: int, configuration: ClientConfiguration, own_positions: OwnPositions) -> None:
+        """All groups share `own_positions`."""
         self._venue_names = configuration.get_venue_names(group_id)
         self._own_positions = own_positions
         self.orders = CachedOrders()
@@ -44,7 +43,7 @@ class GroupCache:
         if event.side is not None:
             is_increase = (event.side is Side.BUY) == (event.type is EventType.FILLED)
             change = event.quantity if is_increase else -event.quantity
-            self._own_positions[event.account, event.symbol] += change
+            self._own_positions.add_quantity(event.account, event.symbol, change, event.scale)
             self.account_positions[event.account, event.symbol] += change
         elif event.type in _EXECUTION_TYPES:
             self.unattributed_execution_count += 1

@@ -17,6 +17,11 @@ class Handshake:
     def has_challenge(self) -> bool:
         return bool(self._challenge)
 
+    @property
+    def protocol_version(self) -> int:
+        """The version that the gateway has selected."""
+        return int.from_bytes(self._challenge[_wire.NONCE_LENGTH :], "little")
+
     def answer_challenge(self, challenge: bytes) -> bytes:
         self._challenge = challenge
         return self._compute_proof(b"\x01")

@@ -5,6 +5,7 @@ from collections.abc import Mapping, Sequence
 from . import _wire
 from ._cached_orders import CachedOrders, ImageReplace
 from ._wall_clock import WallClockOffsets
+from .instructions import NO_INSTRUCTIONS, apply_scale
 from .messages import Event, EventType, Order, Side, StateImage, TimeInForce
 
 
@@ -23,12 +24,13 @@ class ObservedOrders:
         if ack.order_id:
             self._orders.add_amendment(request_id, ack.order_id, ack.quantity)
         elif ack.quantity:
-            account, symbol, side, time_in_force = _wire.NAMED_ACK_TERMS.unpack(body)
+            account, symbol, side, time_in_force = _wire.NAMED_ACK_TERMS.unpack_from(body)
             venue = self._venue_names.get(ack.venue_id, f"venue {ack.venue_id}")
             names = (venue, _wire.decode_name(account), _wire.decode_name(symbol))
-            self._orders.add_order(
-                Order(request_id, request_id, *names, Side(side), TimeInForce(time_in_force), ack.quantity, ack.price)
-            )
+            amounts = (ack.quantity, ack.price)
+            instructions = apply_scale(NO_INSTRUCTIONS, ack.scale)
+            order = Order(request_id, request_id, *names, Side(side), TimeInForce(time_in_force), *amounts)
+            self._orders.add_order(order._replace(instructions=instructions))
 
     def apply_event(self, event: Event) -> Event:
         """Return the event with its order and wall-clock time."""

@@ -11,6 +11,7 @@ from ._observed_orders import ObservedOrders
 from ._paths import PathSelector
 from ._pending import PendingRequests
 from ._risk_status import NOTICE_TYPES
+from ._rule_queries import RuleQueries
 from ._stream import EventStream
 from ._tls import TrustedCertificates
 from ._wire import MessageType
@@ -38,6 +39,7 @@ class GroupSession:
         if configuration.key.is_read_only:
             self.stream.observed = ObservedOrders(configuration.get_venue_names(group_id))
         self.pending = PendingRequests()
+        self.rule_queries = RuleQueries()
         self.day_end: ClientTerminatedError | None = None
         self._undelivered_events = undelivered_events
         self._epochs = {
@@ -114,6 +116,8 @@ class GroupSession:
             self._follow_primary()
 
     def flush(self) -> None:
+        if self.rule_queries.unanswered and self._is_logon_accepted and self._logon_connection:
+            self.rule_queries.send_queries(self._logon_connection)
         for connection in self._epochs:
             connection.flush()
         while self.is_ready and (primary := self._logon_connection):
@@ -154,6 +158,8 @@ class GroupSession:
                 self._update_epoch(connection, connection.last_announced_epoch)
             elif message_type == MessageType.CLOCK_PROBE:
                 connection.answer_clock_probe(body)
+            elif message_type == MessageType.SYMBOL_RULES:
+                self.rule_queries.apply_answer(body)
             elif message_type == MessageType.LOGOUT:
                 self._handle_logout(connection, body)
             elif message_type == MessageType.REFUSAL:
@@ -188,6 +194,7 @@ class GroupSession:
                 self._is_logon_accepted = True
                 self._send_window = 0
                 self.pending.mark_all_unsent()
+                self.rule_queries.mark_all_unsent()
                 self._paths.handle_answer()
             elif message_type == MessageType.JOURNAL_GENERATION:
                 self.stream.record_generation(body)

@@ -169,7 +169,10 @@ class EventStream:
             case MessageType.IMAGE_REPLACE if self._needs_image:
                 self._image_replaces.append(ImageReplace(*_wire.IMAGE_REPLACE.unpack(body)))
             case MessageType.IMAGE_POSITION if self._needs_image:
-                self._partial_image.positions.append(_wire.decode_position(body))
+                position = _wire.decode_position(body)
+                self._partial_image.positions.append(position)
+                if (scale := _wire.decode_scale_suffix(_wire.IMAGE_POSITION, body)).code:
+                    self._partial_image.scales[position.symbol] = scale
             case MessageType.IMAGE_END if self._needs_image:
                 self._complete_image()
             case _:

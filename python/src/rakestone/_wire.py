@@ -18,6 +18,7 @@ from .messages import (
     TimeInForce,
     VenueDetails,
 )
+from .prices import Scale, decode_scale
 
 PROTOCOL_VERSION = 5
 ROLE_STRATEGY = 2
@@ -63,6 +64,8 @@ class MessageType(IntEnum):
     JOURNAL_GENERATION = 40
     SEND_WINDOW = 41
     CLOCK_PROBE = 42
+    SYMBOL_QUERY = 210
+    SYMBOL_RULES = 211
     HELLO = 240
     CHALLENGE = 241
     CHALLENGE_RESPONSE = 242
@@ -88,6 +91,10 @@ NEW_ORDER = Struct("<qqqq24s24sHBBq")
 NEW_ORDER_WITH_INSTRUCTIONS = Struct(NEW_ORDER.format + "64s")
 CANCEL_ORDER = Struct("<qq")
 REPLACE_ORDER = Struct("<qqqqq")
+REPLACE_ORDER_WITH_SCALE = Struct(REPLACE_ORDER.format + "B")
+SYMBOL_QUERY = Struct("<24s")
+SYMBOL_RULES = Struct("<24sqqB4x")
+TICK_RANGE = Struct("<qq")
 CANCEL_ALL = Struct("<q")
 STRATEGY_HEARTBEAT = Struct("<q")
 CLOCK_PROBE = Struct("<q")
@@ -134,6 +141,8 @@ _COMMON_FIELD_COUNT = 9
 _FILL_ATTRIBUTES_SEPARATOR = "\x1f"
 _EXTENSION_DEFAULTS = tuple(Event._field_defaults.values())
 _DETAILS_INDEX = list(Event._field_defaults).index("venue_details")
+_SCALE_INDEX = list(Event._field_defaults).index("scale")
+_SESSION_EVENT_TYPES = frozenset({EventType.SESSION_DOWN, EventType.SESSION_UP})
 _NO_DENIAL = (0, 0, 0, False)
 _ORDER_ID_TYPES = frozenset({MessageType.REPLACE_EVENT, MessageType.NAMED_ACK_EVENT})
 
@@ -155,11 +164,25 @@ def decode_event(group_id: int, message_type: int, body: bytes) -> Event:
     layout = EVENT_LAYOUTS[message_type]
     fields = layout.unpack_from(body)
     extension = _EXTENSION_DEFAULTS if len(fields) == _COMMON_FIELD_COUNT else _decode_extension(message_type, fields)
-    if len(body) > layout.size:
+    if message_type == MessageType.NAMED_ACK_EVENT and fields[6]:
+        extension = _set_scale(extension, decode_scale_suffix(layout, body))
+    elif len(body) > layout.size and message_type != MessageType.NAMED_ACK_EVENT:
         details = _decode_venue_details(body, layout.size)
         extension = (*extension[:_DETAILS_INDEX], details, *extension[_DETAILS_INDEX + 1 :])
+    if fields[6] and message_type != MessageType.NAMED_ACK_EVENT and fields[7] not in _SESSION_EVENT_TYPES:
+        # Any other event has its scale's code in the field of the venue's ID.
+        extension = _set_scale(extension, decode_scale(fields[6]))
+        fields = (*fields[:6], 0, *fields[7:])
     event_type = _EVENT_TYPES.get(fields[7]) or EventType(fields[7])
     return tuple.__new__(Event, (group_id, *fields[:7], event_type, _REASONS[fields[8]], *extension))
+
+
+def decode_scale_suffix(layout: Struct, body: bytes) -> Scale:
+    return decode_scale(body[layout.size] if len(body) > layout.size else 0)
+
+
+def _set_scale(extension: tuple[object, ...], scale: Scale) -> tuple[object, ...]:
+    return (*extension[:_SCALE_INDEX], scale, *extension[_SCALE_INDEX + 1 :])
 
 
 def _decode_extension(message_type: int, fields: tuple[Any, ...]) -> tuple[object, ...]:
@@ -209,7 +232,7 @@ def decode_open_order(body: bytes) -> OpenOrder:
 
 
 def decode_position(body: bytes) -> Position:
-    position, account, symbol = IMAGE_POSITION.unpack(body)
+    position, account, symbol = IMAGE_POSITION.unpack_from(body)
     return Position(decode_name(account), decode_name(symbol), position)
 
 

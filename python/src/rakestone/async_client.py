@@ -12,6 +12,7 @@ from .configuration import ClientConfiguration
 from .errors import ClientTerminatedError
 from .messages import Event, TerminationReason
 from .options import ClientOptions
+from .prices import TradingRules
 
 MAX_UNDELIVERED_EVENT_COUNT = 16_384
 """With this many events waiting, an observer or an initial replay suspends its I/O. It loses none."""
@@ -97,6 +98,14 @@ class AsyncGatewayClient(BaseClient):
         events = list(self._undelivered_events)
         self._undelivered_events.clear()
         return events
+
+    async def query_rules(self, venue: str, symbol: str, timeout_s: float = 10.0) -> TradingRules | None:
+        """As `GatewayClient.query_rules`."""
+        query = self._start_rule_query(venue, symbol)
+        await self._wait_until(lambda: query.is_done, timeout_s)
+        if not query.is_done:
+            self._require_open()
+        return query.get_result()
 
     async def close(self, timeout_s: float = 5.0) -> list[int]:
         """As `GatewayClient.close`."""

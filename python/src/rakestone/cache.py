@@ -1,14 +1,15 @@
 """A strategy's orders, positions and halts."""
 
-from collections import Counter
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 
 from ._group_cache import GroupCache
+from ._own_positions import OwnPositions
 from ._stream import EventStream
 from .configuration import ClientConfiguration
 from .messages import Order, Position
 from .options import ResumePoint
+from .prices import Scale
 
 
 @dataclass(frozen=True)
@@ -22,6 +23,8 @@ class PositionCheckpoint:
 
     positions: Sequence[Position] = ()
     resume_points: Mapping[int, ResumePoint] = field(default_factory=dict)
+    scales: Mapping[str, Scale] = field(default_factory=dict)
+    """The scale of each symbol in `positions` that does not have the default."""
 
 
 class OrderCache:
@@ -33,9 +36,8 @@ class OrderCache:
     def __init__(self, checkpoint: PositionCheckpoint | None = None) -> None:
         """Without `checkpoint`, the own positions count the executions from the start of the current trading day."""
         checkpoint = checkpoint or PositionCheckpoint()
-        self._own_positions: Counter[tuple[str, str]] = Counter()
-        for account, symbol, position in checkpoint.positions:
-            self._own_positions[account, symbol] += position
+        # A checkpoint that release 0.4.0 pickled has no scales.
+        self._own_positions = OwnPositions(checkpoint.positions, getattr(checkpoint, "scales", {}))
         self._start_points = dict(checkpoint.resume_points)
         self._groups: list[GroupCache] = []
         self._streams: dict[int, EventStream] = {}
@@ -55,7 +57,7 @@ class OrderCache:
 
     def get_position(self, account: str, symbol: str) -> int:
         """Return the strategy's own position: its fills minus its busted fills. It is negative if short."""
-        return self._own_positions[account, symbol]
+        return self._own_positions.quantities[account, symbol]
 
     def get_account_position(self, account: str, symbol: str) -> int:
         """Return the account's position at the client's start, plus only this strategy's executions since."""
@@ -69,8 +71,9 @@ class OrderCache:
         """Return what a later process needs to continue the own positions."""
         points = self._start_points | {group_id: stream.get_cache_point() for group_id, stream in self._streams.items()}
         return PositionCheckpoint(
-            [Position(*key, position) for key, position in self._own_positions.items() if position],
+            [Position(*key, position) for key, position in self._own_positions.quantities.items() if position],
             {group_id: point for group_id, point in points.items() if point != ResumePoint()},
+            dict(self._own_positions.scales),
         )
 
     def attach_streams(self, configuration: ClientConfiguration, streams: dict[int, EventStream]) -> None:

@@ -10,6 +10,7 @@ from ._paths import SLOW_POLL_INTERVAL_S
 from .configuration import ClientConfiguration
 from .messages import Event
 from .options import ClientOptions
+from .prices import TradingRules
 
 MIN_FAILOVER_TIMEOUT_S = 0.01
 """A rare poll waits this long for a path to the primary, or each round trip of the handshakes would take one poll."""
@@ -77,6 +78,18 @@ class GatewayClient(BaseClient):
         events = [*self._undelivered_events]
         del self._undelivered_events[:]
         return events
+
+    def query_rules(self, venue: str, symbol: str, timeout_s: float = 10.0) -> TradingRules | None:
+        """Return a symbol's scale, tick sizes and lot size in the group of `venue`, or None if it is unknown.
+
+        Raises TimeoutError without an answer. The next `poll` returns the events that arrive meanwhile.
+        """
+        query = self._start_rule_query(venue, symbol)
+        deadline_s = time.monotonic() + timeout_s
+        while not query.is_done and time.monotonic() < deadline_s:
+            self._require_open()
+            self._run_io(TIMER_INTERVAL_S)
+        return query.get_result()
 
     def close(self, timeout_s: float = 5.0) -> list[int]:
         """Wait up to `timeout_s` for the answers to pending requests, then close the connections. Orders stay working.

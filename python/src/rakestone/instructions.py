@@ -1,14 +1,15 @@
 """The optional terms of a new order, and their encoding."""
 
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from decimal import Decimal
 from enum import IntEnum
+from functools import lru_cache
 from struct import Struct
 
 from .options import require_integer
-from .prices import convert_price
+from .prices import DEFAULT_SCALE, Scale, convert_price, convert_quantity, decode_scale
 
-_LAYOUT = Struct("<16s16s16sBx6sq")
+_LAYOUT = Struct("<16s16s16sBB6sq")
 _TAG_LENGTH = 16
 _TAG_NAMES = ("trader_tag", "algorithm_tag", "user_tag")
 _DISPLAY_QUANTITY_LENGTH = 6
@@ -62,17 +63,21 @@ class OrderInstructions:
     peg: PegType = PegType.NONE
     peg_offset: int | Decimal = 0
     """The signed amount that the venue adds to the quote of the peg."""
-    display_quantity: int = 0
+    display_quantity: int | Decimal = 0
     """The venue shows at most this much of the order at a time; 0 shows all of it."""
+    scale: Scale = DEFAULT_SCALE
+    """Of the order's prices and quantities, including those above. It must be the symbol's."""
     encoded: bytes = field(init=False, repr=False, compare=False)
     """The bytes that follow the order in a message; empty if every field has its default."""
 
     def __post_init__(self) -> None:
         object.__setattr__(self, "order_type", OrderType(self.order_type))
         object.__setattr__(self, "peg", PegType(self.peg))
-        object.__setattr__(self, "peg_offset", convert_price(self.peg_offset))
+        object.__setattr__(self, "peg_offset", convert_price(self.peg_offset, self.scale))
+        display_quantity = convert_quantity("display_quantity", self.display_quantity, self.scale)
+        object.__setattr__(self, "display_quantity", display_quantity)
         if self.stop_price is not None:
-            object.__setattr__(self, "stop_price", convert_price(self.stop_price))
+            object.__setattr__(self, "stop_price", convert_price(self.stop_price, self.scale))
         if self.order_type.has_stop_price == (self.stop_price is None):
             raise ValueError(f"stop_price {self.stop_price!r} conflicts with order_type {self.order_type.name}")
         if self.peg_offset and (self.peg is PegType.NONE or self.stop_price is not None):
@@ -80,7 +85,8 @@ class OrderInstructions:
         encoded = _LAYOUT.pack(
             *(_encode_tag(name, getattr(self, name)) for name in _TAG_NAMES),
             self._encode_flags(),
-            _encode_display_quantity(self.display_quantity),
+            self.scale.code,
+            _encode_display_quantity(display_quantity),
             self.peg_offset if self.stop_price is None else self.stop_price,
         )
         object.__setattr__(self, "encoded", encoded if any(encoded) else b"")
@@ -96,6 +102,16 @@ class OrderInstructions:
             | self.unprotected * _UNPROTECTED_FLAG
             | (self.stop_price is not None) * _STOP_PRICE_FLAG
         )
+
+
+@lru_cache(maxsize=4096)
+def apply_scale(instructions: OrderInstructions, scale: Scale) -> OrderInstructions:
+    if instructions.scale == scale:
+        return instructions
+    has_amounts = instructions.stop_price is not None or instructions.peg_offset or instructions.display_quantity
+    if has_amounts or instructions.scale != DEFAULT_SCALE:
+        raise ValueError(f"scale is {scale}, but instructions.scale is {instructions.scale}")
+    return replace(instructions, scale=scale)
 
 
 def _encode_tag(name: str, value: object) -> bytes:
@@ -117,7 +133,8 @@ def _decode_tag(padded_tag: bytes) -> str:
 def decode_instructions(encoded: bytes) -> OrderInstructions:
     if not encoded:
         return NO_INSTRUCTIONS
-    trader_tag, algorithm_tag, user_tag, flags, display_quantity, stop_price_or_peg_offset = _LAYOUT.unpack(encoded)
+    *tags, flags, scale_code, display_quantity, stop_price_or_peg_offset = _LAYOUT.unpack(encoded)
+    trader_tag, algorithm_tag, user_tag = tags
     has_stop_price = flags & _STOP_PRICE_FLAG
     return OrderInstructions(
         _decode_tag(trader_tag),
@@ -130,6 +147,7 @@ def decode_instructions(encoded: bytes) -> OrderInstructions:
         peg=PegType(flags >> _PEG_SHIFT & _CODE_MASK),
         peg_offset=0 if has_stop_price else stop_price_or_peg_offset,
         display_quantity=int.from_bytes(display_quantity, "little"),
+        scale=decode_scale(scale_code),
     )
 
 

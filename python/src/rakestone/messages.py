@@ -7,7 +7,7 @@ from enum import IntEnum
 from typing import NamedTuple
 
 from .instructions import NO_INSTRUCTIONS, OrderInstructions
-from .prices import format_price, to_decimal
+from .prices import DEFAULT_SCALE, Scale, decode_scale, format_decimal, format_price
 
 
 class Side(IntEnum):
@@ -153,7 +153,15 @@ class Order(NamedTuple):
 
     @property
     def decimal_price(self) -> Decimal:
-        return to_decimal(self.price)
+        return self.scale.to_price_decimal(self.price)
+
+    @property
+    def decimal_quantity(self) -> Decimal:
+        return self.scale.to_quantity_decimal(self.quantity)
+
+    @property
+    def scale(self) -> Scale:
+        return self.instructions.scale
 
 
 class HaltScope(IntEnum):
@@ -235,6 +243,8 @@ class Event(NamedTuple):
     side: Side | None = None
     venue_details: VenueDetails | None = None
     """None unless a FIX message caused the event."""
+    scale: Scale = DEFAULT_SCALE
+    """Of `quantity`, `price`, and a denial's amounts that are quantities or prices."""
     # Only with a cache or an observer key.
     order: Order | None = None
     """The order after this event; None if there is none, or it has left the cache."""
@@ -244,7 +254,11 @@ class Event(NamedTuple):
 
     @property
     def decimal_price(self) -> Decimal:
-        return to_decimal(self.price)
+        return self.scale.to_price_decimal(self.price)
+
+    @property
+    def decimal_quantity(self) -> Decimal:
+        return self.scale.to_quantity_decimal(self.quantity)
 
     @property
     def is_answer(self) -> bool:
@@ -254,27 +268,38 @@ class Event(NamedTuple):
     def describe_cause(self) -> str:
         """Return the cause of a denial in the user's units, or an empty string if its reason has no description."""
         limit, used, requested = self.limit_amount, self.used_amount, self.requested_amount
+        format_amount = self._format_amount
         if self.reason is not Reason.INVALID_ORDER:
-            format_amount = format_price if self.is_notional else str
             return _LIMIT_CAUSES.get((self.reason, self.is_notional), "").format(
                 limit=format_amount(limit),
                 used=format_amount(used),
                 requested=format_amount(requested),
-                reducible=max(0, -used),
+                reducible=format_amount(max(0, -used)),
             )
-        if not limit:
+        if not limit and not self.is_notional:
+            if used == _WRONG_SCALE_CAUSE:
+                return f"the symbol has {decode_scale(requested)}, which the request must state"
             return _UNRESOLVED_CAUSES.get(used, "")
         if self.is_notional:
             edge = "below the band's bottom" if requested < limit else "above the band's top"
             relation = "not a multiple of the tick size" if used else edge
-            return f"price {format_price(requested)} is {relation} {format_price(limit)}"
+            return f"price {format_amount(requested)} is {relation} {format_amount(limit)}"
         if requested <= 0:
             return "the quantity or price is not positive"
+        subject = f"quantity {format_amount(requested)}"
         if used < 0:
-            return f"quantity {requested} is not a multiple of the lot size {limit}"
-        return f"quantity {requested} is not above the filled quantity {used}" if requested <= used else ""
+            return f"{subject} is not a multiple of the lot size {format_amount(limit)}"
+        return f"{subject} is not above the filled quantity {format_amount(used)}" if requested <= used else ""
+
+    def _format_amount(self, amount: int) -> str:
+        if not self.is_notional:
+            return format_decimal(amount, self.scale.quantity_decimals if self.reason in _QUANTITY_REASONS else 0)
+        is_price = self.reason in (Reason.INVALID_ORDER, Reason.SELF_TRADE)
+        return format_decimal(amount, self.scale.price_decimals) if is_price else format_price(amount)
 
 
+_WRONG_SCALE_CAUSE = 20
+_QUANTITY_REASONS = (Reason.ORDER_LIMIT, Reason.POSITION_LIMIT, Reason.REDUCE_ONLY, Reason.INVALID_ORDER)
 _OPEN_NOTIONAL_CAUSE = "open notional {used} plus {requested} exceeds max_open_notional {limit}"
 _POSITION_CAUSE = "position with working orders {used} plus {requested} exceeds this side's limit {limit}"
 _REDUCE_ONLY_CAUSE = "the account is reduce-only, and quantity {requested} exceeds the {reducible} left to reduce"
@@ -335,3 +360,5 @@ class StateImage:
 
     orders: list[OpenOrder] = field(default_factory=list)
     positions: list[Position] = field(default_factory=list)
+    scales: dict[str, Scale] = field(default_factory=dict)
+    """The scale of each symbol in `positions` that does not have the default."""

@@ -93,7 +93,7 @@ class ArchitectureTest {
                 .resideInAPackage("com.rakestone.engine.venue")
                 .orShould()
                 .dependOnClassesThat()
-                .haveNameMatching("com.rakestone..*(Fix|Inbound|OutboundMessage|Sequenced)[^.]*")
+                .haveNameMatching("com.rakestone..*(Fix(?!edPoint)|Inbound|OutboundMessage|Sequenced)[^.]*")
                 .check(CLASSES);
     }
 

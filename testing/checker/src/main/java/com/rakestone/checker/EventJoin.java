@@ -3,6 +3,9 @@ package com.rakestone.checker;
 import com.rakestone.checker.history.Action;
 import com.rakestone.checker.history.EventRow;
 import com.rakestone.checker.result.Check;
+import com.rakestone.protocol.Event;
+import com.rakestone.protocol.FixedPoint;
+import com.rakestone.protocol.Scale;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Reason;
 import java.util.Map;
@@ -40,6 +43,17 @@ final class EventJoin {
         exposure.forEachStream(consumer);
     }
 
+    /** An amount that {@code scale} cannot express then matches no report in the ledger. */
+    private static void convertAmounts(Event event, Scale scale) {
+        if (event.scaleCode != scale.getCode()) {
+            event.quantity = FixedPoint.rescaleExactly(
+                    event.quantity, event.getScale().quantityDecimals(), scale.quantityDecimals());
+            event.price =
+                    FixedPoint.rescaleExactly(event.price, event.getScale().priceDecimals(), scale.priceDecimals());
+            event.scaleCode = scale.getCode();
+        }
+    }
+
     private void joinOutcome(EventRow row, @Nullable Request request) {
         if (request == null) {
             addViolation(Check.OUTCOME, row, "answers no request that the trace routes to group " + row.groupId);
@@ -70,6 +84,9 @@ final class EventJoin {
     }
 
     private void joinReport(EventRow row, @Nullable Request request) {
+        if (request != null && request.order != null) {
+            convertAmounts(row.event, context.run().getScale(request.order.symbol));
+        }
         Report report = Report.of(row.event);
         if (LedgerJoin.isGatewayCancelRejection(report.type(), report.clientOrderId())) {
             return;

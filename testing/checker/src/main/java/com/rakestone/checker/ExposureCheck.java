@@ -97,7 +97,9 @@ final class ExposureCheck {
         long exposure = working + (isLong ? quantities.position : -quantities.position);
         long limit = limits.getLimit(
                 cause.admission,
-                version -> isLong ? version.getMaxLongPosition(symbol) : version.getMaxShortPosition(symbol));
+                version -> isLong
+                        ? version.getMaxLongPosition(symbol, run.getScale(symbol))
+                        : version.getMaxShortPosition(symbol, run.getScale(symbol)));
         if (limit == LimitSchedule.UNDEFINED || exposure <= limit) {
             return;
         }

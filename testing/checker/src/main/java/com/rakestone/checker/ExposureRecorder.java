@@ -36,7 +36,7 @@ final class ExposureRecorder {
         WorkingOrder working = workingOrders.get(order.getOrderId());
         if (context.run().hasSelfTradePrevention
                 && (request.action == Action.NEW || (working != null && !working.isReducedBy(request)))) {
-            change.requestedPrice = order.side == Side.BUY ? request.price : -request.price;
+            change.requestedPrice = toBookPrice(order, request.price);
         }
         if (request.action == Action.NEW) {
             working = new WorkingOrder(request);
@@ -59,7 +59,8 @@ final class ExposureRecorder {
         ExposureChange change = new ExposureChange();
         change.admission = Admission.ofReport(timeNs);
         long executedQuantity = report.type() == EventType.BUSTED ? -report.quantity() : report.quantity();
-        change.filledNotional = executedQuantity * context.run().toUnitValue(order.symbol, report.price());
+        change.filledNotional = Long.signum(executedQuantity)
+                * context.run().computeNotional(order.symbol, report.quantity(), report.price());
         change.position = order.side == Side.BUY ? executedQuantity : -executedQuantity;
         WorkingOrder working = workingOrders.get(order.getOrderId());
         if (working != null) {
@@ -88,25 +89,31 @@ final class ExposureRecorder {
         } else {
             change.workingSells += quantity;
         }
-        if (order.side == Side.BUY && !order.isUnprotected()) {
-            change.workingNotional += quantity * context.run().toUnitValue(order.symbol, working.getHighestPrice());
-        } else {
-            SymbolRules symbol = context.run().findSymbol(order.symbol);
-            change.workingNotional +=
-                    quantity * (symbol == null ? working.getHighestPrice() : symbol.getBandTopValue());
-        }
+        change.workingNotional += sign
+                * context.run()
+                        .computeReservation(
+                                order.symbol,
+                                working.getOpenQuantity(),
+                                working.getHighestPrice(),
+                                order.side == Side.BUY && !order.isUnprotected());
     }
 
     private void setRestingPrice(ExposureChange change, Order order, WorkingOrder working, int sign) {
         change.venueId = context.run().names.internName(order.newRequest.venue);
         if (order.canRest() && !working.isEnded()) {
-            long price = order.side == Side.BUY ? working.getHighestPrice() : -working.getLowestPrice();
+            long price =
+                    toBookPrice(order, order.side == Side.BUY ? working.getHighestPrice() : working.getLowestPrice());
             if (sign < 0) {
                 change.oldRestingPrice = price;
             } else {
                 change.newRestingPrice = price;
             }
         }
+    }
+
+    /** Returns a positive number for a buy, and a negative one for a sell. */
+    private long toBookPrice(Order order, long price) {
+        return (order.side == Side.BUY ? 1 : -1) * context.run().toPositivePrice(order.symbol, price);
     }
 
     private void writeChange(ExposureChange change, Order order, long orderingKey) {

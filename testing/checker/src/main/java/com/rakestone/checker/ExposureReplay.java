@@ -61,6 +61,6 @@ final class ExposureReplay {
     private long computeTerm(int symbolId) {
         SymbolRules rules = run.findSymbol(run.names.getName(symbolId));
         long quantity = Math.max(getWorstPosition(symbolId, Side.BUY), getWorstPosition(symbolId, Side.SELL));
-        return rules == null ? 0 : Math.max(0, quantity) * rules.getBandTopValue();
+        return rules == null ? 0 : rules.computeNotional(Math.max(0, quantity), rules.getBandTopValue());
     }
 }

@@ -1,5 +1,6 @@
 package com.rakestone.checker;
 
+import com.rakestone.protocol.Scale;
 import com.rakestone.protocol.sbe.Side;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import java.util.ArrayList;
@@ -76,9 +77,9 @@ final class FalseDenialCounter {
 
     private boolean isJustified(LimitDenial denial) {
         boolean isBuy = denial.side() == Side.BUY;
-        SymbolRules rules = run.findSymbol(denial.symbol());
-        double orderNotional = (double) denial.quantity()
-                * (isBuy || rules == null ? run.toUnitValue(denial.symbol(), denial.price()) : rules.getBandTopValue());
+        double orderNotional =
+                (double) run.computeReservation(denial.symbol(), denial.quantity(), denial.price(), isBuy);
+        Scale scale = run.getScale(denial.symbol());
         ExposureTotals.Quantities held = totals.getQuantities(run.names.internName(denial.symbol()));
         long position = isBuy ? held.workingBuys + held.position : held.workingSells - held.position;
         return isNearLimit(
@@ -93,8 +94,8 @@ final class FalseDenialCounter {
                         denial,
                         (double) position + denial.quantity(),
                         version -> isBuy
-                                ? version.getMaxLongPosition(denial.symbol())
-                                : version.getMaxShortPosition(denial.symbol()));
+                                ? version.getMaxLongPosition(denial.symbol(), scale)
+                                : version.getMaxShortPosition(denial.symbol(), scale));
     }
 
     private boolean isNearLimit(LimitDenial denial, double amount, ToLongFunction<LimitSchedule.Version> limit) {

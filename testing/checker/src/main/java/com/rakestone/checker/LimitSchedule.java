@@ -2,6 +2,7 @@ package com.rakestone.checker;
 
 import com.rakestone.checker.history.History;
 import com.rakestone.checker.history.LimitChange;
+import com.rakestone.protocol.Scale;
 import com.rakestone.protocol.reference.AccountLimits;
 import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.reference.SymbolLimits;
@@ -86,20 +87,20 @@ final class LimitSchedule {
             return limits.getLimit(LimitType.REDUCE_ONLY) > 0;
         }
 
-        long getMaxLongPosition(String symbol) {
+        long getMaxLongPosition(String symbol, Scale scale) {
             SymbolLimits override = overrides.get(symbol);
             if (isReduceOnly()) {
                 return 0;
             }
-            return override == null ? limits.maxLongPosition() : override.maxLongPosition();
+            return override == null ? scale.fromWholeQuantity(limits.maxLongPosition()) : override.maxLongPosition();
         }
 
-        long getMaxShortPosition(String symbol) {
+        long getMaxShortPosition(String symbol, Scale scale) {
             SymbolLimits override = overrides.get(symbol);
             if (isReduceOnly()) {
                 return 0;
             }
-            return override == null ? limits.maxShortPosition() : override.maxShortPosition();
+            return override == null ? scale.fromWholeQuantity(limits.maxShortPosition()) : override.maxShortPosition();
         }
     }
 }

@@ -2,6 +2,7 @@ package com.rakestone.checker;
 
 import com.rakestone.checker.result.Check;
 import com.rakestone.protocol.Prices;
+import com.rakestone.protocol.Scale;
 import org.jspecify.annotations.Nullable;
 
 /** Checks an acked new order or replace against the rules for a single order. */
@@ -11,11 +12,13 @@ final class OrderLimitCheck {
     static void checkAck(StrategyContext context, Request request, Order order, Admission ack, boolean isReducing) {
         String problem = findProblem(context.run(), request, order, ack, isReducing);
         if (problem != null) {
+            Scale scale = context.run().getScale(order.symbol);
             context.addViolation(
                     Check.ORDER_LIMIT,
                     request.clientOrderId,
-                    request.action + " " + order.account + " " + order.symbol + " quantity=" + request.quantity
-                            + " price=" + Prices.format(request.price) + " was acked, but " + problem);
+                    request.action + " " + order.account + " " + order.symbol + " quantity="
+                            + scale.formatQuantity(request.quantity) + " price=" + scale.formatPrice(request.price)
+                            + " was acked, but " + problem);
         }
     }
 
@@ -38,13 +41,13 @@ final class OrderLimitCheck {
         if (maxQuantity == LimitSchedule.UNDEFINED) {
             return "the account has no limits";
         }
-        if (request.quantity > maxQuantity) {
+        if (request.quantity > symbol.rules().scale().fromWholeQuantity(maxQuantity)) {
             return "max_order_quantity is " + maxQuantity;
         }
         long maxNotional = limits.getLimit(ack, version -> version.limits().maxOrderNotional());
-        // Dividing avoids the overflow of quantity * price.
+
         long unitValue = order.hasProtectionPrice() ? symbol.getBandTopValue() : symbol.toUnitValue(request.price);
-        return request.quantity > maxNotional / unitValue
+        return symbol.computeNotional(request.quantity, unitValue) > maxNotional
                 ? "max_order_notional is " + Prices.format(maxNotional)
                 : null;
     }

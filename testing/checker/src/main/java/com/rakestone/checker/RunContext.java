@@ -6,6 +6,7 @@ import com.rakestone.checker.history.ImportedEvent;
 import com.rakestone.checker.history.RunMetadata;
 import com.rakestone.checker.result.Check;
 import com.rakestone.protocol.Event;
+import com.rakestone.protocol.Scale;
 import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.reference.SymbolDefinition;
 import java.util.Comparator;
@@ -45,7 +46,7 @@ final class RunContext {
     final List<Exemption> exemptions;
 
     private final Map<String, SymbolRules> symbols;
-    private final boolean hasValuations;
+    private final boolean hasValuationsOrTerms;
     private final Set<ImportedEvent> importedEvents;
     private final Map<String, LimitSchedule> schedules;
 
@@ -66,8 +67,9 @@ final class RunContext {
                 .sorted(Comparator.comparingLong(Exemption::startTimeNs))
                 .toList();
         symbols = history.symbols().stream().collect(Collectors.toMap(SymbolDefinition::symbol, SymbolRules::of));
-        hasValuations =
-                history.symbols().stream().anyMatch(symbol -> symbol.valuation().isPresent());
+        hasValuationsOrTerms = history.symbols().stream()
+                .anyMatch(symbol ->
+                        symbol.valuation().isPresent() || symbol.terms().isPresent());
         schedules = LimitSchedule.createSchedules(history);
         hasSelfTradePrevention =
                 schedules.values().stream().anyMatch(schedule -> schedule.isEverEnabled(LimitType.PREVENT_SELF_TRADES));
@@ -83,9 +85,29 @@ final class RunContext {
     }
 
     /** An unknown symbol has no multiplier. */
-    long toUnitValue(String symbol, long price) {
-        SymbolRules rules = hasValuations ? symbols.get(symbol) : null;
-        return rules == null ? price : rules.toUnitValue(price);
+    long computeNotional(String symbol, long quantity, long price) {
+        SymbolRules rules = hasValuationsOrTerms ? symbols.get(symbol) : null;
+        return rules == null ? quantity * price : rules.computeNotional(quantity, rules.toUnitValue(price));
+    }
+
+    /** Returns what a working order reserves. It is valued at the band's top if a fill's price can have a higher magnitude than {@code price}. */
+    long computeReservation(String symbol, long quantity, long price, boolean isProtectedBuy) {
+        SymbolRules rules = isProtectedBuy && !hasValuationsOrTerms ? null : symbols.get(symbol);
+        if (rules == null) {
+            return quantity * price;
+        }
+        return rules.computeNotional(
+                quantity, isProtectedBuy && !rules.isSigned() ? rules.toUnitValue(price) : rules.getBandTopValue());
+    }
+
+    Scale getScale(String symbol) {
+        SymbolRules rules = hasValuationsOrTerms ? symbols.get(symbol) : null;
+        return rules == null ? Scale.DEFAULT : rules.rules().scale();
+    }
+
+    long toPositivePrice(String symbol, long price) {
+        SymbolRules rules = symbols.get(symbol);
+        return rules == null ? price : rules.toPositivePrice(price);
     }
 
     LimitSchedule getLimits(String account) {

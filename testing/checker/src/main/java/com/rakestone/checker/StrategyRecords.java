@@ -7,6 +7,7 @@ import com.rakestone.checker.history.VenueRow;
 import com.rakestone.checker.history.VenueRowType;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.OrderInstructions;
+import com.rakestone.protocol.Scale;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.protocol.sbe.Side;
@@ -40,7 +41,7 @@ final class StrategyRecords {
     private final Map<OrderId, Long> protectionPrices = new HashMap<>();
     private final NameDictionary names;
     private final PackedRows trace = new PackedRows(12);
-    private final PackedRows events = new PackedRows(11);
+    private final PackedRows events = new PackedRows(12);
     private final Map<String, PackedRows> ledgersByVenue = new HashMap<>();
     private final Set<String> venues = new HashSet<>();
     private final BitSet groupIds = new BitSet();
@@ -141,7 +142,8 @@ final class StrategyRecords {
                 event.clientOrderId,
                 event.executionId,
                 event.quantity,
-                event.price);
+                event.price,
+                event.scaleCode);
     }
 
     void forEachEventRow(Consumer<EventRow> consumer) {
@@ -158,6 +160,7 @@ final class StrategyRecords {
             row.event.executionId = cursor.readLong();
             row.event.quantity = cursor.readLong();
             row.event.price = cursor.readLong();
+            row.event.scaleCode = cursor.readInt();
             consumer.accept(row);
         }
     }
@@ -194,7 +197,10 @@ final class StrategyRecords {
         if (instructions == null) {
             return UNRECORDED_INSTRUCTIONS;
         }
-        return instructions.isEmpty() ? NO_INSTRUCTIONS : names.internName(instructions.formatHex());
+        // A FIX message does not state the scale. An order in a wrong one is found by its amounts.
+        OrderInstructions unscaled =
+                instructions.getScale().isDefault() ? instructions : instructions.withScale(Scale.DEFAULT);
+        return unscaled.isEmpty() ? NO_INSTRUCTIONS : names.internName(unscaled.formatHex());
     }
 
     private @Nullable OrderInstructions unpackInstructions(int code) {

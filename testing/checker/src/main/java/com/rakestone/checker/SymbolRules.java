@@ -1,43 +1,72 @@
 package com.rakestone.checker;
 
 import com.rakestone.protocol.Prices;
+import com.rakestone.protocol.Scale;
 import com.rakestone.protocol.reference.SymbolDefinition;
+import com.rakestone.protocol.reference.SymbolTerms;
+import com.rakestone.protocol.reference.TradingRules;
 import com.rakestone.protocol.reference.Valuation;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.Optional;
 
 /** The prices and quantities that are valid for a symbol, and what turns a price into the value of one unit. */
-record SymbolRules(long bandBottom, long bandTop, long tickSize, long lotSize, Optional<BigDecimal> factor) {
+record SymbolRules(long bandBottom, long bandTop, TradingRules rules, boolean isSigned, Optional<BigDecimal> factor) {
     private static final int BASIS_POINT_DECIMAL_PLACES = 4;
 
     static SymbolRules of(SymbolDefinition symbol) {
         long reference = symbol.referencePrice();
-        long distance = BigDecimal.valueOf(symbol.priceBandBasisPoints(), BASIS_POINT_DECIMAL_PLACES)
-                .multiply(BigDecimal.valueOf(reference))
-                .longValue();
+        SymbolTerms terms = symbol.getTerms();
+        long distance = Math.max(
+                terms.priceBandAmount(),
+                BigDecimal.valueOf(symbol.priceBandBasisPoints(), BASIS_POINT_DECIMAL_PLACES)
+                        .multiply(BigDecimal.valueOf(Math.abs(reference)))
+                        .longValue());
+        int missingPlaceCount =
+                Math.max(0, Prices.DECIMAL_PLACES - terms.scale().priceDecimals());
         return new SymbolRules(
                 reference - distance,
                 reference + distance,
-                symbol.tickSize(),
-                symbol.lotSize(),
+                symbol.toTradingRules(),
+                terms.allowsNegativePrices(),
                 symbol.valuation()
+                        .or(() -> Optional.of(Valuation.IDENTITY).filter(identity -> missingPlaceCount > 0))
                         .map(valuation -> Prices.toDecimal(valuation.multiplier())
                                 .multiply(BigDecimal.valueOf(valuation.exchangeRate(), Valuation.RATE_DECIMAL_PLACES))
-                                .setScale(Valuation.RATE_DECIMAL_PLACES, RoundingMode.CEILING)));
+                                .setScale(Valuation.RATE_DECIMAL_PLACES, RoundingMode.CEILING)
+                                .movePointRight(missingPlaceCount)));
     }
 
+    /** Returns the value of one whole unit, with the decimal places of a price, but at least 4. */
     long toUnitValue(long price) {
         return factor.isEmpty()
-                ? price
+                ? Math.abs(price)
                 : factor.get()
-                        .multiply(BigDecimal.valueOf(price))
+                        .multiply(BigDecimal.valueOf(Math.abs(price)))
                         .setScale(0, RoundingMode.CEILING)
                         .longValueExact();
     }
 
     long getBandTopValue() {
-        return toUnitValue(bandTop);
+        return toUnitValue(Math.max(bandTop, -bandBottom));
+    }
+
+    /** Rounds up to 0.0001, and saturates. Neither argument may be negative. */
+    long computeNotional(long quantity, long unitValue) {
+        long divisor = rules.scale().getNotionalDivisor();
+        if (divisor == 1 && (quantity | unitValue) <= Integer.MAX_VALUE) {
+            return quantity * unitValue;
+        }
+        return BigDecimal.valueOf(quantity)
+                .multiply(BigDecimal.valueOf(unitValue))
+                .divide(BigDecimal.valueOf(divisor), 0, RoundingMode.CEILING)
+                .min(BigDecimal.valueOf(Long.MAX_VALUE))
+                .longValueExact();
+    }
+
+    /** Returns a positive number that is ordered like {@code price}. */
+    long toPositivePrice(long price) {
+        return isSigned ? price + SymbolTerms.MAX_SIGNED_PRICE + 1 : price;
     }
 
     boolean isValidOrder(long quantity, long price) {
@@ -46,12 +75,18 @@ record SymbolRules(long bandBottom, long bandTop, long tickSize, long lotSize, O
 
     /** A protection price follows a band that an operator has raised. The exposure counts it, however high it is. */
     boolean isValidProtectedOrder(long quantity, long price) {
-        return quantity > 0 && quantity % lotSize == 0 && price > 0 && price % tickSize == 0 && price >= bandBottom;
+        return quantity > 0
+                && quantity % rules.lotSize() == 0
+                && (price > 0 || isSigned)
+                && price % rules.getTickSize(price) == 0
+                && price >= bandBottom;
     }
 
     @Override
     public String toString() {
-        return "lot_size " + lotSize + ", tick_size " + Prices.format(tickSize) + " and the band from "
-                + Prices.format(bandBottom) + " to " + Prices.format(bandTop);
+        Scale scale = rules.scale();
+        return "lot_size " + scale.formatQuantity(rules.lotSize()) + ", tick_size "
+                + scale.formatPrice(rules.tickSize()) + " and the band from " + scale.formatPrice(bandBottom) + " to "
+                + scale.formatPrice(bandTop);
     }
 }

@@ -6,6 +6,7 @@ import com.rakestone.protocol.FixOrderId;
 import com.rakestone.protocol.LittleEndian;
 import com.rakestone.protocol.Names;
 import com.rakestone.protocol.Prices;
+import com.rakestone.protocol.Scale;
 import java.util.stream.IntStream;
 import org.agrona.concurrent.UnsafeBuffer;
 import quickfix.FieldMap;
@@ -104,6 +105,14 @@ final class FieldWriter {
             appendChar((char) ('0' + fraction * 10 / Prices.SCALE));
         }
         return endField();
+    }
+
+    FieldWriter putPrice(int tag, long price, Scale scale) {
+        return scale.isDefault() ? putPrice(tag, price) : putString(tag, scale.formatPrice(price));
+    }
+
+    FieldWriter putQuantity(int tag, long quantity, Scale scale) {
+        return scale.isDefault() ? putLong(tag, quantity) : putString(tag, scale.formatQuantity(quantity));
     }
 
     FieldWriter putTimestamp(int tag, long unixTimeMs) {

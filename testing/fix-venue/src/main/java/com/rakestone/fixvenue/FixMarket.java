@@ -67,7 +67,7 @@ public final class FixMarket extends ApplicationAdapter {
             Function<SessionID, Session> sessionLookup) {
         this.ledger = ledger;
         this.clock = clock;
-        parser = new RequestParser(options.fix());
+
         reportLatencyNs = TimeUnit.MICROSECONDS.toNanos(options.switches().reportLatencyUs());
         ReportEncoder encoder =
                 new ReportEncoder(options.fix(), options.switches().fixFillAttributes());
@@ -79,10 +79,11 @@ public final class FixMarket extends ApplicationAdapter {
         processor = new RequestProcessor(
                 options, ledger, sizes, clock.nanoTime(), random, report -> uncommittedReports.add(report.copy()));
         market = processor.getMarket();
+        parser = new RequestParser(options.fix(), processor.getScales());
     }
 
     public synchronized void setSymbols(List<SymbolDefinition> symbols) {
-        market.setSymbols(symbols);
+        processor.setSymbols(symbols);
     }
 
     /** Adds pending states, flagged repetitions and other venues' dialects to the reports. With {@code delaysFills}, a fill can follow its order's cancel. */

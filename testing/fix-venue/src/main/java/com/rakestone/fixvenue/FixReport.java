@@ -1,6 +1,7 @@
 package com.rakestone.fixvenue;
 
 import com.rakestone.protocol.Names;
+import com.rakestone.protocol.Scale;
 import com.rakestone.venue.book.OrderTable;
 import com.rakestone.venue.ledger.LedgerNames;
 import com.rakestone.venue.ledger.LedgerRow;
@@ -29,6 +30,9 @@ final class FixReport {
 
     /** What remains of the fill that a BUSTED row reduces. */
     long correctedQuantity;
+
+    /** Of the symbol; undefined in a cancel reject. */
+    Scale scale = Scale.DEFAULT;
 
     /** Sets the row, the quantities and the names. {@code orders} must not have applied {@code reportRow} yet. */
     void loadRow(LedgerRow reportRow, OrderTable orders, LedgerNames names) {
@@ -59,6 +63,7 @@ final class FixReport {
         System.arraycopy(symbol, 0, copy.symbol, 0, Names.LENGTH);
         copy.row.copyFrom(row);
         copy.cause = cause;
+        copy.scale = scale;
         copy.orderQuantity = orderQuantity;
         copy.filledQuantity = filledQuantity;
         copy.hasOrderArrived = hasOrderArrived;

@@ -30,7 +30,10 @@ public final class FixWarmUp {
     /** The temporary venue has its own port and its own ledger, which is deleted afterwards. */
     public static void run(ClusterConfiguration configuration, FixVenueOptions options, Duration duration) {
         String venueName = options.getVenueName();
-        List<SymbolDefinition> symbols = SymbolsFile.read(configuration.symbolsFile());
+        List<SymbolDefinition> symbols = SymbolsFile.read(configuration.symbolsFile()).stream()
+                .filter(symbol -> symbol.getScale().isDefault())
+                .limit(1)
+                .toList();
         if (duration.isZero() || options.sessions().isEmpty() || symbols.isEmpty()) {
             return;
         }

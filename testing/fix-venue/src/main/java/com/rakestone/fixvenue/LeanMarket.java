@@ -44,14 +44,15 @@ final class LeanMarket {
             IntFunction<@Nullable LeanSession> sessionLookup) {
         this.wallClock = wallClock;
         this.sessionLookup = sessionLookup;
-        parser = new LeanRequestParser(options.fix());
+        
         encoder = new ReportEncoder(options.fix(), options.switches().fixFillAttributes());
         reportLatencyNs = TimeUnit.MICROSECONDS.toNanos(options.switches().reportLatencyUs());
         processor = new RequestProcessor(options, ledger, sizes, nowNs, random, this::sendReport);
+        parser = new LeanRequestParser(options.fix(), processor.getScales());
     }
 
     void setSymbols(List<SymbolDefinition> symbols) {
-        processor.getMarket().setSymbols(symbols);
+        processor.setSymbols(symbols);
     }
 
     /** Sets the time of the rows that follow. */

@@ -35,8 +35,11 @@ final class LeanRequestParser {
     private final RequestParser generalParser;
     private final int[] instructionTags;
 
-    LeanRequestParser(FixVenueSettings settings) {
-        generalParser = new RequestParser(settings);
+    private final ListedScales scales;
+
+    LeanRequestParser(FixVenueSettings settings, ListedScales scales) {
+        this.scales = scales;
+        generalParser = new RequestParser(settings, scales);
         instructionTags = new int[] {
             ExecInst.FIELD, MaxFloor.FIELD, settings.traderTag(), settings.algorithmTag(), settings.userTag()
         };
@@ -75,6 +78,7 @@ final class LeanRequestParser {
                 && (isCancel || message.getChar(OrdType.FIELD) == OrdType.LIMIT)
                 && tryParseId(message, ClOrdID.FIELD, request.id, request.clOrdId)
                 && tryCopyName(message, Symbol.FIELD, request.symbol)
+                && scales.getScale(request.symbol).isDefault()
                 && (type == LedgerRowType.NEW
                         ? tryCopyName(message, Account.FIELD, request.account) && !hasInstructions(message)
                         : tryParseId(message, OrigClOrdID.FIELD, request.origId, request.origClOrdId));
@@ -117,7 +121,7 @@ final class LeanRequestParser {
         return (invalidBits & (ONE_IN_EACH_BYTE << 7)) == 0;
     }
 
-    /** Scales a validated decimal. Returns -1 if it is absent, too long, or has more than {@code decimalPlaces}. */
+    /** Scales a validated decimal. Returns -1 if it is absent, negative, too long, or has more than {@code decimalPlaces}. */
     private static long parseDecimal(InboundMessage message, int tag, int decimalPlaces) {
         int length = message.getLength(tag);
         byte[] bytes = message.getValueBytes();
@@ -127,6 +131,8 @@ final class LeanRequestParser {
         for (int index = 0; index < length; index++) {
             if (bytes[offset + index] == '.') {
                 fractionLength = length - index - 1;
+            } else if (bytes[offset + index] == '-') {
+                return -1;
             } else {
                 value = value * 10 + bytes[offset + index] - '0';
             }

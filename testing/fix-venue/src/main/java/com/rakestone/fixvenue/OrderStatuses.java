@@ -1,6 +1,7 @@
 package com.rakestone.fixvenue;
 
 import com.rakestone.protocol.FixOrderId;
+import com.rakestone.protocol.Scale;
 import com.rakestone.venue.book.OrderTable;
 import com.rakestone.venue.ledger.LedgerField;
 import com.rakestone.venue.ledger.LedgerRow;
@@ -52,7 +53,7 @@ final class OrderStatuses {
         }
     }
 
-    Message createAnswer(Message request, int sessionId, OrderTable orders)
+    Message createAnswer(Message request, int sessionId, OrderTable orders, ListedScales scales)
             throws FieldNotFound, IncorrectTagValue, UnsupportedMessageType {
         if (filledQuantities.size() == MAX_ORDER_COUNT) {
             throw new UnsupportedMessageType();
@@ -66,6 +67,7 @@ final class OrderStatuses {
         row.setField(LedgerField.ORDER_ID, directory.resolveOrderId(row, id.getClientOrderId()));
         int order = orders.findOrder(row);
 
+        Scale scale = scales.getScale(request.getString(Symbol.FIELD));
         Message answer = new Message();
         answer.getHeader().setString(MsgType.FIELD, MsgType.EXECUTION_REPORT);
         for (int tag : new int[] {ClOrdID.FIELD, Symbol.FIELD, Side.FIELD}) {
@@ -73,11 +75,10 @@ final class OrderStatuses {
         }
         answer.setString(OrderID.FIELD, row.getStrategyId() + "-" + row.getOrderId());
         answer.setString(ExecID.FIELD, "S" + ++answerCount);
+        answer.setString(CumQty.FIELD, scale.formatQuantity(filledQuantities.getOrDefault(new OrderId(row), 0L)));
         answer.setString(
-                CumQty.FIELD,
-                filledQuantities.getOrDefault(new OrderId(row), 0L).toString());
-        answer.setString(
-                LeavesQty.FIELD, Long.toString(order == OrderTable.NO_ORDER ? 0 : orders.getOpenQuantity(order)));
+                LeavesQty.FIELD,
+                scale.formatQuantity(order == OrderTable.NO_ORDER ? 0 : orders.getOpenQuantity(order)));
         answer.setInt(AvgPx.FIELD, 0);
         char status = order == OrderTable.NO_ORDER ? OrdStatus.DONE_FOR_DAY : OrdStatus.NEW;
         if (!directory.hasOrderArrived(row)) {

@@ -3,7 +3,7 @@ package com.rakestone.fixvenue;
 import com.rakestone.protocol.OrderInstructions;
 import com.rakestone.protocol.OrderType;
 import com.rakestone.protocol.PegType;
-import com.rakestone.protocol.Prices;
+import com.rakestone.protocol.Scale;
 import com.rakestone.protocol.sbe.TimeInForce;
 import java.util.List;
 import quickfix.FieldNotFound;
@@ -26,7 +26,7 @@ final class OrderTypeParser {
     private OrderTypeParser() {}
 
     /** Follows the decoding of the time in force, and sets the price and the instructions of {@code request}. */
-    static void parseType(Message message, FixRequest request) throws FieldNotFound, IncorrectTagValue {
+    static void parseType(Message message, FixRequest request, Scale scale) throws FieldNotFound, IncorrectTagValue {
         char code = message.getChar(OrdType.FIELD);
         OrderType type = switch (code) {
             case OrdType.LIMIT, OrdType.LIMIT_ON_CLOSE, OrdType.PEGGED -> OrderType.LIMIT;
@@ -40,7 +40,7 @@ final class OrderTypeParser {
         }
         request.hasPrice = type.hasLimitPrice();
         if (request.hasPrice) {
-            request.price = parsePrice(message, Price.FIELD);
+            request.price = parsePrice(message, Price.FIELD, scale);
         } else if (message.isSetField(Price.FIELD)) {
             throw new IncorrectTagValue(Price.FIELD, message.getString(Price.FIELD));
         }
@@ -49,20 +49,22 @@ final class OrderTypeParser {
             instructions = instructions.withOrderType(type).withUnprotected(!request.hasPrice);
         }
         if (type.hasStopPrice()) {
-            instructions = instructions.withStopPrice(parsePrice(message, StopPx.FIELD));
+            instructions = instructions.withStopPrice(parsePrice(message, StopPx.FIELD, scale));
         }
         if (code == OrdType.PEGGED) {
-            long offset = message.isSetField(PegOffsetValue.FIELD) ? parsePrice(message, PegOffsetValue.FIELD) : 0;
+            long offset =
+                    message.isSetField(PegOffsetValue.FIELD) ? parsePrice(message, PegOffsetValue.FIELD, scale) : 0;
             instructions = instructions.withPeg(parsePegType(message), offset);
         }
         if (message.isSetField(MaxFloor.FIELD)) {
-            instructions = instructions.withDisplayQuantity(parseDisplayQuantity(message, request.quantity));
+            instructions = instructions.withDisplayQuantity(parseDisplayQuantity(message, request.quantity, scale));
         }
         request.instructions = instructions;
     }
 
-    private static long parseDisplayQuantity(Message message, long quantity) throws FieldNotFound, IncorrectTagValue {
-        long displayQuantity = RequestParser.parseInteger(message, MaxFloor.FIELD, 0);
+    private static long parseDisplayQuantity(Message message, long quantity, Scale scale)
+            throws FieldNotFound, IncorrectTagValue {
+        long displayQuantity = RequestParser.parseInteger(message, MaxFloor.FIELD, scale.quantityDecimals());
         if (displayQuantity < 1 || displayQuantity > quantity) {
             throw new IncorrectTagValue(MaxFloor.FIELD, message.getString(MaxFloor.FIELD));
         }
@@ -83,7 +85,7 @@ final class OrderTypeParser {
         throw new IncorrectTagValue(ExecInst.FIELD, codes);
     }
 
-    private static long parsePrice(Message message, int tag) throws FieldNotFound, IncorrectTagValue {
-        return RequestParser.parseInteger(message, tag, Prices.DECIMAL_PLACES);
+    private static long parsePrice(Message message, int tag, Scale scale) throws FieldNotFound, IncorrectTagValue {
+        return RequestParser.parseInteger(message, tag, scale.priceDecimals());
     }
 }

@@ -107,7 +107,7 @@ final class ReportEncoder {
         } else {
             body.putBytes(ClOrdID.FIELD, Objects.requireNonNull(report.cause).clOrdId);
         }
-        body.putLong(CumQty.FIELD, report.filledQuantity);
+        body.putQuantity(CumQty.FIELD, report.filledQuantity, report.scale);
         if (type == LedgerRowType.FILLED) {
             body.putLong(ExecID.FIELD, row.getExecutionId());
         } else {
@@ -122,8 +122,9 @@ final class ReportEncoder {
             body.putChar(ExecTransType.FIELD, type == LedgerRowType.BUSTED ? reductionType : ExecTransType.NEW);
         }
         if (type.isExecution()) {
-            body.putPrice(LastPx.FIELD, row.getPrice())
-                    .putLong(LastQty.FIELD, isCorrection ? report.correctedQuantity : row.getQuantity());
+            body.putPrice(LastPx.FIELD, row.getPrice(), report.scale)
+                    .putQuantity(
+                            LastQty.FIELD, isCorrection ? report.correctedQuantity : row.getQuantity(), report.scale);
         }
     }
 
@@ -132,12 +133,13 @@ final class ReportEncoder {
         LedgerRow row = report.row;
         Reason reason = row.getReason();
         encodeOrderId(report, body);
-        body.putLong(OrderQty.FIELD, report.orderQuantity).putChar(OrdStatus.FIELD, getOrderStatus(report));
+        body.putQuantity(OrderQty.FIELD, report.orderQuantity, report.scale)
+                .putChar(OrdStatus.FIELD, getOrderStatus(report));
         if (row.getRequestNumber() != 0 && Objects.requireNonNull(report.cause).type != LedgerRowType.NEW) {
             body.putBytes(OrigClOrdID.FIELD, report.cause.origClOrdId);
         }
         if (!row.getType().isExecution()) {
-            body.putPrice(Price.FIELD, row.getPrice());
+            body.putPrice(Price.FIELD, row.getPrice(), report.scale);
         }
         body.putChar(FixCodes.SIDES.tag(), FixCodes.SIDES.getCode(row.getSide()))
                 .putName(Symbol.FIELD, symbolAliases.translateName(report.symbol));
@@ -152,7 +154,8 @@ final class ReportEncoder {
         if (row.getType() == LedgerRowType.REJECTED) {
             body.putLong(OrdRejReason.FIELD, OrdRejReason.BROKER_EXCHANGE_OPTION);
         }
-        body.putChar(ExecType.FIELD, getExecutionType(report)).putLong(LeavesQty.FIELD, report.getLeavesQuantity());
+        body.putChar(ExecType.FIELD, getExecutionType(report))
+                .putQuantity(LeavesQty.FIELD, report.getLeavesQuantity(), report.scale);
         if (report.isRestatement()) {
             body.putLong(ExecRestatementReason.FIELD, ExecRestatementReason.BROKER_OPTION);
         }

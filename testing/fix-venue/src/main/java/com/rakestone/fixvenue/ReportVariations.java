@@ -128,7 +128,7 @@ final class ReportVariations {
 
     private List<Message> appendDelayedFill(FixReport report, Message cancel, Message fill) {
         delayedFill = null;
-        cancel.setString(CumQty.FIELD, Long.toString(report.filledQuantity - delayedQuantity));
+        cancel.setString(CumQty.FIELD, report.scale.formatQuantity(report.filledQuantity - delayedQuantity));
         fill.setChar(OrdStatus.FIELD, OrdStatus.CANCELED);
         fill.setInt(LeavesQty.FIELD, 0);
         return List.of(cancel, fill);

@@ -7,6 +7,7 @@ import com.rakestone.protocol.FixOrderId;
 import com.rakestone.protocol.Names;
 import com.rakestone.protocol.OrderInstructions;
 import com.rakestone.protocol.OrderInstructions.Field;
+import com.rakestone.protocol.Scale;
 import com.rakestone.venue.ledger.LedgerRowType;
 import java.util.Map;
 import quickfix.FieldNotFound;
@@ -26,7 +27,10 @@ import quickfix.field.Symbol;
 final class RequestParser {
     private final Map<Field, Integer> instructionTags;
 
-    RequestParser(FixVenueSettings settings) {
+    private final ListedScales scales;
+
+    RequestParser(FixVenueSettings settings, ListedScales scales) {
+        this.scales = scales;
         instructionTags = Map.of(
                 Field.TRADER_TAG, settings.traderTag(),
                 Field.ALGORITHM_TAG, settings.algorithmTag(),
@@ -58,8 +62,9 @@ final class RequestParser {
             request.timeInForce = FixCodes.TIMES_IN_FORCE.readValue(message);
         }
         if (!isCancel) {
-            request.quantity = parseInteger(message, OrderQty.FIELD, 0);
-            OrderTypeParser.parseType(message, request);
+            Scale scale = scales.getScale(symbol);
+            request.quantity = parseInteger(message, OrderQty.FIELD, scale.quantityDecimals());
+            OrderTypeParser.parseType(message, request, scale);
         }
         if (isNew) {
             request.instructions = addInstructions(message, request.instructions);

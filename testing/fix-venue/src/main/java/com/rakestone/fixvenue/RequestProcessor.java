@@ -1,6 +1,8 @@
 package com.rakestone.fixvenue;
 
 import com.rakestone.protocol.FixOrderId;
+import com.rakestone.protocol.Scale;
+import com.rakestone.protocol.reference.SymbolDefinition;
 import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.protocol.sbe.Side;
 import com.rakestone.venue.Throttle;
@@ -12,6 +14,7 @@ import com.rakestone.venue.ledger.LedgerRow;
 import com.rakestone.venue.ledger.LedgerRowType;
 import com.rakestone.venue.market.Market;
 import com.rakestone.venue.market.VenueState;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -37,6 +40,8 @@ final class RequestProcessor {
     private final FixReport report = new FixReport();
     private final UnsafeBuffer name = new UnsafeBuffer();
     private final SymbolAliases symbolAliases;
+    private final SymbolAliases outboundAliases;
+    private final ListedScales scales;
     private final Consumer<FixReport> reportHandler;
     private final Ledger ledger;
     private final VenueState state;
@@ -61,6 +66,8 @@ final class RequestProcessor {
         this.ledger = ledger;
         this.reportHandler = reportHandler;
         symbolAliases = SymbolAliases.createInbound(options.fix());
+        outboundAliases = SymbolAliases.createOutbound(options.fix());
+        scales = new ListedScales(options.fix());
         for (int sessionId : options.sessions().keySet()) {
             throttles.put(sessionId, new Throttle(options.switches().maxRequestsPerSecond(), nowNs));
         }
@@ -130,7 +137,7 @@ final class RequestProcessor {
 
     Message answerStatusRequest(Message request, int sessionId)
             throws FieldNotFound, IncorrectTagValue, UnsupportedMessageType {
-        return statuses.createAnswer(request, sessionId, state.getBook().getOrders());
+        return statuses.createAnswer(request, sessionId, state.getBook().getOrders(), scales);
     }
 
     /** The processor overlaps the cache misses of these short loops, while those of whole requests would be serial. */
@@ -147,6 +154,15 @@ final class RequestProcessor {
                     owner, request.type == LedgerRowType.NEW ? targetId : directory.resolveOrderId(owner, targetId));
         }
         loadSink += orders.prefetchBuckets(bucketIndexes, batch.size);
+    }
+
+    ListedScales getScales() {
+        return scales;
+    }
+
+    void setSymbols(List<SymbolDefinition> symbols) {
+        scales.setSymbols(symbols);
+        market.setSymbols(symbols);
     }
 
     private static long getOwner(RequestBatch batch, int index) {
@@ -174,6 +190,8 @@ final class RequestProcessor {
         if (isRecovered && row.getType().isReport()) {
             report.loadRow(row, orders, ledger.getNames());
             report.cause = currentRequest;
+            report.scale =
+                    scales.isEmpty() ? Scale.DEFAULT : scales.getScale(outboundAliases.translateName(report.symbol));
             report.hasOrderArrived = !report.isCancelReject() || directory.hasOrderArrived(row);
             reportHandler.accept(report);
         }

@@ -7,9 +7,14 @@ import com.rakestone.config.Layout;
 import com.rakestone.config.StrategyConfiguration;
 import com.rakestone.config.VenueSwitches;
 import com.rakestone.engine.risk.Amounts;
+import com.rakestone.protocol.FixedPoint;
 import com.rakestone.protocol.Prices;
+import com.rakestone.protocol.Scale;
 import com.rakestone.protocol.reference.AccountLimits;
 import com.rakestone.protocol.reference.LimitType;
+import com.rakestone.protocol.reference.SymbolDefinition;
+import com.rakestone.protocol.reference.SymbolTerms;
+import com.rakestone.protocol.reference.TickRange;
 import com.rakestone.protocol.reference.Valuation;
 import com.rakestone.simulation.cluster.ClusterOptions;
 import com.rakestone.simulation.cluster.GatewayNode;
@@ -62,6 +67,35 @@ public final class RandomOptions {
                                 random.nextLong(Valuation.UNIT / 50, Valuation.UNIT / 25)))
                         : symbol)
                 .toList();
+    }
+
+    /**
+     * Gives the symbols scales, signed prices and tick tables. Orders keep their integers, and the multiplier keeps their notional
+     * amounts near those that the limits assume.
+     */
+    static void drawSymbolTerms(RandomGenerator random, ClusterOptions options) {
+        options.symbols = options.symbols.stream()
+                .map(symbol -> drawTerms(random, symbol))
+                .toList();
+    }
+
+    private static SymbolDefinition drawTerms(RandomGenerator random, SymbolDefinition symbol) {
+        Scale scale = random.nextInt(4) == 0
+                ? Scale.DEFAULT
+                : new Scale(random.nextInt(2, 9), random.nextBoolean() ? 0 : random.nextInt(1, 4));
+        boolean isSigned = random.nextInt(3) == 0;
+        long referencePrice = isSigned ? random.nextInt(-8, 9) * ClusterOptions.TICK_SIZE : symbol.referencePrice();
+        List<TickRange> tickTable = random.nextBoolean()
+                ? List.of()
+                : List.of(new TickRange(
+                        Math.abs(referencePrice) + 60 * ClusterOptions.TICK_SIZE, 5 * ClusterOptions.TICK_SIZE));
+        Valuation valuation = symbol.valuation().orElse(Valuation.IDENTITY);
+        long multiplier = FixedPoint.rescaleRounded(
+                valuation.multiplier(), Prices.DECIMAL_PLACES, scale.priceDecimals() + scale.quantityDecimals());
+        return symbol.withReferencePrice(referencePrice)
+                .withValuation(new Valuation(multiplier, valuation.currency(), valuation.exchangeRate()))
+                .withTerms(new SymbolTerms(
+                        scale, isSigned, isSigned ? ClusterOptions.REFERENCE_PRICE / 10 : 0, tickTable));
     }
 
     /** Makes every venue, or only the first, a FIX venue with a random dialect and one of {@code sequenceResets}. */

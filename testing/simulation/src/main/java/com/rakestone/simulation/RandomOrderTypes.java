@@ -16,14 +16,14 @@ final class RandomOrderTypes {
     private RandomOrderTypes() {}
 
     /** A venue that does not allow an unprotected order denies it. */
-    static void drawType(RandomGenerator random, TraceRow order) {
+    static void drawType(RandomGenerator random, TraceRow order, long referencePrice) {
         boolean isAuction = OrderTerms.isAuction(order.timeInForce);
         OrderType type = Choices.pickElement(
                 random, isAuction ? List.of(OrderType.LIMIT, OrderType.MARKET) : List.of(OrderType.values()));
         OrderInstructions instructions = Objects.requireNonNullElse(order.instructions, OrderInstructions.NONE)
                 .withOrderType(type);
         if (type.hasStopPrice()) {
-            instructions = instructions.withStopPrice(ClusterOptions.REFERENCE_PRICE + drawOffset(random, 7));
+            instructions = instructions.withStopPrice(referencePrice + drawOffset(random, 7));
         } else if (type == OrderType.LIMIT && !isAuction) {
             PegType pegType = Choices.pickElement(random, List.of(PegType.values()));
             instructions = instructions.withPeg(pegType, pegType == PegType.NONE ? 0 : drawOffset(random, 2));

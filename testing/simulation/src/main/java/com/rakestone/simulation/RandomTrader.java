@@ -34,7 +34,7 @@ final class RandomTrader implements ClusterListener {
     /** More than the state machine cancels in one step. */
     private static final int BULK_ORDER_COUNT = 6000;
 
-    private static final long RESTING_PRICE = ClusterOptions.REFERENCE_PRICE - 50 * ClusterOptions.TICK_SIZE;
+    private static final long RESTING_OFFSET = -50 * ClusterOptions.TICK_SIZE;
 
     private static final int MAX_QUANTITY = 100;
     private static final int MAX_UNANSWERED_REQUESTS = 100;
@@ -92,7 +92,7 @@ final class RandomTrader implements ClusterListener {
         order.side = Side.BUY;
         order.timeInForce = TimeInForce.DAY;
         order.quantity = 1;
-        order.price = RESTING_PRICE;
+        order.price = cluster.getSymbol(order.symbol).referencePrice() + RESTING_OFFSET;
         strategy.sendRequest(order);
         return order;
     }
@@ -206,7 +206,8 @@ final class RandomTrader implements ClusterListener {
     private TraceRow drawOrder() {
         TraceRow order = drawLimitOrder();
         if (hasInstructions && random.nextInt(4) == 0) {
-            RandomOrderTypes.drawType(random, order);
+            RandomOrderTypes.drawType(
+                    random, order, cluster.getSymbol(order.symbol).referencePrice());
         }
         if (!order.hasLimitPrice()) {
             unpricedIds.add(order.clientOrderId);
@@ -237,6 +238,7 @@ final class RandomTrader implements ClusterListener {
     private void repeatPreviousTerms(TraceRow order) {
         order.venue = previousOrder.venue;
         order.symbol = previousOrder.symbol;
+        order.scale = previousOrder.scale;
         order.side = previousOrder.side;
         order.quantity = previousOrder.quantity;
         order.price = previousOrder.price;
@@ -256,6 +258,7 @@ final class RandomTrader implements ClusterListener {
 
     private TraceRow drawAmendment(Action action, TraceRow target) {
         TraceRow amendment = createRequest(action, target.venue);
+        amendment.symbol = target.symbol;
         amendment.origClientOrderId = target.action == Action.CANCEL ? target.origClientOrderId : target.clientOrderId;
         if (action == Action.REPLACE) {
             drawQuantityAndPrice(amendment);
@@ -288,7 +291,9 @@ final class RandomTrader implements ClusterListener {
 
     private void drawQuantityAndPrice(TraceRow request) {
         request.quantity = random.nextInt(1, MAX_QUANTITY + 1);
-        request.price = ClusterOptions.REFERENCE_PRICE + random.nextInt(-8, 9) * ClusterOptions.TICK_SIZE;
+        request.scale = cluster.getScale(request.symbol);
+        request.price =
+                cluster.getSymbol(request.symbol).referencePrice() + random.nextInt(-8, 9) * ClusterOptions.TICK_SIZE;
     }
 
     private TraceRow createRequest(Action action, String venue) {

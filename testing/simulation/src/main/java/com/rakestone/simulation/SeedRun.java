@@ -28,6 +28,9 @@ public final class SeedRun implements ClusterListener {
         IMPORTS
     }
 
+    /** Separates the draws of the symbols' terms from those of the other options. */
+    private static final long SYMBOL_TERMS_SEED_MASK = 0x5CA1E5;
+
     private static final int MIN_DRAINED_EVENT_COUNT = 30;
 
     /** Longer than the promised wait, so that a fault that stops service until its repair is detected. */
@@ -92,6 +95,10 @@ public final class SeedRun implements ClusterListener {
         }
         drawMemberCounts(seed, options);
         drawPools(seed, options);
+        RandomGenerator termsRandom = new SplittableRandom(seed ^ SYMBOL_TERMS_SEED_MASK);
+        if (termsRandom.nextInt(4) == 0) {
+            RandomOptions.drawSymbolTerms(termsRandom, options);
+        }
         cluster = new SimulatedCluster(clusterSeed, options);
         random = cluster.getRandom();
         hash = new RunHash(cluster);

@@ -33,7 +33,8 @@ final class OrderRows {
     }
 
     static boolean hasSameTerms(StatementRow first, StatementRow second) {
-        return first.quantity().compareTo(second.quantity()) == 0 && first.price().compareTo(second.price()) == 0;
+        return first.quantity().compareTo(second.quantity()) == 0
+                && first.price().compareTo(second.price()) == 0;
     }
 
     void recordRejection() {

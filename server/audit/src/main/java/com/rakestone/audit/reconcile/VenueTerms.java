@@ -1,7 +1,7 @@
 package com.rakestone.audit.reconcile;
 
-import com.rakestone.protocol.PegType;
 import com.rakestone.audit.trail.TrailRecord;
+import com.rakestone.protocol.PegType;
 import com.rakestone.protocol.Scale;
 import com.rakestone.protocol.sbe.Side;
 

@@ -1,11 +1,15 @@
 package com.rakestone.cli.strategy;
 
+import com.rakestone.cli.Converters;
+import com.rakestone.cli.DecimalOptions;
 import com.rakestone.client.GatewayClient;
 import com.rakestone.client.NewOrder;
 import com.rakestone.config.InvalidInputException;
 import com.rakestone.protocol.OrderInstructions.Field;
+import com.rakestone.protocol.Scale;
 import com.rakestone.protocol.sbe.Side;
 import com.rakestone.protocol.sbe.TimeInForce;
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -33,8 +37,8 @@ final class OrderSubmitCommand extends RequestCommand {
     @Option(names = "--side", required = true, paramLabel = "BUY|SELL|SELL_SHORT")
     Side side = Side.NULL_VAL;
 
-    @Option(names = "--quantity", required = true, paramLabel = "N")
-    long quantity;
+    @Option(names = "--quantity", required = true, paramLabel = "N", converter = Converters.Decimal.class)
+    BigDecimal quantity = BigDecimal.ZERO;
 
     @Mixin
     OrderTypeOptions typeOptions = new OrderTypeOptions();
@@ -63,23 +67,26 @@ final class OrderSubmitCommand extends RequestCommand {
 
     @Override
     int sendRequest(GatewayClient client, long clientOrderId) {
-        client.submitOrder(createOrder().setClientOrderId(clientOrderId));
+        client.submitOrder(createOrder(queryScale(client, venue, symbol)).setClientOrderId(clientOrderId));
         return 1;
     }
 
     @Override
     void validateRequest() {
-        createOrder().requireEncodable();
+        createOrder(typeOptions.inferScale(quantity)).requireEncodable();
+        checkBeforeSuperseding(
+                observer -> createOrder(queryScale(observer, venue, symbol)).requireEncodable(),
+                (groupId, event) -> {});
     }
 
-    private NewOrder createOrder() {
+    private NewOrder createOrder(Scale scale) {
         return typeOptions
-                .createOrder()
+                .createOrder(scale)
                 .setVenue(venue)
                 .setAccount(account == null ? getOnlyAccount() : account)
                 .setSymbol(symbol)
                 .setSide(side)
-                .setQuantity(quantity)
+                .setQuantity(DecimalOptions.toQuantity("--quantity", quantity, scale))
                 .setTimeInForce(timeInForce)
                 .setPostOnly(isPostOnly)
                 .setTraderTag(traderTag)

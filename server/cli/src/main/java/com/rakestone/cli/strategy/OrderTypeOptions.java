@@ -1,10 +1,15 @@
 package com.rakestone.cli.strategy;
 
 import com.rakestone.cli.Converters;
+import com.rakestone.cli.DecimalOptions;
 import com.rakestone.client.NewOrder;
 import com.rakestone.config.InvalidInputException;
 import com.rakestone.protocol.OrderType;
 import com.rakestone.protocol.PegType;
+import com.rakestone.protocol.Scale;
+import java.math.BigDecimal;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -16,18 +21,18 @@ final class OrderTypeOptions {
     @Option(
             names = "--price",
             paramLabel = "PRICE",
-            converter = Converters.Price.class,
+            converter = Converters.Decimal.class,
             description = "The limit price. A MARKET or STOP order has none, and is limited at the band's edge.")
     @Nullable
-    Long price;
+    BigDecimal price;
 
     @Option(
             names = "--stop-price",
             paramLabel = "PRICE",
-            converter = Converters.Price.class,
+            converter = Converters.Decimal.class,
             description = "Triggers a STOP or STOP_LIMIT order.")
     @Nullable
-    Long stopPrice;
+    BigDecimal stopPrice;
 
     @Option(names = "--unprotected", description = "Send a MARKET or STOP order without any price limit.")
     boolean isUnprotected;
@@ -38,33 +43,54 @@ final class OrderTypeOptions {
     @Option(
             names = "--peg-offset",
             paramLabel = "PRICE",
-            converter = Converters.PriceOffset.class,
+            converter = Converters.Decimal.class,
             description = "Is added to the quote, and may be negative.")
-    long pegOffset;
+    BigDecimal pegOffset = BigDecimal.ZERO;
 
-    @Option(names = "--display-quantity", paramLabel = "N", description = "Show only this much at a time.")
+    @Option(
+            names = "--display-quantity",
+            paramLabel = "N",
+            converter = Converters.Decimal.class,
+            description = "Show only this much at a time.")
     @Nullable
-    Long displayQuantity;
+    BigDecimal displayQuantity;
+
+    /** Returns the coarsest scale that expresses these options and {@code quantity}. */
+    Scale inferScale(BigDecimal quantity) {
+        return new Scale(
+                countDecimalPlaces(price, stopPrice, pegOffset), countDecimalPlaces(quantity, displayQuantity));
+    }
+
+    private static int countDecimalPlaces(@Nullable BigDecimal... values) {
+        return Stream.of(values)
+                .filter(Objects::nonNull)
+                .mapToInt(value -> value.stripTrailingZeros().scale())
+                .reduce(0, Math::max);
+    }
 
     /** {@link NewOrder#requireEncodable} finds the other conflicts. */
-    NewOrder createOrder() {
+    NewOrder createOrder(Scale scale) {
         if (type.hasLimitPrice() != (price != null)) {
             throw new InvalidInputException(
                     "--price is " + (price == null ? "required" : "not allowed") + " with --type " + type);
         }
-        if (displayQuantity != null && displayQuantity < 1) {
+        if (displayQuantity != null && displayQuantity.signum() <= 0) {
             throw new InvalidInputException("--display-quantity " + displayQuantity + " must be positive");
         }
-        if (stopPrice != null && pegOffset != 0) {
+        if (stopPrice != null && pegOffset.signum() != 0) {
             throw new InvalidInputException("--stop-price and --peg-offset cannot be combined");
         }
         NewOrder order = new NewOrder()
                 .setOrderType(type)
-                .setPrice(price == null ? 0 : price)
+                .setScale(scale)
+                .setPrice(price == null ? 0 : DecimalOptions.toPrice("--price", price, scale))
                 .setUnprotected(isUnprotected)
                 .setPeg(pegType)
-                .setPegOffset(pegOffset)
-                .setDisplayQuantity(displayQuantity == null ? 0 : displayQuantity);
-        return stopPrice == null ? order : order.setStopPrice(stopPrice);
+                .setPegOffset(DecimalOptions.toPrice("--peg-offset", pegOffset, scale))
+                .setDisplayQuantity(
+                        displayQuantity == null
+                                ? 0
+                                : DecimalOptions.toQuantity("--display-quantity", displayQuantity, scale));
+        return stopPrice == null ? order : order.setStopPrice(DecimalOptions.toPrice("--stop-price", stopPrice, scale));
     }
 }

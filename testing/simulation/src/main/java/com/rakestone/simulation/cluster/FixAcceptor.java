@@ -97,7 +97,7 @@ final class FixAcceptor {
         VenueSizes sizes = cluster.getOptions().getVenueSizes();
         ledger = new Ledger(disk, options.ledgerHeader(), sizes.bufferCapacity());
         market = new FixMarket(options, ledger, sizes, transport.clock(), cluster.getRandom(), this::getSession);
-        market.setSymbols(ClusterOptions.SYMBOLS);
+        market.setSymbols(cluster.getSymbols());
         if (cluster.getOptions().variesFixReports) {
             market.enableReportVariations(cluster.getRandom(), cluster.getOptions().delaysFixFills);
         }

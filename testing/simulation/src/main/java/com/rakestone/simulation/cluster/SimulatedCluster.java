@@ -7,6 +7,7 @@ import com.rakestone.config.SessionConfiguration;
 import com.rakestone.config.VenueConfiguration;
 import com.rakestone.engine.api.OutboundQueue;
 import com.rakestone.gateway.GatewayIdentity;
+import com.rakestone.protocol.Scale;
 import com.rakestone.protocol.reference.LimitTable;
 import com.rakestone.protocol.reference.SymbolDefinition;
 import com.rakestone.protocol.sbe.Role;
@@ -250,6 +251,18 @@ public final class SimulatedCluster {
 
     public void resetConnections(Node first, Node second) {
         network.resetConnections(first.getHost(), second.getHost());
+    }
+
+    /** Returns the first symbol's definition for an unknown name. */
+    public SymbolDefinition getSymbol(String name) {
+        return options.symbols.stream()
+                .filter(symbol -> symbol.symbol().equals(name))
+                .findFirst()
+                .orElse(options.symbols.get(0));
+    }
+
+    public Scale getScale(String symbol) {
+        return getSymbol(symbol).getScale();
     }
 
     public List<SymbolDefinition> getSymbols() {

@@ -265,7 +265,8 @@ public final class StrategyNode extends Node {
             case NEW -> target.submitOrder(createOrder(row));
             case CANCEL -> target.cancelOrder(row.venue, row.clientOrderId, row.origClientOrderId);
             case REPLACE ->
-                target.replaceOrder(row.venue, row.clientOrderId, row.origClientOrderId, row.quantity, row.price);
+                target.replaceOrder(
+                        row.venue, row.clientOrderId, row.origClientOrderId, row.quantity, row.price, row.scale);
             case CANCEL_ALL -> target.cancelAll(row.clientOrderId);
         };
     }
@@ -281,6 +282,7 @@ public final class StrategyNode extends Node {
                 .setPrice(row.price)
                 .setTimeInForce(row.timeInForce)
                 .setInstructions(Objects.requireNonNullElse(row.instructions, OrderInstructions.NONE))
+                .setScale(row.scale)
                 .setSendDeadlineNs(
                         sendTimeoutNs == 0
                                 ? 0

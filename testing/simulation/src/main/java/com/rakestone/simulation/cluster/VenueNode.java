@@ -243,7 +243,7 @@ public final class VenueNode extends Node {
                 disk,
                 cluster.getRandom(),
                 cluster.getWallClockTimeNs());
-        agent.updateSymbols(ClusterOptions.SYMBOLS);
+        agent.updateSymbols(cluster.getSymbols());
         return agent;
     }
 

@@ -43,8 +43,8 @@ record DayHistory(
         int tradingDay) {
     History buildHistory(RunMetadata.Builder metadata, List<LimitChange> firmWideChanges) {
         ClusterConfiguration configuration = cluster.getDayConfiguration(tradingDay);
-        RiskChanges.DayScope scope =
-                new RiskChanges.DayScope(tradingDay, configuration.buildRoutes(), executions, this::isUntimed);
+        RiskChanges.DayScope scope = new RiskChanges.DayScope(
+                tradingDay, configuration.buildRoutes(), executions, this::isUntimed, cluster.getSymbols());
         List<AccountLimits> initialLimits = new ArrayList<>();
         List<SymbolLimits> initialOverrides = new ArrayList<>();
         List<LimitChange> limitChanges = new ArrayList<>(hasExactPositions() ? firmWideChanges : List.of());

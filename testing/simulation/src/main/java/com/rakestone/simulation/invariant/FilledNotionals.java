@@ -1,6 +1,7 @@
 package com.rakestone.simulation.invariant;
 
 import com.rakestone.engine.api.ResultData;
+import com.rakestone.protocol.Scale;
 import com.rakestone.protocol.reference.SymbolDefinition;
 import com.rakestone.protocol.reference.Valuation;
 import com.rakestone.simulation.invariant.VenueBooks.Execution;
@@ -21,6 +22,7 @@ public final class FilledNotionals {
     }
 
     private final VenueBooks books;
+    private final Map<String, Scale> scalesBySymbol = new HashMap<>();
     private final Map<String, Range> currentFactors = new HashMap<>();
     private final Map<String, Range> recentFactors = new HashMap<>();
     private final Map<String, Range> allFactors = new HashMap<>();
@@ -35,7 +37,8 @@ public final class FilledNotionals {
 
     /** Call this before the command. */
     public void recordValuation(SymbolDefinition symbol) {
-        long factor = symbol.valuation().orElse(Valuation.IDENTITY).computeFactor();
+        long factor = symbol.valuation().orElse(Valuation.IDENTITY).computeFactor(symbol.getScale());
+        scalesBySymbol.put(symbol.symbol(), symbol.getScale());
         Range range = new Range(factor, factor);
         currentFactors.put(symbol.symbol(), range);
         recentFactors.merge(symbol.symbol(), range, Range::includeRange);
@@ -86,14 +89,17 @@ public final class FilledNotionals {
             if (execution.order().key.account().equals(account)
                     && tradingDays.contains(execution.row().getTradingDay())) {
                 long lowValue = Valuation.convertPrice(
-                        execution.row().getPrice(), getFactors(index).min());
+                        Math.abs(execution.row().getPrice()), getFactors(index).min());
                 long highValue = Valuation.convertPrice(
-                        execution.row().getPrice(), getFactors(index).max());
+                        Math.abs(execution.row().getPrice()), getFactors(index).max());
                 long keptQuantity = getKeptQuantity(execution);
                 long addedQuantity = Math.max(0, execution.getQuantity()) + keptQuantity;
                 long removedQuantity = addedQuantity - execution.getQuantity();
-                min += addedQuantity * lowValue - removedQuantity * highValue;
-                max += addedQuantity * highValue - removedQuantity * lowValue;
+                long divisor = scalesBySymbol
+                        .getOrDefault(execution.order().key.symbol(), Scale.DEFAULT)
+                        .getNotionalDivisor();
+                min += divideUp(addedQuantity * lowValue, divisor) - divideUp(removedQuantity * highValue, divisor);
+                max += divideUp(addedQuantity * highValue, divisor) - divideUp(removedQuantity * lowValue, divisor);
             }
         }
         return new Range(min, max);
@@ -118,5 +124,9 @@ public final class FilledNotionals {
         Execution execution = books.getExecutions().get(executionIndex);
         return Objects.requireNonNull((execution.getQuantity() > 0 ? recentFactors : allFactors)
                 .get(execution.order().key.symbol()));
+    }
+
+    private static long divideUp(long dividend, long divisor) {
+        return -Math.floorDiv(-dividend, divisor);
     }
 }

@@ -126,6 +126,7 @@ public final class ObserverCheck implements Invariant {
                 order.filledQuantity,
                 order.price,
                 request.timeInForce,
-                Objects.requireNonNullElse(request.instructions, OrderInstructions.NONE));
+                Objects.requireNonNullElse(request.instructions, OrderInstructions.NONE)
+                        .withScale(request.scale));
     }
 }

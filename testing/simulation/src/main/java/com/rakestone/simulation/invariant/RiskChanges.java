@@ -8,7 +8,6 @@ import com.rakestone.protocol.reference.LimitTable;
 import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.reference.SymbolDefinition;
 import com.rakestone.protocol.reference.SymbolLimits;
-import com.rakestone.simulation.cluster.ClusterOptions;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -40,7 +39,8 @@ final class RiskChanges {
             int tradingDay,
             Routes routes,
             List<Executions.Execution> executions,
-            Predicate<Executions.Execution> isUntimed) {}
+            Predicate<Executions.Execution> isUntimed,
+            List<SymbolDefinition> symbols) {}
 
     private final List<Change> changes = new ArrayList<>();
     private final List<PositionModel.Load> loads = new ArrayList<>();
@@ -106,7 +106,7 @@ final class RiskChanges {
         List<SymbolLimits> overrides = new ArrayList<>();
         boolean isReduceOnly = limits.getLimit(LimitType.REDUCE_ONLY) > 0;
         boolean hasExactPositions = true;
-        for (SymbolDefinition symbol : ClusterOptions.SYMBOLS) {
+        for (SymbolDefinition symbol : day.symbols()) {
             PositionModel model = createModel(limits.account(), symbol.symbol(), day.executions());
             PositionModel.Quantity opening = model.computeOpeningQuantity(day.tradingDay());
             PositionModel.Load load = loadsBySymbol.get(symbol.symbol());
@@ -118,8 +118,12 @@ final class RiskChanges {
             overrides.add(new SymbolLimits(
                     limits.account(),
                     symbol.symbol(),
-                    (isReduceOnly ? 0 : limits.maxLongPosition()) - offset + tolerance,
-                    (isReduceOnly ? 0 : limits.maxShortPosition()) + offset + tolerance));
+                    (isReduceOnly ? 0 : symbol.getScale().fromWholeQuantity(limits.maxLongPosition()))
+                            - offset
+                            + tolerance,
+                    (isReduceOnly ? 0 : symbol.getScale().fromWholeQuantity(limits.maxShortPosition()))
+                            + offset
+                            + tolerance));
         }
         // The overrides stand for the reduce-only mode. No other limit stands for the open notional of shifted
         // positions.

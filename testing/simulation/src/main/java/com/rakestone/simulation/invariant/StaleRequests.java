@@ -6,7 +6,7 @@ import com.rakestone.checker.history.Action;
 import com.rakestone.config.StrategyConfiguration;
 import com.rakestone.protocol.FixOrderId;
 import com.rakestone.protocol.Frame;
-import com.rakestone.protocol.Prices;
+import com.rakestone.protocol.Scale;
 import com.rakestone.protocol.sbe.ClockOffsetEntryDecoder;
 import com.rakestone.protocol.sbe.DeadlineOrderEntryDecoder;
 import com.rakestone.protocol.sbe.ExpiredReplaceEntryDecoder;
@@ -39,6 +39,7 @@ import quickfix.field.OrderQty;
 import quickfix.field.OrigClOrdID;
 import quickfix.field.Price;
 import quickfix.field.SendingTime;
+import quickfix.field.Symbol;
 
 /**
  * From version 3, no primary writes a new order or replace to a venue after its send deadline or during a halt, unless it
@@ -131,6 +132,7 @@ final class StaleRequests implements Invariant {
             orderIdsByFixReplace.put(frame.getFixField(ClOrdID.FIELD), orderId);
             recordSkippedOrder(new RequestId(gateway.getGroupId(), id.getStrategyId(), orderId));
         }
+        Scale scale = findScale(frame);
         long sendingTimeNs = MILLISECONDS.toNanos(LocalDateTime.parse(frame.getFixField(SendingTime.FIELD), FIX_TIME)
                 .toInstant(ZoneOffset.UTC)
                 .toEpochMilli());
@@ -141,10 +143,22 @@ final class StaleRequests implements Invariant {
                 orderId,
                 new Version(
                         Long.parseLong(frame.getFixField(MsgSeqNum.FIELD)),
-                        Long.parseLong(frame.getFixField(OrderQty.FIELD)),
+                        scale.parseQuantity(frame.getFixField(OrderQty.FIELD)),
                         frame.getFixField(Price.FIELD).isEmpty()
                                 ? NO_LIMIT_PRICE
-                                : Prices.parse(frame.getFixField(Price.FIELD))));
+                                : scale.parsePrice(frame.getFixField(Price.FIELD))));
+    }
+
+    /** Every FIX venue of a run has the same names for the symbols. */
+    private Scale findScale(WireFrame frame) {
+        String venueSymbol = frame.getFixField(Symbol.FIELD);
+        return cluster.getScale(cluster.getConfiguration().venues().stream()
+                .flatMap(venue -> venue.fix().stream())
+                .flatMap(settings -> settings.getVenueSymbols().entrySet().stream())
+                .filter(mapping -> mapping.getValue().equals(venueSymbol))
+                .map(Map.Entry::getKey)
+                .findFirst()
+                .orElse(venueSymbol));
     }
 
     /** A gap fill does not prove an order unsent, so a replace that lowers its quantity may still follow it. */

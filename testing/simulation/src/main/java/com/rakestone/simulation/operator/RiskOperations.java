@@ -130,8 +130,9 @@ final class RiskOperations {
                     .map(valuation -> valuation.withExchangeRate(valuation.exchangeRate() * 3 / 2));
             Command command = raised.<Command>map(
                             valuation -> new Command.SetExchangeRate(valuation.currency(), valuation.exchangeRate()))
-                    .orElseGet(() ->
-                            new Command.SetReferencePrices(Map.of(symbol.symbol(), symbol.referencePrice() * 51 / 50)));
+                    .orElseGet(() -> new Command.SetReferencePrices(
+                            Map.of(symbol.symbol(), symbol.referencePrice() * 51 / 50),
+                            Map.of(symbol.symbol(), symbol.getScale())));
             LOG.info("Raising a valuation: {}", command);
             invariants
                     .getHistory()

@@ -1,6 +1,7 @@
 package com.rakestone.venue.market;
 
 import com.rakestone.protocol.reference.SymbolDefinition;
+import com.rakestone.protocol.reference.TradingRules;
 import com.rakestone.protocol.sbe.Reason;
 import java.math.BigDecimal;
 
@@ -16,21 +17,32 @@ final class Instrument {
     final long lotSize;
     final long tickSize;
     private final long bandDistance;
+    private final TradingRules rules;
+    private final boolean allowsNegativePrices;
     private final long backgroundTickCount;
 
     Instrument(int symbolId, SymbolDefinition definition) {
         this.symbolId = symbolId;
         referencePrice = definition.referencePrice();
         lotSize = definition.lotSize();
-        tickSize = definition.tickSize();
+        rules = definition.toTradingRules();
+        tickSize = rules.getTickSize(referencePrice);
+        allowsNegativePrices = definition.getTerms().allowsNegativePrices();
         BigDecimal bandFraction = BigDecimal.valueOf(definition.priceBandBasisPoints(), BASIS_POINT_DECIMAL_PLACES);
-        bandDistance = bandFraction.multiply(BigDecimal.valueOf(referencePrice)).longValue();
+        bandDistance = Math.max(
+                definition.getTerms().priceBandAmount(),
+                bandFraction
+                        .multiply(BigDecimal.valueOf(Math.abs(referencePrice)))
+                        .longValue());
         backgroundTickCount = Math.min(BACKGROUND_TICK_COUNT, bandDistance / tickSize);
     }
 
     /** Returns why an order version is rejected, or {@code NONE}. */
     Reason checkOrder(long quantity, long price) {
-        if (quantity <= 0 || price <= 0 || quantity % lotSize != 0 || price % tickSize != 0) {
+        if (quantity <= 0
+                || (price <= 0 && !allowsNegativePrices)
+                || quantity % lotSize != 0
+                || price % rules.getTickSize(price) != 0) {
             return Reason.VENUE_REJECTED;
         }
         return clampToBand(price) == price ? Reason.NONE : Reason.VENUE_PRICE_BAND;
@@ -47,9 +59,10 @@ final class Instrument {
 
     /** Returns the most aggressive tick within the band. */
     long getBandEdge(boolean isBuy) {
-        return isBuy
-                ? Math.floorDiv(referencePrice + bandDistance, tickSize) * tickSize
-                : -Math.floorDiv(bandDistance - referencePrice, tickSize) * tickSize;
+        long bottom = allowsNegativePrices ? referencePrice - bandDistance : Math.max(1, referencePrice - bandDistance);
+        long edge = isBuy ? referencePrice + bandDistance : bottom;
+        long edgeTickSize = rules.getTickSize(edge);
+        return isBuy ? edge - Math.floorMod(edge, edgeTickSize) : edge + Math.floorMod(-edge, edgeTickSize);
     }
 
     long clampToBand(long price) {

@@ -55,7 +55,8 @@ final class Matcher {
     void matchBackgroundOrder(Instrument instrument) {
         boolean hitsBuy = sampler.random().nextBoolean();
         int tickCount = sampler.random().nextInt(Instrument.BACKGROUND_TICK_COUNT + 1);
-        long limitPrice = instrument.clampToTicks(hitsBuy ? 0 : Long.MAX_VALUE, tickCount);
+        long offset = tickCount * instrument.tickSize;
+        long limitPrice = instrument.clampToTicks(instrument.referencePrice + (hitsBuy ? -offset : offset), tickCount);
         int order = book.findBestOrder(instrument.symbolId, hitsBuy, limitPrice);
         if (order != OrderTable.NO_ORDER) {
             long price = instrument.clampToTicks(orders.getPrice(order), Instrument.BACKGROUND_TICK_COUNT);
