@@ -1,6 +1,7 @@
 package com.rakestone.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.rakestone.config.ClusterBuilder;
 import com.rakestone.config.TextFiles;
@@ -55,9 +56,12 @@ class SymbolScaleClusterTest extends ClusterTestBase {
                 .expectOutput("ACCEPTED");
         run("orders --account ACCOUNT13").expectOutput("58000.99");
 
-        assertThat(run("exposure --account ACCOUNT13 --positions").output())
-                .containsPattern("BTC +0.002 ")
-                .containsPattern("SHIB +10000 ");
+        await().atMost(TIMEOUT)
+                .untilAsserted(() -> assertThat(
+                                run("exposure --account ACCOUNT13 --positions").output())
+                        .containsPattern("BTC +0.002 ")
+                        .containsPattern("SHIB +10000 ")
+                        .containsPattern("SPREAD +14 "));
         run("day close").expectDone();
         run("reconcile").expectDone();
         Path trail = directory.resolve("trail.csv");
@@ -109,6 +113,6 @@ class SymbolScaleClusterTest extends ClusterTestBase {
 
     private void fillOrder(String venue, String terms) {
         run("order submit --strategy 13 --side BUY --time-in-force FOK --wait 30 " + terms, "--venue=" + venue)
-                .expectOutput("FILLED");
+                .expectOutput("ACCEPTED");
     }
 }

@@ -44,7 +44,7 @@ final class LeanMarket {
             IntFunction<@Nullable LeanSession> sessionLookup) {
         this.wallClock = wallClock;
         this.sessionLookup = sessionLookup;
-        
+
         encoder = new ReportEncoder(options.fix(), options.switches().fixFillAttributes());
         reportLatencyNs = TimeUnit.MICROSECONDS.toNanos(options.switches().reportLatencyUs());
         processor = new RequestProcessor(options, ledger, sizes, nowNs, random, this::sendReport);

@@ -62,7 +62,8 @@ record FixLogMessage(Path file, long lineNumber, Map<String, String> fields) {
         }
     }
 
-    boolean hasNumber(int tag, BigDecimal number) { return DECIMAL.matcher(getText(tag)).matches() && new BigDecimal(getText(tag)).compareTo(number) == 0;
+    boolean hasNumber(int tag, BigDecimal number) {
+        return DECIMAL.matcher(getText(tag)).matches() && new BigDecimal(getText(tag)).compareTo(number) == 0;
     }
 
     String describeLocation() {

@@ -263,10 +263,13 @@ final class FixLogReader {
                 findOrder(message),
                 message.getText(ACCOUNT),
                 message.getText(SYMBOL),
-                key.isBuy(), amounts,
+                key.isBuy(),
+                amounts,
                 isBust ? "" : VenueExecution.selectIdText(message.getText(EXEC_ID)),
                 message.findTimeNs(TRANSACT_TIME));
     }
 
-private static VenueAmounts readAmounts(FixLogMessage message) { return new VenueAmounts(message.getQuantity(LAST_QTY), message.getPrice(LAST_PX), false); }
+    private static VenueAmounts readAmounts(FixLogMessage message) {
+        return new VenueAmounts(message.getQuantity(LAST_QTY), message.getPrice(LAST_PX), false);
+    }
 }

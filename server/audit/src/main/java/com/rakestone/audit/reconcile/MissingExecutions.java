@@ -1,10 +1,10 @@
 package com.rakestone.audit.reconcile;
 
-import com.rakestone.protocol.Scale;
 import com.rakestone.audit.reconcile.VenueExecution.OrderKey;
 import com.rakestone.config.csv.CsvColumns;
 import com.rakestone.config.csv.CsvWriter;
 import com.rakestone.protocol.FixOrderId;
+import com.rakestone.protocol.Scale;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -58,7 +58,8 @@ public final class MissingExecutions {
                 .addText(terms.account())
                 .addText(terms.symbol())
                 .addText(VenueExecution.formatSide(terms.isBuy()))
-                .addText(VenueAmounts.formatDecimal(terms.amounts().getQuantity(row.scale()))).addTextOrNumber(VenueAmounts.formatDecimal(terms.amounts().getPrice(row.scale())))
+                .addText(VenueAmounts.formatDecimal(terms.amounts().getQuantity(row.scale())))
+                .addTextOrNumber(VenueAmounts.formatDecimal(terms.amounts().getPrice(row.scale())))
                 .addText(timeNs <= 0 ? "" : Instant.EPOCH.plusNanos(timeNs).toString())
                 .endRow();
     }

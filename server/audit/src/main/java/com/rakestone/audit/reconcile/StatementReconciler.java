@@ -203,7 +203,8 @@ final class StatementReconciler {
     }
 
     private void reportUnmatchedExecution(VenueExecution execution) {
-        result.getMissingExecutions().addExecution(execution, findTerms(execution), scales.getScale(execution.symbol()));
+        result.getMissingExecutions()
+                .addExecution(execution, findTerms(execution), scales.getScale(execution.symbol()));
         OrderKey order = execution.order();
         String terms = VenueExecution.describeTerms(
                 execution.account(),

@@ -2,7 +2,6 @@ package com.rakestone.audit.reconcile;
 
 import com.rakestone.protocol.FixOrderId;
 import com.rakestone.protocol.InboundMessage;
-import com.rakestone.protocol.Prices;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +21,8 @@ record VenueExecution(
         String account,
         String symbol,
         boolean isBuy,
-        VenueAmounts amounts, String executionIdText,
+        VenueAmounts amounts,
+        String executionIdText,
         long venueTimeNs) {
     /** @param clientOrderId any ID of the order's chain */
     record OrderKey(int tradingDay, int strategyId, long clientOrderId) {
