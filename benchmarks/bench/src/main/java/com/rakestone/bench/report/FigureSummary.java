@@ -57,7 +57,7 @@ final class FigureSummary {
             summary.addSection();
             summary.addLine(
                     "Exempt",
-                    "Two replicas were out of service, which suspends the one-second limit, during: %s",
+                    "A majority of the voters was out of service, which suspends the one-second limit, during: %s",
                     report.exemptions().stream()
                             .map(Exemption::cause)
                             .distinct()

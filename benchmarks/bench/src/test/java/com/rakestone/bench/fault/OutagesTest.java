@@ -40,6 +40,19 @@ class OutagesTest {
                 .isEmpty();
     }
 
+    @Test
+    void fiveVotersAreExemptOnlyWhileThreeAreAbsent() {
+        ClusterConfiguration configuration = TestConfigurations.create(
+                new ClusterBuilder().layout(Layout.PER_VENUE).memberCounts(5, 1));
+        FaultRecord second = createRecord(FaultAction.KILL, new GatewayId(2, 1), 20, 90);
+        FaultRecord third = createRecord(FaultAction.PAUSE, new GatewayId(2, 4), 40, 70);
+        FaultRecord learner = createRecord(FaultAction.KILL, new GatewayId(2, 5), 10, 90);
+
+        assertThat(Outages.findExemptions(List.of(KILL, second, learner), configuration)).isEmpty();
+        assertThat(Outages.findExemptions(List.of(KILL, second, learner, third), configuration))
+                .containsExactly(new Exemption(40, 50, "BRAVO", "KILL and PAUSE"));
+    }
+
     private static List<Exemption> findExemptions(FaultRecord secondFault) {
         return Outages.findExemptions(List.of(KILL, secondFault), CONFIGURATION);
     }
