@@ -191,6 +191,16 @@ public final class Replica implements AutoCloseable {
         health.reachability.set(venueCount, areStrategiesConnected);
     }
 
+    /** On a standby, returns how many venues its primary reaches, and otherwise {@link Integer#MAX_VALUE}. */
+    public int getPrimaryVenueCount() {
+        for (Peer voter : peers.getVoters()) {
+            if (voter.id == getPrimaryId() && !membership.isLearner()) {
+                return voter.reachability.getVenueCount();
+            }
+        }
+        return Integer.MAX_VALUE;
+    }
+
     /** An impaired primary hands over to a standby that is not impaired. Unlike an unhealthy one, it still campaigns. */
     public void setImpaired(boolean isImpaired) {
         health.reachability.setImpaired(isImpaired);

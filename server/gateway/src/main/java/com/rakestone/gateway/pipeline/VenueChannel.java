@@ -1,5 +1,7 @@
 package com.rakestone.gateway.pipeline;
 
+import java.util.concurrent.atomic.AtomicInteger;
+
 /** The queues and the published state of one venue stage. Each session's requests have a queue of their own. */
 public final class VenueChannel {
     /** Venue reports and session changes, to the sequencer. */
@@ -13,6 +15,9 @@ public final class VenueChannel {
     public final Runnable wakeup;
     public volatile int reachableVenueCount;
     public volatile int refusedLogonCount;
+
+    /** The sequencer increments it to make a standby probe its venues at once. */
+    public final AtomicInteger probeRequestCount = new AtomicInteger();
 
     VenueChannel(int queueCapacity, Runnable wakeup, Runnable sequencerWakeup) {
         this.wakeup = wakeup;

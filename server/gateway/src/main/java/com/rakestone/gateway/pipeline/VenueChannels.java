@@ -18,6 +18,13 @@ public record VenueChannels(List<VenueChannel> list, ProgressFlag progress, Prog
         watchdogProgress.recordProgress(channelIndex);
     }
 
+    public void requestProbes() {
+        for (int index = 0; index < list.size(); index++) {
+            list.get(index).probeRequestCount.incrementAndGet();
+            list.get(index).wakeup.run();
+        }
+    }
+
     /**
      * A venue that refuses logons may be closed, and a handover cancels orders at the others. So it counts as reachable
      * unless no other venue is.

@@ -26,6 +26,7 @@ final class HealthMonitor {
     private final StageFaults stageFaults;
     private final StallDetector historyStall;
     private final LookupHealth lookupHealth;
+    private int lastPrimaryVenueCount = Integer.MAX_VALUE;
 
     HealthMonitor(Replica replica, ReplicaOptions options, StageChannels channels, Storage storage, NanoClock clock) {
         this.storage = storage;
@@ -48,7 +49,7 @@ final class HealthMonitor {
         long nowNs = clock.nanoTime();
         if (timer.pollTick(nowNs)) {
             replica.setPipelineStalled(updateIdleTickCounts() > stalledTickCount);
-            replica.setReachability(channels.venues().countReachableVenues(), channels.areStrategiesReachable());
+            updateReachability();
             replica.setRequestAgeNs(channels.strategies().getRequestAgeNs());
             channels.engine().appliedPosition.setConfirmedIndex(replica.getConfirmedIndex());
             if (channels.sequencer().isLagging != replica.isLagging()) {
@@ -66,6 +67,17 @@ final class HealthMonitor {
                 replica.setImpairmentCause(impairmentCause);
             }
         }
+    }
+
+    /** A standby gets a handover if it reaches more venues, so it first confirms that its probes' results still hold. */
+    private void updateReachability() {
+        int venueCount = channels.venues().countReachableVenues();
+        replica.setReachability(venueCount, channels.areStrategiesReachable());
+        int primaryVenueCount = replica.getPrimaryVenueCount();
+        if (primaryVenueCount < Math.min(venueCount, lastPrimaryVenueCount)) {
+            channels.venues().requestProbes();
+        }
+        lastPrimaryVenueCount = primaryVenueCount;
     }
 
     private @Nullable String findImpairmentCause(StageFaults.@Nullable Fault fault, boolean areLookupsSlow) {

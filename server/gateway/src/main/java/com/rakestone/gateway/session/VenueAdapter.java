@@ -41,6 +41,9 @@ public interface VenueAdapter extends AutoCloseable {
         return isReachable();
     }
 
+    /** On a standby, the venue is not {@link #isDirectlyReachable} until a new probe succeeds. For adapters whose probes are rare. */
+    default void confirmReachability(long nowNs) {}
+
     /** Returns whether the venue is not {@link #isDirectlyReachable} only because it refuses this replica's logons. */
     default boolean isLogonRefused() {
         return false;

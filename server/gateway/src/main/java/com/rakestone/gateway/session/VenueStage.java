@@ -65,6 +65,7 @@ public final class VenueStage implements Agent, AutoCloseable {
     private long servingEpoch;
     private int reachableCount;
     private int refusedCount;
+    private int handledProbeRequestCount;
 
     VenueStage(
             int stageIndex,
@@ -89,6 +90,7 @@ public final class VenueStage implements Agent, AutoCloseable {
             // No request may be sent before an earlier message is handled.
         }
         long nowNs = clock.nanoTime();
+        pollProbeRequest(nowNs);
         deadlines.fireTimers(nowNs);
         int requestCount = 0;
         for (int remainingCount = sendQueue.beginPass(); remainingCount > 0; remainingCount--) {
@@ -196,6 +198,17 @@ public final class VenueStage implements Agent, AutoCloseable {
         reconcilingSessions.clear();
         if (takeover != null) {
             reconcilingSessions.addAll(listSessions());
+        }
+    }
+
+    private void pollProbeRequest(long nowNs) {
+        int requestCount = channel.probeRequestCount.get();
+        if (requestCount != handledProbeRequestCount) {
+            handledProbeRequestCount = requestCount;
+            for (ScheduledSession scheduled : sessionsById.values()) {
+                scheduled.session.adapter.confirmReachability(nowNs);
+                scheduled.sendEntry.markReady();
+            }
         }
     }
 

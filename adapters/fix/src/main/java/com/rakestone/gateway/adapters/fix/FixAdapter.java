@@ -81,8 +81,19 @@ final class FixAdapter implements VenueAdapter {
         isServing = epoch != 0;
         session.setServingEpoch(epoch);
         disconnect("this replica's role changed");
-        connector.restartAttempts(clock.nanoTime());
+        if (isServing) {
+            connector.requireConfirmation(clock.nanoTime());
+        } else {
+            connector.restartAttempts(clock.nanoTime());
+        }
         backoff.recordTakeover(clock.nanoTime());
+    }
+
+    @Override
+    public void confirmReachability(long nowNs) {
+        if (!isServing && isCountedAsReachable) {
+            connector.requireConfirmation(nowNs);
+        }
     }
 
     @Override

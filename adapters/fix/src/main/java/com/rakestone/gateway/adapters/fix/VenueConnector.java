@@ -20,6 +20,9 @@ final class VenueConnector implements AutoCloseable {
     /** An attempt whose SYN was lost is replaced before TCP's own backoff delays it further. */
     private static final long CONNECT_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
+    /** A new primary that has not connected in this time has lost the venue. Its last probe may predate a partition. */
+    private static final long TAKEOVER_CONNECT_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(150);
+
     private static final long HANDSHAKE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(3);
 
     /** Each logon costs a journal entry and a sequence number. */
@@ -51,6 +54,11 @@ final class VenueConnector implements AutoCloseable {
     private boolean isConnected;
     private boolean isRefused;
     private boolean isAttemptDue;
+
+    /** Whether no attempt has connected since {@link #requireConfirmation}. */
+    private boolean isConfirmationPending;
+
+    private long confirmationStartTimeNs;
     private int attemptCount;
     private int consecutiveSuccessCount;
     private long attemptStartTimeNs;
@@ -88,6 +96,13 @@ final class VenueConnector implements AutoCloseable {
         isAttemptDue = true;
         failedAddressCount = 0;
         outageStartTimeNs = nowNs;
+    }
+
+    /** Makes an attempt due. Until one connects, the earlier results no longer show that the venue is reachable. */
+    void requireConfirmation(long nowNs) {
+        restartAttempts(nowNs);
+        isConfirmationPending = true;
+        confirmationStartTimeNs = nowNs;
     }
 
     /** Returns a socket for a logon, which the caller then owns, or null. */
@@ -129,6 +144,7 @@ final class VenueConnector implements AutoCloseable {
         backoff.reset(nowNs);
         lastContactTimeNs = nowNs;
         consecutiveSuccessCount = 0;
+        isConfirmationPending = false;
         lastFailure = "the venue is outside its trading hours";
     }
 
@@ -149,11 +165,15 @@ final class VenueConnector implements AutoCloseable {
 
     /**
      * Returns whether the venue counts for handovers. Replicas see a venue fail or recover up to one probe interval apart.
-     * So that this causes no handover, a primary is the last to lose the venue and the first to regain it.
+     * So that this causes no handover, a primary is the last to lose the venue and the first to regain it. Only after
+     * a takeover does it lose the venue sooner, and the standbys then confirm their results. See journal/successor-choice.md.
      */
     boolean countsAsReachable(boolean isPrimary, boolean hasLogonFailed, long nowNs) {
         if (probeIntervalNs == 0 || hasLogonFailed) {
             return probeIntervalNs == 0;
+        }
+        if (isConfirmationPending && (!isPrimary || nowNs - confirmationStartTimeNs >= TAKEOVER_CONNECT_TIMEOUT_NS)) {
+            return false;
         }
         return isPrimary
                 ? hasLastAttemptSucceeded() || nowNs - lastContactTimeNs < 2 * (probeIntervalNs + CONNECT_TIMEOUT_NS)
@@ -226,6 +246,7 @@ final class VenueConnector implements AutoCloseable {
     private boolean isEstablished(Socket socket, long nowNs) throws IOException {
         if (!isConnected && socket.finishConnect()) {
             isConnected = true;
+            isConfirmationPending = false;
             consecutiveSuccessCount = Math.min(2, consecutiveSuccessCount + 1);
             lastContactTimeNs = nowNs;
         }
