@@ -30,6 +30,7 @@ Each entry gives the problem, the options with their measurements, and what fail
 - [Failover time](failover-time.md)
 - [Handovers in a busy group](handovers.md)
 - [A slow primary](slow-primary.md)
+- [Which replica becomes the primary](successor-choice.md)
 - [Replication transport: TCP or Aeron UDP](replication-transport.md)
 - [Pacing writes on a saturated network](write-pacing.md)
 - [Two million requests a second in four groups](scale.md)

@@ -59,7 +59,6 @@ five cold JVMs shared three CPUs at a load average of 80, and requests waited fo
 
 ## Not done
 
-- A primary is not chosen by its distance to the venues or to a quorum.
 - With three voters, a planned reboot while one peer is down still needs `force-join`. The idea was a ticket: the stopping replica leaves its position in the running
   peer's memory, and a disk that matches it is current. It is safe only if the replica deletes its sync marker, since it could otherwise restart, commit with the third replica, be
   rolled back and redeem the ticket. Deleting the marker at every such stop would break a plain restart of both replicas, so it needs an operator's command. It was not modelled.

@@ -64,6 +64,7 @@
     <field name="stallTimeNs" id="183" type="int64" description="The total time in which the sender's process did not run"/>
     <field name="syncDelayNs" id="185" type="int64" description="How long the sender's entries wait for their sync"/>
     <field name="requestDelayNs" id="184" type="int64" description="How long a primary's requests wait until they are applied"/>
+    <field name="primaryPriority" id="186" type="uint8" description="From the sender's own configuration"/>
     <field name="venueCount" id="8" type="uint16"/>
     <field name="role" id="9" type="ReplicaRole"/>
     <field name="flags" id="10" type="ReplicaFlags"/>

@@ -17,6 +17,8 @@ public final class ReplicaOptions {
     private long catchUpBytesPerSecond = 192L << 20;
     private int chunkLength = 64 * 1024;
     private long maxHeapBytes = Long.MAX_VALUE;
+    private int primaryPriority;
+    private long preferenceDelayNs = TimeUnit.SECONDS.toNanos(10);
 
     /**
      * Counts an entry as durable once it is in memory, which takes the sync off the order path. Off by default because
@@ -50,6 +52,27 @@ public final class ReplicaOptions {
 
     public long maxHeapBytes() {
         return maxHeapBytes;
+    }
+
+    /** From 0 to 100. The primary role goes to the voter with the highest priority among those that serve equally well. */
+    public ReplicaOptions primaryPriority(int value) {
+        primaryPriority = value;
+        return this;
+    }
+
+    public int primaryPriority() {
+        return primaryPriority;
+    }
+
+    /** How long a standby with a higher priority must be able to take over before it gets a handover, without backoff. */
+    public ReplicaOptions preferenceDelayNs(long value) {
+        requirePositive("preferenceDelayNs", value);
+        preferenceDelayNs = value;
+        return this;
+    }
+
+    public long preferenceDelayNs() {
+        return preferenceDelayNs;
     }
 
     /** The time between heartbeats. */

@@ -70,6 +70,7 @@ final class StateReporter {
                 .stallTimeNs(health.speed.getStallTimeNs())
                 .syncDelayNs(health.speed.getSyncDelayNs())
                 .requestDelayNs(health.speed.getRequestDelayNs())
+                .primaryPriority((short) options.primaryPriority())
                 .venueCount(health.reachability.getVenueCount())
                 .role(role.getRole());
         encodeFlags(peerHeartbeat.flags());

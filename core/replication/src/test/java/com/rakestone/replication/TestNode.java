@@ -38,6 +38,7 @@ final class TestNode {
     boolean areReadsStalled;
     boolean isExclusionExpected;
     Quorum quorum;
+    ReplicaOptions options;
 
     /** The addresses in the configuration of this host. */
     final List<InetSocketAddress> addresses;
@@ -51,6 +52,7 @@ final class TestNode {
         this.group = group;
         this.id = id;
         quorum = group.quorum;
+        options = group.options;
         host = address.getHostString();
         addresses = new ArrayList<>(group.addresses);
         addresses.set(id, address);
@@ -87,7 +89,7 @@ final class TestNode {
                 new ReplicaContext(transport, clock::nanoTime, storage, syncMarker),
                 new Membership(
                         TestGroup.SECRET, TestGroup.GROUP_ID, id, addresses.get(id), addresses, quorum, List.of()),
-                group.options,
+                options,
                 application,
                 application.appliedPosition.index());
     }

@@ -108,7 +108,8 @@ class SiteDrillTest extends ClusterTestBase {
                         LoopbackPorts.allocateAddress(),
                         LoopbackPorts.allocateAddress(),
                         Optional.empty(),
-                        directory.resolve("data/site-b-" + replicaId)))
+                        directory.resolve("data/site-b-" + replicaId),
+                        0))
                 .toList();
         former.withGroup(new GroupConfiguration(
                         1,

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiFunction;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToIntBiFunction;
@@ -27,6 +28,7 @@ public final class ClusterBuilder {
     private int accountGroupCount = 2;
     private int voterCount = GroupConfiguration.DEFAULT_VOTER_COUNT;
     private int learnerCount;
+    private IntUnaryOperator primaryPriorities = replicaId -> 0;
     private List<String> venueNames = DEFAULT_VENUES;
     private List<StrategyConfiguration> strategies = createStrategies(DEFAULT_STRATEGY_COUNT);
     private Map<String, Integer> groupIdsByAccount = Map.of();
@@ -68,6 +70,12 @@ public final class ClusterBuilder {
         }
         this.voterCount = voterCount;
         this.learnerCount = learnerCount;
+        return this;
+    }
+
+    /** {@code prioritiesByReplicaId} applies to each group. */
+    public ClusterBuilder primaryPriorities(IntUnaryOperator prioritiesByReplicaId) {
+        primaryPriorities = prioritiesByReplicaId;
         return this;
     }
 
@@ -210,7 +218,8 @@ public final class ClusterBuilder {
                         addresses.get(),
                         addresses.get(),
                         Optional.empty(),
-                        directory.resolve("data/gateway-" + groupId + "-" + replicaId)))
+                        directory.resolve("data/gateway-" + groupId + "-" + replicaId),
+                        primaryPriorities.applyAsInt(replicaId)))
                 .toList();
         return new GroupConfiguration(
                 groupId, members.subList(0, voterCount), members.subList(voterCount, members.size()), List.of());

@@ -1,5 +1,7 @@
 package com.rakestone.config;
 
+import com.rakestone.config.toml.Default;
+import com.rakestone.config.toml.Range;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -10,6 +12,8 @@ import java.util.function.UnaryOperator;
  *
  * @param replicationAddress where the other gateways connect
  * @param bindHost the interface to listen on, if it differs from the host in the addresses
+ * @param primaryPriority the voter with the highest value is preferred as primary. Equal by default, because each return
+ *     of the role cancels the resting orders at some venues. Raise it near the venues (journal/successor-choice.md)
  */
 public record ReplicaConfiguration(
         Address replicationAddress,
@@ -17,7 +21,8 @@ public record ReplicaConfiguration(
         Address adminAddress,
         Address httpAddress,
         Optional<String> bindHost,
-        Path dataDirectory) {
+        Path dataDirectory,
+        @Default("0") @Range(max = 100) int primaryPriority) {
 
     public List<Address> getAddresses() {
         return List.of(replicationAddress, strategyAddress, adminAddress, httpAddress);
@@ -30,6 +35,7 @@ public record ReplicaConfiguration(
                 mapper.apply(adminAddress),
                 mapper.apply(httpAddress),
                 bindHost,
-                dataDirectory);
+                dataDirectory,
+                primaryPriority);
     }
 }

@@ -42,6 +42,7 @@ public record GatewayOptions(
         ReplicaOptions replica = new ReplicaOptions()
                 .memoryDurability(configuration.durability() == Durability.MEMORY)
                 .maxHeapBytes(Runtime.getRuntime().maxMemory())
+                .primaryPriority(identity.getReplica().primaryPriority())
                 .failureTimeoutNs(failureTimeoutNs)
                 .heartbeatIntervalNs(failureTimeoutNs / 10);
         StorageOptions storage = StorageOptions.defaults()

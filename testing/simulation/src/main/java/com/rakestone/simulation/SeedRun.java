@@ -138,6 +138,12 @@ public final class SeedRun implements ClusterListener {
         int voterCount = memberRandom.nextInt(5) == 0 ? 5 : 3;
         int learnerCount = memberRandom.nextInt(5) == 0 ? memberRandom.nextInt(1, 3) : 0;
         options.builder.memberCounts(voterCount, learnerCount);
+        if (memberRandom.nextInt(5) == 0) {
+            int[] priorities =
+                    memberRandom.ints(voterCount + learnerCount, 0, 3).toArray();
+            options.builder.primaryPriorities(replicaId -> priorities[replicaId]);
+            paths.countPath("members", "PRIORITIES");
+        }
         paths.countPath("members", voterCount + "_VOTERS");
         if (learnerCount > 0) {
             paths.countPath("members", "LEARNERS");

@@ -67,7 +67,8 @@ public final class Outages {
     private record Absence(GatewayId gateway, FaultRecord record) {
         boolean overlapsOnOtherGateway(Absence other) {
             return !gateway.equals(other.gateway)
-                    && Math.max(getStartTimeNs(), other.getStartTimeNs()) < Math.min(getEndTimeNs(), other.getEndTimeNs());
+                    && Math.max(getStartTimeNs(), other.getStartTimeNs())
+                            < Math.min(getEndTimeNs(), other.getEndTimeNs());
         }
 
         long getStartTimeNs() {

@@ -48,7 +48,8 @@ class OutagesTest {
         FaultRecord third = createRecord(FaultAction.PAUSE, new GatewayId(2, 4), 40, 70);
         FaultRecord learner = createRecord(FaultAction.KILL, new GatewayId(2, 5), 10, 90);
 
-        assertThat(Outages.findExemptions(List.of(KILL, second, learner), configuration)).isEmpty();
+        assertThat(Outages.findExemptions(List.of(KILL, second, learner), configuration))
+                .isEmpty();
         assertThat(Outages.findExemptions(List.of(KILL, second, learner, third), configuration))
                 .containsExactly(new Exemption(40, 50, "BRAVO", "KILL and PAUSE"));
     }

@@ -50,6 +50,8 @@ public final class Handover {
     private final SlowPrimaryDetector slowPrimary;
     private final PrimaryLag primaryLag;
     private final Predicate<Peer> fasterStandbyFilter = this::isFaster;
+    private final Predicate<Peer> equalStandbyFilter = this::canServeAsWell;
+    private final Predicate<Peer> preferredStandbyFilter;
     private final long epoch;
     private final Deadline attemptDeadline;
 
@@ -83,6 +85,8 @@ public final class Handover {
         busyStandbyDelay = new Deadline(clock, BUSY_STANDBY_DELAY_NS);
         takeoverBacklog = new Deadline(clock, HOLD_DOWN_NS);
         holdDown = new Deadline(clock, HOLD_DOWN_NS);
+        preferredStandbyFilter = roles.preference::isDue;
+        roles.preference.restartDelays();
         conditionDelay.restart();
         busyStandbyDelay.restart();
         takeoverBacklog.restart();
@@ -125,8 +129,9 @@ public final class Handover {
     public void doWork() {
         slowPrimary.update();
         primaryLag.update();
+        roles.preference.update(equalStandbyFilter);
         if (target == null) {
-            if (!tryStartForSlowness()) {
+            if (!tryStartForSlowness() && !tryStartForPriority()) {
                 startIfNeeded();
             }
         } else if (attemptDeadline.isExpired() && isNetworkSlow) {
@@ -134,6 +139,7 @@ public final class Handover {
             return;
         } else if (attemptDeadline.isExpired()) {
             LOG.warn("Replica {} resumes: its handover to replica {} timed out", peers.getLocalId(), target.id);
+            roles.preference.onHandoverTimeout(target);
             target = null;
             holdDown.restart();
         }
@@ -168,6 +174,23 @@ public final class Handover {
     /** A standby that reaches less would hand the role back. */
     private boolean isFaster(Peer standby) {
         return slowPrimary.findCause(standby) != null && !health.reachability.isStrictlyMoreThan(standby.reachability);
+    }
+
+    /** While requests wait, a handover's backlog would add to their delay. */
+    private boolean tryStartForPriority() {
+        Peer standby = health.speed.areRequestsDelayed() ? null : findBestStandby(preferredStandbyFilter);
+        if (standby != null) {
+            startAttempt(standby, "the standby has a higher primary_priority");
+        }
+        return standby != null;
+    }
+
+    /** A standby that reaches less, or is much farther from a quorum, would hand the role back. */
+    private boolean canServeAsWell(Peer standby) {
+        return isEligible(standby)
+                && standby.reachability.isAtLeast(health.reachability)
+                && standby.heartbeat.quorumRoundTripNs()
+                        < health.speed.computeQuorumRoundTripNs() + HostSpeed.MIN_SIGNIFICANT_DELAY_NS;
     }
 
     private void startIfNeeded() {
@@ -236,11 +259,14 @@ public final class Handover {
                 && !peer.heartbeat.flags().lagging();
     }
 
-    /** Ranks by reachability, a significantly lower mean lag, and the acknowledged index, in that order. */
+    /** Ranks by reachability, priority, a significantly lower mean lag, and the acknowledged index, in that order. */
     private boolean isBetter(Peer peer, Peer other) {
         boolean reachesMore = peer.reachability.isStrictlyMoreThan(other.reachability);
         if (reachesMore || other.reachability.isStrictlyMoreThan(peer.reachability)) {
             return reachesMore;
+        }
+        if (peer.heartbeat.primaryPriority() != other.heartbeat.primaryPriority()) {
+            return peer.heartbeat.primaryPriority() > other.heartbeat.primaryPriority();
         }
         boolean isFaster = LagMeter.isSignificantlyLower(peer.heartbeat.meanLagNs(), other.heartbeat.meanLagNs());
         if (isFaster || LagMeter.isSignificantlyLower(other.heartbeat.meanLagNs(), peer.heartbeat.meanLagNs())) {

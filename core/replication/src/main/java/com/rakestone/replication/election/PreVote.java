@@ -120,15 +120,17 @@ final class PreVote {
                         problem == null ? "" : "; this replica does not campaign because " + problem);
     }
 
-    /** Ranks by position, health, not lagging, a significantly lower mean lag, and the lower ID, in that order. */
+    /** Ranks by position, health, not lagging, priority, a significantly lower mean lag, and the lower ID, in that order. */
     private boolean isBetterCandidateThan(Peer peer, PreVoteRequestDecoder request) {
         int order = log.journal.getLastPosition().compareTo(new LogPosition(request.lastEpoch(), request.lastIndex()));
         if (order != 0) {
             return order > 0;
         }
-        boolean isPreferred = peers.getLocalId() < peer.id
+        boolean isFaster = peers.getLocalId() < peer.id
                 ? !LagMeter.isSignificantlyLower(request.meanLagNs(), meanLagNs)
                 : LagMeter.isSignificantlyLower(meanLagNs, request.meanLagNs());
+        int peerPriorityOrder = roles.preference.comparePriority(peer);
+        boolean isPreferred = peerPriorityOrder == 0 ? isFaster : peerPriorityOrder < 0;
         boolean isPeerLagging = request.flags().lagging();
         return health.isHealthy() && (log.lag.isLagging() == isPeerLagging ? isPreferred : isPeerLagging);
     }

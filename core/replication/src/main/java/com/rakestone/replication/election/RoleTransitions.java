@@ -41,6 +41,7 @@ public final class RoleTransitions {
     private static final Logger LOG = LoggerFactory.getLogger(RoleTransitions.class);
 
     final ClockOffsetMeter clockOffset;
+    final PrimaryPreference preference;
 
     private final ElectionContext context;
     private final Peers peers;
@@ -67,6 +68,7 @@ public final class RoleTransitions {
         peers = context.peers();
         log = context.log();
         clockOffset = new ClockOffsetMeter(log.journalEditor, wallClock, context.clock()::readMonotonicNs);
+        preference = new PrimaryPreference(context.options(), context.clock(), peers);
         shutdownDeadline = new Deadline(context.clock(), context.options().quorumTimeoutNs());
         current = new StoppedRole(log.journal, log.durableState);
     }

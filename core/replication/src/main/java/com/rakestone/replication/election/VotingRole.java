@@ -34,6 +34,7 @@ abstract class VotingRole extends RoleState {
         context.health().speed.onHeartbeat(peer);
         long peerEpoch = peer.heartbeat.activeEpoch();
         if (peer.heartbeat.role() == ReplicaRole.PRIMARY) {
+            roles.preference.onPrimaryHeartbeat(peer);
             roles.clockOffset.samplePrimaryHeartbeat(
                     peerEpoch, peer.heartbeat.journalTimeNs(), context.clock().readMonotonicNs());
         }

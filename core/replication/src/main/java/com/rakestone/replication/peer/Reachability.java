@@ -44,9 +44,10 @@ public final class Reachability {
         return isAtLeast(other) && !other.isAtLeast(this);
     }
 
-    private boolean isAtLeast(Reachability other) {
+    public boolean isAtLeast(Reachability other) {
         return venueCount >= other.venueCount
                 && (areStrategiesConnected || !other.areStrategiesConnected)
-                && (!isImpaired() || other.isImpaired());
+                && (!isImpaired() || other.isImpaired())
+                && (!areCommandsBlocked || other.areCommandsBlocked);
     }
 }

@@ -111,6 +111,8 @@ public final class ClusterOptions {
     GatewayOptions createGatewayOptions(GatewayIdentity identity) {
         ReplicaOptions replica = new ReplicaOptions()
                 .memoryDurability(identity.configuration().durability() == Durability.MEMORY)
+                .primaryPriority(identity.getReplica().primaryPriority())
+                .preferenceDelayNs(TimeUnit.SECONDS.toNanos(1))
                 .maxUnappliedEntries(48L * bufferScale)
                 .chunkLength(2048 * bufferScale);
         StorageOptions storage = StorageOptions.small();
