@@ -107,8 +107,10 @@ final class PlainAnswers {
         }
         NEXT_INBOUND_NUMBER.add(words, layer, 1);
         fix.slots.confirmAnswer(sessionId, slot, slot);
-        if (!isImplied) {
-            sentRequests.removeRequest((int) layerData);
+        // The check of a replace can have stored it.
+        long currentData = RequestTable.LAYER_DATA.get(requestWords, requestOffset);
+        if (!ImpliedRequests.isImplied(currentData)) {
+            sentRequests.removeRequest((int) currentData);
         }
         events.attachRecordDetails(OrderReportHandler.getConfirmationCode(kind), record);
         reports.applyPlainAnswer(sessionId, number, request, kind, order);
