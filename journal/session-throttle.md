@@ -23,3 +23,30 @@ A new primary lacks the confirmation times.
 | Let each standby follow the confirmations | One that catches up sees them all as recent, and could not log on for a second. |
 | Journal samples of the confirmed number | Exact to 200 ms, for six more columns. Not built. |
 | **Assume the full, even rate, and take the unconfirmed messages from the journal** | Chosen. It misses only a burst that was confirmed in the second before the takeover. |
+
+## Sharing it
+
+A session had one queue. A kill of 500,000 orders delayed another strategy's cancels by 3.8 s and ended 1,834 of its orders unsent, on a session without a throttle. At 500 requests/s, a kill of 6,000 orders denied everyone for 12 s.
+
+| Option | Outcome |
+|---|---|
+| Reorder in the venue thread | Impossible: the sequence numbers are already in the replicated state. |
+| Pause a kill while the session has a queue | One slow session would stop the cancels at every other venue. |
+| **A queue for each strategy, in front of the request numbers** | Chosen. The numbering, resends and withholding keep their first-in first-out queue, which stays short. |
+
+The numbered queue holds 20 ms of the throttle, and each answer releases a request. That alone would limit a venue at 100 ms to a fifth of its throttle, so the journal time releases requests too, at 94% of it.
+
+A request that must end, at its deadline, a halt or its cancel, gets its number out of turn, and the existing rules end it. Before a day's close, a resync and a cold start, all get their numbers. So no rare procedure has a second
+queue to know about. A simulated venue sees the request numbers, and a restored journal could give them to other requests, so its sessions have no backlog.
+
+A strategy's own cancels overtake its orders, but those of a cancel-all do not: a later order that crosses a canceled one relies on following its cancel.
+
+Admission estimates the wait as the strategy's own queue times the number of queues, or the whole backlog if that is less. I first accepted that strategies which start later lengthen the wait. With throttles of 64 to 130 a second,
+1 of 200 seeds then had a wait of 1,001 ms. So a queue now keeps its turn while its first order is older than `max_throttle_wait_ms`.
+
+The tables raised the heap estimate by 46 MiB at 40 FIX sessions, and the default heap by 64 MiB.
+
+| 7 CPUs of a shared host, QuickFIX/J | The other strategy's longest wait | Its orders that never arrived |
+|---|---|---|
+| Release 0.4.0 | 2.7 to 5.0 s | 1,834 |
+| With the backlog | 182 ms | 0 |

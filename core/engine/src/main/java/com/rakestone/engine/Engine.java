@@ -97,6 +97,7 @@ public final class Engine {
             int sequencedSessionCount,
             int sharingGroupCount) {
         return HeapEstimate.computePeakBytes(preallocation, capacities, sessionCount, sharingGroupCount)
+                + HeapEstimate.computeBacklogBytes(capacities, sequencedSessionCount)
                 + FixLayer.estimateHeapBytes(sequencedSessionCount);
     }
 
@@ -203,9 +204,10 @@ public final class Engine {
         if (dispatcher.hasPendingWork() || state.group.canResumeTimers()) {
             return 0;
         }
+        long releaseTimeNs = services.scheduler().getNextTimerNs();
         long disconnectTimerNs = state.group.get(GroupTable.NEXT_TIMER_NS);
         return Math.min(
-                disconnectTimerNs == 0 ? Long.MAX_VALUE : disconnectTimerNs,
+                disconnectTimerNs == 0 ? releaseTimeNs : Math.min(releaseTimeNs, disconnectTimerNs),
                 Math.min(allocations.getNextTimerNs(), state.rateWindow.getNextTimerNs(context.journalTimeNs)));
     }
 

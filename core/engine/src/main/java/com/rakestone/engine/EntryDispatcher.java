@@ -14,6 +14,7 @@ import com.rakestone.engine.ledger.ImportBooking;
 import com.rakestone.engine.ledger.ImportQueue;
 import com.rakestone.engine.ledger.LedgerTables;
 import com.rakestone.engine.order.EngineServices;
+import com.rakestone.engine.order.RequestScheduler;
 import com.rakestone.engine.state.Alarms;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.SessionLayer;
@@ -105,6 +106,7 @@ final class EntryDispatcher implements RequestProcessor {
     private final FixLayer fix;
     private final SequencedSessions sequencedSessions;
     private final SessionLayers layers;
+    private final RequestScheduler scheduler;
     private final SessionTable sessionTable;
     private final IntArrayList enqueuedSessions;
     private final CommandHandler commands;
@@ -134,6 +136,7 @@ final class EntryDispatcher implements RequestProcessor {
         fix = new FixLayer(services, sessions, reports, restore, ledger);
         sequencedSessions = fix.getEntries();
         layers = services.state().layers;
+        scheduler = services.scheduler();
         sessionTable = services.state().sessions;
         enqueuedSessions = services.state().requests.getEnqueuedSessions();
         staging = commands.getStaging();
@@ -361,6 +364,7 @@ final class EntryDispatcher implements RequestProcessor {
                 timers.resumeTimers();
                 commands.continueCommands();
                 continueBulkCancels();
+                scheduler.applyTick();
             }
             case DiskSpaceEntryDecoder.TEMPLATE_ID -> alarms.setDiskLow(decoders.diskSpace.isLow() != 0);
             case VersionEntryDecoder.TEMPLATE_ID -> versions.activateVersion(decoders.version.version());

@@ -39,6 +39,8 @@ final class IntendedChanges {
             outcome -> outcome.isPooledSession()
                     && outcome.engine().getState().group.isSet(GroupTable.IS_RESTORING)
                     && outcome.hasRemovedLine("event,\\d+,SESSION_DOWN,.*"),
+            // Behind a throttle, a request waits for its turn before it gets its number.
+            outcome -> outcome.hasBacklog() && outcome.hasRemovedLine("request .*"),
             // An invalid message gets a Reject.
             outcome -> outcome.formatEntry().contains("|type=UNEXPECTED|") && outcome.hasAddedLine("slot,.*,REJECT,.*"),
             // An order that is canceled under its own ClOrdID has the reason of its sent cancel.
@@ -63,6 +65,10 @@ final class IntendedChanges {
             return Frame.getType(new UnsafeBuffer(step.frame()), 0) == SessionControlEntryDecoder.TEMPLATE_ID
                     && !formatEntry().endsWith("|mainSessionId=0")
                     && !isPooledSession();
+        }
+
+        boolean hasBacklog() {
+            return engine.getState().sessions.streamIds().anyMatch(engine.getState().backlog::hasRequests);
         }
 
         boolean isPooledSession() {

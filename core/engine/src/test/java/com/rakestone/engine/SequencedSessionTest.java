@@ -208,11 +208,12 @@ class SequencedSessionTest {
         link.maxRequestsPerSecond = 400;
         link.logOn();
         IntStream.rangeClosed(1, 140).forEach(id -> fixture.submitOrder(buy(id, 1, 20)));
-        assertThat(link.takeMessages()).hasSize(132);
+        assertThat(link.takeMessages()).hasSize(12);
 
-        fixture.cancelOrder(200, 133);
-        assertEvents(link.receive(ACCEPTED, 1), "ACCEPTED 1", "CANCELED 133 CANCEL_REQUESTED");
-        assertThat(link.takeMessages()).containsExactly("135 NEW_ORDER 134");
+        assertEvents(
+                fixture.applyEntry(fixture.prepareCancel(1, 200, 13)), "ACKED 200", "CANCELED 13 CANCEL_REQUESTED");
+        assertEvents(link.receive(ACCEPTED, 1), "ACCEPTED 1");
+        assertThat(link.takeMessages()).containsExactly("15 NEW_ORDER 14");
     }
 
     @Test

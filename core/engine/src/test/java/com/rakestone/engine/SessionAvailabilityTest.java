@@ -128,6 +128,9 @@ class SessionAvailabilityTest {
         main.maxRequestsPerSecond = 400;
         main.fireTimer(0);
         IntStream.rangeClosed(2, 140).forEach(id -> fixture.submitOrder(buy(id, 1, 20)));
+        // Fills the window of slots, as a long recovery does.
+        fixture.getState().backlog.numberAllRequests(main.sessionId);
+        main.fireTimer(0);
         fixture.applyCommand(new Command.Halt(HaltTarget.FIRM));
 
         assertThat(main.takeMessages())

@@ -115,7 +115,7 @@ public final class RandomOptions {
                                         + Choices.pickElement(
                                                 random, List.of("resend", "resend", "gap-fill", "resend-unflagged")),
                                 "sequence_reset=" + Choices.pickElement(random, sequenceResets),
-                                "max_requests_per_second=" + (random.nextInt(8) == 0 ? random.nextInt(200, 1000) : 0),
+                                "max_requests_per_second=" + (random.nextInt(8) < 2 ? random.nextInt(64, 400) : 0),
                                 "symbols=" + (random.nextBoolean() ? "['AAA=BBB', 'BBB=B.N']" : "[]"),
                                 "max_gap_fill_number=" + (isMixed ? 10_000 : 100),
                                 "allow_unprotected_orders=" + !isMixed,

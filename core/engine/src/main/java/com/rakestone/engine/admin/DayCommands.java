@@ -48,6 +48,7 @@ final class DayCommands {
                 .filter(sessionId -> !state.sessions.isSet(sessionId, SessionTable.IS_CLOSING))
                 .forEach(sessionId -> {
                     state.sessions.setFlag(sessionId, SessionTable.IS_CLOSING, true);
+                    state.backlog.numberAllRequests(sessionId);
                     state.requests.enqueueRequest(sessionId, RequestTable.END_OF_DAY, SlotTable.NO_ROW, 0);
                 });
         return state.sessions.streamTopologyIds().count();

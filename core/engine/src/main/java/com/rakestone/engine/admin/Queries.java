@@ -275,7 +275,8 @@ public final class Queries {
                 sessions.getText(sessionId, SessionTable.VENUE_NAME),
                 sessions.isSet(sessionId, SessionTable.IS_DOWN),
                 sessions.isSet(sessionId, SessionTable.HAS_BREAK),
-                sessions.getInt(sessionId, SessionTable.UNANSWERED_COUNT),
+                sessions.getInt(sessionId, SessionTable.UNANSWERED_COUNT)
+                        + sessions.getInt(sessionId, SessionTable.BACKLOG_COUNT),
                 sessions.get(sessionId, SessionTable.LAST_REQUEST_NUMBER),
                 sessions.get(sessionId, SessionTable.LAST_REPORT_SEQUENCE),
                 sessions.getInt(sessionId, SessionTable.MAX_REQUESTS_PER_SECOND),

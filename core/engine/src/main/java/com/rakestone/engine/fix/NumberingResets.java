@@ -230,6 +230,7 @@ final class NumberingResets {
 
     /** Returns whether the venue may hold an open order or an unanswered request. It scans the session's requests. */
     private boolean hasSentOrder(int sessionId) {
+        state.backlog.numberAllRequests(sessionId);
         int unsentOrderCount = 0;
         for (long number = state.requests.findNextNumber(sessionId, 0);
                 number != VenueQueue.NO_REQUEST;

@@ -37,6 +37,7 @@ final class RecoveryCancels {
         }
         // The venue processes no cancel before the numbers that it has requested.
         new Resends(fix).startDeferredResend(sessionId);
+        state.backlog.numberAllRequests(sessionId);
         long lastNumber = findLastCancel(sessionId);
         fix.slots.assignRequestSlotsUpTo(sessionId, lastNumber);
         if (layers.get(sessionId, LAST_ASSIGNED_NUMBER) < lastNumber) {

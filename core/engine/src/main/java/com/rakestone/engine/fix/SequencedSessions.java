@@ -1,6 +1,7 @@
 package com.rakestone.engine.fix;
 
 import com.rakestone.engine.order.EventPublisher;
+import com.rakestone.engine.order.RequestScheduler;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.SessionPools;
 import com.rakestone.engine.state.SessionTable;
@@ -35,6 +36,7 @@ public final class SequencedSessions {
     private final SessionHandler sessionHandler;
     private final EventPublisher events;
     private final Slots slots;
+    private final RequestScheduler scheduler;
     private final LostRequests lostRequests;
     private final Connections connections;
     private final InboundSequence inbound;
@@ -52,6 +54,7 @@ public final class SequencedSessions {
         layers = fix.sequencedSessions;
         events = fix.services.events();
         slots = fix.slots;
+        scheduler = fix.services.scheduler();
         lostRequests = new LostRequests(fix);
         connections = new Connections(fix, sessionHandler, restore);
         refusedResends = new RefusedResends(fix, connections);
@@ -98,6 +101,7 @@ public final class SequencedSessions {
                 moveWaitingOrders(sessionId);
             }
         }
+        scheduler.releaseRequests(sessionId);
         sendWaitingRequests(sessionId);
     }
 
@@ -116,6 +120,7 @@ public final class SequencedSessions {
                     isPlain = false;
                     updatePoolMember(sessionId);
                 }
+                scheduler.releaseRequests(sessionId);
                 sendWaitingRequests(sessionId);
             } else {
                 runReader.decodeMessage(message);
@@ -134,6 +139,7 @@ public final class SequencedSessions {
                 updatePoolMember(sessionId);
             }
             events.discardVenueDetails();
+            scheduler.releaseRequests(sessionId);
             sendWaitingRequests(sessionId);
         }
     }

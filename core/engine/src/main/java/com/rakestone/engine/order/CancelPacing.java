@@ -1,6 +1,7 @@
 package com.rakestone.engine.order;
 
 import com.rakestone.engine.state.OrderTable;
+import com.rakestone.engine.state.SessionBacklogs;
 import com.rakestone.engine.state.SessionTable;
 
 /**
@@ -13,10 +14,15 @@ final class CancelPacing {
     /** With a step every 5 ms, a kill still queues 100,000 cancels a second, and a bulk cancel half as many. */
     private static final int BACKLOG_COST = 16;
 
+    /** A strategy's new orders wait for its earlier cancels, so while it has one waiting, its cancels slow to an eighth. */
+    private static final int OWN_BACKLOG_COST = 8 * BACKLOG_COST;
+
+    private final SessionBacklogs backlog;
     private final OrderTable orders;
     private final SessionTable sessions;
 
-    CancelPacing(OrderTable orders, SessionTable sessions) {
+    CancelPacing(OrderTable orders, SessionTable sessions, SessionBacklogs backlog) {
+        this.backlog = backlog;
         this.orders = orders;
         this.sessions = sessions;
     }
@@ -28,6 +34,10 @@ final class CancelPacing {
         boolean isPaced = sessions.get(sessionId, SessionTable.UNANSWERED_COUNT) >= MAX_UNANSWERED_COUNT
                 && !sessions.isSet(sessionId, SessionTable.IS_DOWN)
                 && !sessions.isSet(sessionId, SessionTable.MAX_REQUESTS_PER_SECOND);
-        return isPaced ? BACKLOG_COST : 1;
+        if (!isPaced) {
+            return 1;
+        }
+        long ownLength = backlog.getLengthWithAdmission(sessionId, orders.getInt(order, OrderTable.STRATEGY_ID));
+        return ownLength >= MAX_UNANSWERED_COUNT ? OWN_BACKLOG_COST : BACKLOG_COST;
     }
 }

@@ -19,6 +19,7 @@ public record EngineServices(
         Exposure exposure,
         EventPublisher events,
         OrderLifecycle lifecycle,
+        RequestScheduler scheduler,
         Kills kills,
         BulkCancels bulkCancels,
         StateImages images,
@@ -37,8 +38,9 @@ public record EngineServices(
                 alarms,
                 images::preservePosition);
 
-        OrderLifecycle lifecycle = new OrderLifecycle(state, exposure, events, images);
-        CancelPacing pacing = new CancelPacing(state.orders, state.sessions);
+        RequestScheduler scheduler = new RequestScheduler(state, context);
+        OrderLifecycle lifecycle = new OrderLifecycle(state, exposure, events, images, scheduler);
+        CancelPacing pacing = new CancelPacing(state.orders, state.sessions, state.backlog);
         return new EngineServices(
                 state,
                 context,
@@ -47,6 +49,7 @@ public record EngineServices(
                 exposure,
                 events,
                 lifecycle,
+                scheduler,
                 new Kills(state.halts, state.orderScopes, state.group, lifecycle, pacing),
                 new BulkCancels(
                         state.strategies,

@@ -62,6 +62,7 @@ final class ImageCursor {
 
     /** Only a cancel's request row has its ID. A cancel that the gateway makes itself has none. */
     private void collectCancelIds(int sessionId) {
+        state.backlog.forEachOwnCancel(sessionId, strategyId, cancelIdsByOrder::put);
         RequestTable requests = state.requests;
         for (long number = requests.findNextNumber(sessionId, 0);
                 number != VenueQueue.NO_REQUEST;

@@ -35,9 +35,12 @@ public final class OrderLifecycle {
     private final Exposure exposure;
     private final EventPublisher events;
     private final StateImages images;
+    private final RequestScheduler scheduler;
     private long killCancelCount;
 
-    OrderLifecycle(State state, Exposure exposure, EventPublisher events, StateImages images) {
+    OrderLifecycle(
+            State state, Exposure exposure, EventPublisher events, StateImages images, RequestScheduler scheduler) {
+        this.scheduler = scheduler;
         this.images = images;
         this.state = state;
         this.exposure = exposure;
@@ -158,7 +161,7 @@ public final class OrderLifecycle {
 
     private void queueRequest(int order, int kind, long argument) {
         countRequest(order, kind, 1);
-        requests.enqueueRequest(orders.getInt(order, OrderTable.SESSION_ID), kind, order, argument);
+        scheduler.queueRequest(orders.getInt(order, OrderTable.SESSION_ID), kind, order, argument);
     }
 
     /** The order must be cancelable. {@code clientOrderId} is 0 for a cancel that the gateway makes itself. */
@@ -168,7 +171,12 @@ public final class OrderLifecycle {
         }
         killCancelCount += reason == Reason.KILL_SWITCH ? 1 : 0;
         orders.addPendingCancel(order, reason.value());
-        queueRequest(order, RequestTable.CANCEL, clientOrderId);
+        if (clientOrderId != 0) {
+            queueRequest(order, RequestTable.CANCEL, clientOrderId);
+        } else {
+            countRequest(order, RequestTable.CANCEL, 1);
+            scheduler.scheduleRequest(orders.getInt(order, OrderTable.SESSION_ID), RequestTable.CANCEL, order, 0);
+        }
     }
 
     /** Moves an unsent request to the end of the queue of another session of its pool. A NEW request takes its order with it. */
@@ -186,7 +194,7 @@ public final class OrderLifecycle {
             state.sessions.add(targetId, SessionTable.UNANSWERED_CANCEL_COUNT, 1);
         }
         requests.removeRequest(sessionId, requests.getNumber(request), request);
-        requests.enqueueRequest(targetId, kind, order, argument);
+        scheduler.queueRequest(targetId, kind, order, argument);
     }
 
     /** Returns the cancels that kills have queued in this process. It is not replicated state. */

@@ -102,11 +102,17 @@ public final class AdmissionChecks {
         long requestsPerSecond = SessionTable.MAX_REQUESTS_PER_SECOND.get(words, session);
         long ownCount = StrategyTable.UNANSWERED_ADMISSION_COUNT.get(
                 state.strategies.getWords(), STRATEGIES.getOffset(candidate.strategyId));
-        long admissionCount = unansweredCount - SessionTable.UNANSWERED_CANCEL_COUNT.get(words, session);
+        long admissionCount = unansweredCount
+                + SessionTable.BACKLOG_COUNT.get(words, session)
+                - SessionTable.UNANSWERED_CANCEL_COUNT.get(words, session);
         long capacity = group.get(GroupTable.MAX_UNANSWERED_REQUESTS);
         return (requestsPerSecond == 0
                         || checkThrottle(
-                                requestsPerSecond, state.layers.countQueuedRequests(candidate.sessionId), ownCount))
+                                requestsPerSecond,
+                                state.layers.countQueuedRequests(candidate.sessionId)
+                                        + state.backlog.countPrecedingRequests(
+                                                candidate.sessionId, candidate.strategyId),
+                                ownCount))
                 && (!CapacityShares.isScarce(capacity, admissionCount)
                         || checkShare(capacity, admissionCount, ownCount));
     }

@@ -16,6 +16,9 @@ public final class GroupTable extends ScalarTable {
     /** The earliest {@link StrategyTable#CANCEL_DEADLINE_NS}; 0 for none. */
     public static final Column NEXT_TIMER_NS = LAYOUT.addLong("next_timer_ns");
 
+    /** The journal time at which a tick must release requests from a backlog, or 0. */
+    public static final Column NEXT_RELEASE_TIME_NS = LAYOUT.addLong("next_release_time_ns");
+
     /** The admissions that ever entered and left the {@link RateWindowTable}, and the journal time of the last of each. */
     static final Column ADMITTED_COUNT = LAYOUT.addLong("admitted_count");
 

@@ -40,6 +40,13 @@ public final class HeapEstimate {
         return totalSize + addAllocations(largestSize, capacities, sharingGroupCount);
     }
 
+    /** Only a session with a layer can have a backlog. Its tables grow by half. */
+    public static long computeBacklogBytes(Capacities capacities, int layeredSessionCount) {
+        return layeredSessionCount == 0
+                ? 0
+                : SAMPLE.backlog.computeMaxBytes(capacities.maxOpenOrders(), layeredSessionCount) * 3 / 2;
+    }
+
     /** Counts the configured strategies instead of the capacity, because each can add its ranges in a day. */
     public static long computeShedRangeBytes(int strategyCount) {
         long rangeCount = Math.min(

@@ -117,6 +117,7 @@ public final class OwnBooks {
 
     /** Follows the first join of a session's pool, after which its orders that cannot rest count too. */
     public void reviewSession(int sessionId) {
+        state.backlog.numberSelectedRequests(sessionId, (kind, order, argument) -> true);
         for (long number = state.requests.findNextNumber(sessionId, 0);
                 number != VenueQueue.NO_REQUEST;
                 number = state.requests.findNextNumber(sessionId, number)) {

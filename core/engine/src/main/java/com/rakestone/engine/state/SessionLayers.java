@@ -29,7 +29,7 @@ public final class SessionLayers {
         return order == OrderTable.NO_ROW ? SessionLayer.FENCED : getKnownLayer(sessionId);
     }
 
-    /** Returns how many of the session's requests delay a new one behind a throttle. */
+    /** Returns how many of the session's numbered requests delay a new one behind a throttle. */
     public long countQueuedRequests(int sessionId) {
         return getSessionLayer(sessionId)
                 .countQueuedRequests(sessionId, sessions.get(sessionId, SessionTable.UNANSWERED_COUNT));

@@ -222,6 +222,7 @@ public final class SessionPools extends SmallTable {
     private boolean isBusy(int sessionId) {
         long maxLength = getRate(sessionId) * MAX_IDLE_WAIT_MS / MILLISECONDS_PER_SECOND;
         return sessions.isSet(sessionId, SessionTable.IS_CLOSING)
+                || sessions.isSet(sessionId, SessionTable.BACKLOG_COUNT)
                 || (sessions.get(sessionId, SessionTable.UNANSWERED_COUNT) > maxLength
                         && layers.countQueuedRequests(sessionId) > maxLength);
     }
@@ -235,7 +236,9 @@ public final class SessionPools extends SmallTable {
     private long computeWaitMs(int sessionId) {
         return sessions.isSet(sessionId, SessionTable.IS_CLOSING)
                 ? Long.MAX_VALUE
-                : layers.countQueuedRequests(sessionId) * MILLISECONDS_PER_SECOND / getRate(sessionId);
+                : (layers.countQueuedRequests(sessionId) + sessions.get(sessionId, SessionTable.BACKLOG_COUNT))
+                        * MILLISECONDS_PER_SECOND
+                        / getRate(sessionId);
     }
 
     private long getRate(int sessionId) {

@@ -22,6 +22,9 @@ public final class SessionTable extends TopologyTable {
     /** 0 for no throttle. */
     public static final Column MAX_REQUESTS_PER_SECOND = LAYOUT.addBits("max_requests_per_second", Integer.SIZE);
 
+    /** The session's requests in the {@link SessionBacklogs}, which UNANSWERED_COUNT omits. */
+    public static final Column BACKLOG_COUNT = LAYOUT.addBits("backlog_count", Integer.SIZE);
+
     public static final Column LAST_REQUEST_NUMBER = LAYOUT.addLong("last_request_number");
     public static final Column LAST_ANSWERED_NUMBER = LAYOUT.addLong("last_answered_number");
     public static final Column LAST_REPORT_SEQUENCE = LAYOUT.addLong("last_report_sequence");
@@ -35,7 +38,7 @@ public final class SessionTable extends TopologyTable {
     public static final Column RECONCILED_LOGON_NUMBER = LAYOUT.addLong("reconciled_logon_number");
     public static final BytesColumn VENUE_NAME = LAYOUT.addBytes("venue_name", Names.LENGTH);
 
-    /** The cancels among UNANSWERED_COUNT. */
+    /** The cancels among UNANSWERED_COUNT and BACKLOG_COUNT. */
     public static final Column UNANSWERED_CANCEL_COUNT = LAYOUT.addBits("unanswered_cancel_count", Integer.SIZE);
 
     /** Identifies the venue's start from which the last reports came; 0 before the first logon. */

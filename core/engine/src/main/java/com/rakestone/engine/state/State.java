@@ -76,6 +76,7 @@ public final class State {
     public final ReplaceChainTable replaceChains;
     public final ReplaceChainIndex replaceChainIndex;
     public final RequestTable requests;
+    public final SessionBacklogs backlog;
     public final HeldRequestTable heldRequests;
     public final ShedRangeTable shedRanges;
     public final OvertakenRequestTable overtakenRequests;
@@ -102,6 +103,7 @@ public final class State {
         replaceChains = new ReplaceChainTable(HeapEstimate.countAliasRows(preallocation));
         replaceChainIndex = new ReplaceChainIndex(replaceChains, orders, strategies, group);
         requests = new RequestTable(HeapEstimate.countRequestRows(preallocation, PREALLOCATED_SESSION_COUNT), sessions);
+        backlog = new SessionBacklogs(sessions, requests, group);
         heldRequests = new HeldRequestTable(strategies);
         shedRanges = new ShedRangeTable(strategies);
         overtakenRequests = new OvertakenRequestTable(group);
@@ -172,6 +174,7 @@ public final class State {
                 .addTable("detached_instructions", detachedOrders.instructions)
                 .addTable("detached_outcomes", detachedOutcomes)
                 .addTable("detached_replaces", detachedReplaces);
+        backlog.addTables(tables);
         shared.addTables(tables);
     }
 

@@ -63,11 +63,13 @@ public final class JournalRestore {
     }
 
     public void applyColdStart() {
+        // A lost part of the journal may have numbered and sent these requests.
+        sessions.streamIds().forEach(state.backlog::numberAllRequests);
         coldStartCheck.applyColdStart();
     }
 
     public void applyRestore() {
-        coldStartCheck.applyColdStart();
+        applyColdStart();
         startGeneration(JournalGenerations.fromEpoch(services.context().epoch));
     }
 
@@ -274,6 +276,7 @@ public final class JournalRestore {
 
     /** The break needs no alarm: the reset ends it, and cancels the orders that only the venue knows. */
     private void requestReset(int sessionId) {
+        state.backlog.numberAllRequests(sessionId);
         sessions.set(sessionId, SessionTable.JOURNAL_GENERATION, group.get(JOURNAL_GENERATION));
         sessions.setFlag(sessionId, SessionTable.HAS_BREAK, true);
         state.pools.updateMember(sessionId);

@@ -24,13 +24,22 @@ public final class PoolMoves {
             return;
         }
         int poolId = state.sessions.getInt(sourceId, SessionTable.POOL_ID);
+        if (state.backlog.hasRequests(sourceId)) {
+            if (state.pools.findOpenSession(poolId) == 0) {
+                return;
+            }
+            state.backlog.numberSelectedRequests(sourceId, (kind, order, argument) -> true);
+        }
         for (long number = state.requests.findNextNumber(sourceId, lastSentNumber);
                 number != VenueQueue.NO_REQUEST;
                 number = state.requests.findNextNumber(sourceId, number)) {
             int request = state.requests.findRow(sourceId, number);
-            int targetId = state.requests.getInt(request, RequestTable.KIND) == RequestTable.NEW
-                    ? state.pools.findOpenSession(poolId)
-                    : state.orders.getInt(state.requests.getInt(request, RequestTable.ORDER), OrderTable.SESSION_ID);
+            int order = state.requests.getInt(request, RequestTable.ORDER);
+            // A cancel in the backlog would stay behind, and its order ends unsent here.
+            boolean mayMove = state.requests.getInt(request, RequestTable.KIND) == RequestTable.NEW
+                    && (state.orders.isCancelable(order) || !state.backlog.hasRequests(sourceId));
+            int targetId =
+                    mayMove ? state.pools.findOpenSession(poolId) : state.orders.getInt(order, OrderTable.SESSION_ID);
             if (targetId != 0 && targetId != sourceId) {
                 lifecycle.moveRequest(request, sourceId, targetId);
             }

@@ -117,6 +117,7 @@ public final class SessionResets {
     }
 
     public void requestSessionResync(int sessionId) {
+        state.backlog.numberAllRequests(sessionId);
         sessions.setFlag(sessionId, IS_RESYNC_REQUESTED, true);
         state.layers.getSessionLayer(sessionId).startResync(sessionId);
     }

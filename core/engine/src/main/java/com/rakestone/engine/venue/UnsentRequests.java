@@ -68,6 +68,11 @@ public final class UnsentRequests {
 
     /** Requests above {@code venueRequestNumber} are proven not to be at the venue. */
     public void dropStaleRequests(int sessionId, long venueRequestNumber, long wallClockNs) {
+        if (state.backlog.hasRequests(sessionId)) {
+            state.backlog.numberSelectedRequests(
+                    sessionId,
+                    (kind, order, argument) -> findEndReason(kind, order, argument, wallClockNs) != Reason.NONE);
+        }
         for (long number = requests.findNextNumber(sessionId, venueRequestNumber);
                 number != VenueQueue.NO_REQUEST;
                 number = requests.findNextNumber(sessionId, number)) {
@@ -141,9 +146,14 @@ public final class UnsentRequests {
     /** Returns why an unsent request must not be sent any more, or NONE. */
     public Reason findEndReason(int request, long wallClockNs) {
         long[] words = requests.getWords();
-        int kind = RequestTable.KIND.getInt(words, REQUESTS.getOffset(request));
-        int order = RequestTable.ORDER.getInt(words, REQUESTS.getOffset(request));
-        long argument = RequestTable.ARGUMENT.get(words, REQUESTS.getOffset(request));
+        return findEndReason(
+                RequestTable.KIND.getInt(words, REQUESTS.getOffset(request)),
+                RequestTable.ORDER.getInt(words, REQUESTS.getOffset(request)),
+                RequestTable.ARGUMENT.get(words, REQUESTS.getOffset(request)),
+                wallClockNs);
+    }
+
+    private Reason findEndReason(int kind, int order, long argument, long wallClockNs) {
         Reason cancelReason = kind == RequestTable.NEW ? findCancelReason(order) : Reason.NONE;
         if (cancelReason != Reason.NONE) {
             return cancelReason;

@@ -18,7 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 class DetachHeapTest {
     @Test
     void shedRangesOfEveryStrategyCount() {
-        HeapBudget budget = new HeapBudget(Capacities.DEFAULTS, 1664L << 20);
+        HeapBudget budget = new HeapBudget(Capacities.DEFAULTS, 1728L << 20);
 
         assertThat(budget.findShortage(Capacities.DEFAULTS, 40, 40, 0, HeapEstimate.computeShedRangeBytes(60)))
                 .isEmpty();
@@ -31,7 +31,7 @@ class DetachHeapTest {
 
     @Test
     void detachThatNoHeapHoldsIsRefused(@TempDir Path directory) {
-        HeapBudget budget = new HeapBudget(Capacities.DEFAULTS, 1664L << 20);
+        HeapBudget budget = new HeapBudget(Capacities.DEFAULTS, 1728L << 20);
         State state = new State(Capacities.MINIMAL);
         Optional<String> shortage =
                 budget.findShortage(Capacities.DEFAULTS, 4, 0, 0, DetachedHeapEstimate.computeBytes(state, 4_000_000));
@@ -49,7 +49,7 @@ class DetachHeapTest {
 
     @Test
     void defaultHeapHoldsTheDefaultStrategyCapacity() {
-        HeapBudget budget = new HeapBudget(Capacities.DEFAULTS, 1664L << 20);
+        HeapBudget budget = new HeapBudget(Capacities.DEFAULTS, 1728L << 20);
 
         assertThat(budget.findShortage(Capacities.DEFAULTS, 40, 40, 0, HeapEstimate.computeShedRangeBytes(4096)))
                 .isEmpty();

@@ -25,7 +25,7 @@ class HeapBudgetTest {
 
     @Test
     void fixSessionsNeedFurtherHeap() {
-        HeapBudget budget = new HeapBudget(Capacities.DEFAULTS, 1664L << 20);
+        HeapBudget budget = new HeapBudget(Capacities.DEFAULTS, 1728L << 20);
 
         assertThat(budget.findShortage(Capacities.DEFAULTS, 100, 40, 0)).isEmpty();
         assertThat(budget.findShortage(Capacities.DEFAULTS, 100, 100, 0)).isPresent();

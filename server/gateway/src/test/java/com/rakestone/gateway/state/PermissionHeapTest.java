@@ -46,7 +46,7 @@ class PermissionHeapTest {
 
     @Test
     void defaultHeapHoldsEveryStrategyWithItsPermissions() {
-        HeapBudget budget = new HeapBudget(Capacities.DEFAULTS, 1664L << 20);
+        HeapBudget budget = new HeapBudget(Capacities.DEFAULTS, 1728L << 20);
 
         assertThat(budget.findShortage(
                         Capacities.DEFAULTS, 40, 40, 0, estimateBytes(4096, 16, ReferenceSnapshot.EMPTY)))
