@@ -45,6 +45,24 @@ A fourth string in the venue's details would have needed a new version of the ev
 
 The values stay the venue's text. A commission can be a rate with more decimals than any price, and each venue has its own liquidity codes.
 
+## Extra FIX fields
+
+The three tags of 16 characters held neither a UUID nor the parties of MiFID II. Only the last option was built.
+
+| Option | Verdict |
+|---|---|
+| Longer instructions | Their table has a row for each possible order, so 256 more bytes would take 490 MiB at the default capacity, used or not. |
+| Templates in the configuration, with only the values in the order | The number of parties differs between orders, and the audit trail would need the configuration of that day. |
+| A message of its own before the order | Retries, shedding and overtaking all assume that a request is one message. |
+| **Up to 256 bytes after the instructions, in tables that only such orders use** | The order, the two queues of waiting requests and the client's ring keep their row lengths until the first such order. |
+
+The standard tags are an allowlist. A list of forbidden ones would have to be complete, and FIX has dozens that change what an order can fill at or in:
+discretion offsets, cash quantities, security IDs, legs, allocations. A venue's own tags remain the operator's responsibility.
+
+The state machine checks each standard group's count. A venue that takes a message for garbled requests it again, and gets the same bytes, so one bad order could stop a session.
+
+Cancels have no extra fields. A detached or restored order is canceled after its row is gone, and a cancel that needed them would then fail.
+
 ## What went wrong
 
 - The checker first took the protection price when it read the ack. It can read a ledger ahead of the events, so 17 of 40 seeds failed with a false mismatch.

@@ -35,7 +35,7 @@ def receive_events(client: GatewayClient, event_count: int) -> list[Event]:
 
 
 class VenueDetailsTest(ClusterTestCase):
-    cluster_options = ("--venue-protocol=fix", "--set-venue=fix_fill_attributes=true")
+    cluster_options = ("--venue-protocol=fix", "--set-venue=fix_fill_attributes=true", "--set-fix=extra_tags=[9001]")
 
     def test_every_reader_gets_the_same_details_after_a_failover_and_a_restart(self) -> None:
         with patch("rakestone._connection.Handshake", partial(Handshake, protocol_version=2)):
@@ -75,7 +75,7 @@ class VenueDetailsTest(ClusterTestCase):
             side=Side.BUY,
             quantity=1,
             price=parse_price("100.05"),
-            instructions=OrderInstructions(post_only=True),
+            instructions=OrderInstructions(post_only=True, extra_fields=((9001, "u-1"),)),
         )
         events += receive_events(client, 2)
         reject = events[-1]
@@ -108,6 +108,7 @@ class VenueDetailsTest(ClusterTestCase):
         with audit_path.open(newline="") as file:
             audit_rows = [row for row in csv.DictReader(file) if row["strategy"] == "1" and row["sequence"]]
 
+        self.assertIn(",9001=u-1,", audit_path.read_text())
         expected = [[row[column] for column in VENUE_COLUMNS] for row in audit_rows[: len(events)]]
         self.assertEqual(expected[-1][-1], "VENUE_POST_ONLY")
         for rows in (copies, lines):

@@ -127,7 +127,7 @@ class BaseClient:
             (self._sessions[route.group_id],),
             lambda orders, order_id: orders.add_order(Order(order_id, order_id, *terms, instructions=instructions)),
             MessageType.NEW_ORDER,
-            _wire.NEW_ORDER_WITH_INSTRUCTIONS if suffix else _wire.NEW_ORDER,
+            _wire.get_order_layout(len(instructions.encoded)) if suffix else _wire.NEW_ORDER,
             client_order_id,
             quantity_units,
             price_units,

@@ -1,7 +1,7 @@
 """Frame layouts of protocol version 5."""
 
 from enum import IntEnum, IntFlag
-from functools import lru_cache
+from functools import cache, lru_cache
 from struct import Struct
 from typing import Any
 
@@ -88,7 +88,6 @@ HELLO = Struct("<HQBii16s")
 REFUSAL = Struct("<BH")
 LOGON = Struct("<qqqqiiB")
 NEW_ORDER = Struct("<qqqq24s24sHBBq")
-NEW_ORDER_WITH_INSTRUCTIONS = Struct(NEW_ORDER.format + "64s")
 CANCEL_ORDER = Struct("<qq")
 REPLACE_ORDER = Struct("<qqqqq")
 REPLACE_ORDER_WITH_SCALE = Struct(REPLACE_ORDER.format + "B")
@@ -145,6 +144,12 @@ _SCALE_INDEX = list(Event._field_defaults).index("scale")
 _SESSION_EVENT_TYPES = frozenset({EventType.SESSION_DOWN, EventType.SESSION_UP})
 _NO_DENIAL = (0, 0, 0, False)
 _ORDER_ID_TYPES = frozenset({MessageType.REPLACE_EVENT, MessageType.NAMED_ACK_EVENT})
+
+
+@cache
+def get_order_layout(instructions_length: int) -> Struct:
+    """Return the layout of a new order with instructions, whose length depends on their extra fields."""
+    return Struct(f"{NEW_ORDER.format}{instructions_length}s")
 
 
 def encode_frame(message_type: int, body: bytes = b"") -> bytes:

@@ -10,6 +10,9 @@ from .options import require_integer
 from .prices import DEFAULT_SCALE, Scale, convert_price, convert_quantity, decode_scale
 
 _LAYOUT = Struct("<16s16s16sBB6sq")
+_EXTRA_FIELD_HEADER = Struct("<HB")
+_MAX_EXTRA_LENGTH = 256
+_MAX_EXTRA_TAG = 0xFFFF
 _TAG_LENGTH = 16
 _TAG_NAMES = ("trader_tag", "algorithm_tag", "user_tag")
 _DISPLAY_QUANTITY_LENGTH = 6
@@ -67,6 +70,8 @@ class OrderInstructions:
     """The venue shows at most this much of the order at a time; 0 shows all of it."""
     scale: Scale = DEFAULT_SCALE
     """Of the order's prices and quantities, including those above. It must be the symbol's."""
+    extra_fields: tuple[tuple[int, str], ...] = ()
+    """FIX fields as (tag, value), in the order of the message. Each tag must be in the venue's `extra_tags`."""
     encoded: bytes = field(init=False, repr=False, compare=False)
     """The bytes that follow the order in a message; empty if every field has its default."""
 
@@ -89,6 +94,8 @@ class OrderInstructions:
             _encode_display_quantity(display_quantity),
             self.peg_offset if self.stop_price is None else self.stop_price,
         )
+        object.__setattr__(self, "extra_fields", tuple((tag, value) for tag, value in self.extra_fields))
+        encoded += _encode_extra_fields(self.extra_fields)
         object.__setattr__(self, "encoded", encoded if any(encoded) else b"")
 
     def _encode_flags(self) -> int:
@@ -118,6 +125,19 @@ def _encode_tag(name: str, value: object) -> bytes:
     if not (isinstance(value, str) and len(value) <= _TAG_LENGTH and value.isascii() and value.isprintable()):
         raise ValueError(f"{name} must be at most {_TAG_LENGTH} printable ASCII characters, but is {value!r}")
     return value.encode("ascii")
+
+
+def _encode_extra_fields(fields: tuple[tuple[int, str], ...]) -> bytes:
+    encoded = b""
+    for tag, value in fields:
+        require_integer("the tag of an extra field", tag, 1, _MAX_EXTRA_TAG)
+        if not (isinstance(value, str) and value and value.isascii() and value.isprintable() and "|" not in value):
+            raise ValueError(f"extra field {tag} must be printable ASCII characters other than |, but is {value!r}")
+        length = len(encoded) + _EXTRA_FIELD_HEADER.size + len(value)
+        if length > _MAX_EXTRA_LENGTH:
+            raise ValueError(f"with tag {tag}, extra_fields take {length} bytes; the maximum is {_MAX_EXTRA_LENGTH}")
+        encoded += _EXTRA_FIELD_HEADER.pack(tag, len(value)) + value.encode("ascii")
+    return encoded
 
 
 def _encode_display_quantity(display_quantity: int) -> bytes:

@@ -328,6 +328,8 @@ _UNRESOLVED_CAUSES = {
     13: "the display quantity is not a multiple of the lot size",
     14: "an account that prevents self-trades cannot send an unprotected order",
     15: "a replace of a market or stop order can change only its quantity",
+    16: "an extra field is malformed or repeated, or its repeating group is invalid",
+    17: "the tag of an extra field is not in the venue's extra_tags",
 }
 _ANSWER_TYPES = frozenset({EventType.ACKED, EventType.DENIED, EventType.ID_CONFLICT})
 

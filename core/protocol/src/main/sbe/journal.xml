@@ -803,6 +803,8 @@
   <!-- From version 5. What the orders of a session's venue may have, beyond the terms of version 4. -->
   <sbe:message name="VenueFeaturesEntry" id="205">
     <field name="featureMask" id="1" type="int32" description="The bits of OrderFeature"/>
+    <field name="maxOrdersWithExtraFields" id="3" type="int32"/>
+    <field name="extraTags" id="4" type="TagList" description="The tags that ExtraFields may have, padded with 0"/>
     <field name="sessionId" id="2" type="uint16"/>
   </sbe:message>
 </sbe:messageSchema>

@@ -17,6 +17,7 @@
     <type name="varData" primitiveType="uint8" length="0" characterEncoding="UTF-8"/>
   </composite>
   <type name="Name" primitiveType="char" length="24" characterEncoding="US-ASCII" description="Padded with NUL"/>
+  <type name="TagList" primitiveType="uint16" length="64"/>
   <enum name="Side" encodingType="uint8">
     <validValue name="BUY">1</validValue>
     <validValue name="SELL">2</validValue>

@@ -3,6 +3,7 @@ package com.rakestone.client;
 import static com.rakestone.protocol.LittleEndian.putLong;
 import static com.rakestone.protocol.LittleEndian.putShort;
 
+import com.rakestone.protocol.ExtraFields;
 import com.rakestone.protocol.Names;
 import com.rakestone.protocol.OrderInstructions;
 import com.rakestone.protocol.OrderInstructions.Field;
@@ -15,6 +16,7 @@ import com.rakestone.protocol.Scale;
 import com.rakestone.protocol.sbe.NewOrderEncoder;
 import com.rakestone.protocol.sbe.Side;
 import com.rakestone.protocol.sbe.TimeInForce;
+import org.jspecify.annotations.Nullable;
 
 /** The fields of a new order. {@link GatewayClient#submitOrder} copies them, so one instance serves every order. */
 public final class NewOrder {
@@ -29,6 +31,7 @@ public final class NewOrder {
     private long sendDeadlineNs;
     private long creationTimeNs;
     private final byte[] instructions = new byte[OrderInstructions.LENGTH];
+    private final ExtraFields extraFields = new ExtraFields();
     private boolean hasInstructions;
 
     public NewOrder setClientOrderId(long clientOrderId) {
@@ -157,11 +160,25 @@ public final class NewOrder {
         return updateInstructionsFlag();
     }
 
+    /**
+     * Appends a FIX field, whose tag must be in the venue's {@code extra_tags}. Like every field, it stays set for the next
+     * order. Throws {@link IllegalArgumentException} if it is invalid or does not fit.
+     */
+    public NewOrder addExtraField(int tag, CharSequence value) {
+        extraFields.addField(tag, value);
+        return updateInstructionsFlag();
+    }
+
+    public NewOrder clearExtraFields() {
+        extraFields.clear();
+        return updateInstructionsFlag();
+    }
+
     /** Sets the scale and every optional term, for example to those of a cached order or to {@link OrderInstructions#NONE}. */
     public NewOrder setInstructions(OrderInstructions source) {
         source.copyTo(instructions, 0);
-        hasInstructions = !source.isEmpty();
-        return this;
+        source.copyExtraFields(extraFields);
+        return updateInstructionsFlag();
     }
 
     private NewOrder setInstruction(Field field, CharSequence text) {
@@ -170,12 +187,14 @@ public final class NewOrder {
     }
 
     private NewOrder updateInstructionsFlag() {
-        hasInstructions = !OrderInstructions.isDefault(instructions);
+        hasInstructions = !OrderInstructions.isDefault(instructions) || !extraFields.isEmpty();
         return this;
     }
 
     int getBodyLength() {
-        return hasInstructions ? NewOrderEncoder.BLOCK_LENGTH : NewOrderEncoder.instructionsEncodingOffset();
+        return hasInstructions
+                ? NewOrderEncoder.BLOCK_LENGTH + extraFields.getLength()
+                : NewOrderEncoder.instructionsEncodingOffset();
     }
 
     long getCreationTimeNs() {
@@ -199,7 +218,9 @@ public final class NewOrder {
                 symbol,
                 side,
                 timeInForce,
-                hasInstructions ? OrderInstructions.copyOf(instructions, 0) : OrderInstructions.NONE,
+                hasInstructions
+                        ? OrderInstructions.copyOf(instructions, 0).withExtraFields(extraFields)
+                        : OrderInstructions.NONE,
                 quantity,
                 price,
                 0,
@@ -218,10 +239,15 @@ public final class NewOrder {
             throw new IllegalArgumentException(
                     "timeInForce " + timeInForce + " must be one of " + OrderTerms.TIMES_IN_FORCE);
         }
-        String conflict =
-                hasInstructions ? OrderTypeFields.findConflict(instructions, timeInForce, quantity, price) : null;
-        if (conflict != null) {
-            throw new IllegalArgumentException(conflict);
+        if (hasInstructions) {
+            requireNoProblem(OrderTypeFields.findConflict(instructions, timeInForce, quantity, price));
+            requireNoProblem(extraFields.findProblem());
+        }
+    }
+
+    private static void requireNoProblem(@Nullable String problem) {
+        if (problem != null) {
+            throw new IllegalArgumentException(problem);
         }
     }
 
@@ -239,6 +265,8 @@ public final class NewOrder {
             bytes[offset + NewOrderEncoder.timeInForceEncodingOffset()] |= (byte) OrderTerms.INSTRUCTIONS_FLAG;
             System.arraycopy(
                     instructions, 0, bytes, offset + NewOrderEncoder.instructionsEncodingOffset(), instructions.length);
+            System.arraycopy(
+                    extraFields.getBytes(), 0, bytes, offset + NewOrderEncoder.BLOCK_LENGTH, extraFields.getLength());
         }
     }
 }

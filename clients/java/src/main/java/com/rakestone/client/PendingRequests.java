@@ -1,5 +1,6 @@
 package com.rakestone.client;
 
+import com.rakestone.protocol.ExtraFields;
 import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.LittleEndian;
 import com.rakestone.protocol.sbe.CancelOrderEncoder;
@@ -29,7 +30,6 @@ import org.agrona.concurrent.UnsafeBuffer;
  * <p>Most answers arrive in submission order. Only a request that an answer has overtaken enters the index by ID.
  */
 final class PendingRequests {
-    private static final int SLOT_LENGTH = Frame.HEADER_LENGTH + NewOrderEncoder.BLOCK_LENGTH;
     private static final int MAX_INITIAL_SLOT_COUNT = 1024;
     private static final int CANCEL_RESERVE_DIVISOR = 8;
     private static final long NO_POSITION = -1;
@@ -52,10 +52,13 @@ final class PendingRequests {
     private long endPosition;
     private int size;
 
+    /** It rises once, at the first order with extra fields. */
+    private int slotLength = Frame.HEADER_LENGTH + NewOrderEncoder.BLOCK_LENGTH;
+
     PendingRequests(int maxRequestCount) {
         this.maxRequestCount = maxRequestCount;
         int slotCount = BitUtil.findNextPositivePowerOfTwo(Math.min(maxRequestCount, MAX_INITIAL_SLOT_COUNT));
-        frames = new UnsafeBuffer(new byte[slotCount * SLOT_LENGTH]);
+        frames = new UnsafeBuffer(new byte[slotCount * slotLength]);
         nextPositionWithSameId = new long[slotCount];
     }
 
@@ -80,13 +83,16 @@ final class PendingRequests {
         if (endPosition - oldestPosition == nextPositionWithSameId.length) {
             doubleSlotCount();
         }
+        if (Frame.HEADER_LENGTH + bodyLength > slotLength) {
+            widenSlots();
+        }
         if (!discardedTargetsById.isEmpty()) {
             discardedTargetsById.remove(clientOrderId);
         }
         int slot = getSlot(endPosition);
         nextPositionWithSameId[slot] = endPosition++;
         size++;
-        int offset = Frame.putHeader(getFrameBytes(), slot * SLOT_LENGTH, type, bodyLength);
+        int offset = Frame.putHeader(getFrameBytes(), slot * slotLength, type, bodyLength);
         LittleEndian.putLong(getFrameBytes(), offset, clientOrderId);
         return offset;
     }
@@ -140,18 +146,14 @@ final class PendingRequests {
                 }
                 continue;
             }
-            int frameOffset = getSlot(position) * SLOT_LENGTH;
+            int frameOffset = getSlot(position) * slotLength;
             if (type == CancelOrderEncoder.TEMPLATE_ID) {
                 long targetId = resolveTarget(getField(position, TARGET_OFFSET));
                 LittleEndian.putLong(getFrameBytes(), frameOffset + Frame.HEADER_LENGTH + TARGET_OFFSET, targetId);
             }
             keptIds.add(id);
             System.arraycopy(
-                    getFrameBytes(),
-                    frameOffset,
-                    getFrameBytes(),
-                    getSlot(keptEndPosition++) * SLOT_LENGTH,
-                    SLOT_LENGTH);
+                    getFrameBytes(), frameOffset, getFrameBytes(), getSlot(keptEndPosition++) * slotLength, slotLength);
         }
         size -= (int) (endPosition - keptEndPosition);
         endPosition = keptEndPosition;
@@ -184,7 +186,7 @@ final class PendingRequests {
         int requestCount = 0;
         sendPosition = skipAnswered(Math.max(sendPosition, oldestPosition));
         while (sendPosition < endPosition) {
-            int frameOffset = getSlot(sendPosition) * SLOT_LENGTH;
+            int frameOffset = getSlot(sendPosition) * slotLength;
             if (!connection.offerFrames(frames, frameOffset, Frame.getFrameLength(frames, frameOffset))) {
                 break;
             }
@@ -196,12 +198,11 @@ final class PendingRequests {
     }
 
     private int getType(long position) {
-        return Frame.getType(frames, getSlot(position) * SLOT_LENGTH);
+        return Frame.getType(frames, getSlot(position) * slotLength);
     }
 
     private long getField(long position, int bodyOffset) {
-        return LittleEndian.getLong(
-                getFrameBytes(), getSlot(position) * SLOT_LENGTH + Frame.HEADER_LENGTH + bodyOffset);
+        return LittleEndian.getLong(getFrameBytes(), getSlot(position) * slotLength + Frame.HEADER_LENGTH + bodyOffset);
     }
 
     private void addToIndex(long clientOrderId, long position) {
@@ -242,6 +243,16 @@ final class PendingRequests {
         byte[] bytes = Arrays.copyOf(frames.byteArray(), 2 * frames.capacity());
         frames.getBytes(0, bytes, frames.capacity(), frames.capacity());
         frames.wrap(bytes);
+    }
+
+    private void widenSlots() {
+        int widerLength = slotLength + ExtraFields.MAX_LENGTH;
+        byte[] bytes = new byte[nextPositionWithSameId.length * widerLength];
+        for (int slot = 0; slot < nextPositionWithSameId.length; slot++) {
+            frames.getBytes(slot * slotLength, bytes, slot * widerLength, slotLength);
+        }
+        frames.wrap(bytes);
+        slotLength = widerLength;
     }
 
     private int getSlot(long position) {

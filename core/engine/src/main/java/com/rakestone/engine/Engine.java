@@ -289,6 +289,11 @@ public final class Engine {
                         + state.group.get(GroupTable.OPEN_ORDER_COUNT);
     }
 
+    /** Returns the most heap that the extra fields of {@code orderCount} orders take. */
+    public static long estimateExtraFieldBytes(long orderCount) {
+        return HeapEstimate.computeExtraFieldBytes(orderCount);
+    }
+
     /** Returns the most heap of the shed ranges and permissions once {@code topology} replaces that of {@code current}. */
     public static long estimateStrategyBytes(Topology topology, ReferenceSnapshot current) {
         Map<Integer, Set<String>> accountsByStrategy = new HashMap<>();

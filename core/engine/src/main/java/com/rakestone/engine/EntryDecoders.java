@@ -3,6 +3,7 @@ package com.rakestone.engine;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import com.rakestone.engine.state.StagedLimitsLayout;
+import com.rakestone.protocol.ExtraFields;
 import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.InboundMessageCodec;
 import com.rakestone.protocol.OrderInstructions;
@@ -199,7 +200,7 @@ final class EntryDecoders {
         return (type == ReportRunEntryDecoder.TEMPLATE_ID || type == AnswerRunEntryDecoder.TEMPLATE_ID)
                 ? length >= blockLengthsByType[type]
                 : length == blockLengthsByType[type]
-                        || (length == blockLengthsByType[type] + OrderInstructions.LENGTH && isNewOrder(type))
+                        || (isNewOrder(type) && isInstructionsLength(length - blockLengthsByType[type]))
                         || (length == blockLengthsByType[type] + Byte.BYTES && isReplace(type));
     }
 
@@ -214,6 +215,10 @@ final class EntryDecoders {
 
     private static boolean isReplace(int type) {
         return type == ReplaceEntryDecoder.TEMPLATE_ID || type == ExpiredReplaceEntryDecoder.TEMPLATE_ID;
+    }
+
+    private static boolean isInstructionsLength(int length) {
+        return length >= OrderInstructions.LENGTH && length <= OrderInstructions.LENGTH + ExtraFields.MAX_LENGTH;
     }
 
     private static boolean isNewOrder(int type) {

@@ -14,6 +14,7 @@ import com.rakestone.engine.state.State;
 import com.rakestone.engine.table.RingTable;
 import com.rakestone.engine.table.RowTable;
 import com.rakestone.protocol.Event;
+import com.rakestone.protocol.ExtraFields;
 import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.OrderInstructions;
 import com.rakestone.protocol.OrderTerms;
@@ -245,8 +246,12 @@ final class EngineFixture {
     }
 
     static byte[] encodeOrder(NewOrderEntryEncoder order, OrderInstructions instructions) {
+        ExtraFields extraFields = instructions.getExtraFields();
         byte[] plainFrame = StagedRows.toFrame(order);
-        byte[] frame = Arrays.copyOf(plainFrame, plainFrame.length + OrderInstructions.LENGTH);
+        byte[] frame =
+                Arrays.copyOf(plainFrame, plainFrame.length + OrderInstructions.LENGTH + extraFields.getLength());
+        System.arraycopy(
+                extraFields.getBytes(), 0, frame, frame.length - extraFields.getLength(), extraFields.getLength());
         int offset = Frame.putHeader(frame, 0, NewOrderEntryEncoder.TEMPLATE_ID, frame.length - Frame.HEADER_LENGTH);
         frame[offset + NewOrderEntryEncoder.timeInForceEncodingOffset()] |= (byte) OrderTerms.INSTRUCTIONS_FLAG;
         instructions.copyTo(frame, plainFrame.length);

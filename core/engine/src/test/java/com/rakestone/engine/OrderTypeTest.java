@@ -14,6 +14,7 @@ import com.rakestone.protocol.OrderKeys;
 import com.rakestone.protocol.OrderType;
 import com.rakestone.protocol.PegType;
 import com.rakestone.protocol.RequestRecord;
+import com.rakestone.protocol.VenueFeatures;
 import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.reference.SymbolDefinition;
 import com.rakestone.protocol.sbe.EventType;
@@ -210,9 +211,8 @@ class OrderTypeTest {
     }
 
     private void declareFeatures(int featureMask) {
-        fixture.applyEntry(new VenueFeaturesEntryEncoder()
-                .wrap(fixture.body, 0)
-                .featureMask(featureMask)
+        fixture.applyEntry(new VenueFeatures(featureMask)
+                .encodeFields(new VenueFeaturesEntryEncoder().wrap(fixture.body, 0))
                 .sessionId(1));
     }
 

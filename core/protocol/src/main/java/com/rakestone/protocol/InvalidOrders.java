@@ -19,6 +19,10 @@ public final class InvalidOrders {
     public static final int INVALID_DISPLAY_QUANTITY = 13;
     public static final int UNPROTECTED_SELF_TRADE = 14;
     public static final int REPLACED_PROTECTION_PRICE = 15;
+    public static final int INVALID_EXTRA_FIELDS = 16;
+
+    /** The requested amount is the tag. */
+    public static final int UNPERMITTED_TAG = 17;
 
     /** The requested amount is the code of the symbol's {@link Scale}. */
     public static final int WRONG_SCALE = 20;
@@ -50,6 +54,9 @@ public final class InvalidOrders {
                 case INVALID_DISPLAY_QUANTITY -> "the display quantity is not a multiple of the lot size";
                 case UNPROTECTED_SELF_TRADE -> "an account that prevents self-trades cannot send an unprotected order";
                 case REPLACED_PROTECTION_PRICE -> "a replace of a market or stop order can change only its quantity";
+                case INVALID_EXTRA_FIELDS ->
+                    "an extra field is malformed or repeated, or its repeating group is invalid";
+                case UNPERMITTED_TAG -> "tag " + event.requestedAmount + " is not in the venue's extra_tags";
                 case WRONG_SCALE ->
                     "the symbol has " + Scale.ofCode((int) event.requestedAmount) + ", which the request must state";
                 default -> "";

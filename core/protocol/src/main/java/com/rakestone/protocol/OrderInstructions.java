@@ -24,7 +24,7 @@ public final class OrderInstructions {
     public static final int SCALE_OFFSET = OrderInstructionsDecoder.scaleEncodingOffset();
     /** The names of the values of {@link #formatTypeFields}. */
     public static final List<String> TYPE_COLUMN_NAMES =
-            List.of("order_type", "stop_price", "unprotected", "peg", "peg_offset", "display_quantity");
+            List.of("order_type", "stop_price", "unprotected", "peg", "peg_offset", "display_quantity", "extra_fields");
 
     private static final byte[] DEFINED_BITS = computeDefinedBits();
 
@@ -105,8 +105,16 @@ public final class OrderInstructions {
 
     private final byte[] bytes;
 
+    /** The encoded {@link ExtraFields}, which follow the composite. */
+    private final byte[] extraBytes;
+
     private OrderInstructions(byte[] bytes) {
+        this(bytes, new byte[0]);
+    }
+
+    private OrderInstructions(byte[] bytes, byte[] extraBytes) {
         this.bytes = bytes;
+        this.extraBytes = extraBytes;
     }
 
     public static OrderInstructions copyOf(DirectBuffer buffer, int offset) {
@@ -121,7 +129,12 @@ public final class OrderInstructions {
 
     /** Returns the instructions after the first {@code blockLength} bytes of a body, or {@link #NONE}. */
     public static OrderInstructions decodeSuffix(DirectBuffer buffer, int bodyOffset, int bodyLength, int blockLength) {
-        return bodyLength < blockLength + LENGTH ? NONE : copyOf(buffer, bodyOffset + blockLength);
+        if (bodyLength < blockLength + LENGTH) {
+            return NONE;
+        }
+        byte[] extraBytes = new byte[Math.min(ExtraFields.MAX_LENGTH, bodyLength - blockLength - LENGTH)];
+        buffer.getBytes(bodyOffset + blockLength + LENGTH, extraBytes);
+        return new OrderInstructions(copyOf(buffer, bodyOffset + blockLength).bytes, extraBytes);
     }
 
     /** Returns whether the composite in {@code bytes} has only defaults. */
@@ -175,7 +188,24 @@ public final class OrderInstructions {
     private OrderInstructions withChange(Consumer<byte[]> change) {
         byte[] changedBytes = bytes.clone();
         change.accept(changedBytes);
-        return new OrderInstructions(changedBytes);
+        return new OrderInstructions(changedBytes, extraBytes);
+    }
+
+    public OrderInstructions withExtraFields(ExtraFields fields) {
+        return new OrderInstructions(bytes, Arrays.copyOf(fields.getBytes(), fields.getLength()));
+    }
+
+    /** Returns a copy. The instructions in a state image have none. */
+    public ExtraFields getExtraFields() {
+        return copyExtraFields(new ExtraFields());
+    }
+
+    public ExtraFields copyExtraFields(ExtraFields target) {
+        return target.setBytes(extraBytes, 0, extraBytes.length);
+    }
+
+    public boolean hasExtraFields() {
+        return extraBytes.length > 0;
     }
 
     public OrderInstructions withScale(Scale scale) {
@@ -221,7 +251,8 @@ public final class OrderInstructions {
                 isUnprotected() ? "true" : "",
                 getPegType() == PegType.NONE ? "" : getPegType().name(),
                 getPegOffset() == 0 ? "" : getScale().formatPrice(getPegOffset()),
-                getDisplayQuantity() == 0 ? "" : getScale().formatQuantity(getDisplayQuantity()));
+                getDisplayQuantity() == 0 ? "" : getScale().formatQuantity(getDisplayQuantity()),
+                hasExtraFields() ? getExtraFields().toString() : "");
     }
 
     /** Returns the fields that differ from their defaults, by their column names. */
@@ -251,20 +282,31 @@ public final class OrderInstructions {
     }
 
     public boolean isEmpty() {
-        return isDefault(bytes);
+        return isDefault(bytes) && !hasExtraFields();
     }
 
+    /** Copies the composite, without any extra fields. */
     public void copyTo(byte[] target, int offset) {
         System.arraycopy(bytes, 0, target, offset, LENGTH);
     }
 
+    /** Returns the encoding, with any extra fields. */
     public String formatHex() {
-        return HexFormat.of().formatHex(bytes);
+        return HexFormat.of().formatHex(bytes) + HexFormat.of().formatHex(extraBytes);
+    }
+
+    /** Reverses {@link #formatHex}. */
+    public static OrderInstructions parseHex(String text) {
+        byte[] encoded = HexFormat.of().parseHex(text);
+        return new OrderInstructions(
+                Arrays.copyOf(encoded, LENGTH), Arrays.copyOfRange(encoded, LENGTH, encoded.length));
     }
 
     @Override
     public boolean equals(Object other) {
-        return other instanceof OrderInstructions instructions && Arrays.equals(bytes, instructions.bytes);
+        return other instanceof OrderInstructions instructions
+                && Arrays.equals(bytes, instructions.bytes)
+                && Arrays.equals(extraBytes, instructions.extraBytes);
     }
 
     @Override

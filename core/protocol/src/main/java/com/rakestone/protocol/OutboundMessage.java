@@ -1,5 +1,7 @@
 package com.rakestone.protocol;
 
+import org.jspecify.annotations.Nullable;
+
 /** A message that the state machine has numbered for a sequenced session, in no wire encoding. Instances are reused. */
 public final class OutboundMessage {
     /** FIX's OrderID of an order that the venue has not identified. */
@@ -23,6 +25,11 @@ public final class OutboundMessage {
     /** Is allocated for the first ID, because few sessions send any. */
     private byte[] venueOrderId = NO_BYTES;
 
+    /** Is allocated for the first order that has any. */
+    private @Nullable ExtraFields extraFields;
+
+    private boolean hasExtraFields;
+
     /** Starts another message. The record of a request is written separately. */
     public void reset(Type type, long sequenceNumber, long argument, long originalSendingTimeNs, boolean isResent) {
         this.type = type;
@@ -31,6 +38,7 @@ public final class OutboundMessage {
         resendEndNumber = 0;
         resetCount = 0;
         hasVenueOrderId = false;
+        hasExtraFields = false;
         this.originalSendingTimeNs = originalSendingTimeNs;
         this.isResent = isResent;
         nextSequenceNumber = type == Type.GAP_FILL ? Math.max(argument, sequenceNumber + 1) : sequenceNumber + 1;
@@ -108,6 +116,19 @@ public final class OutboundMessage {
             target.append((char) Byte.toUnsignedInt(venueOrderId[index]));
         }
         return target;
+    }
+
+    /** Returns the extra fields of a new order or a replace, which the caller sets. */
+    public ExtraFields claimExtraFields() {
+        if (extraFields == null) {
+            extraFields = new ExtraFields();
+        }
+        hasExtraFields = true;
+        return extraFields;
+    }
+
+    public @Nullable ExtraFields findExtraFields() {
+        return hasExtraFields ? extraFields : null;
     }
 
     /** Returns whether {@link #getWords} has a {@link RequestRecord}. It still does after {@link #convertToGapFill}. */

@@ -14,11 +14,14 @@ import org.junit.jupiter.api.Test;
 class OrderTypeClusterTest extends ClusterTestBase {
     private static final String SUBMIT = "order submit --symbol SYM1 --side BUY --quantity 10 --wait 30 ";
 
+    private static final String EXTRA_FIELDS =
+            "453=2|448=ANA|447=D|452=11|448=CLIENT7|447=D|452=3|9001=123e4567-e89b-12d3-a456-426614174000";
+
     /** No background order reaches these. Each has the limit or protection price 110. */
     private static final List<String> WAITING_ORDERS = List.of(
             "--type STOP --stop-price 109",
             "--type STOP --stop-price 109 --unprotected",
-            "--type STOP_LIMIT --stop-price 109 --price 110",
+            "--type STOP_LIMIT --stop-price 109 --price 110" + EXTRA_FIELDS.replaceAll("^|\\|", " --extra-field "),
             "--peg PRIMARY --peg-offset -1 --price 110",
             "--peg MARKET --peg-offset -1 --price 110 --display-quantity 5");
 
@@ -37,7 +40,12 @@ class OrderTypeClusterTest extends ClusterTestBase {
 
     @Override
     ClusterBuilder configureCluster(ClusterBuilder builder) {
-        return builder.fixVenues("ALPHA"::equals, List.of("allow_unprotected_orders=true"))
+        return builder.fixVenues(
+                        "ALPHA"::equals,
+                        List.of(
+                                "allow_unprotected_orders=true",
+                                "order_tags=['453=1', '448=FIRM', '447=D', '452=1']",
+                                "extra_tags=[453, 448, 447, 452, 9001]"))
                 .venueSwitches(VenueSwitches.DEFAULTS.withOverrides(List.of("fix_fill_attributes=true")))
                 .addOverrides(List.of("gateway.watchdog_timeout_ms=3000"));
     }
@@ -79,6 +87,7 @@ class OrderTypeClusterTest extends ClusterTestBase {
                 ",EVENT,ACKED,",
                 ",10,110,",
                 ",STOP,109,true,,,",
+                "," + EXTRA_FIELDS + ",",
                 ",MARKET,-1,5",
                 ",2,XSIM,0.003,1,",
                 ",1,XSIM,-0.002,1,",
@@ -90,6 +99,8 @@ class OrderTypeClusterTest extends ClusterTestBase {
     void orderThatCannotBeSentIsRefusedWithTheReason() {
         String submit = SUBMIT + "--strategy 2 --venue BRAVO --type MARKET";
         run(submit, "--unprotected").expectRefusal("INVALID_ORDER", "lacks [UNPROTECTED]");
+        run(submit, "--extra-field=9001=a").expectRefusal("tag 9001 is not in the venue's extra_tags");
+        run(submit, "--extra-field=448=A").expectErrorLine(ExitCodes.BAD_INPUT, "must have its count");
         run(submit, "--price=100").expectErrorLine(ExitCodes.BAD_INPUT, "--price is not allowed with --type MARKET");
         run(submit, "--stop-price=100").expectErrorLine(ExitCodes.BAD_INPUT, "needs a stop price, and no other");
     }

@@ -1,10 +1,11 @@
 package com.rakestone.config;
 
+import static com.rakestone.protocol.ExtraFields.isPartyTag;
+
 import com.rakestone.protocol.OrderInstructions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 
 /**
  * A venue's {@code order_tags}, split at their Parties group.
@@ -17,8 +18,6 @@ public record FixOrderTags(List<FixField> leadingFields, List<List<FixField>> pa
     private static final int PARTY_ID = 448;
     private static final int NO_PARTY_SUB_IDS = 802;
     private static final int PARTY_SUB_ID = 523;
-    private static final Set<Integer> PARTY_TAGS =
-            Set.of(NO_PARTY_IDS, PARTY_ID, 447, 452, 2376, NO_PARTY_SUB_IDS, PARTY_SUB_ID, 803);
 
     /** Throws {@link IllegalArgumentException} if the group is malformed. It ends at the last party tag. */
     static FixOrderTags parse(List<String> orderTags) {
@@ -39,10 +38,6 @@ public record FixOrderTags(List<FixField> leadingFields, List<List<FixField>> pa
         requireCount(fields.get(countIndex).value(), NO_PARTY_IDS, PARTY_ID, members);
         return new FixOrderTags(
                 fields.subList(0, countIndex), splitParties(members), fields.subList(endIndex, fields.size()));
-    }
-
-    static boolean isPartyTag(int tag) {
-        return PARTY_TAGS.contains(tag);
     }
 
     /** Returns the order's tag that a value such as {@code {trader_tag}} stands for. */

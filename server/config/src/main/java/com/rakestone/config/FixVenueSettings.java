@@ -1,11 +1,15 @@
 package com.rakestone.config;
 
+import static com.rakestone.protocol.ExtraFields.MIN_USER_DEFINED_TAG;
+
 import com.rakestone.config.toml.Default;
 import com.rakestone.config.toml.InvalidSettingException;
 import com.rakestone.config.toml.Range;
 import com.rakestone.config.toml.Toml;
+import com.rakestone.protocol.ExtraFields;
 import com.rakestone.protocol.Names;
 import com.rakestone.protocol.OrderFeature;
+import com.rakestone.protocol.VenueFeatures;
 import com.rakestone.transport.tls.TlsMode;
 import java.nio.file.Path;
 import java.util.HashSet;
@@ -41,6 +45,8 @@ import java.util.stream.Stream;
  * @param unsupportedFeatures the gateway denies an order with any of these
  * @param allowUnprotectedOrders whether a strategy may send a market or stop order without a protection price
  * @param liquidityTag the tag of a fill's liquidity flag, for a venue that has its own
+ * @param extraTags the tags that an order's extra fields may have
+ * @param maxOrdersWithExtraFields an order with extra fields is denied while its group has this many, at any venues
  * @param symbols {@code NAME=VENUE_NAME} for each symbol that the venue names differently
  * @param securityIds {@code NAME=SOURCE:ID} for each symbol whose requests have SecurityID and its source
  * @param tls independent of the cluster's own setting, because the link leaves the firm's network
@@ -76,6 +82,11 @@ public record FixVenueSettings(
         @Default("[]") List<OrderFeature> unsupportedFeatures,
         @Default("false") boolean allowUnprotectedOrders,
         @Default("851") @Range(max = 0xFFFF) int liquidityTag,
+        @Default("[]") List<Integer> extraTags,
+
+        @Default("50_000") @Range(min = 1, max = CapacitySettings.MAX_VALUE)
+        int maxOrdersWithExtraFields,
+
         @Default("[]") List<String> symbols,
         @Default("[]") List<String> securityIds,
         @Default("'milliseconds'") TimestampPrecision timestampPrecision,
@@ -86,7 +97,6 @@ public record FixVenueSettings(
         Optional<Path> tlsKeyFile) {
     public static final int LAST_LIQUIDITY_IND = 851;
 
-    private static final int MIN_USER_DEFINED_TAG = 5000;
     private static final String FIXT_VERSION = "5.0SP2";
     private static final List<String> VERSIONS = List.of("4.2", "4.4", FIXT_VERSION);
     private static final int MAX_TAG_COUNT = 16;
@@ -121,6 +131,8 @@ public record FixVenueSettings(
         checkPassThroughTag("user_tag", userTag, usedTags, hasPartiesGroup);
         InvalidSettingException.checkKey(
                 "order_tags", () -> FixOrderTags.parse(orderTags).checkFields(hasPartiesGroup));
+        InvalidSettingException.checkKey(
+                "extra_tags", () -> checkExtraTags(extraTags, usedTags, hasTag(orderTags, FixOrderTags.NO_PARTY_IDS)));
         if (liquidityTag != LAST_LIQUIDITY_IND && liquidityTag < MIN_USER_DEFINED_TAG) {
             throw new InvalidSettingException(
                     "liquidity_tag",
@@ -237,8 +249,27 @@ public record FixVenueSettings(
         }
     }
 
+    /** An order's parties join those of {@code order_tags}. Any other tag of both would be repeated. */
+    private static void checkExtraTags(List<Integer> tags, Set<Integer> usedTags, boolean hasConstantParties) {
+        if (tags.size() > VenueFeatures.MAX_EXTRA_TAG_COUNT) {
+            throw new IllegalArgumentException(
+                    tags.size() + " tags exceed the maximum of " + VenueFeatures.MAX_EXTRA_TAG_COUNT);
+        }
+        for (int tag : tags) {
+            if (!ExtraFields.isPermissibleTag(tag)) {
+                throw new IllegalArgumentException(
+                        "tag " + tag + " could change what the risk checks have approved; expected "
+                                + MIN_USER_DEFINED_TAG + " to " + ExtraFields.MAX_TAG + ", or one of "
+                                + ExtraFields.listPermissibleStandardTags());
+            }
+            if (usedTags.contains(tag) && !(hasConstantParties && ExtraFields.isPartyTag(tag))) {
+                throw new IllegalArgumentException("tag " + tag + " is used twice");
+            }
+        }
+    }
+
     private static void checkPassThroughTag(String key, int tag, Set<Integer> usedTags, boolean hasPartiesGroup) {
-        if (hasPartiesGroup && FixOrderTags.isPartyTag(tag)) {
+        if (hasPartiesGroup && ExtraFields.isPartyTag(tag)) {
             throw new InvalidSettingException(
                     key,
                     "tag " + tag

@@ -141,7 +141,8 @@ public final class Gateway implements AutoCloseable {
                         heap.preallocation(),
                         identity.getSessionCount(),
                         identity.listFixSessionIds().size(),
-                        0)
+                        0,
+                        HeapBudget.estimateExtraFieldBytes(identity.configuration()))
                 .ifPresent(shortage -> {
                     throw new InvalidInputException(shortage);
                 });

@@ -15,7 +15,6 @@ import com.rakestone.protocol.sbe.TimeInForce;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.HexFormat;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
@@ -207,7 +206,7 @@ final class StrategyRecords {
         return switch (code) {
             case UNRECORDED_INSTRUCTIONS -> null;
             case NO_INSTRUCTIONS -> OrderInstructions.NONE;
-            default -> OrderInstructions.copyOf(HexFormat.of().parseHex(names.getName(code)), 0);
+            default -> OrderInstructions.parseHex(names.getName(code));
         };
     }
 

@@ -9,6 +9,7 @@ import com.rakestone.protocol.TextView;
 import com.rakestone.protocol.sbe.Side;
 import com.rakestone.protocol.sbe.TimeInForce;
 import com.rakestone.venue.ledger.LedgerRowType;
+import java.util.stream.IntStream;
 import quickfix.FieldNotFound;
 import quickfix.IncorrectTagValue;
 import quickfix.UnsupportedMessageType;
@@ -40,9 +41,15 @@ final class LeanRequestParser {
     LeanRequestParser(FixVenueSettings settings, ListedScales scales) {
         this.scales = scales;
         generalParser = new RequestParser(settings, scales);
-        instructionTags = new int[] {
-            ExecInst.FIELD, MaxFloor.FIELD, settings.traderTag(), settings.algorithmTag(), settings.userTag()
-        };
+        instructionTags = IntStream.concat(
+                        IntStream.of(
+                                ExecInst.FIELD,
+                                MaxFloor.FIELD,
+                                settings.traderTag(),
+                                settings.algorithmTag(),
+                                settings.userTag()),
+                        settings.extraTags().stream().mapToInt(Integer::intValue))
+                .toArray();
     }
 
     /** The result is valid until the next call. */

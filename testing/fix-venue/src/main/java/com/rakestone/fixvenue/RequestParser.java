@@ -3,14 +3,19 @@ package com.rakestone.fixvenue;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.rakestone.config.FixVenueSettings;
+import com.rakestone.protocol.ExtraFields;
 import com.rakestone.protocol.FixOrderId;
 import com.rakestone.protocol.Names;
 import com.rakestone.protocol.OrderInstructions;
 import com.rakestone.protocol.OrderInstructions.Field;
 import com.rakestone.protocol.Scale;
 import com.rakestone.venue.ledger.LedgerRowType;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import quickfix.FieldMap;
 import quickfix.FieldNotFound;
+import quickfix.Group;
 import quickfix.IncorrectTagValue;
 import quickfix.Message;
 import quickfix.UnsupportedMessageType;
@@ -26,11 +31,13 @@ import quickfix.field.Symbol;
 /** Decodes requests on any thread. QuickFIX/J answers each exception with a Reject or a BusinessMessageReject. */
 final class RequestParser {
     private final Map<Field, Integer> instructionTags;
+    private final Set<Integer> extraTags;
 
     private final ListedScales scales;
 
     RequestParser(FixVenueSettings settings, ListedScales scales) {
         this.scales = scales;
+        extraTags = Set.copyOf(settings.extraTags());
         instructionTags = Map.of(
                 Field.TRADER_TAG, settings.traderTag(),
                 Field.ALGORITHM_TAG, settings.algorithmTag(),
@@ -87,7 +94,29 @@ final class RequestParser {
                 instructions = instructions.withText(entry.getKey(), text);
             }
         }
-        return instructions;
+        if (extraTags.isEmpty()) {
+            return instructions;
+        }
+        ExtraFields fields = new ExtraFields();
+        collectExtraFields(message, fields);
+        return instructions.withExtraFields(fields);
+    }
+
+    /** QuickFIX/J orders a body's fields by their tags, and an entry's fields by its dictionary. */
+    private void collectExtraFields(FieldMap source, ExtraFields target) throws IncorrectTagValue {
+        for (quickfix.Field<?> field : (Iterable<quickfix.Field<?>>) source::iterator) {
+            if (!extraTags.contains(field.getTag())) {
+                continue;
+            }
+            try {
+                target.addField(field.getTag(), field.getObject().toString());
+            } catch (IllegalArgumentException invalid) {
+                throw new IncorrectTagValue(field.getTag(), field.getObject().toString());
+            }
+            for (Group entry : source.hasGroup(field.getTag()) ? source.getGroups(field.getTag()) : List.<Group>of()) {
+                collectExtraFields(entry, target);
+            }
+        }
     }
 
     static void parseOrderId(Message message, int tag, FixOrderId id) throws FieldNotFound, IncorrectTagValue {

@@ -119,6 +119,7 @@ public final class RandomOptions {
                                 "symbols=" + (random.nextBoolean() ? "['AAA=BBB', 'BBB=B.N']" : "[]"),
                                 "max_gap_fill_number=" + (isMixed ? 10_000 : 100),
                                 "allow_unprotected_orders=" + !isMixed,
+                                "extra_tags=" + RandomOrderTypes.EXTRA_TAGS,
                                 "trader_tag=5001",
                                 "algorithm_tag=5002",
                                 "user_tag=5003"));

@@ -1,6 +1,7 @@
 package com.rakestone.simulation;
 
 import com.rakestone.checker.history.TraceRow;
+import com.rakestone.protocol.ExtraFields;
 import com.rakestone.protocol.OrderInstructions;
 import com.rakestone.protocol.OrderTerms;
 import com.rakestone.protocol.OrderType;
@@ -13,7 +14,19 @@ import java.util.random.RandomGenerator;
 
 /** Turns a limit order into any order whose terms do not conflict. */
 final class RandomOrderTypes {
+    static final List<Integer> EXTRA_TAGS = List.of(58, 9001);
+
     private RandomOrderTypes() {}
+
+    /** A simulated venue denies them. The tags ascend, as in a FIX venue's ledger. */
+    static void drawExtraFields(RandomGenerator random, TraceRow order) {
+        ExtraFields fields = new ExtraFields();
+        for (int tag : EXTRA_TAGS.subList(random.nextInt(EXTRA_TAGS.size()), EXTRA_TAGS.size())) {
+            fields.addField(tag, Long.toHexString(random.nextLong()).repeat(random.nextInt(1, 8)));
+        }
+        order.instructions = Objects.requireNonNullElse(order.instructions, OrderInstructions.NONE)
+                .withExtraFields(fields);
+    }
 
     /** A venue that does not allow an unprotected order denies it. */
     static void drawType(RandomGenerator random, TraceRow order, long referencePrice) {

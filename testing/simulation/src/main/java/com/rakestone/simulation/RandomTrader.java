@@ -209,6 +209,17 @@ final class RandomTrader implements ClusterListener {
             RandomOrderTypes.drawType(
                     random, order, cluster.getSymbol(order.symbol).referencePrice());
         }
+        if (hasInstructions
+                && random.nextInt(
+                                cluster.getConfiguration()
+                                                .getVenue(order.venue)
+                                                .fix()
+                                                .isPresent()
+                                        ? 4
+                                        : 50)
+                        == 0) {
+            RandomOrderTypes.drawExtraFields(random, order);
+        }
         if (!order.hasLimitPrice()) {
             unpricedIds.add(order.clientOrderId);
         }
@@ -282,6 +293,8 @@ final class RandomTrader implements ClusterListener {
         if (retry.quantity != 0 && random.nextInt(4) == 0 && !hasConsecutiveIds) {
             if (retry.action == Action.NEW && random.nextBoolean()) {
                 retry.instructions = drawInstructions();
+            } else if (retry.action == Action.NEW && hasInstructions && random.nextBoolean()) {
+                RandomOrderTypes.drawExtraFields(random, retry);
             } else {
                 retry.quantity++;
             }

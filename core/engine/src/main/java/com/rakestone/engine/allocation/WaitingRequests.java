@@ -2,7 +2,6 @@ package com.rakestone.engine.allocation;
 
 import static com.rakestone.engine.state.WaitingRequestTable.ARRIVAL_INDEX;
 import static com.rakestone.engine.state.WaitingRequestTable.ARRIVAL_TIME_NS;
-import static com.rakestone.engine.state.WaitingRequestTable.FRAME;
 
 import com.rakestone.engine.state.EntryContext;
 import com.rakestone.engine.state.GroupTable;
@@ -43,7 +42,7 @@ public final class WaitingRequests {
     private final WaitingRequestTable queue;
     private final RequestProcessor processor;
     private final RequestDependencies dependencies;
-    private final UnsafeBuffer frame = new UnsafeBuffer(new byte[FRAME.getLength()]);
+    private final UnsafeBuffer frame = new UnsafeBuffer(new byte[WaitingRequestTable.FRAME_LENGTH]);
 
     public WaitingRequests(Allocations allocations, RequestProcessor processor) {
         AllocationContext shared = allocations.getContext();
@@ -115,7 +114,7 @@ public final class WaitingRequests {
     private void shrinkQueue() {
         Int2IntCounterMap countsByStrategy = new Int2IntCounterMap(0);
         for (int row = queue.getOldest(); row != SlotTable.NO_ROW; row = queue.getNext(row)) {
-            queue.getBytes(row, FRAME, frame.byteArray(), 0);
+            queue.copyFrame(row, frame.byteArray());
             countsByStrategy.incrementAndGet(dependencies.wrapRequest(frame, 0));
         }
         int minCount = queue.size() / countsByStrategy.size() / 2;
@@ -136,7 +135,7 @@ public final class WaitingRequests {
             long arrivalIndex = queue.get(row, ARRIVAL_INDEX);
             long arrivalTimeNs = queue.get(row, ARRIVAL_TIME_NS);
             boolean isDeferred = queue.isSet(row, WaitingRequestTable.IS_DEFERRED);
-            queue.getBytes(row, FRAME, frame.byteArray(), 0);
+            queue.copyFrame(row, frame.byteArray());
             queue.removeOldest();
             int strategyId = dependencies.wrapRequest(frame, 0);
             boolean isExpired = position < expiredCount
@@ -169,7 +168,7 @@ public final class WaitingRequests {
         queue.set(row, ARRIVAL_INDEX, arrivalIndex);
         queue.set(row, ARRIVAL_TIME_NS, arrivalTimeNs);
         queue.setFlag(row, WaitingRequestTable.IS_DEFERRED, checks.isDeferred());
-        queue.setBytes(row, FRAME, frame, 0);
+        queue.setFrame(row, frame);
         dependencies.blockDependents();
     }
 }

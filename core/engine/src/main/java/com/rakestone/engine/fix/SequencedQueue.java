@@ -196,8 +196,18 @@ final class SequencedQueue implements OutboundQueue {
                 putOrderQuantity(order, target);
             }
         }
+        if (OrderTerms.hasInstructions(RequestRecord.getAttributes(target.getWords(), target.getOffset()))) {
+            copyExtraFields(state.requests.getInt(request, RequestTable.ORDER), target);
+        }
         if (isResent && !mayResend(request, slot, target.getType())) {
             RequestRecord.markWithheld(target.getWords(), target.getOffset());
+        }
+    }
+
+    /** A cancel has none, so that it is the same once its order's row is gone. */
+    private void copyExtraFields(int order, OutboundMessage target) {
+        if (target.getType() != OutboundMessage.Type.CANCEL && state.orders.extraFields.hasFields(order)) {
+            state.orders.extraFields.copyFields(order, target.claimExtraFields());
         }
     }
 

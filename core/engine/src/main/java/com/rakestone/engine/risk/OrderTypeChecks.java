@@ -5,8 +5,10 @@ import static com.rakestone.engine.table.SlotTable.NO_ROW;
 import com.rakestone.engine.state.Candidate;
 import com.rakestone.engine.state.OrderTable;
 import com.rakestone.engine.state.State;
+import com.rakestone.engine.state.StrategyTable;
 import com.rakestone.engine.state.SymbolTable;
 import com.rakestone.engine.state.VenueFeatureTable;
+import com.rakestone.protocol.ExtraFields;
 import com.rakestone.protocol.InvalidOrders;
 import com.rakestone.protocol.OrderFeature;
 import com.rakestone.protocol.OrderTerms;
@@ -44,7 +46,9 @@ public final class OrderTypeChecks {
         if (OrderTypeFields.findConflict(instructions, timeInForce, candidate.quantity, candidate.price) != null) {
             return deny(InvalidOrders.CONFLICTING_TERMS);
         }
-        if (!checkFeatures(candidate) || !checkAmounts(candidate.symbolId, instructions)) {
+        if (!checkFeatures(candidate)
+                || !checkExtraFields(candidate)
+                || !checkAmounts(candidate.symbolId, instructions)) {
             return false;
         }
         if (OrderTypeFields.getOrderType(instructions).hasLimitPrice()) {
@@ -91,6 +95,31 @@ public final class OrderTypeChecks {
         long missingMask = featureMask & ~state.venueFeatures.get(venue, VenueFeatureTable.FEATURE_MASK);
         return missingMask == 0
                 || outcome.deny(Reason.INVALID_ORDER, 0, InvalidOrders.UNSUPPORTED_FEATURE, missingMask);
+    }
+
+    private boolean checkExtraFields(Candidate candidate) {
+        ExtraFields fields = candidate.extraFields;
+        if (fields.isEmpty()) {
+            return true;
+        }
+        if (fields.findProblem() != null) {
+            return deny(InvalidOrders.INVALID_EXTRA_FIELDS);
+        }
+        int venue = state.venueFeatures.findVenue(OrderTerms.getVenueId(candidate.attributes));
+        if (venue == NO_ROW) {
+            return outcome.deny(Reason.SESSION_DOWN);
+        }
+        for (int offset = 0; offset < fields.getLength(); offset = fields.getNextOffset(offset)) {
+            if (!state.venueFeatures.permitsTag(venue, fields.getTag(offset))) {
+                return outcome.deny(Reason.INVALID_ORDER, 0, InvalidOrders.UNPERMITTED_TAG, fields.getTag(offset));
+            }
+        }
+        // A strategy's open orders are an upper bound of those with extra fields.
+        long limit = CapacityShares.computeLimit(
+                state.group,
+                state.venueFeatures.get(venue, VenueFeatureTable.MAX_ORDERS_WITH_EXTRA_FIELDS),
+                state.strategies.get(candidate.strategyId, StrategyTable.OPEN_ORDER_COUNT));
+        return outcome.checkLimit(Reason.CAPACITY, limit, state.orders.extraFields.size(), 1);
     }
 
     private boolean checkAmounts(int symbolId, byte[] instructions) {

@@ -37,6 +37,7 @@ public final class AllocationState {
                 .addTable("holders", holders)
                 .addTable("answers", answers)
                 .addTable("waiting_requests", waitingRequests)
+                .addTable("waiting_request_tails", waitingRequests.tails)
                 .addTable("blocked_ids", blockedIds)
                 .addTable("unsettled", unsettled)
                 .addTable("postponed_recalls", postponedRecalls)

@@ -1,5 +1,6 @@
 package com.rakestone.engine.state;
 
+import com.rakestone.protocol.ExtraFields;
 import com.rakestone.protocol.OrderInstructions;
 import com.rakestone.protocol.OrderTerms;
 
@@ -28,6 +29,9 @@ public final class Candidate {
 
     /** Valid only in a new order for which {@link OrderTerms#hasInstructions} holds. */
     public final byte[] instructions = new byte[OrderInstructions.LENGTH];
+
+    /** Valid whenever {@link #instructions} are. */
+    public final ExtraFields extraFields = new ExtraFields();
 
     /** The value of one unit at the highest price at which the candidate can fill, in the currency of the limits. */
     public long valuationPrice;

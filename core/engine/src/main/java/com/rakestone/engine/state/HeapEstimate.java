@@ -55,6 +55,11 @@ public final class HeapEstimate {
         return rangeCount * SAMPLE.shedRanges.getBytesPerRow() * 3 / 2;
     }
 
+    /** The table grows by half, and has a second copy meanwhile. */
+    public static long computeExtraFieldBytes(long orderCount) {
+        return orderCount * SAMPLE.orders.extraFields.getBytesPerRow() * 5 / 2;
+    }
+
     /** Counts the permissions that exist, because no capacity bounds them. Their tables grow by half. */
     public static long computePermissionBytes(long permissionCount, long formerPermissionCount) {
         return (permissionCount + formerPermissionCount)

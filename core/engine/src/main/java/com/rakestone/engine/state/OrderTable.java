@@ -49,6 +49,7 @@ public final class OrderTable extends KeyedTable {
 
     public final OrderExtensionTable extensions;
     public final OrderInstructionTable instructions;
+    public final ExtraFieldTable extraFields = new ExtraFieldTable();
 
     OrderTable(int initialCapacity) {
         super(LAYOUT, initialCapacity);
@@ -81,6 +82,9 @@ public final class OrderTable extends KeyedTable {
         endWrite(row, sumDigestTerms(words, offset));
         if (OrderTerms.hasInstructions(order.attributes)) {
             instructions.setInstructions(row, order.instructions);
+            if (!order.extraFields.isEmpty()) {
+                extraFields.putFields(row, order.extraFields);
+            }
         }
         return row;
     }
@@ -92,6 +96,7 @@ public final class OrderTable extends KeyedTable {
         }
         if (OrderTerms.hasInstructions(getAttributes(order))) {
             instructions.clearRow(order);
+            extraFields.removeBytes(order);
         }
         releaseIndexedRow(order);
         preserveRow(order);

@@ -4,9 +4,11 @@ import com.rakestone.engine.table.BytesColumn;
 import com.rakestone.engine.table.Column;
 import com.rakestone.engine.table.RowLayout;
 import com.rakestone.engine.table.SlotTable;
+import com.rakestone.protocol.ExtraFields;
 import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.OrderInstructions;
 import com.rakestone.protocol.sbe.DeadlineOrderEntryDecoder;
+import org.agrona.DirectBuffer;
 
 /** A FIFO queue of the strategy requests that wait for allocation, or for an earlier request that does. */
 public final class WaitingRequestTable extends SlotTable {
@@ -23,11 +25,27 @@ public final class WaitingRequestTable extends SlotTable {
 
     public static final Column ARRIVAL_INDEX = LAYOUT.addLong("arrival_index");
     public static final Column ARRIVAL_TIME_NS = LAYOUT.addLong("arrival_time_ns");
-    public static final BytesColumn FRAME = LAYOUT.addBytes(
+    static final BytesColumn FRAME = LAYOUT.addBytes(
             "frame", Frame.HEADER_LENGTH + DeadlineOrderEntryDecoder.BLOCK_LENGTH + OrderInstructions.LENGTH);
+
+    /** Of the longest entry, with its padding. */
+    public static final int FRAME_LENGTH = FRAME.getLength() + ExtraFields.MAX_LENGTH;
+
+    final ExtraFieldTable tails = new ExtraFieldTable();
 
     WaitingRequestTable() {
         super(LAYOUT, 0);
+    }
+
+    /** {@code frame} wraps an array of {@link #FRAME_LENGTH} bytes. */
+    public void setFrame(int row, DirectBuffer frame) {
+        setBytes(row, FRAME, frame, 0);
+        tails.putFrameTail(row, frame.byteArray(), FRAME.getLength());
+    }
+
+    public void copyFrame(int row, byte[] frame) {
+        getBytes(row, FRAME, frame, 0);
+        tails.copyFrameTail(row, frame, FRAME.getLength());
     }
 
     public int getOldest() {
@@ -57,6 +75,7 @@ public final class WaitingRequestTable extends SlotTable {
     public void removeOldest() {
         int oldest = getOldest();
         set(NO_ROW, NEXT, get(oldest, NEXT));
+        tails.removeBytes(oldest);
         freeRow(oldest);
         if (size() == 0) {
             set(NO_ROW, TAIL, NO_ROW);

@@ -3,6 +3,7 @@ package com.rakestone.engine.strategy;
 import static com.rakestone.engine.table.Hashes.combineHash;
 
 import com.rakestone.protocol.EventHistory;
+import com.rakestone.protocol.ExtraFields;
 import com.rakestone.protocol.LittleEndian;
 import com.rakestone.protocol.NameTable;
 import com.rakestone.protocol.OrderInstructions;
@@ -49,6 +50,15 @@ public final class Fingerprints {
     /** Extends a result of {@link #hashReplace}. */
     public static long addScale(long fingerprint, int scaleCode) {
         return scaleCode == Scale.DEFAULT_CODE ? fingerprint : toFingerprint(combineHash(fingerprint, scaleCode));
+    }
+
+    /** Extends a result of {@link #addInstructions}. */
+    public static long addExtraFields(long fingerprint, ExtraFields fields) {
+        long hash = fingerprint;
+        for (int offset = 0; offset < fields.getLength(); offset += Long.BYTES) {
+            hash = combineHash(hash, LittleEndian.getLong(fields.getBytes(), offset));
+        }
+        return toFingerprint(hash);
     }
 
     /** Version 1 used the 31 bits of {@link NameTable#computeHash}, which collide among some 50,000 names. */

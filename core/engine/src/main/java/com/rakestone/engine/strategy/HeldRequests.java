@@ -73,7 +73,7 @@ public final class HeldRequests {
         }
         queues.appendRequest(strategyId, frame);
         releaseRequests(strategyId, RELEASES_PER_ARRIVAL);
-        if (queues.size() > HeldRequestTable.MAX_ROW_COUNT) {
+        if (queues.isOverfull()) {
             takeStep();
         }
         return true;

@@ -158,6 +158,7 @@ final class OrderAdmission {
         setTerms(entry, entry.attributes);
         if (entry.hasInstructions) {
             System.arraycopy(entry.instructions, 0, candidate.instructions, 0, OrderInstructions.LENGTH);
+            candidate.extraFields.copyFrom(entry.extraFields);
         }
         candidate.position = state.positions.findRow(candidate.accountId, candidate.symbolId);
         if (candidate.position == NO_ROW) {

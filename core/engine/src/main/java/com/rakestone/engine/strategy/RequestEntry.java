@@ -4,6 +4,7 @@ import static com.rakestone.protocol.LittleEndian.getInt;
 import static com.rakestone.protocol.LittleEndian.getLong;
 import static com.rakestone.protocol.LittleEndian.getUnsignedShort;
 
+import com.rakestone.protocol.ExtraFields;
 import com.rakestone.protocol.NameTable;
 import com.rakestone.protocol.OrderInstructions;
 import com.rakestone.protocol.OrderTerms;
@@ -39,6 +40,7 @@ public final class RequestEntry {
     boolean hasInstructions;
 
     final byte[] instructions = new byte[OrderInstructions.LENGTH];
+    final ExtraFields extraFields = new ExtraFields();
 
     public int accountId;
 
@@ -97,6 +99,8 @@ public final class RequestEntry {
         if (length > blockLength) {
             hasInstructions = true;
             System.arraycopy(bytes, offset + blockLength, instructions, 0, OrderInstructions.LENGTH);
+            int extraOffset = blockLength + OrderInstructions.LENGTH;
+            extraFields.setBytes(bytes, offset + extraOffset, length - extraOffset);
             scaleCode = Byte.toUnsignedInt(instructions[OrderInstructions.SCALE_OFFSET]);
         }
         return this;

@@ -284,6 +284,9 @@ public final class RequestHandler {
                 entry.sendDeadlineNs,
                 entry.accountId < 0 ? entry.accountHash : state.accounts.getLongNameHash(entry.accountId),
                 symbolId < 0 ? entry.symbolHash : state.symbols.getLongNameHash(symbolId));
-        return entry.hasInstructions ? Fingerprints.addInstructions(hash, entry.instructions, 0) : hash;
+        return entry.hasInstructions
+                ? Fingerprints.addExtraFields(
+                        Fingerprints.addInstructions(hash, entry.instructions, 0), entry.extraFields)
+                : hash;
     }
 }

@@ -77,7 +77,7 @@ public final class SessionHandler {
         if (sessions.isConfigured(entry.sessionId())) {
             services.state()
                     .venueFeatures
-                    .setFeatures(sessions.getInt(entry.sessionId(), SessionTable.VENUE_ID), entry.featureMask());
+                    .setFeatures(sessions.getInt(entry.sessionId(), SessionTable.VENUE_ID), entry);
         }
     }
 

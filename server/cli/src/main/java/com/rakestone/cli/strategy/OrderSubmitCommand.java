@@ -10,6 +10,7 @@ import com.rakestone.protocol.Scale;
 import com.rakestone.protocol.sbe.Side;
 import com.rakestone.protocol.sbe.TimeInForce;
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -65,6 +66,12 @@ final class OrderSubmitCommand extends RequestCommand {
     @Option(names = "--user-tag", paramLabel = "TEXT", converter = Tag.class)
     String userTag = "";
 
+    @Option(
+            names = "--extra-field",
+            paramLabel = "TAG=VALUE",
+            description = "A FIX field whose tag the venue's extra_tags has. Repeat it, in the order of the message.")
+    List<String> extraFields = new ArrayList<>();
+
     @Override
     int sendRequest(GatewayClient client, long clientOrderId) {
         client.submitOrder(createOrder(queryScale(client, venue, symbol)).setClientOrderId(clientOrderId));
@@ -79,9 +86,19 @@ final class OrderSubmitCommand extends RequestCommand {
                 (groupId, event) -> {});
     }
 
+    private NewOrder addExtraFields(NewOrder order) {
+        for (String field : extraFields) {
+            if (!field.matches("\\d{1,5}=.*")) {
+                throw new InvalidInputException("--extra-field '" + field + "' must have the format TAG=VALUE");
+            }
+            String[] tagAndValue = field.split("=", 2);
+            order.addExtraField(Integer.parseInt(tagAndValue[0]), tagAndValue[1]);
+        }
+        return order;
+    }
+
     private NewOrder createOrder(Scale scale) {
-        return typeOptions
-                .createOrder(scale)
+        return addExtraFields(typeOptions.createOrder(scale))
                 .setVenue(venue)
                 .setAccount(account == null ? getOnlyAccount() : account)
                 .setSymbol(symbol)

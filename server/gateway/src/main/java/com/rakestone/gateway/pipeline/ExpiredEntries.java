@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.LittleEndian;
-import com.rakestone.protocol.OrderInstructions;
 import com.rakestone.protocol.sbe.DeadlineOrderEntryEncoder;
 import com.rakestone.protocol.sbe.ExpiredOrderEntryEncoder;
 import com.rakestone.protocol.sbe.ExpiredReplaceEntryEncoder;
@@ -33,9 +32,12 @@ public final class ExpiredEntries {
     public static DirectBuffer convertFrame(DirectBuffer buffer, int frameOffset, long ageNs, long maxAgeNs) {
         boolean isReplace = Frame.getType(buffer, frameOffset) == ReplaceEntryEncoder.TEMPLATE_ID;
         int bodyLength = Frame.getBodyLength(buffer, frameOffset);
-        int instructionsLength = bodyLength > DeadlineOrderEntryEncoder.BLOCK_LENGTH ? OrderInstructions.LENGTH : 0;
-        int suffixLength = isReplace ? bodyLength - ReplaceEntryEncoder.BLOCK_LENGTH : instructionsLength;
-        int fieldsLength = bodyLength - suffixLength;
+        int fieldsLength = switch (Frame.getType(buffer, frameOffset)) {
+            case ReplaceEntryEncoder.TEMPLATE_ID -> ReplaceEntryEncoder.BLOCK_LENGTH;
+            case DeadlineOrderEntryEncoder.TEMPLATE_ID -> DeadlineOrderEntryEncoder.BLOCK_LENGTH;
+            default -> NewOrderEntryEncoder.BLOCK_LENGTH;
+        };
+        int suffixLength = bodyLength - fieldsLength;
         int blockLength = isReplace ? ExpiredReplaceEntryEncoder.BLOCK_LENGTH : ExpiredOrderEntryEncoder.BLOCK_LENGTH;
         byte[] frame = new byte[Frame.HEADER_LENGTH + blockLength + suffixLength];
         int type = isReplace ? ExpiredReplaceEntryEncoder.TEMPLATE_ID : ExpiredOrderEntryEncoder.TEMPLATE_ID;

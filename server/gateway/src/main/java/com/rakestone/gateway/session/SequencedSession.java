@@ -145,7 +145,7 @@ public final class SequencedSession {
         resendRequests.startNumbering();
         readMonitor.reset();
         logouts.startConnection();
-        journal.appendFeatures(settings.featureMask());
+        journal.appendFeatures(settings.features());
         appendControl(SessionControlType.CONNECT, logonNumber);
         if (!settings.resendsOrders()) {
             appendControl(SessionControlType.NO_RESENDS, 0);

@@ -1,5 +1,6 @@
 package com.rakestone.gateway.session;
 
+import com.rakestone.protocol.VenueFeatures;
 import com.rakestone.protocol.sbe.SequenceResetPolicy;
 
 /**
@@ -10,7 +11,6 @@ import com.rakestone.protocol.sbe.SequenceResetPolicy;
  * @param resendsOrders false for a venue that rejects resent orders and replaces, which are then gap-filled
  * @param maxResendCount the most messages that one ResendRequest asks for
  * @param sendsOrderIds whether cancels and replaces need the venue's OrderID
- * @param featureMask see {@link SessionJournal#appendFeatures}
  */
 public record SequencedSessionSettings(
         int heartbeatIntervalMs,
@@ -20,4 +20,4 @@ public record SequencedSessionSettings(
         boolean resendsOrders,
         int maxResendCount,
         boolean sendsOrderIds,
-        int featureMask) {}
+        VenueFeatures features) {}

@@ -5,8 +5,8 @@ import com.rakestone.gateway.pipeline.ChunkQueue;
 import com.rakestone.protocol.AnswerRunWriter;
 import com.rakestone.protocol.InboundMessage;
 import com.rakestone.protocol.InboundMessageCodec;
-import com.rakestone.protocol.OrderFeature;
 import com.rakestone.protocol.ReportRunWriter;
+import com.rakestone.protocol.VenueFeatures;
 import com.rakestone.protocol.VenueReport;
 import com.rakestone.protocol.sbe.AnswerRunEntryEncoder;
 import com.rakestone.protocol.sbe.ExecutionReportEntryEncoder;
@@ -155,9 +155,9 @@ public final class SessionJournal {
         return entries.claimMessage(encoder);
     }
 
-    /** Declares the mask of each {@link OrderFeature} that the venue's orders may have. Until then, an order with any is denied. */
-    public void appendFeatures(int featureMask) {
-        claimEntry(new VenueFeaturesEntryEncoder()).featureMask(featureMask).sessionId(sessionId);
+    /** Until an adapter has declared its venue's features, an order with any is denied. */
+    public void appendFeatures(VenueFeatures features) {
+        features.encodeFields(claimEntry(new VenueFeaturesEntryEncoder())).sessionId(sessionId);
     }
 
     void appendWithheldRequest(long requestNumber) {

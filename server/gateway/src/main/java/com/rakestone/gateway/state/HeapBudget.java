@@ -93,10 +93,23 @@ public record HeapBudget(Capacities preallocation, long maxHeapBytes) {
                     .count();
             long groupBytes = new HeapBudget(topology.capacities(), Long.MAX_VALUE)
                     .computeRequiredBytes(
-                            topology.capacities(), sessions.size(), fixSessionCount, countSharingGroups(topology), 0);
+                            topology.capacities(),
+                            sessions.size(),
+                            fixSessionCount,
+                            countSharingGroups(topology),
+                            estimateExtraFieldBytes(configuration));
             maxBytes = Math.max(maxBytes, groupBytes);
         }
         return maxBytes;
+    }
+
+    /** Returns 0 unless a venue permits extra fields. */
+    public static long estimateExtraFieldBytes(ClusterConfiguration configuration) {
+        return Engine.estimateExtraFieldBytes(configuration.venues().stream()
+                .flatMap(venue -> venue.fix().stream())
+                .mapToInt(settings -> settings.extraTags().isEmpty() ? 0 : settings.maxOrdersWithExtraFields())
+                .max()
+                .orElse(0));
     }
 
     private long computeRequiredBytes(

@@ -8,7 +8,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The memory of one stage's {@link RequestBacklog}s. It is off the heap, so that no collection copies a backlog. */
 final class BlockPool {
-    private static final int MIN_BLOCK_LENGTH = 256;
+    /** Holds the longest request, an order with extra fields. */
+    private static final int MIN_BLOCK_LENGTH = 512;
+
     private static final int MAX_BLOCK_COUNT = 4096;
 
     private final Deque<UnsafeBuffer> freeBlocks = new ArrayDeque<>();

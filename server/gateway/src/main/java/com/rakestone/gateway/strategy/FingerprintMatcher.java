@@ -2,6 +2,7 @@ package com.rakestone.gateway.strategy;
 
 import com.rakestone.engine.strategy.Fingerprints;
 import com.rakestone.engine.strategy.RequestEntry;
+import com.rakestone.protocol.ExtraFields;
 import com.rakestone.protocol.NameTable;
 import com.rakestone.protocol.OrderTerms;
 import com.rakestone.protocol.sbe.CancelAllDecoder;
@@ -19,12 +20,12 @@ final class FingerprintMatcher {
     private final ReplaceOrderDecoder replace = new ReplaceOrderDecoder();
     private final RequestEntry fields = new RequestEntry();
 
-    /** {@code type} and {@code body} are those of a {@link Request}. */
-    boolean matchesRequest(long fingerprint, int type, DirectBuffer body) {
+    /** The last three parameters are those of a {@link Request}. */
+    boolean matchesRequest(long fingerprint, int type, DirectBuffer body, ExtraFields extraFields) {
         return (fingerprint == Fingerprints.SHED_REQUEST && type != CancelAllDecoder.TEMPLATE_ID)
                 || switch (type) {
                     case ShedRunDecoder.TEMPLATE_ID -> false;
-                    case NewOrderDecoder.TEMPLATE_ID -> matchesNewOrder(fingerprint, body);
+                    case NewOrderDecoder.TEMPLATE_ID -> matchesNewOrder(fingerprint, body, extraFields);
                     case CancelOrderDecoder.TEMPLATE_ID -> {
                         cancel.wrap(body, 0, CancelOrderDecoder.BLOCK_LENGTH, 0);
                         yield fingerprint == Fingerprints.hashCancel(cancel.origClientOrderId());
@@ -45,7 +46,7 @@ final class FingerprintMatcher {
      * An outcome does not record the version that stored it, so every version's fingerprint matches. An order whose
      * instructions were not journaled was denied for their flag, whatever they were.
      */
-    private boolean matchesNewOrder(long fingerprint, DirectBuffer body) {
+    private boolean matchesNewOrder(long fingerprint, DirectBuffer body, ExtraFields extraFields) {
         newOrder.wrap(body, 0, NewOrderDecoder.BLOCK_LENGTH, 0);
         // The entry has these bytes unchanged. The decoder would map every undefined code to one constant.
         fields.attributes =
@@ -68,9 +69,11 @@ final class FingerprintMatcher {
                 || fingerprint == version1Fingerprint
                 || (OrderTerms.hasInstructions(fields.attributes)
                         && fingerprint
-                                == Fingerprints.addInstructions(
-                                        currentFingerprint,
-                                        body.byteArray(),
-                                        NewOrderDecoder.instructionsEncodingOffset()));
+                                == Fingerprints.addExtraFields(
+                                        Fingerprints.addInstructions(
+                                                currentFingerprint,
+                                                body.byteArray(),
+                                                NewOrderDecoder.instructionsEncodingOffset()),
+                                        extraFields));
     }
 }

@@ -1,5 +1,6 @@
 package com.rakestone.gateway.strategy;
 
+import com.rakestone.protocol.ExtraFields;
 import com.rakestone.protocol.LittleEndian;
 import com.rakestone.protocol.OrderTerms;
 import com.rakestone.protocol.Scale;
@@ -10,9 +11,12 @@ import com.rakestone.protocol.sbe.ReplaceOrderDecoder;
 import com.rakestone.protocol.sbe.ShedRunDecoder;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** A reusable copy of a strategy's request. One copy costs less than reading each field from the receive buffer. */
 class Request {
+    private static final ExtraFields NO_EXTRA_FIELDS = new ExtraFields();
+
     /** A new order is the longest request. */
     final byte[] bytes = new byte[NewOrderDecoder.BLOCK_LENGTH];
 
@@ -21,6 +25,9 @@ class Request {
 
     /** Whether it is a new order that announces instructions and has them. */
     boolean hasInstructions;
+
+    /** Is allocated for the first order that has any. It is valid only with {@link #hasInstructions}. */
+    private @Nullable ExtraFields extraFields;
 
     /** On the gateway's clock. */
     long creationTimeNs;
@@ -36,7 +43,8 @@ class Request {
         return switch (type) {
             case NewOrderDecoder.TEMPLATE_ID ->
                 bodyLength == NewOrderDecoder.instructionsEncodingOffset()
-                        || bodyLength == NewOrderDecoder.BLOCK_LENGTH
+                        || (bodyLength >= NewOrderDecoder.BLOCK_LENGTH
+                                && bodyLength <= NewOrderDecoder.BLOCK_LENGTH + ExtraFields.MAX_LENGTH)
                         || bodyLength == NewOrderDecoder.creationTimeNsEncodingOffset();
             case CancelOrderDecoder.TEMPLATE_ID -> bodyLength == CancelOrderDecoder.BLOCK_LENGTH;
             case ReplaceOrderDecoder.TEMPLATE_ID ->
@@ -58,6 +66,9 @@ class Request {
         hasInstructions = length >= bytes.length
                 && type == NewOrderDecoder.TEMPLATE_ID
                 && (bytes[NewOrderDecoder.timeInForceEncodingOffset()] & OrderTerms.INSTRUCTIONS_FLAG) != 0;
+        if (hasInstructions && (length > bytes.length || extraFields != null)) {
+            claimExtraFields().setBytes(buffer, offset + bytes.length, length - bytes.length);
+        }
     }
 
     final void copyFrom(Request source) {
@@ -67,6 +78,21 @@ class Request {
         hasInstructions = source.hasInstructions;
 
         System.arraycopy(source.bytes, 0, bytes, 0, source.getLength());
+        if (hasInstructions && (source.extraFields != null || extraFields != null)) {
+            claimExtraFields().copyFrom(source.getExtraFields());
+        }
+    }
+
+    /** Returns the fields that follow {@link #getLength} bytes. The caller must not modify them. */
+    final ExtraFields getExtraFields() {
+        return hasInstructions && extraFields != null ? extraFields : NO_EXTRA_FIELDS;
+    }
+
+    private ExtraFields claimExtraFields() {
+        if (extraFields == null) {
+            extraFields = new ExtraFields();
+        }
+        return extraFields;
     }
 
     /** Returns a length that covers the fields of its type. */

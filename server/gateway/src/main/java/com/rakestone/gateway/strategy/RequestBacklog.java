@@ -1,5 +1,6 @@
 package com.rakestone.gateway.strategy;
 
+import com.rakestone.protocol.ExtraFields;
 import com.rakestone.protocol.sbe.CancelOrderDecoder;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -72,7 +73,8 @@ final class RequestBacklog {
 
     /** Returns false if the request must wait in the socket. */
     boolean tryAppendRequest(Request source) {
-        int length = BODY + source.getLength();
+        ExtraFields extraFields = source.getExtraFields();
+        int length = BODY + source.getLength() + extraFields.getLength();
         UnsafeBuffer block = unscannedBlocks.peekLast();
         if (hasMaxUnorderedIds()) {
             return false;
@@ -92,7 +94,10 @@ final class RequestBacklog {
         block.putInt(tailOffset + FLAGS, source.hasHighestId ? HAS_HIGHEST_ID : 0);
         block.putLong(tailOffset + CREATION_TIME, source.creationTimeNs);
         block.putLong(tailOffset + READ_TIME, source.readTimeNs);
-        block.putBytes(tailOffset + BODY, source.bytes, 0, length - BODY);
+        block.putBytes(tailOffset + BODY, source.bytes, 0, source.getLength());
+        if (!extraFields.isEmpty()) {
+            block.putBytes(tailOffset + BODY + source.getLength(), extraFields.getBytes(), 0, extraFields.getLength());
+        }
         tailOffset += length;
         block.putShort(tailOffset + LENGTH, (short) 0);
         addId(source);

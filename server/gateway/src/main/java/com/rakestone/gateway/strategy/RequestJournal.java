@@ -122,7 +122,9 @@ final class RequestJournal {
         ReferenceSnapshot names = referenceData.get();
         int accountId = names.accounts().findId(request.bytes, NewOrderDecoder.accountEncodingOffset());
         int symbolId = names.symbols().findId(request.bytes, NewOrderDecoder.symbolEncodingOffset());
-        int instructionsLength = request.hasInstructions ? OrderInstructions.LENGTH : 0;
+        int instructionsLength = request.hasInstructions
+                ? OrderInstructions.LENGTH + request.getExtraFields().getLength()
+                : 0;
         int offset = claimOrderEntry(scope, request, accountId < 0 || symbolId < 0, ageFields, instructionsLength);
         byte[] bytes = entries.getBytes();
         putInt(bytes, offset + NewOrderEntryEncoder.accountIdEncodingOffset(), accountId);
@@ -194,7 +196,13 @@ final class RequestJournal {
                     NewOrderDecoder.instructionsEncodingOffset(),
                     entries.getBytes(),
                     offset + blockLength,
-                    instructionsLength);
+                    OrderInstructions.LENGTH);
+            System.arraycopy(
+                    request.getExtraFields().getBytes(),
+                    0,
+                    entries.getBytes(),
+                    offset + blockLength + OrderInstructions.LENGTH,
+                    instructionsLength - OrderInstructions.LENGTH);
         }
         return offset;
     }

@@ -60,7 +60,8 @@ final class RetryResponder {
 
     void sendAnswer(QueuedRequest request, Lookup lookup) {
         Event outcome = lookup.getOutcome();
-        boolean isRetry = matcher.matchesRequest(lookup.getFingerprint(), request.type, request.body);
+        boolean isRetry =
+                matcher.matchesRequest(lookup.getFingerprint(), request.type, request.body, request.getExtraFields());
         if (isRetry) {
             retryCount++;
         } else {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.engine.strategy.Fingerprints;
 import com.rakestone.engine.strategy.RequestEntry;
+import com.rakestone.protocol.ExtraFields;
 import com.rakestone.protocol.NameTable;
 import com.rakestone.protocol.sbe.NewOrderEncoder;
 import org.agrona.DirectBuffer;
@@ -33,7 +34,8 @@ class Version1FingerprintTest {
                 new RequestEntry(),
                 NameTable.computeHash(storedOrder, NewOrderEncoder.accountEncodingOffset()),
                 NameTable.computeHash(storedOrder, NewOrderEncoder.symbolEncodingOffset()));
-        return new FingerprintMatcher().matchesRequest(fingerprint, NewOrderEncoder.TEMPLATE_ID, encodeOrder(symbol));
+        return new FingerprintMatcher()
+                .matchesRequest(fingerprint, NewOrderEncoder.TEMPLATE_ID, encodeOrder(symbol), new ExtraFields());
     }
 
     private static DirectBuffer encodeOrder(String symbol) {

@@ -4,6 +4,7 @@ import com.rakestone.checker.history.TraceRow;
 import com.rakestone.client.ResumePoint;
 import com.rakestone.client.StateImage;
 import com.rakestone.protocol.Event;
+import com.rakestone.protocol.ExtraFields;
 import com.rakestone.protocol.OrderInstructions;
 import com.rakestone.simulation.cluster.ObserverNode;
 import com.rakestone.simulation.cluster.SimulatedCluster;
@@ -127,6 +128,7 @@ public final class ObserverCheck implements Invariant {
                 order.price,
                 request.timeInForce,
                 Objects.requireNonNullElse(request.instructions, OrderInstructions.NONE)
-                        .withScale(request.scale));
+                        .withScale(request.scale)
+                        .withExtraFields(new ExtraFields()));
     }
 }

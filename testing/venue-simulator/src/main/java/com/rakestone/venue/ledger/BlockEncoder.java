@@ -2,6 +2,7 @@ package com.rakestone.venue.ledger;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
+import com.rakestone.protocol.ExtraFields;
 import com.rakestone.protocol.NameTable;
 import com.rakestone.protocol.Names;
 import com.rakestone.protocol.OrderInstructions;
@@ -38,6 +39,13 @@ final class BlockEncoder {
         length = Varints.putUnsigned(bytes, length, BlockFormat.INSTRUCTIONS_TAG);
         instructions.copyTo(bytes, length);
         length += OrderInstructions.LENGTH;
+        if (instructions.hasExtraFields()) {
+            ExtraFields fields = instructions.getExtraFields();
+            ensureCapacity(MAX_RECORD_LENGTH + ExtraFields.MAX_LENGTH);
+            length = Varints.putUnsigned(bytes, length, BlockFormat.EXTRA_FIELDS_TAG);
+            System.arraycopy(fields.getBytes(), 0, bytes, length, ExtraFields.MAX_LENGTH);
+            length += ExtraFields.MAX_LENGTH;
+        }
     }
 
     void appendMessage(int sessionId, ByteBuffer message) {

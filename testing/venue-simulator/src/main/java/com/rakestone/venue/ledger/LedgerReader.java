@@ -2,6 +2,7 @@ package com.rakestone.venue.ledger;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
+import com.rakestone.protocol.ExtraFields;
 import com.rakestone.protocol.NameTable;
 import com.rakestone.protocol.Names;
 import com.rakestone.protocol.OrderInstructions;
@@ -118,6 +119,7 @@ public final class LedgerReader implements AutoCloseable {
                 case BlockFormat.ACCOUNT_NAME_TAG -> decodeName(names.accounts());
                 case BlockFormat.SYMBOL_NAME_TAG -> decodeName(names.symbols());
                 case BlockFormat.INSTRUCTIONS_TAG -> decodeInstructions();
+                case BlockFormat.EXTRA_FIELDS_TAG -> decodeExtraFields();
                 case BlockFormat.MESSAGE_TAG -> {
                     decodeMessage();
                     if (isMessageExpected) {
@@ -220,6 +222,15 @@ public final class LedgerReader implements AutoCloseable {
         requireBlockBytes(OrderInstructions.LENGTH);
         row.setInstructions(OrderInstructions.copyOf(buffer.array(), buffer.arrayOffset() + buffer.position()));
         buffer.position(buffer.position() + OrderInstructions.LENGTH);
+    }
+
+    private void decodeExtraFields() {
+        requireBlockBytes(ExtraFields.MAX_LENGTH);
+        byte[] bytes = new byte[ExtraFields.MAX_LENGTH];
+        buffer.get(bytes);
+        ExtraFields fields = new ExtraFields();
+        fields.setPaddedBytes(bytes);
+        row.addExtraFields(fields);
     }
 
     private void decodeName(NameTable table) {

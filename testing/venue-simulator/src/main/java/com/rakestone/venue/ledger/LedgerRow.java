@@ -1,5 +1,6 @@
 package com.rakestone.venue.ledger;
 
+import com.rakestone.protocol.ExtraFields;
 import com.rakestone.protocol.OrderInstructions;
 import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.protocol.sbe.Side;
@@ -32,6 +33,10 @@ public final class LedgerRow {
     public LedgerRow setInstructions(OrderInstructions instructions) {
         this.instructions = instructions;
         return this;
+    }
+
+    void addExtraFields(ExtraFields extraFields) {
+        instructions = instructions.withExtraFields(extraFields);
     }
 
     /** Only a NEW row has any. */

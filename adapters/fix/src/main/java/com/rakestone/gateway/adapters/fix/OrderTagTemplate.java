@@ -3,6 +3,7 @@ package com.rakestone.gateway.adapters.fix;
 import com.rakestone.config.FixField;
 import com.rakestone.config.FixOrderTags;
 import com.rakestone.gateway.adapters.fix.wire.MessageWriter;
+import com.rakestone.protocol.ExtraFields;
 import com.rakestone.protocol.OrderInstructions;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -28,17 +29,33 @@ final class OrderTagTemplate {
                 tags.trailingFields().stream().filter(field -> isIncluded.test(field.tag())));
     }
 
-    /** {@code instructions} is null for an order without any. */
-    void putFields(MessageWriter writer, byte @Nullable [] instructions) {
+    /** {@code instructions} and {@code extraFields} are null for a request without any. Its own parties follow the venue's. */
+    void putFields(MessageWriter writer, byte @Nullable [] instructions, @Nullable ExtraFields extraFields) {
         writer.putFields(leadingFields);
-        if (parties.length > 0) {
-            putParties(writer, instructions);
+        if (parties.length > 0 || extraFields != null) {
+            putParties(writer, instructions, extraFields == null ? 0 : extraFields.countParties());
+            putExtraFields(writer, extraFields, true);
             writer.putFields(trailingFields);
+            putExtraFields(writer, extraFields, false);
         }
     }
 
-    private void putParties(MessageWriter writer, byte @Nullable [] instructions) {
-        int partyCount = 0;
+    /** Writes either the members of the Parties group, or the fields outside it. */
+    private static void putExtraFields(MessageWriter writer, @Nullable ExtraFields fields, boolean selectsParties) {
+        for (int offset = 0; fields != null && offset < fields.getLength(); offset = fields.getNextOffset(offset)) {
+            int tag = fields.getTag(offset);
+            if (ExtraFields.isPartyTag(tag) == selectsParties && tag != ExtraFields.NO_PARTY_IDS) {
+                int valueLength = fields.getNextOffset(offset) - fields.getValueOffset(offset);
+                int targetOffset = writer.startField(tag);
+                System.arraycopy(
+                        fields.getBytes(), fields.getValueOffset(offset), writer.getBytes(), targetOffset, valueLength);
+                writer.endField(targetOffset + valueLength);
+            }
+        }
+    }
+
+    private void putParties(MessageWriter writer, byte @Nullable [] instructions, int extraPartyCount) {
+        int partyCount = extraPartyCount;
         for (Party party : parties) {
             partyCount += trySelectParty(party, instructions) ? 1 : 0;
         }

@@ -78,7 +78,7 @@ final class RequestEncoder {
         if (!isCancel) {
             putTerms(words, offset, orderInstructions, scale);
         }
-        (isCancel ? cancelTags : orderTags).putFields(writer, orderInstructions);
+        (isCancel ? cancelTags : orderTags).putFields(writer, orderInstructions, message.findExtraFields());
     }
 
     void putStatusFields(OutboundMessage message, ReferenceSnapshot referenceData) {
@@ -92,7 +92,7 @@ final class RequestEncoder {
                 message.getArgument());
         putVenueOrderId(message);
         putOrderKey(words, offset, referenceData);
-        statusTags.putFields(writer, orderInstructions);
+        statusTags.putFields(writer, orderInstructions, null);
     }
 
     private void putOrderKey(long[] words, int offset, ReferenceSnapshot referenceData) {

@@ -10,6 +10,7 @@ import com.rakestone.config.SessionConfiguration;
 import com.rakestone.config.VenueConfiguration;
 import com.rakestone.gateway.adapters.fix.log.Credentials;
 import com.rakestone.gateway.session.SequencedSessionSettings;
+import com.rakestone.protocol.VenueFeatures;
 import com.rakestone.protocol.sbe.SequenceResetPolicy;
 import com.rakestone.transport.boringssl.BoringSsl;
 import com.rakestone.transport.tls.TlsCertificate;
@@ -65,7 +66,10 @@ record SessionProfile(
                 venue.possibleDuplicates() != FixVenueSettings.PossibleDuplicates.GAP_FILL,
                 venue.maxResendMessages(),
                 venue.sendOrderId(),
-                OrderTypeEncoder.computeFeatureMask(venue));
+                new VenueFeatures(
+                        OrderTypeEncoder.computeFeatureMask(venue),
+                        venue.extraTags(),
+                        venue.maxOrdersWithExtraFields()));
     }
 
     Credentials toLogCredentials() {

@@ -4,6 +4,7 @@ import static com.rakestone.gateway.adapters.fix.CodecFixture.createProfile;
 import static com.rakestone.gateway.adapters.fix.CodecFixture.createRequest;
 import static com.rakestone.gateway.adapters.fix.CodecFixture.frameBody;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.rakestone.gateway.adapters.fix.wire.Framing;
 import com.rakestone.protocol.FixOrderId;
@@ -205,9 +206,33 @@ class MessageEncoderTest {
         "unsupported_features=[\"at-the-open\"],    '[UNPROTECTED, AT_THE_OPEN]'"
     })
     void configurationRemovesFeatures(String assignment, String expected) {
-        int featureMask =
-                CodecFixture.createProfile(assignment).toSessionSettings().featureMask();
+        int featureMask = CodecFixture.createProfile(assignment)
+                .toSessionSettings()
+                .features()
+                .featureMask();
         assertThat(OrderFeature.listFeatures(~featureMask)).hasToString(expected);
+    }
+
+    @Test
+    void ordersPartiesJoinTheVenuesAndItsOtherFieldsComeLast() {
+        OutboundMessage order = createRequest(OutboundMessage.Type.NEW_ORDER, 1, BUY_DAY, false);
+        order.claimExtraFields()
+                .addField(9001, "u-1")
+                .addField(453, "1")
+                .addField(448, "ANA")
+                .addField(452, "122");
+
+        assertThat(encodeMessage(order)).contains("|59=0|453=1|448=ANA|452=122|9001=u-1|10=");
+        assertThat(encodeMessage(order, "order_tags=['453=1', '448=FIRM', '100=X']", "extra_tags=[453, 448, 9001]"))
+                .contains("|59=0|453=2|448=FIRM|448=ANA|452=122|100=X|9001=u-1|10=");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"'[9001, 38]', tag 38 could change what the risk checks have approved", "[5001], tag 5001 is used twice"
+    })
+    void extraTagsCannotOverrideAnotherField(String tags, String problem) {
+        assertThatThrownBy(() -> CodecFixture.createProfile("user_tag=5001", "extra_tags=" + tags))
+                .hasMessageContaining(problem);
     }
 
     private String encodeInDialect(OutboundMessage.Type type, long clientOrderId) {

@@ -4,6 +4,7 @@ import com.rakestone.engine.api.VenueQueue;
 import com.rakestone.gateway.session.SessionContext;
 import com.rakestone.gateway.session.SessionJournal;
 import com.rakestone.protocol.Names;
+import com.rakestone.protocol.VenueFeatures;
 import com.rakestone.protocol.sbe.BreakCause;
 import com.rakestone.protocol.sbe.SessionReconciledEntryEncoder;
 import com.rakestone.protocol.sbe.SessionResetEntryEncoder;
@@ -214,7 +215,7 @@ final class VenueLogon {
         lastRequestNumber = accepted.lastRequestNumber();
         lastReportSequence = accepted.lastReportSequence();
         maxRequestsPerSecond = accepted.maxRequestsPerSecond();
-        journal.appendFeatures(WithheldOrders.getFeatureMask(connection.getProtocolVersion()));
+        journal.appendFeatures(new VenueFeatures(WithheldOrders.getFeatureMask(connection.getProtocolVersion())));
         statusQuery.setLastReceivedNumber(lastRequestNumber);
         step = SessionStep.REPLAYING;
         if (lastRequestNumber > statusQuery.getLastInDoubtNumber()) {
