@@ -63,7 +63,6 @@ and [missed targets](missed-targets.md) has the speed targets.
 | After a FIX Logon that is unanswered or takes a second, the first order that the venue requests again is canceled, even if the venue never had it. | `HiddenVenueCrashTest.orderThatTheVenueNeverReceivedIsResentAfterALateLogon` |
 | The Java client's `close` sends queued orders after an exception outside the listener, unless `discardUnsentOrders` was called. | `DiscardTest.closeAfterAnExceptionSendsNoQueuedOrder` |
 | `drop-copy` refuses an account whose only strategy `config apply` has removed, and cannot find a removed strategy in a group where no other trades the account. `audit export` has the events. | `DropCopyTest.onlyStrategyOfAnAccountIsObservedAfterItsRemoval` |
-| A detached order's replace that the venue rejects gets no `REPLACE_REJECTED`, even on its own day. | `DetachedQuantityTest.lateRejectOfAReplaceOfTheCurrentDayIsPublished` |
 | `reconcile --group` with a CSV file reports another group's fills as `REPORT_MISSING_IN_JOURNAL` if their account moved into the group after that day's close. Omit `--group`. | `FixLogReconciliationTest.csvRowOfAnAccountThatHasArrivedAfterTheCloseIsOfAnUnknownGroup` |
 | Most denials of shed orders are in no replay, and another order under a shed ID gets that denial instead of `ID_CONFLICT`. | `ShedDenialEventsTest.everyShedOrderHasASequencedDenial`, `ShedRunTest.otherOrderUnderAShedIdIsAConflict` |
 | In `per-venue`, a slow transfer denies an order that fits, and the breaker can halt a strategy whose identical orders alternate between venues. | `OpenAdmissionIssuesTest.orderWithinTheSharedLimitIsAckedAfterASlowTransfer`, `OpenCommandIssuesTest.ordersThatAlternateBetweenGroupsAreNotIdentical` |

@@ -15,7 +15,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Order 1 buys 100 at 20 at a FIX venue, whose session is then detached. */
 class DetachedQuantityTest {
@@ -144,9 +143,20 @@ class DetachedQuantityTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "only a detached order's confirmed replaces are published",
-            withExceptions = AssertionError.class)
+    void lateFixRejectOfAReplaceIsPublishedOnce() {
+        fixture.replaceOrder(TestOrder.buy(2, 200, 20), 1);
+        detachSession();
+
+        link.receive(InboundType.REPLACE_REJECTED, 2);
+        link.receive(InboundType.REPLACE_REJECTED, 2);
+
+        assertThat(fixture.output.events)
+                .filteredOn(event -> event.clientOrderId == 2)
+                .extracting(event -> event.type)
+                .containsExactly(EventType.ACKED, EventType.REPLACE_REJECTED);
+    }
+
+    @Test
     void lateRejectOfAReplaceOfTheCurrentDayIsPublished() {
         FakeVenue simulatedVenue = fixture.getVenue(2);
         fixture.submitOrder(TestOrder.buy(2, 100, 20).withVenue(2));

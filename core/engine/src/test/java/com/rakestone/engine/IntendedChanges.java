@@ -41,6 +41,10 @@ final class IntendedChanges {
                     && outcome.hasRemovedLine("event,\\d+,SESSION_DOWN,.*"),
             // Behind a throttle, a request waits for its turn before it gets its number.
             outcome -> outcome.hasBacklog() && outcome.hasRemovedLine("request .*"),
+            // A detached order's replace gets the venue's reject.
+            outcome -> outcome.hasAddedLine("event,\\d+,REPLACE_REJECTED,.*")
+                    && outcome.engine().getState().detachedOutcomes.size() > 0
+                    && outcome.formatEntry().contains("type=REPLACE_REJECTED"),
             // An invalid message gets a Reject.
             outcome -> outcome.formatEntry().contains("|type=UNEXPECTED|") && outcome.hasAddedLine("slot,.*,REJECT,.*"),
             // An order that is canceled under its own ClOrdID has the reason of its sent cancel.

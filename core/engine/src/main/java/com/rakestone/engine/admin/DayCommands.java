@@ -16,6 +16,7 @@ import com.rakestone.engine.state.SymbolTable;
 import com.rakestone.engine.strategy.LogonHandler;
 import com.rakestone.engine.table.SlotTable;
 import com.rakestone.engine.venue.ColdStartCheck;
+import com.rakestone.engine.venue.LedgerInvariants;
 import com.rakestone.engine.venue.LostDays;
 import com.rakestone.protocol.sbe.LogoutReason;
 import java.util.stream.IntStream;
@@ -112,6 +113,7 @@ final class DayCommands {
     }
 
     private void startDay(int tradingDay, boolean isCorrection) {
+        LedgerInvariants.checkEndedDay(state);
         if (state.group.isSet(GroupTable.IS_NEXT_DAY_RESTORED)) {
             state.group.setFlag(GroupTable.IS_NEXT_DAY_RESTORED, false);
             state.group.raiseLastRestoredDay(tradingDay);

@@ -28,6 +28,7 @@ import com.rakestone.protocol.OrderTerms;
 import com.rakestone.protocol.OutboundMessage;
 import com.rakestone.protocol.sbe.BreakCause;
 import com.rakestone.protocol.sbe.InboundType;
+import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.protocol.sbe.VenueOrderStatus;
 import java.util.List;
 import java.util.Set;
@@ -177,6 +178,13 @@ final class DetachedOrders {
                     message.clientOrderId,
                     replaceQuantity,
                     rows.get(row, REPLACE_PRICE));
+        }
+        if (replaceQuantity > 0 && message.type == InboundType.REPLACE_REJECTED) {
+            outcomes.rejectReplace(
+                    findOutcome(row),
+                    message.clientOrderId,
+                    message.reason == Reason.NONE ? Reason.VENUE_REJECTED : message.reason);
+            rows.set(row, REPLACE_QUANTITY, 0);
         }
         boolean isStatusRequested = rows.isSet(row, REQUESTS_STATUS);
         if (message.type == InboundType.CANCEL_REJECTED) {

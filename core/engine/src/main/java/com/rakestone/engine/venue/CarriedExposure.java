@@ -85,6 +85,9 @@ public final class CarriedExposure {
                 state.getSymbolId(order), quantity, state.orders.get(order, OrderTable.VALUATION_PRICE));
         if (services.exposure().canAddReservation(state.orders.getInt(order, OrderTable.ACCOUNT_ID), notional)) {
             rows.set(row, CarriedExposureTable.FACTOR, 0);
+            if (state.orders.isUnprotected(order)) {
+                rows.setFlag(row, CarriedExposureTable.HAS_UNPROTECTED_ORDER, true);
+            }
             addAmounts(row, quantity, notional);
             services.allocations().reviewPosition(rows.getPosition(row));
         }
@@ -93,6 +96,9 @@ public final class CarriedExposure {
     /** Deletes {@code row}. The account's totals do not change. */
     public void mergeRow(int row, int targetRow) {
         rows.set(targetRow, CarriedExposureTable.FACTOR, 0);
+        if (rows.isSet(row, CarriedExposureTable.HAS_UNPROTECTED_ORDER)) {
+            rows.setFlag(targetRow, CarriedExposureTable.HAS_UNPROTECTED_ORDER, true);
+        }
         rows.add(targetRow, QUANTITY, rows.get(row, QUANTITY));
         rows.add(targetRow, NOTIONAL, rows.get(row, NOTIONAL));
         rows.deleteRow(row);
@@ -192,7 +198,7 @@ public final class CarriedExposure {
         int position = rows.getPosition(row);
         int accountId = state.positions.getInt(position, PositionTable.ACCOUNT_ID);
         rows.add(row, QUANTITY, quantity);
-        rows.add(row, NOTIONAL, notional);
+        LedgerInvariants.requireReservation(rows.add(row, NOTIONAL, notional), row);
         state.accounts.add(accountId, AccountTable.WORKING_NOTIONAL, notional);
         state.positions.add(
                 position, rows.isSell(row) ? PositionTable.WORKING_SELLS : PositionTable.WORKING_BUYS, quantity);

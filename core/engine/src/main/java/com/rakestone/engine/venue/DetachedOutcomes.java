@@ -129,8 +129,8 @@ public final class DetachedOutcomes {
         replaces.set(row, DetachedReplaceTable.PRICE, state.replaceChains.get(alias, ReplaceChainTable.PRICE));
     }
 
-    /** Applies a REPLACED report that names a request number, if its order is detached. */
-    void applyConfirmation(VenueReport report) {
+    /** Applies a REPLACED or REPLACE_REJECTED report that names a request number, if its order is detached. */
+    void applyReplaceAnswer(VenueReport report) {
         int row = findOrder(report);
         if (row == NO_ROW) {
             return;
@@ -139,7 +139,10 @@ public final class DetachedOutcomes {
         recordRequest(
                 report.sessionId, report.requestNumber, state.requests.findRow(report.sessionId, report.requestNumber));
         int replace = replaces.findRow(report.sessionId, report.requestNumber);
-        if (replace != NO_ROW) {
+        if (replace != NO_ROW && report.getType() == EventType.REPLACE_REJECTED) {
+            rejectReplace(row, replaces.get(replace, DetachedReplaceTable.CLIENT_ORDER_ID), report.getReason());
+            replaces.deleteRow(replace);
+        } else if (replace != NO_ROW) {
             confirmReplace(
                     row,
                     report.requestNumber,
@@ -162,8 +165,7 @@ public final class DetachedOutcomes {
         rows.set(row, DetachedOutcomeTable.QUANTITY, quantity);
         rows.set(row, DetachedOutcomeTable.PRICE, price);
         int strategyId = rows.getInt(row, DetachedOutcomeTable.OWNER);
-        if (rows.getInt(row, DetachedOutcomeTable.TRADING_DAY) == state.group.getTradingDay()
-                && state.strategies.isConfigured(strategyId)) {
+        if (hasReplaceEvents(row)) {
             Event event = services.events().prepareEvent(EventType.REPLACED, replaceId, Reason.NONE);
             event.orderId = rows.getOrderId(row);
             event.quantity = quantity;
@@ -172,6 +174,21 @@ public final class DetachedOutcomes {
             services.events().indexNextEvent(strategyId, state.group.getTradingDay(), event.orderId);
             services.events().publishEvent(strategyId, event);
         }
+    }
+
+    /** As {@link #confirmReplace}, it has no event on a later day. The caller must pass each reject once. */
+    public void rejectReplace(int row, long replaceId, Reason reason) {
+        if (row != NO_ROW && hasReplaceEvents(row) && replaceId != rows.get(row, CURRENT_ID)) {
+            services.events()
+                    .publishEvent(
+                            rows.getInt(row, DetachedOutcomeTable.OWNER),
+                            services.events().prepareEvent(EventType.REPLACE_REJECTED, replaceId, reason));
+        }
+    }
+
+    private boolean hasReplaceEvents(int row) {
+        return rows.getInt(row, DetachedOutcomeTable.TRADING_DAY) == state.group.getTradingDay()
+                && state.strategies.isConfigured(rows.getInt(row, DetachedOutcomeTable.OWNER));
     }
 
     /** Returns false for {@code NO_ROW}. */

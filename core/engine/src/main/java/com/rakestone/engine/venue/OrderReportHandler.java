@@ -28,6 +28,8 @@ public final class OrderReportHandler {
     /** Bounds the work of an answer without a request number, and so how many requests it can overtake. */
     private static final int MAX_SEARCHED_REQUEST_COUNT = 1024;
 
+    private static final int REPLACE_REJECTED = EventType.REPLACE_REJECTED.value();
+
     private final State state;
     private final OrderTable orders;
     private final RequestTable requests;
@@ -54,8 +56,8 @@ public final class OrderReportHandler {
     }
 
     public void applyReport(VenueReport report) {
-        if (report.typeCode == EventRecord.REPLACED) {
-            detachedOutcomes.applyConfirmation(report);
+        if (report.typeCode == EventRecord.REPLACED || report.typeCode == REPLACE_REJECTED) {
+            detachedOutcomes.applyReplaceAnswer(report);
         }
         boolean isConsistent = report.tradingDay == state.group.getTradingDay() && bookReport(report);
         if (!isConsistent) {

@@ -1,8 +1,10 @@
 package com.rakestone.simulation.invariant;
 
+import com.rakestone.protocol.VenueDetails;
 import com.rakestone.protocol.reference.ExposureAmounts;
 import com.rakestone.protocol.reference.OpeningPosition;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -14,15 +16,23 @@ public final class PositionModel {
      * @param includesCurrentDay whether it includes those of {@code tradingDay} too: after its close, or in a correction
      * @param before indexes before the command read the positions
      * @param after the indexes of the load
+     * @param cutoffNs unless it is 0, the venues' time up to which it includes them, whenever they are booked
      */
     public record Load(
             OpeningPosition position,
             int tradingDay,
             boolean includesCurrentDay,
             JournalIndexes before,
-            JournalIndexes after) {
+            JournalIndexes after,
+            long cutoffNs) {
         boolean includesDay(int executionDay) {
             return executionDay < tradingDay || (executionDay == tradingDay && includesCurrentDay);
+        }
+
+        boolean precedesCutoff(Executions.Execution execution) {
+            VenueDetails details = execution.delivery().event.venueDetails;
+            long timeNs = details == null ? 0 : details.getTransactTimeNs();
+            return includesDay(execution.tradingDay()) && timeNs != 0 && timeNs <= cutoffNs;
         }
     }
 
@@ -93,6 +103,13 @@ public final class PositionModel {
                 .sum();
     }
 
+    /** A load without a cutoff keeps that of the last earlier one. */
+    private Optional<Load> findCutoffLoad(Load load) {
+        return loads.subList(0, loads.indexOf(load) + 1).stream()
+                .filter(earlier -> earlier.cutoffNs() != 0)
+                .reduce((first, second) -> second);
+    }
+
     private Quantity computeQuantity(@Nullable Load load, int endDay) {
         long value = load == null ? 0 : load.position().position();
         long tolerance = 0;
@@ -100,10 +117,14 @@ public final class PositionModel {
             if (execution.tradingDay() >= endDay) {
                 continue;
             }
-            if (load == null
-                    || !load.includesDay(execution.tradingDay())
-                    || load.after().precedesEvent(execution.delivery())) {
+            if (load == null || !load.includesDay(execution.tradingDay())) {
                 value += execution.quantity();
+            } else if (load.cutoffNs() != 0 || load.after().precedesEvent(execution.delivery())) {
+                value += findCutoffLoad(load)
+                                .filter(stated -> stated.precedesCutoff(execution))
+                                .isPresent()
+                        ? 0
+                        : execution.quantity();
             } else if (load.before().precedesEvent(execution.delivery())) {
                 tolerance += Math.abs(execution.quantity());
             }

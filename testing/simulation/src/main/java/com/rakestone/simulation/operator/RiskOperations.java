@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
@@ -41,6 +42,7 @@ import org.slf4j.LoggerFactory;
 final class RiskOperations {
     private static final Logger LOG = LoggerFactory.getLogger(RiskOperations.class);
     private static final int MAX_LOADED_QUANTITY = 3000;
+    private static final int MAX_CUTOFF_AGE_MS = 500;
 
     private final SimulatedCluster cluster;
     private final Operator operator;
@@ -218,10 +220,11 @@ final class RiskOperations {
             }
         }
         expectedPositions.addAll(fileRows);
-        LOG.info("{} of {}", mode, expectedPositions);
+        long cutoffNs = drawCutoffNs(mode);
+        LOG.info("{} of {} as of {}", mode, expectedPositions, cutoffNs);
         long requestTimeNs = cluster.getTimeNs();
         JournalIndexes before = JournalIndexes.of(operator.executeInEveryGroup(new Command.QueryTopology()));
-        List<GroupResult> results = Outcomes.listDoneResults(() -> loadFile(fileRows, mode));
+        List<GroupResult> results = Outcomes.listDoneResults(() -> loadFile(fileRows, mode, cutoffNs));
         operator.awaitCutConfirmation();
         JournalIndexes after = JournalIndexes.of(results);
         for (OpeningPosition position : expectedPositions) {
@@ -238,7 +241,8 @@ final class RiskOperations {
                                         days.getDay(groupId),
                                         mode == PositionLoad.Mode.SET || days.isClosed(groupId),
                                         before,
-                                        after),
+                                        after,
+                                        cutoffNs),
                                 requestTimeNs);
             }
         }
@@ -259,9 +263,20 @@ final class RiskOperations {
                         .changeLimits(ClusterOptions.disableOptionalLimits(ClusterOptions.createAmpleLimits(account))));
     }
 
-    private List<GroupResult> loadFile(List<OpeningPosition> rows, PositionLoad.Mode mode) {
+    /** Only a FIX venue states times. With several groups, the model would also need each group's outcome. */
+    private long drawCutoffNs(PositionLoad.Mode mode) {
+        boolean canStateCutoff = mode != PositionLoad.Mode.SET
+                && cluster.getGroups().size() == 1
+                && cluster.getVenues().stream().allMatch(VenueNode::isFix);
+        return canStateCutoff && random.nextInt(4) != 0
+                ? cluster.getWallClockTimeNs()
+                        - TimeUnit.MILLISECONDS.toNanos(Choices.drawLogUniform(random, 1, MAX_CUTOFF_AGE_MS))
+                : 0;
+    }
+
+    private List<GroupResult> loadFile(List<OpeningPosition> rows, PositionLoad.Mode mode, long cutoffNs) {
         PositionLoad load = new PositionLoad(operator.createRequests(cluster.getConfiguration()));
-        load.planChanges(rows, mode);
+        load.planChanges(rows, mode, cutoffNs);
         return load.applyChanges(operator.createOrigin());
     }
 

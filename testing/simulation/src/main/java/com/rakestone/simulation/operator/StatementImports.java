@@ -89,6 +89,6 @@ final class StatementImports {
                 row.getSide(),
                 scale.toQuantityDecimal(row.getQuantity()),
                 scale.toPriceDecimal(row.getPrice()),
-                0);
+                cluster.getWallClockTimeNs() - cluster.getTimeNs() + row.getTimeNs());
     }
 }
