@@ -67,7 +67,7 @@ What a statement does not say is not inferred:
 
 - It shows a correction as a bust and an unrelated fill. Counting that fill toward a working order would release quantity that the venue still works. So a fill of a working order is booked only if
   the order has no bust and no unanswered request.
-- It does not say what a bust leaves of its order. An imported bust changes only the position. The session's later report still counts toward the order, and gets every check of its LeavesQty.
+- It does not say what a bust leaves of its order. An imported bust changes the position, and [reserves its quantity](unsettled-exposure.md#after-a-bust) while the order works. The session's later report still counts toward the order, and gets every check of its LeavesQty.
 - A row without a ClOrdID has no strategy and no date, and is rejected.
 
 A fill that was recovered from CumQty, without an ID, is busted and replaced by the statement's. If several had different prices, the lowest is released.
@@ -83,7 +83,7 @@ journal entries, and a chunk of 256 rows at least three commits in sequence. A d
 | The simulator's `REPORT_ORDER` | An imported execution precedes earlier reports of its session. That is intended, so a run omits this check after such an import. A checker that knew the imported rows could keep it for the others. |
 | Files as spreadsheets save them | `1000000000001.0` was a new execution ID, and only the check for an overfill stopped it. It is now rejected. An ID that has lost its leading zeros still depends on that check. |
 
-The live engine has grown by the import. The fills without an ID, the positions in doubt and the detached orders remain, and they are what a cutoff and one order lifetime would delete.
+The live engine has grown by the import. [Cutoffs](position-cutoffs.md) have since replaced the positions in doubt. The fills without an ID and the [detached orders](unsettled-exposure.md#why-a-detach-still-deletes-its-orders) remain.
 
 **Limits.** If the session reports a correction whose two parts were imported, after the cache has lost them, no record links them. A later bust that names the first ID is then taken for a repetition, until the next import.
 

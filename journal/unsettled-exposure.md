@@ -41,3 +41,27 @@ The status request waits 100 ms, since an immediate answer could overtake the sa
 completes the order, the venue then works b with no order at the gateway. Such an order is now canceled like a reopened one.
 
 A venue that keeps CumQty and answers no status request leaves b reserved until the order ends.
+
+An imported bust has neither quantity, and the session's unread reports may precede it. Only a status answer whose LeavesQty is reserved releases it.
+
+## The invariants
+
+`LedgerInvariants` stops a replica if, at the start of a day, an order has a row, a working quantity or notional differs from the sum of the carried rows, a bust's
+reservation has outlasted its order, or the alarm of unsettled exposure contradicts the rows; and if any release exceeds its row's notional. All replicas would stop at the same entry, so
+no input may violate one. Two were dropped for that reason. "No working quantity is negative" fails if a venue states a LeavesQty near the range of a long. "Every detached order's session is detached"
+fails if a session is removed after fills have used up its carried exposure.
+
+## Why a detach still deletes its orders
+
+The plan was to keep an order's row until its venue ends it, and to delete the 1,500 lines that rebuild detached orders. It was assessed by reading, and not built.
+
+| Part | Lines | With kept rows |
+|---|---|---|
+| Final events, late replaces, the kill's count and the heap estimate | About 490 | Deleted |
+| Cancels and status requests by ClOrdID: `DetachedOrders` and its table | About 560 | Stays. An order that a bust reopens, one that a restore has lost and one that an overtaken fill completes have no row to keep. |
+| Carried exposure and its revaluation | About 300 | Stays, for those three and for the reservations above |
+
+Client order IDs restart each day, so a kept row needs its day in the key of the orders, the aliases, the fill adjustments, the venue's OrderIDs and the deferred ends, and in each request and event. The order table's key
+is read in 57 statements, most of them on the order path. The alternative, a new ID at the roll that is translated at each boundary, needs about as much code as it deletes. Version 4's sums also cannot be converted into rows exactly.
+
+It pays once reopened and restored orders are rows too, which follows a restore that cancels by mass cancel instead of by replayed ClOrdID. The known issues of detached orders are fixed without it.

@@ -194,6 +194,34 @@ class CrossedBustTest {
         venue.assertNothingRemains();
     }
 
+    /** The fill of 10 precedes the bust, so its LeavesQty says nothing about that. */
+    @ParameterizedTest
+    @CsvSource({"10, 60", "10, 90", "40, 60", "40, 90"})
+    void importedBustIsReservedUntilTheVenueStatesTheQuantity(long cumulativeQuantity, long leavesQuantity) {
+        new Importer(venue.fixture).importRows(Importer.createRow(1, 71, true, 30, 20));
+        venue.sendFill(1, 72, 10, 40, 60);
+        assertThat(venue.getWorkingNotional()).isEqualTo(90 * 20);
+        assertThat(venue.awaitStatusRequests()).isOne();
+
+        venue.sendReport(InboundType.STATUS, 1, VenueOrderStatus.WORKING, cumulativeQuantity, leavesQuantity);
+
+        assertThat(venue.getWorkingNotional()).isEqualTo(leavesQuantity * 20);
+    }
+
+    @Test
+    void importedBustOfADetachedOrderIsReservedUntilItsCancel() {
+        venue.fixture.applyCommand(new Command.CloseDay());
+        venue.fixture.applyCommand(new Command.DetachSessions(1));
+        new Importer(venue.fixture).importRows(Importer.createRow(1, 71, true, 30, 20));
+        venue.link.fireTimer(200);
+        assertThat(venue.getWorkingNotional()).isEqualTo(100 * 20);
+
+        venue.confirmCancel();
+        venue.link.fireTimer(200);
+
+        assertThat(venue.getWorkingNotional()).isZero();
+    }
+
     @Test
     void detachKeepsTheBustReserved() {
         venue.sendReport(InboundType.BUSTED, 1, VenueOrderStatus.WORKING, 30, 70, venue.setTerms(80, 71, 30));

@@ -161,7 +161,8 @@ class ImportTest {
         reportFill();
 
         assertThat(importer.importRows(BUST, correction)).containsExactly(Status.BOOKED, Status.ORDER_WORKING);
-        assertThat(fixture.getExposure().workingNotional()).isEqualTo(60 * 20);
+        // The venue has not stated whether the bust has restored its 40.
+        assertThat(fixture.getExposure().workingNotional()).isEqualTo((60 + 40) * 20);
         link.receive(InboundType.CANCELED, 1);
         assertThat(importer.importRows(BUST, correction)).containsExactly(Status.KNOWN, Status.BOOKED);
     }

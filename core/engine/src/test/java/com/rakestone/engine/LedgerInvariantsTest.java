@@ -9,7 +9,6 @@ import com.rakestone.engine.state.AccountTable;
 import com.rakestone.engine.state.CarriedExposureTable;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.PositionTable;
-import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -55,13 +54,6 @@ class LedgerInvariantsTest {
         state.group.setFlag(GroupTable.HAS_UNSETTLED_FILLS, true);
 
         assertNextDayHalts("contradicts the rows");
-    }
-
-    @Test
-    void orderThatNoSessionWillEndStopsTheReplica() {
-        state.sessions.setFlag(1, SessionTable.IS_DETACHED, false);
-
-        assertNextDayHalts("will send none");
     }
 
     private void assertNextDayHalts(String violation) {

@@ -190,7 +190,7 @@ class PositionCutoffTest {
         assertThat(getPosition()).isEqualTo(2);
         assertThat(fixture.engine.getSummary().alarms())
                 .extracting(Alarm::detail)
-                .anyMatch(text -> text.contains("no time for executionId 74"));
+                .anyMatch(text -> text.contains("executionId 74 has no time"));
     }
 
     @Test

@@ -198,6 +198,11 @@ public final class FixLayer implements SessionLayer {
     }
 
     @Override
+    public void recordImportedBust(int order, long quantity) {
+        restorableQuantities.recordImportedBust(order, quantity);
+    }
+
+    @Override
     public long getFillAdjustment(int strategyId, long orderId) {
         return fix.fillAdjustments.getFillAdjustment(strategyId, orderId);
     }

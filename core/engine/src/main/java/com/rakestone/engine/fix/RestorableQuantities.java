@@ -52,18 +52,28 @@ final class RestorableQuantities {
             return;
         }
         int row = findRow(order);
-        boolean isStated = isStatusAnswer && message.leavesQuantity != ABSENT && rows.isSet(row, REQUEST_COUNT);
-        if (isStated || provesNothingRestored(order, message, adjustment)) {
+        boolean isStated = isStatusAnswer
+                && rows.isSet(row, REQUEST_COUNT)
+                && message.leavesQuantity != ABSENT
+                && message.leavesQuantity <= orders.get(order, OrderTable.RESERVED_QUANTITY);
+        boolean isRuledOut = provesNothingRestored(order, message, adjustment);
+        if (isStated || (isRuledOut && !rows.isSet(row, CarriedExposureTable.HAS_IMPORTED_BUST))) {
             if (row != NO_ROW) {
                 exposure.releaseRow(row);
             }
-        } else if (adjustment < 0 && message.leavesQuantity != 0 && !isRestoredInFull(order, message, adjustment)) {
-            row = rows.findOrInsertRow(getOwner(order), getKey(order));
-            exposure.addOrderQuantity(row, order, -adjustment);
-            rows.set(row, TIME_NS, fix.services.context().journalTimeNs + STATUS_DELAY_NS);
-            rows.set(row, REQUEST_COUNT, 0);
-            fix.sequencedSessions.setFlag(getSessionId(order), SequencedSessionTable.HAS_RESTORABLE_QUANTITY, true);
+        } else if (adjustment < 0
+                && !isRuledOut
+                && message.leavesQuantity != 0
+                && !isRestoredInFull(order, message, adjustment)) {
+            reserveQuantity(order, -adjustment);
         }
+    }
+
+    /** The session's unread reports may precede such a bust, so only a status answer states the quantity. */
+    void recordImportedBust(int order, long quantity) {
+        fix.fillAdjustments.addFillAdjustment(
+                orders.getInt(order, OrderTable.STRATEGY_ID), orders.get(order, OrderTable.ORDER_ID), 0);
+        rows.setFlag(reserveQuantity(order, quantity), CarriedExposureTable.HAS_IMPORTED_BUST, true);
     }
 
     /** A venue that answers none of the requests leaves the quantity reserved until the order ends. */
@@ -79,7 +89,9 @@ final class RestorableQuantities {
         OrderStatusRequests requests = new OrderStatusRequests(fix, fix.slots);
         for (int row : pendingRows) {
             int order = (int) (rows.get(row, CarriedExposureTable.KEY) >>> Integer.SIZE);
-            if (rows.get(row, TIME_NS) <= nowNs && requests.tryRequestLeavesQuantity(sessionId, order)) {
+            if (rows.get(row, TIME_NS) <= nowNs
+                    && fix.fillAdjustments.findAdjustment(order) != NO_ROW
+                    && requests.tryRequestLeavesQuantity(sessionId, order)) {
                 rows.add(row, REQUEST_COUNT, 1);
                 rows.set(row, TIME_NS, nowNs + RETRY_INTERVAL_NS);
             }
@@ -133,6 +145,15 @@ final class RestorableQuantities {
                 || (offset <= 0
                         && adjustment == totalAdjustment
                         && overtakenQuantity > orders.get(order, OrderTable.RESERVED_QUANTITY));
+    }
+
+    private int reserveQuantity(int order, long quantity) {
+        int row = rows.findOrInsertRow(getOwner(order), getKey(order));
+        exposure.addOrderQuantity(row, order, quantity);
+        rows.set(row, TIME_NS, fix.services.context().journalTimeNs + STATUS_DELAY_NS);
+        rows.set(row, REQUEST_COUNT, 0);
+        fix.sequencedSessions.setFlag(getSessionId(order), SequencedSessionTable.HAS_RESTORABLE_QUANTITY, true);
+        return row;
     }
 
     private boolean isRestoredInFull(int order, InboundMessage message, long adjustment) {

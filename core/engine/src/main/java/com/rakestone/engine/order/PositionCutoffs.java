@@ -15,6 +15,7 @@ import com.rakestone.engine.state.State;
 import com.rakestone.engine.table.Column;
 import com.rakestone.protocol.VenueReport;
 import com.rakestone.protocol.sbe.EventType;
+import java.time.Instant;
 import java.util.stream.IntStream;
 
 /**
@@ -53,10 +54,21 @@ public final class PositionCutoffs {
                     isCurrentDay ? LAST_EXECUTION_OF_DAY_NS : LAST_EXECUTION_OF_ENDED_DAYS_NS,
                     venueTimeNs == 0 ? nowNs : Math.min(venueTimeNs, nowNs));
         }
-        if (cutoff != NO_ROW && venueTimeNs == 0) {
-            raiseMissingTime(report, positionChange);
+        boolean isIncluded =
+                cutoff != NO_ROW && venueTimeNs != 0 && venueTimeNs <= cutoffs.get(cutoff, CutoffTable.TIME_NS);
+        if (isIncluded) {
+            raiseAlarm(
+                    report,
+                    "precedes the cutoff by its time " + Instant.EPOCH.plusNanos(venueTimeNs)
+                            + ", so it does not change",
+                    positionChange);
+        } else if (cutoff != NO_ROW && venueTimeNs == 0) {
+            raiseAlarm(
+                    report,
+                    "has no time from its venue, so it counts as later than the cutoff, and changes",
+                    positionChange);
         }
-        return cutoff != NO_ROW && venueTimeNs != 0 && venueTimeNs <= cutoffs.get(cutoff, CutoffTable.TIME_NS);
+        return isIncluded;
     }
 
     /** Returns whether the execution's time decides if its position includes it. */
@@ -128,13 +140,13 @@ public final class PositionCutoffs {
         lateExecutions.set(row, LateExecutionTable.JOURNAL_INDEX, services.context().index);
     }
 
-    private void raiseMissingTime(VenueReport report, long positionChange) {
+    /** Emits an alarm for each execution, so that the log lists every one that a cutoff has decided. */
+    private void raiseAlarm(VenueReport report, String effect, long positionChange) {
         services.alarms()
                 .raiseAlarm(
                         Alarm.Kind.PREVIOUS_DAY_EXECUTION,
-                        "the venue states no time for executionId " + report.executionId
-                                + ", so it counts as later than the cutoff, and changes the position of account "
-                                + state.accounts.getName(report.accountId) + " in "
+                        report.getType() + " with executionId " + report.executionId + " " + effect
+                                + " the position of account " + state.accounts.getName(report.accountId) + " in "
                                 + state.symbols.getName(report.symbolId) + " by " + positionChange);
     }
 

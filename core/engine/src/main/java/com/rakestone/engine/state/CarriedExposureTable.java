@@ -42,6 +42,9 @@ public final class CarriedExposureTable extends KeyedTable {
     /** The status requests for a {@link #RESTORABLE} row since its latest bust. */
     public static final Column REQUEST_COUNT = LAYOUT.addBits("request_count", 4);
 
+    /** A statement has reported one of the busts of a {@link #RESTORABLE} row. */
+    public static final Column HAS_IMPORTED_BUST = LAYOUT.addFlag("has_imported_bust");
+
     CarriedExposureTable() {
         super(LAYOUT, 0);
     }

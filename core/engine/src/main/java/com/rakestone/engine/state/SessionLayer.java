@@ -79,6 +79,9 @@ public interface SessionLayer {
     /** Records that an import has booked a fill of a deleted order. */
     default void addLateFill(int strategyId, int tradingDay, long orderId, long quantity) {}
 
+    /** Follows the import of a bust of an open order, to which the venue may have restored {@code quantity}. */
+    default void recordImportedBust(int order, long quantity) {}
+
     /** Records that a bust or a correction has changed the sum of the fills of an order of the current day. */
     default void addFillAdjustment(int strategyId, long orderId, long quantity) {}
 

@@ -7,6 +7,7 @@ import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.order.FormerAccounts;
 import com.rakestone.engine.order.PositionCutoffs;
 import com.rakestone.engine.state.CounterTable;
+import com.rakestone.engine.state.DetachedOutcomeTable;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.OrderTable;
 import com.rakestone.engine.state.PositionTable;
@@ -18,12 +19,14 @@ import com.rakestone.engine.table.SlotTable;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.EventRecord;
 import com.rakestone.protocol.OrderKeys;
+import com.rakestone.protocol.OrderTerms;
 import com.rakestone.protocol.Scale;
 import com.rakestone.protocol.VenueReport;
 import com.rakestone.protocol.sbe.BreakCause;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.protocol.sbe.Side;
+import com.rakestone.protocol.sbe.TimeInForce;
 
 /** Books fills and busts. They are booked from the report's own fields, so their order may have finished. */
 public final class ExecutionHandler {
@@ -89,6 +92,9 @@ public final class ExecutionHandler {
         if (openingChange != loadedChange) {
             state.positions.add(position, PositionTable.OPENING_QUANTITY, openingChange - loadedChange);
         }
+        if (report.isImported && !isFill && report.executionId != 0) {
+            reserveImportedBust(report);
+        }
         services.allocations().reviewPosition(position);
         state.counters.incrementCounter(isFill ? CounterTable.FILLS : CounterTable.BUSTS);
         Reason currentDayReason = report.isCorrection ? Reason.CORRECTION : Reason.NONE;
@@ -116,6 +122,28 @@ public final class ExecutionHandler {
             state.layers
                     .getSessionLayer(report.sessionId)
                     .addFillAdjustment(report.strategyId, report.orderId, isFill ? report.quantity : -report.quantity);
+        }
+    }
+
+    /** A statement does not say whether a bust has restored its quantity to an order that still works. */
+    private void reserveImportedBust(VenueReport report) {
+        int order = report.tradingDay == state.group.getTradingDay()
+                ? orders.findRow(report.strategyId, report.orderId)
+                : NO_ROW;
+        int outcome = detachedOutcomes.findOrder(report);
+        if (orders.isSet(order, OrderTable.IS_OPEN)) {
+            state.layers.getOrderLayer(order).recordImportedBust(order, report.quantity);
+        } else if (outcome != NO_ROW) {
+            carriedExposure.addOrder(
+                    report.sessionId,
+                    report.accountId,
+                    OrderTerms.createAttributes(
+                            report.symbolId,
+                            state.sessions.getInt(report.sessionId, SessionTable.VENUE_ID),
+                            report.getSide(),
+                            TimeInForce.DAY),
+                    report.quantity,
+                    state.detachedOutcomes.get(outcome, DetachedOutcomeTable.PRICE));
         }
     }
 

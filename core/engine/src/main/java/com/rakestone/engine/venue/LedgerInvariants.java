@@ -2,10 +2,8 @@ package com.rakestone.engine.venue;
 
 import com.rakestone.engine.state.AccountTable;
 import com.rakestone.engine.state.CarriedExposureTable;
-import com.rakestone.engine.state.DetachedOutcomeTable;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.PositionTable;
-import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.protocol.sbe.Side;
 import java.util.HashMap;
@@ -35,14 +33,6 @@ public final class LedgerInvariants {
                         == rows.streamUnsettledRows().findAny().isPresent(),
                 "the alarm of unsettled exposure contradicts the rows, whose number is",
                 rows.size());
-        state.detachedOutcomes.forEachRow(row -> {
-            int sessionId = state.detachedOutcomes.getInt(row, DetachedOutcomeTable.SESSION_ID);
-            require(
-                    state.sessions.isSet(sessionId, SessionTable.IS_DETACHED)
-                            || state.layers.getSessionLayer(sessionId).hasReopenedOrders(sessionId),
-                    "an order awaits its final event from a session that will send none; its ID is",
-                    sessionId);
-        });
     }
 
     static void requireReservation(long remainingNotional, int row) {

@@ -77,9 +77,17 @@ public final class SessionResets {
         }
     }
 
-    /** Releases what version 4 has reserved until 'clear-breaks'. It has not recorded the venues. */
+    /** Releases what no statement can settle: version 4 has not recorded the venues, and a removed venue has no import. */
     public void releaseUnreconciledExposure() {
         carriedExposure.releaseSession(CarriedExposureTable.UNRECONCILED, Integer.MAX_VALUE);
+        CarriedExposureTable rows = state.carriedExposure;
+        int[] removedVenueIds = rows.streamUnsettledRows()
+                .map(row -> rows.getInt(row, CarriedExposureTable.OWNER) - CarriedExposureTable.UNSETTLED)
+                .distinct()
+                .filter(venueId -> sessions.streamTopologyIds()
+                        .noneMatch(id -> sessions.get(id, SessionTable.VENUE_ID) == venueId))
+                .toArray();
+        IntStream.of(removedVenueIds).forEach(venueId -> carriedExposure.settleVenue(venueId, Long.MAX_VALUE));
     }
 
     /** Releases the deleted orders of a session whose venue's answer the operator has given up. */
