@@ -59,6 +59,8 @@ class ReplicaConnection:
         self.is_silent = self.is_stable = False
         self.last_announced_epoch = 0
         """It outlasts the connection."""
+        self.heartbeat_extension_s = 0.0
+        """What a replica with many connections has added to the heartbeat interval of this one."""
         self.refusal: str | None = None
         """The detail of the last handshake refusal, until a handshake succeeds."""
         self._host, self._port = address
@@ -106,8 +108,9 @@ class ReplicaConnection:
 
     def run_timers(self, now_s: float, *, is_dial_allowed: bool, is_urgent: bool) -> None:
         """`now_s` must precede the last read, so that a pause of this process does not count as silence."""
-        self._is_send_suspended = now_s - self._receive_time_s > SEND_SUSPENSION_TIMEOUT_S
-        self.is_silent = now_s - self._receive_time_s > STALL_TIMEOUT_S
+        extension_s = self.heartbeat_extension_s
+        self._is_send_suspended = now_s - self._receive_time_s > SEND_SUSPENSION_TIMEOUT_S + extension_s
+        self.is_silent = now_s - self._receive_time_s > STALL_TIMEOUT_S + extension_s
         if self.is_silent or not self._is_authenticated:
             self._stable_time_s = now_s + STABLE_DURATION_S
         self.is_stable = now_s >= self._stable_time_s
@@ -121,7 +124,7 @@ class ReplicaConnection:
             self.disconnect("the CA of this connection's certificate is retired")
         elif now_s - self._receive_time_s > SILENCE_TIMEOUT_S:
             self.disconnect(f"no data for {SILENCE_TIMEOUT_S} s")
-        elif self._is_authenticated and now_s - self._heartbeat_time_s >= HEARTBEAT_INTERVAL_S:
+        elif self._is_authenticated and now_s - self._heartbeat_time_s >= HEARTBEAT_INTERVAL_S + extension_s:
             self._write_heartbeat(now_s)
 
     def handle_readiness(self, now_s: float) -> None:
@@ -156,6 +159,7 @@ class ReplicaConnection:
             self._socket.close()
             self._socket = self._handshake = None
             self._is_authenticated = False
+            self.heartbeat_extension_s = 0.0
             self._listener.handle_disconnect(self)
 
     def _connect(self, now_s: float) -> None:

@@ -1,6 +1,7 @@
 """Selects the connection that carries the logon: the direct one to the primary, or one that a standby relays."""
 
 import math
+from collections.abc import Iterable
 
 from ._connection import STALL_TIMEOUT_S, ReplicaConnection
 
@@ -24,7 +25,7 @@ MIN_SLOW_POLL_DURATION_S = 0.25
 
 class PathSelector:
     def __init__(self, is_observer: bool) -> None:
-        self.is_waiting_for_path = False
+        self.is_waiting_for_path = self.is_dial_urgent = False
         self._is_observer = is_observer
         self._has_seen_primary = False
         self._poll_time_s = -math.inf
@@ -47,7 +48,13 @@ class PathSelector:
         self._unanswered_s = 0.0
         self._answer_timeout_s = MIN_ANSWER_TIMEOUT_S
 
-    def advance_timers(self, now_s: float, current: ReplicaConnection | None, is_answer_due: bool) -> None:
+    def advance_timers(
+        self,
+        now_s: float,
+        current: ReplicaConnection | None,
+        is_answer_due: bool,
+        connections: Iterable[ReplicaConnection],
+    ) -> None:
         elapsed_s = min(now_s - self._poll_time_s, MAX_POLL_INTERVAL_S)
         self._poll_time_s = now_s
         is_answer_overdue = is_answer_due and self._unanswered_s > 0 and elapsed_s > SLOW_POLL_INTERVAL_S
@@ -55,7 +62,13 @@ class PathSelector:
         self._unanswered_s = self._unanswered_s + elapsed_s if current and is_answer_due else 0.0
         timeout_s = STALL_TIMEOUT_S if self._has_seen_primary else STARTUP_TIMEOUT_S
         is_silent = current is not None and current.is_silent
-        self.is_waiting_for_path = is_silent or max(self._unreachable_s, self._unanswered_s) > timeout_s
+        overdue_s = max(self._unreachable_s, self._unanswered_s) - timeout_s
+        self.is_waiting_for_path = is_silent or (
+            overdue_s > 0 and all(overdue_s > connection.heartbeat_extension_s for connection in connections)
+        )
+        # A replica with many connections that is only slow refuses the relayed ones, and each attempt slows it further.
+        is_only_slow = current is not None and not is_silent and current.heartbeat_extension_s > 0
+        self.is_dial_urgent = self.is_waiting_for_path and not is_only_slow
         self._slow_poll_duration_s += elapsed_s if elapsed_s > SLOW_POLL_INTERVAL_S else -elapsed_s
         self._slow_poll_duration_s = max(0.0, min(self._slow_poll_duration_s, 2 * MIN_SLOW_POLL_DURATION_S))
         polls_slowly = not self._is_observer and (
@@ -72,7 +85,7 @@ class PathSelector:
         # A second logon of an observer would count toward the strategy's limit of observers.
         if alternative is None or self._is_observer:
             return current
-        if self._unanswered_s > self._answer_timeout_s:
+        if self._unanswered_s > self._answer_timeout_s + current.heartbeat_extension_s:
             # The timeout doubles, so that a request that is slow on any connection completes.
             self._answer_timeout_s = min(2 * self._answer_timeout_s, MAX_ANSWER_TIMEOUT_S)
         elif not current.is_silent and (alternative.is_relayed or not alternative.is_stable):

@@ -99,9 +99,8 @@ class GroupSession:
         if len(refusals) > len(self._direct_connections) // 2:
             raise ClientTerminatedError(TerminationReason.REFUSED, refusals[0])
         current = self._logon_connection
-        self._paths.advance_timers(
-            now_s, current, not self._is_logon_accepted or (self.is_ready and len(self.pending) > 0)
-        )
+        is_answer_due = not self._is_logon_accepted or (self.is_ready and len(self.pending) > 0)
+        self._paths.advance_timers(now_s, current, is_answer_due, self._epochs)
         # Closing an abandoned connection before the next logon would start the grace period of cancel-on-disconnect.
         is_logging_on = current is not None and not current.is_silent and not self._is_logon_accepted
         for connection, direct in zip(self._epochs, self._direct_connections * 2, strict=True):
@@ -111,7 +110,7 @@ class GroupSession:
             else:
                 # The primary relays to nobody.
                 is_useful = connection is direct or not 0 < direct.last_announced_epoch == self._highest_epoch
-                connection.run_timers(now_s, is_dial_allowed=is_useful, is_urgent=self._paths.is_waiting_for_path)
+                connection.run_timers(now_s, is_dial_allowed=is_useful, is_urgent=self._paths.is_dial_urgent)
         if self._paths.are_relays_enabled:
             self._follow_primary()
 
@@ -156,6 +155,8 @@ class GroupSession:
             elif message_type == MessageType.ROLE_ANNOUNCEMENT:
                 (connection.last_announced_epoch,) = _wire.ROLE_ANNOUNCEMENT.unpack(body)
                 self._update_epoch(connection, connection.last_announced_epoch)
+            elif message_type == MessageType.HEARTBEAT_EXTENSION:
+                connection.heartbeat_extension_s = _wire.HEARTBEAT_EXTENSION.unpack(body)[0] / 1000
             elif message_type == MessageType.CLOCK_PROBE:
                 connection.answer_clock_probe(body)
             elif message_type == MessageType.SYMBOL_RULES:

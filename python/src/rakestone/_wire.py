@@ -64,6 +64,7 @@ class MessageType(IntEnum):
     JOURNAL_GENERATION = 40
     SEND_WINDOW = 41
     CLOCK_PROBE = 42
+    HEARTBEAT_EXTENSION = 44
     SYMBOL_QUERY = 210
     SYMBOL_RULES = 211
     HELLO = 240
@@ -97,6 +98,7 @@ TICK_RANGE = Struct("<qq")
 CANCEL_ALL = Struct("<q")
 STRATEGY_HEARTBEAT = Struct("<q")
 CLOCK_PROBE = Struct("<q")
+HEARTBEAT_EXTENSION = Struct("<H")
 CLOCK_REPLY = Struct("<qq")
 ROLE_ANNOUNCEMENT = Struct("<q")
 JOURNAL_GENERATION = Struct("<q")

@@ -90,6 +90,11 @@
     <field name="primaryEpoch" id="1" type="int64" description="The epoch in which this replica accepts logons; 0 if it is not the primary"/>
   </sbe:message>
 
+  <!-- Replica to strategy, from protocol version 5: before a RoleAnnouncement, if the value has changed. It starts at 0. -->
+  <sbe:message name="HeartbeatExtension" id="44">
+    <field name="durationMs" id="1" type="uint16" description="Lengthens the heartbeat interval of both ends of this connection, and the timeouts that depend on it"/>
+  </sbe:message>
+
   <!-- Primary to strategy. The state image follows if it was requested, then events. -->
   <sbe:message name="LogonAccepted" id="21">
     <field name="epoch" id="1" type="int64"/>

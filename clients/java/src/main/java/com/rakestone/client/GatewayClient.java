@@ -276,6 +276,11 @@ public final class GatewayClient implements AutoCloseable {
         return pollSessions(clock.convertCurrentTime(nowNs), ownsPoller);
     }
 
+    /** Returns how long the next poll may wait after one without work, unless a socket becomes readable or a request is queued. */
+    public long getMaxPollDelayNs() {
+        return TimeUnit.MILLISECONDS.toNanos(hasSendableRequest() ? UNSENT_REQUEST_BLOCK_MS : MAX_BLOCK_MS);
+    }
+
     private int pollSessions(long nowNs, boolean updatesReadiness) {
         if (isClosed) {
             return 0;
@@ -453,8 +458,7 @@ public final class GatewayClient implements AutoCloseable {
         if (remainingNs <= 0 || !canBlock()) {
             return false;
         }
-        long maxBlockMs = hasSendableRequest() ? UNSENT_REQUEST_BLOCK_MS : MAX_BLOCK_MS;
-        context.poller().await(Math.min(maxBlockMs, TimeUnit.NANOSECONDS.toMillis(remainingNs)));
+        context.poller().await(TimeUnit.NANOSECONDS.toMillis(Math.min(getMaxPollDelayNs(), remainingNs)));
         return true;
     }
 

@@ -244,6 +244,7 @@ final class GroupSession implements AutoCloseable {
             frameCount++;
             switch (frame.getKind()) {
                 case ROLE_ANNOUNCEMENT -> replicas.onRoleAnnouncement(link, frame.announcement.primaryEpoch());
+                case HEARTBEAT_EXTENSION -> link.setHeartbeatExtension(frame.heartbeatExtension.durationMs());
                 case CLOCK_PROBE -> link.answerClockProbe(frame.clockProbe.gatewayTimeNs());
                 case LOGOUT -> onLogout(link, frame.logout);
                 case SYMBOL_RULES -> ruleQueries.onAnswer(frame.symbolRules);

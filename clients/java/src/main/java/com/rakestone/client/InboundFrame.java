@@ -5,6 +5,7 @@ import com.rakestone.protocol.EventCodec;
 import com.rakestone.protocol.sbe.ClockProbeDecoder;
 import com.rakestone.protocol.sbe.CurrentTradingDayDecoder;
 import com.rakestone.protocol.sbe.HaltNoticeDecoder;
+import com.rakestone.protocol.sbe.HeartbeatExtensionDecoder;
 import com.rakestone.protocol.sbe.ImageEndDecoder;
 import com.rakestone.protocol.sbe.ImageOrderDecoder;
 import com.rakestone.protocol.sbe.ImagePositionDecoder;
@@ -35,6 +36,7 @@ import org.agrona.sbe.MessageDecoderFlyweight;
 final class InboundFrame implements FrameHandler {
     enum Kind {
         ROLE_ANNOUNCEMENT,
+        HEARTBEAT_EXTENSION,
         CLOCK_PROBE,
         JOURNAL_GENERATION,
         CURRENT_TRADING_DAY,
@@ -58,6 +60,7 @@ final class InboundFrame implements FrameHandler {
     }
 
     final RoleAnnouncementDecoder announcement = new RoleAnnouncementDecoder();
+    final HeartbeatExtensionDecoder heartbeatExtension = new HeartbeatExtensionDecoder();
     final LogonAcceptedDecoder logonAccepted = new LogonAcceptedDecoder();
     final JournalGenerationDecoder generation = new JournalGenerationDecoder();
     final CurrentTradingDayDecoder currentTradingDay = new CurrentTradingDayDecoder();
@@ -100,6 +103,8 @@ final class InboundFrame implements FrameHandler {
         bodyLength = length;
         kind = switch (type) {
             case RoleAnnouncementDecoder.TEMPLATE_ID -> wrapBody(announcement, buffer, offset, Kind.ROLE_ANNOUNCEMENT);
+            case HeartbeatExtensionDecoder.TEMPLATE_ID ->
+                wrapBody(heartbeatExtension, buffer, offset, Kind.HEARTBEAT_EXTENSION);
             case LogonAcceptedDecoder.TEMPLATE_ID -> wrapBody(logonAccepted, buffer, offset, Kind.LOGON_ACCEPTED);
             case JournalGenerationDecoder.TEMPLATE_ID -> wrapBody(generation, buffer, offset, Kind.JOURNAL_GENERATION);
             case CurrentTradingDayDecoder.TEMPLATE_ID ->

@@ -32,7 +32,7 @@ final class PathSelector {
     private long unreachableNs;
     private long unansweredNs;
     private long remainingRetentionNs;
-    private boolean isWaitingForPath;
+    private boolean isDialUrgent;
 
     /** The recent time in slow poll intervals, minus that in fast ones. */
     private long slowPollDurationNs;
@@ -67,13 +67,14 @@ final class PathSelector {
             unansweredNs = 0;
             return findAlternative(null);
         }
-        boolean isStalled = current.isSilent() || unansweredNs > answerTimeoutNs;
+        boolean isUnanswered = unansweredNs > answerTimeoutNs + current.getHeartbeatExtensionNs();
+        boolean isStalled = current.isSilent() || isUnanswered;
         // A second logon of an observer would count toward the strategy's limit of observers.
         ReplicaLink alternative = !isObserver && (isStalled || current.isRelayed()) ? findAlternative(current) : null;
         if (alternative == null || !(isStalled || (!alternative.isRelayed() && alternative.isStable()))) {
             return current;
         }
-        if (unansweredNs > answerTimeoutNs) {
+        if (isUnanswered) {
             answerTimeoutNs = Math.min(2 * answerTimeoutNs, MAX_ANSWER_TIMEOUT_NS);
         }
         unansweredNs = 0;
@@ -87,7 +88,12 @@ final class PathSelector {
         unreachableNs = current == null ? unreachableNs + elapsedNs : 0;
         unansweredNs = isAnswerDue && !isObserver ? unansweredNs + elapsedNs : 0;
         long timeoutNs = highestEpoch == 0 ? STARTUP_TIMEOUT_NS : ReplicaLink.STALL_TIMEOUT_NS;
-        isWaitingForPath = Math.max(unreachableNs, unansweredNs) > timeoutNs || (current != null && current.isSilent());
+        long waitNs = Math.max(unreachableNs, unansweredNs);
+        boolean isSilent = current != null && current.isSilent();
+        boolean isWaitingForPath = isSilent || (waitNs > timeoutNs && waitNs > timeoutNs + findMaxExtensionNs());
+        // A replica with many connections that is only slow refuses the relayed ones, and each attempt slows it
+        // further.
+        isDialUrgent = isWaitingForPath && (current == null || isSilent || current.getHeartbeatExtensionNs() == 0);
         slowPollDurationNs += elapsedNs > SLOW_POLL_INTERVAL_NS ? elapsedNs : -elapsedNs;
         slowPollDurationNs = Math.max(0, Math.min(slowPollDurationNs, 2 * MIN_SLOW_POLL_DURATION_NS));
         boolean needsRelay = isWaitingForPath
@@ -102,12 +108,20 @@ final class PathSelector {
         return highestEpoch == 0 || directLink.getLastAnnouncedEpoch() != highestEpoch;
     }
 
-    boolean isWaitingForPath() {
-        return isWaitingForPath;
+    boolean isDialUrgent() {
+        return isDialUrgent;
     }
 
     boolean areRelaysEnabled() {
         return remainingRetentionNs > 0;
+    }
+
+    private long findMaxExtensionNs() {
+        long extensionNs = 0;
+        for (ReplicaLink link : links) {
+            extensionNs = Math.max(extensionNs, link.getHeartbeatExtensionNs());
+        }
+        return extensionNs;
     }
 
     /** The direct links precede the relayed ones. */

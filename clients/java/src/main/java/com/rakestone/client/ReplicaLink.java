@@ -57,6 +57,10 @@ final class ReplicaLink implements AutoCloseable {
     private long responsiveDurationNs;
     private boolean isAbandoned;
     private long timeSinceHeartbeatNs;
+
+    /** What a replica with many connections has added to the heartbeat interval of this one. */
+    private long heartbeatExtensionNs;
+
     private boolean isDialAllowed = true;
     private long dialTimeNs;
 
@@ -88,6 +92,7 @@ final class ReplicaLink implements AutoCloseable {
             responsiveDurationNs = 0;
             isAbandoned = false;
             receiveSilenceNs = 0;
+            heartbeatExtensionNs = 0;
             timeSinceHeartbeatNs = HEARTBEAT_INTERVAL_NS;
             return;
         }
@@ -99,7 +104,7 @@ final class ReplicaLink implements AutoCloseable {
         timeSinceHeartbeatNs += elapsedNs;
         if (receiveSilenceNs > SILENCE_TIMEOUT_NS) {
             connection.close("no frame received for " + TimeUnit.NANOSECONDS.toMillis(SILENCE_TIMEOUT_NS) + " ms");
-        } else if (timeSinceHeartbeatNs >= HEARTBEAT_INTERVAL_NS) {
+        } else if (timeSinceHeartbeatNs >= HEARTBEAT_INTERVAL_NS + heartbeatExtensionNs) {
             offerHeartbeat(connection, nowNs);
         }
     }
@@ -134,6 +139,14 @@ final class ReplicaLink implements AutoCloseable {
         timeSinceHeartbeatNs = 0;
     }
 
+    void setHeartbeatExtension(int durationMs) {
+        heartbeatExtensionNs = TimeUnit.MILLISECONDS.toNanos(durationMs);
+    }
+
+    long getHeartbeatExtensionNs() {
+        return heartbeatExtensionNs;
+    }
+
     /** Lets the replica tell a lasting delay from the offset between the two clocks. */
     void answerClockProbe(long gatewayTimeNs) {
         if (getConnection().getSendSpace() >= Frame.HEADER_LENGTH + ClockReplyEncoder.BLOCK_LENGTH) {
@@ -155,7 +168,9 @@ final class ReplicaLink implements AutoCloseable {
 
     /** Returns whether any byte was written. */
     boolean flush() {
-        if (connection == null || receiveSilenceNs > SEND_SUSPENSION_TIMEOUT_NS || connection.flush() == 0) {
+        if (connection == null
+                || receiveSilenceNs > SEND_SUSPENSION_TIMEOUT_NS + heartbeatExtensionNs
+                || connection.flush() == 0) {
             return false;
         }
         return true;
@@ -177,7 +192,7 @@ final class ReplicaLink implements AutoCloseable {
     }
 
     boolean isSilent() {
-        return receiveSilenceNs > STALL_TIMEOUT_NS;
+        return receiveSilenceNs > STALL_TIMEOUT_NS + heartbeatExtensionNs;
     }
 
     boolean isStable() {
@@ -223,6 +238,7 @@ final class ReplicaLink implements AutoCloseable {
         dialer.close();
         connection = null;
         primaryEpoch = 0;
+        heartbeatExtensionNs = 0;
         isAbandoned = false;
     }
 }

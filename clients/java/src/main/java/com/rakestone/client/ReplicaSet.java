@@ -66,7 +66,7 @@ final class ReplicaSet implements AutoCloseable {
         }
         for (int index = directLinks.length; pathSelector.areRelaysEnabled() && index < allLinks.length; index++) {
             boolean isUseful = pathSelector.hasUsefulRelay(directLinks[index - directLinks.length]);
-            allLinks[index].scheduleDial(nowNs, isUseful, pathSelector.isWaitingForPath());
+            allLinks[index].scheduleDial(nowNs, isUseful, pathSelector.isDialUrgent());
             if (enabledLinks != allLinks) {
                 // The next poll may be 100 ms later.
                 allLinks[index].maintainConnection(nowNs);

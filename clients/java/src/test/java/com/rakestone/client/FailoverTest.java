@@ -164,6 +164,20 @@ class FailoverTest {
     }
 
     @Test
+    void heartbeatExtensionLengthensTheIntervalAndTheSilenceBeforeSendsStop() {
+        oldPrimary.extendHeartbeats(200);
+        fixture.exchangeFrames();
+
+        fixture.advanceTime(4, Duration.ofMillis(50));
+        assertThat(oldPrimary.heartbeatCount).isOne();
+        fixture.advanceTime(1, Duration.ofMillis(50));
+        fixture.sendCancels(1);
+
+        assertThat(oldPrimary.heartbeatCount).isEqualTo(2);
+        assertThat(oldPrimary.takeRequests()).isEqualTo(renderCancels(1));
+    }
+
+    @Test
     void ownPauseIsNotCountedAsSilence() {
         fixture.advanceTime(1, Duration.ofMinutes(1));
 

@@ -7,6 +7,7 @@ import com.rakestone.protocol.VenueDetails;
 import com.rakestone.protocol.sbe.CancelAllDecoder;
 import com.rakestone.protocol.sbe.CancelOrderDecoder;
 import com.rakestone.protocol.sbe.EventType;
+import com.rakestone.protocol.sbe.HeartbeatExtensionEncoder;
 import com.rakestone.protocol.sbe.LogonAcceptedEncoder;
 import com.rakestone.protocol.sbe.LogonDecoder;
 import com.rakestone.protocol.sbe.LogoutEncoder;
@@ -78,6 +79,10 @@ final class FakeReplica {
 
     void announceEpoch(long primaryEpoch) {
         connection.claimMessage(new RoleAnnouncementEncoder()).primaryEpoch(primaryEpoch);
+    }
+
+    void extendHeartbeats(int durationMs) {
+        connection.claimMessage(new HeartbeatExtensionEncoder()).durationMs(durationMs);
     }
 
     void acceptLogon(long epoch, long lastSequence) {

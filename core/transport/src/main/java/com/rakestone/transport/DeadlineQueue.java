@@ -27,6 +27,11 @@ public final class DeadlineQueue {
         }
     }
 
+    /** Returns the time until the first deadline, or {@link Long#MAX_VALUE} if no timer is scheduled. */
+    public long getDelayNs(long nowNs) {
+        return heap.isEmpty() ? Long.MAX_VALUE : heap.get(0).deadlineNs - nowNs;
+    }
+
     private void siftUp(Timer timer) {
         int index = timer.heapIndex;
         while (index > 0 && timer.isBefore(heap.get((index - 1) / 2))) {

@@ -78,17 +78,17 @@ public final class StrategyProcess {
 
     private void runStrategies(int threadIndex) {
         TransportContext context = TransportContext.createTcp();
-        SendLoop loop = new SendLoop(context.poller(), job.spin());
+        SendLoop loop = new SendLoop(context, job.spin());
         List<StrategyReplay> strategies = job.threads().get(threadIndex).stream()
-                .map(strategy -> createReplay(strategy, context))
+                .map(strategy -> loop.addStrategy(ownContext -> createReplay(strategy, ownContext)))
                 .toList();
-        loop.runUntil(strategies, () -> strategies.stream().allMatch(StrategyReplay::isLoggedOn));
+        loop.runUntil(() -> strategies.stream().allMatch(StrategyReplay::isLoggedOn));
         if (threadIndex == 0) {
             // Compiled code is shared, so one thread warms up the process.
-            new WarmUp(fileIo, context).runBeside(strategies, loop);
+            new WarmUp(fileIo).runIn(loop);
         }
         strategies.forEach(StrategyReplay::reportReady);
-        loop.runUntil(strategies, control::isStopRequested);
+        loop.runUntil(control::isStopRequested);
         CloseHelper.closeAll(strategies);
         strategies.forEach(strategy -> sendLag.addAll(strategy.getSendLag()));
     }

@@ -73,6 +73,14 @@ final class StrategyReplay implements AutoCloseable {
                 : startTimeNs + TimeUnit.MICROSECONDS.toNanos(nextRequest.timeUs);
     }
 
+    long getMaxPollDelayNs() {
+        return client.getMaxPollDelayNs();
+    }
+
+    boolean isClosed() {
+        return client.isClosed();
+    }
+
     boolean isLoggedOn() {
         return client.isReady();
     }

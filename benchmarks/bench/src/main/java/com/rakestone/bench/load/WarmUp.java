@@ -25,7 +25,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.agrona.LangUtil;
 
 /**
@@ -43,29 +42,28 @@ final class WarmUp {
 
     final ControlFile control = ControlFile.createPrivate(STRATEGY_ID);
     private final AsyncFileIo fileIo;
-    private final TransportContext context;
 
-    WarmUp(AsyncFileIo fileIo, TransportContext context) {
+    WarmUp(AsyncFileIo fileIo) {
         this.fileIo = fileIo;
-        this.context = context;
     }
 
-    /** Runs the warm-up in {@code loop}, which also keeps the connections of {@code strategies} alive. */
-    void runBeside(List<StrategyReplay> strategies, SendLoop loop) {
-        Credential credential = ClusterSecret.generate(1, context.random())
-                .deriveCredential(new Principal(Role.STRATEGY, STRATEGY_ID, 1));
+    /** Runs the warm-up in {@code loop}, which also keeps the connections of its strategies alive. */
+    void runIn(SendLoop loop) {
         TransportContext gatewayContext = TransportContext.createTcp();
+        Credential credential = ClusterSecret.generate(1, gatewayContext.random())
+                .deriveCredential(new Principal(Role.STRATEGY, STRATEGY_ID, 1));
         WarmUpGateway gateway = new WarmUpGateway(gatewayContext, credential, REQUESTS_PER_EPOCH);
         try (AgentThread gatewayThread = new AgentThread("warm-up-gateway", gatewayContext.poller(), 0, 1);
-                StrategyReplay replay = createReplay(credential, gateway.getAddress())) {
+                StrategyReplay replay =
+                        loop.addStrategy(context -> createReplay(credential, gateway.getAddress(), context))) {
             gatewayThread.start(List.of(gateway), LangUtil::rethrowUnchecked);
-            loop.runUntil(Stream.concat(strategies.stream(), Stream.of(replay)).toList(), replay::isFinished);
+            loop.runUntil(replay::isFinished);
         }
         // The send loop allocates nothing, so this is the last collection before the end of the run.
         System.gc();
     }
 
-    private StrategyReplay createReplay(Credential credential, InetSocketAddress address) {
+    private StrategyReplay createReplay(Credential credential, InetSocketAddress address, TransportContext context) {
         ByteArrayOutputStream requestBytes = new ByteArrayOutputStream();
         TraceSummary summary = TraceSplitter.splitTrace(
                 Workload.generate(TRAFFIC, 1, SYMBOL_COUNT).trace(), id -> requestBytes);

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.rakestone.bench.spool.AsyncFileIo;
 import com.rakestone.transport.Poller;
 import com.rakestone.transport.TransportContext;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -16,9 +15,9 @@ class WarmUpTest {
         TransportContext context = TransportContext.createTcp();
         try (AsyncFileIo fileIo = new AsyncFileIo();
                 Poller poller = context.poller()) {
-            WarmUp warmUp = new WarmUp(fileIo, context);
+            WarmUp warmUp = new WarmUp(fileIo);
 
-            warmUp.runBeside(List.of(), new SendLoop(poller, false));
+            warmUp.runIn(new SendLoop(context, false));
 
             assertThat(warmUp.control.sumCounter(Counter.SENT))
                     .isGreaterThan(40_000)

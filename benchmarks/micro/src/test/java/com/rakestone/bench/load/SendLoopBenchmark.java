@@ -104,6 +104,7 @@ public class SendLoopBenchmark {
         control = ControlFile.createPrivate(strategyCount);
         control.setStartTimeNs(ControlFile.NOT_STARTED);
         context = TransportContext.createTcp();
+        loop = new SendLoop(context, true);
         ClusterSecret secret = ClusterSecret.generate(1, context.random());
         for (List<TraceSummary.Strategy> served :
                 Partitions.balanceItems(strategies, TraceSummary.Strategy::requestCount, GATEWAY_THREAD_COUNT)) {
@@ -113,14 +114,13 @@ public class SendLoopBenchmark {
                 Credential credential = secret.deriveCredential(new Principal(Role.STRATEGY, strategy.id(), 1));
                 WarmUpGateway gateway = new WarmUpGateway(gatewayContext, credential, Integer.MAX_VALUE);
                 gateways.add(gateway);
-                replays.add(createReplay(credential, gateway.getAddress()));
+                replays.add(loop.addStrategy(ownContext -> createReplay(credential, gateway.getAddress(), ownContext)));
             }
             AgentThread thread = new AgentThread("gateway", gatewayContext.poller(), Long.MAX_VALUE, 1);
             gatewayThreads.add(thread);
             thread.start(gateways, LangUtil::rethrowUnchecked);
         }
-        loop = new SendLoop(context.poller(), true);
-        loop.runUntil(replays, () -> replays.stream().allMatch(StrategyReplay::isLoggedOn));
+        loop.runUntil(() -> replays.stream().allMatch(StrategyReplay::isLoggedOn));
     }
 
     @Benchmark
@@ -128,8 +128,7 @@ public class SendLoopBenchmark {
         long startTimeNs = System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(backlogMs);
         long endTimeNs = startTimeNs + TimeUnit.SECONDS.toNanos(DURATION_SECONDS);
         control.setStartTimeNs(startTimeNs);
-        loop.runUntil(
-                replays, () -> System.nanoTime() > endTimeNs && replays.stream().allMatch(StrategyReplay::isFinished));
+        loop.runUntil(() -> System.nanoTime() > endTimeNs && replays.stream().allMatch(StrategyReplay::isFinished));
     }
 
     @TearDown(Level.Iteration)
@@ -144,7 +143,7 @@ public class SendLoopBenchmark {
         gatewayThreads.clear();
     }
 
-    private StrategyReplay createReplay(Credential credential, InetSocketAddress address) {
+    private StrategyReplay createReplay(Credential credential, InetSocketAddress address, TransportContext ownContext) {
         int strategyId = credential.getPrincipal().id();
         Map<String, Integer> venueIds = new HashMap<>();
         trace.getVenueNames().forEach(venue -> venueIds.put(venue, venueIds.size() + 1));
@@ -162,6 +161,6 @@ public class SendLoopBenchmark {
                 new EventWriter(fileIo.writeBehind(OutputStream.nullOutputStream(), BUFFER_LENGTH)),
                 new SendSampleWriter(fileIo.writeBehind(OutputStream.nullOutputStream(), 0)),
                 control,
-                context);
+                ownContext);
     }
 }

@@ -7,6 +7,8 @@ import com.rakestone.engine.state.State;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Reason;
+import java.util.BitSet;
+import java.util.stream.IntStream;
 
 /** Sends SESSION_DOWN and SESSION_UP to each strategy that has an account routed through the session. A pool is down while all its members are. */
 public final class SessionNotifier {
@@ -68,12 +70,14 @@ public final class SessionNotifier {
         }
         int venueId = state.sessions.getInt(sessionId, SessionTable.VENUE_ID);
         PermissionTable permissions = state.permissions;
-        permissions
-                .streamRows()
-                .filter(row -> state.routes.findSessionId(permissions.getInt(row, PermissionTable.ACCOUNT_ID), venueId)
-                        == sessionId)
-                .map(row -> permissions.getInt(row, PermissionTable.STRATEGY_ID))
-                .distinct()
+        BitSet routedAccountIds = IntStream.range(0, state.accounts.size())
+                .filter(accountId -> state.routes.findSessionId(accountId, venueId) == sessionId)
+                .collect(BitSet::new, BitSet::set, BitSet::or);
+        state.strategies
+                .streamIds()
+                .filter(strategyId -> permissions
+                        .streamStrategyRows(strategyId)
+                        .anyMatch(row -> routedAccountIds.get(permissions.getInt(row, PermissionTable.ACCOUNT_ID))))
                 .forEach(strategyId -> {
                     Event event = events.prepareEvent(type, 0, Reason.NONE);
                     event.venueId = venueId;

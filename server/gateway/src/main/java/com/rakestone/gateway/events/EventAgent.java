@@ -15,8 +15,10 @@ public final class EventAgent implements Agent {
     /** The records of one step stay in the L1 cache between storing and encoding. */
     private static final int RECORDS_PER_STEP = 128;
 
-    private static final int MAX_RECORDS_PER_CYCLE = 1024;
-    private static final int MAX_STANDBY_RECORDS_PER_CYCLE = 16_384;
+    private static final int MAX_RECORDS_PER_PUBLICATION = 1024;
+
+    /** On a shared thread, a duty cycle must take all that the engine stage has produced in its own. */
+    private static final int MAX_RECORDS_PER_CYCLE = 16_384;
 
     private final OutputQueue queue;
     private final StrategyNotifier notifier;
@@ -84,9 +86,16 @@ public final class EventAgent implements Agent {
 
     /** Returns the work count. A standby that has no backlog reports none, so that its thread does not spin. */
     private int processRecords() {
-        int recordLimit = notifier.isServing() ? MAX_RECORDS_PER_CYCLE : MAX_STANDBY_RECORDS_PER_CYCLE;
         int recordCount = 0;
-        while (recordCount < recordLimit && reader.hasRecords()) {
+        do {
+            recordCount += publishRecords();
+        } while (recordCount < MAX_RECORDS_PER_CYCLE && reader.hasRecords());
+        return notifier.isServing() || recordCount >= MAX_RECORDS_PER_CYCLE ? recordCount : 0;
+    }
+
+    private int publishRecords() {
+        int recordCount = 0;
+        while (recordCount < MAX_RECORDS_PER_PUBLICATION && reader.hasRecords()) {
             recordCount += reader.pollRecords(RECORDS_PER_STEP);
         }
         boolean wasEngineBlocked = !hasCapacity();
@@ -97,6 +106,6 @@ public final class EventAgent implements Agent {
         if (wasEngineBlocked && hasOutputCapacity) {
             engineWakeup.run();
         }
-        return notifier.isServing() || recordCount >= recordLimit ? recordCount : 0;
+        return recordCount;
     }
 }

@@ -1,6 +1,7 @@
 package com.rakestone.gateway.state;
 
 import com.rakestone.gateway.pipeline.EngineChannel;
+import com.rakestone.gateway.pipeline.TimeShare;
 import org.agrona.concurrent.NanoClock;
 
 /**
@@ -16,7 +17,13 @@ final class CycleBudget {
 
     private static final int MAX_STANDBY_ENTRIES_PER_CYCLE = 8192;
 
+    private static final long ENTRY_DURATION_NS = 500;
+
     private final EngineChannel engineChannel;
+
+    /** On a shared thread, thousands of connections make a duty cycle last milliseconds. */
+    private final TimeShare timeShare;
+
     private final NanoClock clock;
     private int entryCount;
     private int entryLimit = MAX_ENTRIES_PER_CYCLE;
@@ -24,11 +31,18 @@ final class CycleBudget {
     CycleBudget(EngineChannel engineChannel, NanoClock clock) {
         this.engineChannel = engineChannel;
         this.clock = clock;
+        timeShare = new TimeShare(ENTRY_DURATION_NS, MAX_STANDBY_ENTRIES_PER_CYCLE, clock.nanoTime());
     }
 
     void beginCycle(boolean isServing) {
-        entryLimit = isServing ? computeServingLimit() : MAX_STANDBY_ENTRIES_PER_CYCLE;
+        entryLimit = isServing
+                ? Math.max(computeServingLimit(), timeShare.computeItemCount(clock.nanoTime()))
+                : MAX_STANDBY_ENTRIES_PER_CYCLE;
         entryCount = 0;
+    }
+
+    void endCycle(long nowNs) {
+        timeShare.endTurn(nowNs);
     }
 
     void addEntries(int count) {

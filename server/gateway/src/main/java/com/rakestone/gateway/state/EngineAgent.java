@@ -82,6 +82,7 @@ public final class EngineAgent implements Agent, AutoCloseable {
         outputQueue.publishRecords();
         workCount += pollVenueFeed();
         long nowNs = clock.nanoTime();
+        budget.endCycle(nowNs);
         if (servingEpoch != 0) {
             localInputs.poll(nowNs);
             sessionLookups.poll(liveEngine.getTradingDay());

@@ -75,12 +75,13 @@ final class ClockOffset {
      * A probe waits in the socket of a client that is not polled, which shows as a gap between its heartbeats. The last
      * one may be from the poll that has read the probe, so a reply is ignored until two have arrived.
      */
-    void addReply(long probeTimeNs, long receiveTimeNs) {
+    void addReply(long probeTimeNs, long receiveTimeNs, long heartbeatExtensionNs) {
         if (!hasPreviousSample) {
             return;
         }
         long boundNs = probeTimeNs - receiveTimeNs;
-        long pauseNs = Math.max(0, receiveTimeNs - previousSendTimeNs - TWO_HEARTBEAT_INTERVALS_NS);
+        long pauseNs =
+                Math.max(0, receiveTimeNs - previousSendTimeNs - TWO_HEARTBEAT_INTERVALS_NS - 2 * heartbeatExtensionNs);
         promptBoundNs = hasLowerBound && boundNs + pauseNs - promptBoundNs > 0 ? promptBoundNs : boundNs + pauseNs;
         lowerBoundNs = hasLowerBound && lowerBoundNs - boundNs > 0 ? lowerBoundNs : boundNs;
         hasLowerBound = true;

@@ -23,6 +23,7 @@ final class CreationTimes {
     private static final int TICKS_PER_PROBE = 10;
 
     private final Connection connection;
+    private final Heartbeats heartbeats;
     private final NanoClock clock;
     private final ClockOffset clockOffset;
     private final StrategyHeartbeatDecoder heartbeat = new StrategyHeartbeatDecoder();
@@ -35,8 +36,10 @@ final class CreationTimes {
 
     private final LongArrayQueue watermarkTimesNs = new LongArrayQueue();
     private long lastWatermarkPosition;
+    private boolean hasUntimedOrders;
 
-    CreationTimes(Connection connection, NanoClock clock) {
+    CreationTimes(Connection connection, Heartbeats heartbeats, NanoClock clock) {
+        this.heartbeats = heartbeats;
         this.connection = connection;
         this.clock = clock;
         clockOffset = new ClockOffset(connection.getProtocolVersion() < MIN_CONTINUOUS_CLOCK_VERSION);
@@ -60,7 +63,10 @@ final class CreationTimes {
     void onClockFrame(int type, DirectBuffer buffer, int offset, int length) {
         if (type == ClockReplyDecoder.TEMPLATE_ID) {
             reply.wrap(buffer, offset, length, 0);
-            clockOffset.addReply(reply.gatewayTimeNs(), reply.receiveTimeNs());
+            clockOffset.addReply(
+                    reply.gatewayTimeNs(),
+                    reply.receiveTimeNs(),
+                    heartbeats.getExtensionTickCount() * StrategyAgent.TICK_INTERVAL_NS);
         } else if (length >= StrategyHeartbeatDecoder.BLOCK_LENGTH
                 && heartbeat.wrap(buffer, offset, length, 0).sendTimeNs() != 0) {
             // A time from before the socket read would make later requests appear older than they are.
@@ -72,8 +78,19 @@ final class CreationTimes {
         clockOffset.onDrained();
     }
 
+    void onUntimedOrder() {
+        hasUntimedOrders = true;
+    }
+
     void onTick() {
         tickCountSinceProbe = Math.min(tickCountSinceProbe + 1, TICKS_PER_PROBE);
+        // A watermark costs a system call, and a client that states its creation times needs none.
+        if (hasUntimedOrders || !clockOffset.hasSample()) {
+            recordWatermark();
+        }
+    }
+
+    private void recordWatermark() {
         discardConsumedWatermarks();
         long arrivedPosition = connection.getArrivedPosition();
         if (arrivedPosition > lastWatermarkPosition && watermarkPositions.size() < MAX_WATERMARK_COUNT) {

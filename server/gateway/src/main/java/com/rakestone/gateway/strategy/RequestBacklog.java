@@ -18,9 +18,6 @@ final class RequestBacklog {
     /** A shorter wait keeps the order, because an overtaken ID takes the event store's slower index. */
     static final long CANCEL_OVERTAKE_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(50);
 
-    /** Bounds how long one strategy delays the others in a duty cycle. */
-    private static final int MAX_RECORDS_PER_POLL = 512;
-
     /** Exceeds what a session reads in a duty cycle, so that the search for cancels keeps up. */
     private static final int MAX_SCANNED_RECORDS_PER_POLL = 16_384;
 
@@ -115,9 +112,9 @@ final class RequestBacklog {
     }
 
     /** Offers the oldest requests, and returns the number that {@code consumer} took. */
-    int pollRequests(Predicate<Request> consumer) {
+    int pollRequests(Predicate<Request> consumer, int maxCount) {
         int initialSize = size;
-        for (int count = 0; size > 0 && count < MAX_RECORDS_PER_POLL; count++) {
+        for (int count = 0; size > 0 && count < maxCount; count++) {
             UnsafeBuffer block = getHeadBlock();
             if (!isRemoved(block, headOffset) && !tryRemoveRecord(block, headOffset, consumer, true)) {
                 break;

@@ -7,11 +7,16 @@ final class SilenceTimer {
     private static final int RESPONSIVE_TICK_COUNT = 5;
     private static final int DISCONNECT_TICK_COUNT = 200;
 
+    private final Heartbeats heartbeats;
     private boolean hasPolledSinceTick;
     private int silentTickCount;
 
+    SilenceTimer(Heartbeats heartbeats) {
+        this.heartbeats = heartbeats;
+    }
+
     boolean isResponsive() {
-        return silentTickCount <= RESPONSIVE_TICK_COUNT;
+        return silentTickCount <= RESPONSIVE_TICK_COUNT + heartbeats.getExtensionTickCount();
     }
 
     /** Returns 0 while the strategy is responsive. */
@@ -20,7 +25,7 @@ final class SilenceTimer {
     }
 
     boolean hasRecentFrame() {
-        return silentTickCount <= RECENT_TICK_COUNT;
+        return silentTickCount <= RECENT_TICK_COUNT + heartbeats.getExtensionTickCount();
     }
 
     void recordPoll() {

@@ -66,6 +66,9 @@ final class StageState {
     /** The highest age at which a request was admitted since the last tick. */
     long maxAdmittedAgeNs;
 
+    /** See {@link Heartbeats}. */
+    int heartbeatExtensionTickCount;
+
     private int logonSerial;
 
     StageState(StrategyContext context, StrategyChannel channel, NanoClock clock, AdmissionOptions options) {

@@ -5,6 +5,7 @@ import com.rakestone.gateway.pipeline.ChunkQueue;
 import com.rakestone.gateway.pipeline.Notification;
 import com.rakestone.gateway.pipeline.RoleChange;
 import com.rakestone.gateway.pipeline.StrategyChannel;
+import com.rakestone.gateway.pipeline.TimeShare;
 import com.rakestone.protocol.Frame;
 import com.rakestone.transport.ReadyQueue;
 import com.rakestone.transport.TransportContext;
@@ -32,34 +33,35 @@ public final class StrategyAgent implements Agent, AutoCloseable {
     private static final long BACKLOG_CHECK_INTERVAL_BYTES = 1 << 20;
     private static final long SOCKET_WRITE_DURATION_NS = TimeUnit.MICROSECONDS.toNanos(15);
 
-    /**
-     * A duty cycle reads at most this many sessions of each queue. Reads are cheap beside the rest of a shared thread's cycle,
-     * so a lower limit only makes a request wait for more cycles. See journal/idle-connections.md.
-     */
-    private static final int MAX_READS_PER_QUEUE = 512;
+    /** A duty cycle reads at most this many sessions of each queue. See journal/idle-connections.md. */
+    private static final int MAX_READS_PER_QUEUE = 256;
 
-    /** It also leaves a queue after this many requests, or it would admit more than a shared thread's engine stage applies. */
+    /** It also leaves a queue after this many requests, which bounds the duty cycle of a shared thread. */
     static final int MAX_REQUESTS_PER_QUEUE = 768;
+
+    /** Many ready sessions share those requests, down to this many. A client that gets no answer for 300 ms logs on again. */
+    private static final int MIN_FRAME_LIMIT = 64;
 
     private final StageState stage;
     private final ConnectionLimits connectionLimits;
     private final StrategyChannel channel;
     private final TransportContext transport;
     private final SessionTicker ticker;
+    private final TimeShare writeShare;
     private final List<StrategySession> sessions = new ArrayList<>();
     private final Int2ObjectHashMap<List<StrategySession>> sessionsByStrategy = new Int2ObjectHashMap<>();
     private final ChunkQueue.Handler notificationHandler = this::onNotifications;
     private final Consumer<StrategyChannel.Arrival> arrivalHandler = this::adoptConnection;
     private ReferenceSnapshot referenceData = ReferenceSnapshot.EMPTY;
     private boolean isBacklogFirst;
-    private long lastSendTimeNs;
     private long uncheckedNotificationBytes;
 
     public StrategyAgent(
             StrategyContext context, StrategyChannel channel, TransportContext transport, AdmissionOptions options) {
         this.channel = channel;
         this.transport = transport;
-        lastSendTimeNs = transport.clock().nanoTime();
+        writeShare = new TimeShare(
+                SOCKET_WRITE_DURATION_NS, Integer.MAX_VALUE, transport.clock().nanoTime());
         stage = new StageState(context, channel, transport.clock(), options);
         connectionLimits = new ConnectionLimits(stage);
         ticker = new SessionTicker(sessions, transport.clock().nanoTime());
@@ -144,6 +146,9 @@ public final class StrategyAgent implements Agent, AutoCloseable {
         int workCount = 0;
         int readCount = 0;
         int remainingCount = queue.beginPass();
+        int frameLimit = Math.min(
+                StrategySession.FRAME_LIMIT,
+                Math.max(MIN_FRAME_LIMIT, MAX_REQUESTS_PER_QUEUE / Math.max(1, remainingCount)));
         for (;
                 remainingCount > 0
                         && readCount < MAX_READS_PER_QUEUE
@@ -152,7 +157,7 @@ public final class StrategyAgent implements Agent, AutoCloseable {
                 remainingCount--) {
             StrategySession session = queue.takeItem();
             long position = session.getConsumedPosition();
-            int requestCount = session.receive();
+            int requestCount = session.receive(frameLimit);
             readCount += requestCount > 0 || session.getConsumedPosition() != position ? 1 : 0;
             workCount += requestCount;
         }
@@ -165,14 +170,10 @@ public final class StrategyAgent implements Agent, AutoCloseable {
         return workCount;
     }
 
-    /**
-     * Writes to the next sessions for about as long as the thread spent on everything else. A pass over all of them would
-     * keep requests waiting in their sockets, and a fixed count would starve events when duty cycles are long. See
-     * journal/thread-layout.md.
-     */
+    /** A pass over all sessions would keep requests waiting in their sockets. See journal/thread-layout.md. */
     private int sendToSessions() {
         long nowNs = transport.clock().nanoTime();
-        long writeLimit = 1 + (nowNs - lastSendTimeNs) / SOCKET_WRITE_DURATION_NS;
+        long writeLimit = 1L + writeShare.computeItemCount(nowNs);
         int writeCount = 0;
         int workCount = 0;
         stage.sendDeadlines.fireTimers(nowNs);
@@ -186,7 +187,7 @@ public final class StrategyAgent implements Agent, AutoCloseable {
             // Heartbeats do not count as work, so the thread would block before the others.
             channel.wakeup.run();
         }
-        lastSendTimeNs = transport.clock().nanoTime();
+        writeShare.endTurn(transport.clock().nanoTime());
         return workCount;
     }
 
@@ -223,6 +224,7 @@ public final class StrategyAgent implements Agent, AutoCloseable {
 
     private void onTick() {
         RelayLimit.enforceLimit(channel, sessions);
+        stage.heartbeatExtensionTickCount = Heartbeats.computeExtensionTickCount(sessions.size());
         boolean hasResponsiveStrategy = false;
         boolean hasRecentFrame = false;
         for (int index = sessions.size() - 1; index >= 0; index--) {

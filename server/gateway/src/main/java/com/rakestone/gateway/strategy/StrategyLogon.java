@@ -103,13 +103,13 @@ final class StrategyLogon implements RetryFilter.Journal {
     }
 
     /** Returns the number of queued requests that it journaled or answered. */
-    int pollRequests() {
+    int pollRequests(int maxBacklogCount) {
         if (hasDayEnded()) {
             return 0;
         }
         int requestCount = mayPollBacklog() ? backlog.pollCancels(cancelConsumer, stage.cycleTimeNs) : 0;
         requestCount += retryFilter.pollRequests();
-        return requestCount + (mayPollBacklog() ? backlog.pollRequests(backlogConsumer) : 0);
+        return requestCount + (mayPollBacklog() ? backlog.pollRequests(backlogConsumer, maxBacklogCount) : 0);
     }
 
     /** Returns whether {@link #pollRequests} may have work without further input. */

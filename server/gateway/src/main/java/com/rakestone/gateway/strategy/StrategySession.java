@@ -21,7 +21,6 @@ import com.rakestone.protocol.sbe.RefusalReason;
 import com.rakestone.protocol.sbe.RemovedGroupNoticeDecoder;
 import com.rakestone.protocol.sbe.RiskStatusEndDecoder;
 import com.rakestone.protocol.sbe.Role;
-import com.rakestone.protocol.sbe.RoleAnnouncementEncoder;
 import com.rakestone.protocol.sbe.ScopeLimitNoticeDecoder;
 import com.rakestone.protocol.sbe.SendWindowDecoder;
 import com.rakestone.protocol.sbe.SymbolQueryDecoder;
@@ -41,15 +40,18 @@ import org.jspecify.annotations.Nullable;
 /** One authenticated strategy connection: its heartbeats, and at most one logon per epoch. */
 final class StrategySession implements FrameHandler, AutoCloseable {
     static final int MAX_HEARTBEAT_LENGTH =
-            2 * Frame.HEADER_LENGTH + RoleAnnouncementEncoder.BLOCK_LENGTH + ClockProbeEncoder.BLOCK_LENGTH;
+            Heartbeats.MAX_LENGTH + Frame.HEADER_LENGTH + ClockProbeEncoder.BLOCK_LENGTH;
 
     /** Bounds how long one busy strategy delays the others in a duty cycle. */
-    private static final int FRAME_LIMIT = 256;
+    static final int FRAME_LIMIT = 256;
 
     /** A socket that has not drained for this long is read into the logon's backlog, where a cancel can overtake. */
     private static final long READ_AHEAD_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(10);
 
     private static final int MAX_READ_AHEAD_POLLS = 32;
+
+    /** A request that is only copied into the backlog costs a fraction of one that is journaled. */
+    private static final int READ_AHEAD_FRAMES_PER_REQUEST = 32;
 
     /** The poller does not report that a full socket has space again. */
     private static final long FULL_SOCKET_RETRY_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(1);
@@ -63,7 +65,8 @@ final class StrategySession implements FrameHandler, AutoCloseable {
     private final FrameOutbox outbox;
     private final ImageTransfer image;
     private final CreationTimes creationTimes;
-    private final SilenceTimer silenceTimer = new SilenceTimer();
+    private final Heartbeats heartbeats;
+    private final SilenceTimer silenceTimer;
     private final ReadyQueue<StrategySession>.Entry inputEntry;
     private final ReadyQueue<StrategySession>.Entry backlogEntry;
     private final ReadyQueue<StrategySession>.Entry sendEntry;
@@ -82,8 +85,6 @@ final class StrategySession implements FrameHandler, AutoCloseable {
     private long statedGeneration;
 
     private boolean isObserving;
-    private boolean isAnnouncementDue = true;
-    private boolean hasSentSinceTick;
     private int receivedCount;
     private long lastDrainTimeNs;
     private boolean wasDrained;
@@ -96,7 +97,9 @@ final class StrategySession implements FrameHandler, AutoCloseable {
         connectionNumber = stage.logonOrder.allocateConnectionNumber();
         lastDrainTimeNs = stage.cycleTimeNs;
         outbox = new FrameOutbox(connection);
-        creationTimes = new CreationTimes(connection, stage.clock);
+        heartbeats = new Heartbeats(stage, connection);
+        silenceTimer = new SilenceTimer(heartbeats);
+        creationTimes = new CreationTimes(connection, heartbeats, stage.clock);
         image = new ImageTransfer(stage.channel.imageRequests, outbox);
         inputEntry = stage.inputQueue.createEntry(this);
         backlogEntry = stage.backlogQueue.createEntry(this);
@@ -170,15 +173,18 @@ final class StrategySession implements FrameHandler, AutoCloseable {
         return connection.getConsumedPosition();
     }
 
-    /** Returns the number of frames received, heartbeats excluded, and of queued requests processed. */
-    int receive() {
+    /**
+     * Takes up to {@code frameLimit} requests from the socket, and twice as many from the backlog. Returns the work done, in requests;
+     * heartbeats are excluded.
+     */
+    int receive(int frameLimit) {
         if (wasDrained) {
             // Until its socket became readable, the session was not polled.
             lastDrainTimeNs = Math.max(lastDrainTimeNs, stage.completeReceiveTimeNs);
         }
-        receivedCount = logon == null ? 0 : logon.pollRequests();
+        receivedCount = logon == null ? 0 : logon.pollRequests(2 * frameLimit);
         silenceTimer.recordPoll();
-        connection.poll(this, FRAME_LIMIT);
+        connection.poll(this, frameLimit);
         if (logon != null && stage.cycleTimeNs - lastDrainTimeNs > READ_AHEAD_DELAY_NS) {
             readAhead();
         }
@@ -198,9 +204,7 @@ final class StrategySession implements FrameHandler, AutoCloseable {
 
     /** Returns the number of bytes written to the socket. */
     int send(long nowNs) {
-        if (isAnnouncementDue) {
-            announceRole();
-        }
+        heartbeats.sendIfDue();
         creationTimes.sendDueProbe();
         outbox.drainBacklog();
         if (connection.isOpen()) {
@@ -213,7 +217,9 @@ final class StrategySession implements FrameHandler, AutoCloseable {
             refuseScale();
         }
         int byteCount = logon == null ? connection.flush() : logon.sendEvents(nowNs);
-        hasSentSinceTick |= byteCount > 0;
+        if (byteCount > 0) {
+            heartbeats.onWrite();
+        }
         if (hasOutput()) {
             scheduleSend(byteCount > 0, nowNs);
         }
@@ -270,13 +276,12 @@ final class StrategySession implements FrameHandler, AutoCloseable {
     void onEpochChanged() {
         clearLogon();
         outbox.discardBacklog();
-        isAnnouncementDue = true;
+        heartbeats.onRoleChange();
         sendEntry.markReady();
     }
 
     void onTick() {
-        isAnnouncementDue |= !hasSentSinceTick;
-        hasSentSinceTick = false;
+        heartbeats.onTick();
         if (connection.isOpen() && !connection.isDrained()) {
             // A TLS socket whose CA is retired becomes readable without an event of the poller.
             inputEntry.markReady();
@@ -345,7 +350,7 @@ final class StrategySession implements FrameHandler, AutoCloseable {
 
     private boolean hasOutput() {
         return connection.isOpen()
-                && (isAnnouncementDue
+                && (heartbeats.isDue()
                         || connection.getUnsentByteCount() > 0
                         || outbox.hasBacklog()
                         || (logon != null && logon.hasUnsentEvents()));
@@ -364,6 +369,7 @@ final class StrategySession implements FrameHandler, AutoCloseable {
     }
 
     private void readAhead() {
+        int initialCount = receivedCount;
         isReadingAhead = true;
         for (int pollCount = 0; pollCount < MAX_READ_AHEAD_POLLS; pollCount++) {
             if (connection.poll(this, FRAME_LIMIT) == 0) {
@@ -371,6 +377,7 @@ final class StrategySession implements FrameHandler, AutoCloseable {
             }
         }
         isReadingAhead = false;
+        receivedCount = initialCount - Math.floorDiv(initialCount - receivedCount, READ_AHEAD_FRAMES_PER_REQUEST);
     }
 
     private boolean isBlockedByUnreadFrames() {
@@ -389,7 +396,11 @@ final class StrategySession implements FrameHandler, AutoCloseable {
         }
         Request request = stage.request;
         request.copyFrom(type, buffer, offset, length);
-        request.creationTimeNs = creationTimes.computeLocalTime(request.decodeClientTime(length), stage.cycleTimeNs);
+        long clientTimeNs = request.decodeClientTime(length);
+        if (clientTimeNs == 0 && request.canExpire()) {
+            creationTimes.onUntimedOrder();
+        }
+        request.creationTimeNs = creationTimes.computeLocalTime(clientTimeNs, stage.cycleTimeNs);
         request.readTimeNs = stage.cycleTimeNs;
         return logon.offerRequest(request, !isReadingAhead);
     }
@@ -524,14 +535,6 @@ final class StrategySession implements FrameHandler, AutoCloseable {
 
     private long getJournalGeneration() {
         return stage.context.referenceData().get().journalGeneration();
-    }
-
-    private void announceRole() {
-        int offset = connection.claim(RoleAnnouncementEncoder.TEMPLATE_ID, RoleAnnouncementEncoder.BLOCK_LENGTH);
-        if (offset != Connection.BACK_PRESSURED) {
-            stage.announcementEncoder.wrap(connection.getSendBuffer(), offset).primaryEpoch(stage.servingEpoch);
-            isAnnouncementDue = false;
-        }
     }
 
     /** A released client would read the amounts in the default scale. */

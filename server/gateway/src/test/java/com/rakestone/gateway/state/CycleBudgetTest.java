@@ -37,6 +37,16 @@ class CycleBudgetTest {
         assertThat(channels.engine().backlogStartTimeNs).isEqualTo(EngineChannel.NO_BACKLOG);
     }
 
+    @Test
+    void limitFollowsTheTimeThatOtherStagesOfTheThreadHaveTaken() {
+        timeNs += 2_000_000;
+        assertThat(runFullCycle()).isEqualTo(4000);
+
+        runEmptyCycle();
+
+        assertThat(runFullCycle()).isEqualTo(256);
+    }
+
     /** Returns the cycle's entry count. */
     private int runFullCycle() {
         budget.beginCycle(true);
@@ -44,11 +54,13 @@ class CycleBudgetTest {
             budget.addEntries(1);
         }
         budget.publishBacklog(false);
+        budget.endCycle(timeNs);
         return budget.getEntryCount();
     }
 
     private void runEmptyCycle() {
         budget.beginCycle(true);
         budget.publishBacklog(false);
+        budget.endCycle(timeNs);
     }
 }

@@ -50,7 +50,7 @@ class ClockProbeTest {
         gatewayTimeNs += DELAY_NS;
 
         clockOffset.addSample(clientTimeNs, gatewayTimeNs);
-        clockOffset.addReply(probeTimeNs, clientTimeNs);
+        clockOffset.addReply(probeTimeNs, clientTimeNs, 0);
 
         assertThat(clockOffset.convertToLocalTime(clientTimeNs)).isEqualTo(gatewayTimeNs);
     }
@@ -60,7 +60,7 @@ class ClockProbeTest {
         for (int count = 0; count < 200; count++) {
             clientTimeNs += INTERVAL_NS;
             gatewayTimeNs += INTERVAL_NS;
-            clockOffset.addReply(gatewayTimeNs - downlinkDelayNs - uplinkDelayNs, clientTimeNs - uplinkDelayNs);
+            clockOffset.addReply(gatewayTimeNs - downlinkDelayNs - uplinkDelayNs, clientTimeNs - uplinkDelayNs, 0);
             clockOffset.addSample(clientTimeNs - uplinkDelayNs, gatewayTimeNs);
             clockOffset.onDrained();
         }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.gateway.pipeline.PipelineFixture;
 import com.rakestone.protocol.Frame;
+import com.rakestone.protocol.sbe.CancelAllEncoder;
 import com.rakestone.protocol.sbe.CancelOrderEncoder;
 import com.rakestone.protocol.sbe.LogonEncoder;
 import com.rakestone.protocol.sbe.StrategyHeartbeatEncoder;
@@ -75,10 +76,32 @@ class ManyConnectionsTest {
         }
         sendFramesUntilRefusal();
 
-        fixture.runCycles(3);
+        fixture.runCycles(4);
 
-        readFrames(busyClient);
+        clients.forEach(ManyConnectionsTest::readFrames);
         assertThat(busyClient.isOpen()).isFalse();
+        assertThat(clients).anyMatch(Connection::isOpen);
+    }
+
+    /** The eleven bursts together exceed the requests of a duty cycle. */
+    @Test
+    void simultaneousBurstsShareADutyCycle() {
+        List<Connection> burstClients = clients.subList(0, 12);
+        int frameCount = PipelineFixture.BUFFER_CAPACITY / (Frame.HEADER_LENGTH + CancelAllEncoder.BLOCK_LENGTH);
+        for (Connection client : burstClients.subList(0, 11)) {
+            for (int count = 0; count < frameCount; count++) {
+                client.claimMessage(new CancelAllEncoder());
+            }
+            client.flush();
+        }
+        Connection lastClient = burstClients.get(11);
+        lastClient.claim(LogonEncoder.TEMPLATE_ID, 0);
+        lastClient.flush();
+
+        fixture.runCycles(1);
+
+        readFrames(lastClient);
+        assertThat(lastClient.isOpen()).isFalse();
     }
 
     /** Nothing makes such a connection ready. */

@@ -45,7 +45,7 @@ class RelayLimitTest {
 
         int silentStrategyId = clients.size();
         clients.remove(silentStrategyId - 1);
-        runCycles(200);
+        runCycles(400);
         assertThat(countOpenRelays(silentStrategyId, 1)).isEqualTo(1);
     }
 
