@@ -54,7 +54,7 @@ class SymbolScaleClusterTest extends ClusterTestBase {
                 .expectOutput("REPLACED", "quantity=0.002", "price=58000.99");
         run("order submit --strategy 13 --venue ALPHA --side SELL --wait 30 --symbol SPREAD --quantity 1 --price 0")
                 .expectOutput("ACCEPTED");
-        run("orders --account ACCOUNT13").expectOutput("58000.99");
+        run("orders list --account ACCOUNT13").expectOutput("58000.99");
 
         await().atMost(TIMEOUT)
                 .untilAsserted(() -> assertThat(

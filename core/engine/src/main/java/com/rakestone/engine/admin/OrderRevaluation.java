@@ -23,7 +23,10 @@ import java.util.stream.LongStream;
  * in bounded steps. A band or a factor may rise only after the last step, or orders would be checked against too low a gross notional.
  */
 final class OrderRevaluation {
-    private static final int MAX_ORDERS_PER_STEP = 8192;
+    private static final int MAX_CHANGED_ORDERS_PER_STEP = 8192;
+
+    /** A buy in a raised band is only read. */
+    private static final int MAX_VISITED_ORDERS_PER_STEP = 3 * MAX_CHANGED_ORDERS_PER_STEP;
 
     private final EngineServices services;
     private final PositionRevaluation positionRevaluation;
@@ -59,15 +62,23 @@ final class OrderRevaluation {
         if (!isPending()) {
             return;
         }
-        int[] rows = new int[MAX_ORDERS_PER_STEP];
+        int[] rows = new int[MAX_VISITED_ORDERS_PER_STEP];
         int rowCount = state.orderScopes.findOpenOrders(
                 symbols.getRaisedSymbolIds(), state.group.getInt(NEXT_REVALUED_ORDER), rows);
         state.group.set(NEXT_REVALUED_ORDER, rowCount == rows.length ? rows[rowCount - 1] + 1 : NO_ROW);
+        int changedCount = 0;
         for (int index = 0; index < rowCount; index++) {
-            if (!tryRevalueOrder(rows[index])) {
+            int order = rows[index];
+            if (changedCount == MAX_CHANGED_ORDERS_PER_STEP) {
+                state.group.set(NEXT_REVALUED_ORDER, order);
+                break;
+            }
+            long oldPrice = orders.get(order, OrderTable.VALUATION_PRICE);
+            if (!tryRevalueOrder(order)) {
                 abortRevaluation();
                 break;
             }
+            changedCount += orders.get(order, OrderTable.VALUATION_PRICE) == oldPrice ? 0 : 1;
         }
         if (!isPending()) {
             services.exposure().reviewAllAccounts();
