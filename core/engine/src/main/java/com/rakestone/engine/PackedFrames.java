@@ -7,8 +7,10 @@ import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.sbe.StagePrepareEntryEncoder;
 import com.rakestone.protocol.sbe.StagedCurrentPositionEncoder;
 import com.rakestone.protocol.sbe.StagedCutoffEncoder;
+import com.rakestone.protocol.sbe.StagedExtendedSymbolEncoder;
 import com.rakestone.protocol.sbe.StagedPositionEncoder;
 import com.rakestone.protocol.sbe.StagedSymbolEncoder;
+import com.rakestone.protocol.sbe.StagedTickRangeEncoder;
 import com.rakestone.protocol.sbe.StagedValuedSymbolEncoder;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -34,6 +36,10 @@ final class PackedFrames {
             StagedSymbolEncoder.BLOCK_LENGTH,
             StagedValuedSymbolEncoder.TEMPLATE_ID,
             StagedValuedSymbolEncoder.BLOCK_LENGTH,
+            StagedExtendedSymbolEncoder.TEMPLATE_ID,
+            StagedExtendedSymbolEncoder.BLOCK_LENGTH,
+            StagedTickRangeEncoder.TEMPLATE_ID,
+            StagedTickRangeEncoder.BLOCK_LENGTH,
             StagedPositionEncoder.TEMPLATE_ID,
             StagedPositionEncoder.BLOCK_LENGTH,
             StagedCurrentPositionEncoder.TEMPLATE_ID,

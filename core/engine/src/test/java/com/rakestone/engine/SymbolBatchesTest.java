@@ -19,9 +19,15 @@ class SymbolBatchesTest {
                 .withTerms(
                         new SymbolTerms(Scale.DEFAULT, false, 0, List.of(new TickRange(10, 2), new TickRange(20, 5))));
 
-        assertThat(SymbolBatches.splitSymbols(Collections.nCopies(2 * StagingTable.MAX_ROW_COUNT, symbol)))
+        int maxSymbolCount = StagingTable.MAX_ROW_COUNT - 2;
+
+        assertThat(SymbolBatches.splitSymbols(Collections.nCopies(maxSymbolCount, symbol)))
+                .hasSize(1);
+        assertThat(SymbolBatches.splitSymbols(Collections.nCopies(maxSymbolCount + 1, symbol)))
                 .extracting(command -> command.symbols().size())
-                .containsExactly(StagingTable.MAX_ROW_COUNT - 2, StagingTable.MAX_ROW_COUNT - 2, 4);
+                .hasSize(9)
+                .startsWith(32_766)
+                .endsWith(15);
     }
 
     @Test

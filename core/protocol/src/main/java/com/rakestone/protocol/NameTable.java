@@ -142,6 +142,16 @@ public final class NameTable {
         return id >= 0 && id < size ? getName(id) : "";
     }
 
+    /** As {@link #copy}, for a copy that nobody modifies. It shares the names, to which this table only appends. */
+    public NameTable copyReadOnly() {
+        NameTable copy = new NameTable();
+        copy.words = words;
+        copy.longHashes = longHashes;
+        copy.slots = slots.clone();
+        copy.size = size;
+        return copy;
+    }
+
     public NameTable copy() {
         NameTable copy = new NameTable();
         copy.words = words.clone();

@@ -5,11 +5,16 @@ import static org.awaitility.Awaitility.await;
 
 import com.rakestone.config.ClusterBuilder;
 import com.rakestone.config.TextFiles;
+import com.rakestone.protocol.FixOrderId;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 
 /** ALPHA is a QuickFIX/J acceptor that validates FIX 4.4, and BRAVO has the simulated protocol. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class SymbolScaleClusterTest extends ClusterTestBase {
     private static final String SYMBOLS = """
             symbol,reference_price,tick_size,lot_size,price_decimals,quantity_decimals,allow_negative_prices,price_band_amount,tick_table
@@ -32,7 +37,9 @@ class SymbolScaleClusterTest extends ClusterTestBase {
         super.startNodes();
     }
 
+    /** It needs a day without other orders, and without the imported fill that the venue lacks. */
     @Test
+    @Order(1)
     void loadIsVerifiedAndEachSymbolTrades() {
         verifyLoad();
 
@@ -114,5 +121,48 @@ class SymbolScaleClusterTest extends ClusterTestBase {
     private void fillOrder(String venue, String terms) {
         run("order submit --strategy 13 --side BUY --time-in-force FOK --wait 30 " + terms, "--venue=" + venue)
                 .expectOutput("ACCEPTED");
+    }
+
+    @Test
+    void appliedSymbolHasItsTermsAndItsOwnPositionLimit() {
+        Path symbols = writeFile(
+                "added.csv",
+                "symbol,reference_price,tick_size,lot_size,price_decimals,quantity_decimals,tick_table\nETH,3000.5,0.01,0.0001,2,4,4000:0.5\n");
+        run("symbols apply --reason test", symbols).expectDone();
+        run("symbols show --symbol ETH").expectOutput("3000.5", "0.0001", "4000:0.5");
+        run("limits set --reason test --account ACCOUNT11 --symbol ETH --max-long-position 0.5")
+                .expectDone();
+        run("positions set --reason test --account ACCOUNT11 --symbol ETH --position 0.25")
+                .expectDone();
+
+        run("order submit --strategy 11 --venue ALPHA --side BUY --symbol ETH --quantity 0.2501 --price 3000")
+                .expectRefusal("0.25 plus 0.2501 exceeds this side's limit 0.5");
+        run(
+                        "symbols apply --reason test",
+                        writeFile("rescaled.csv", TextFiles.read(symbols).replace(",2,4,", ",2,5,")))
+                .expectRefusal("the decimals cannot change");
+    }
+
+    @Test
+    void importedFillKeepsItsFractionAndCountsOnce() {
+        run("order submit --strategy 10 --venue ALPHA --side BUY --wait 30 --id 1 --symbol BTC --quantity 0.005 --price 59000")
+                .expectOutput("ACCEPTED");
+        int tradingDay = cluster.awaitStatus(status -> status.findPrimary(1).isPresent(), TIMEOUT)
+                .findPrimary(1)
+                .orElseThrow()
+                .engine()
+                .orElseThrow()
+                .tradingDay();
+        Path statement = writeFile(
+                "statement.csv",
+                "execution_id,cl_ord_id,account,symbol,side,quantity,price\nX1," + FixOrderId.format(tradingDay, 10, 1)
+                        + ",ACCOUNT10,XBT/USD,BUY,0.00125,58999.99\n");
+
+        run("executions import --reason test", "ALPHA=" + statement).expectDone();
+        run("executions import --reason test", "ALPHA=" + statement).expectDone();
+
+        assertThat(run("exposure --account ACCOUNT10 --positions").output())
+                .containsPattern("BTC +0.00125 ")
+                .contains("73.75");
     }
 }

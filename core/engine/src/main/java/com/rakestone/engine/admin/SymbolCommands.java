@@ -108,7 +108,17 @@ final class SymbolCommands {
                 valuations.put(symbolId, valuation);
             }
         }
+        ratesByCurrency.entrySet().removeIf(rate -> !changesRate(rate.getKey(), rate.getValue()));
         return ratesByCurrency.isEmpty() ? valuations : applyRates(ratesByCurrency, valuations);
+    }
+
+    /** All symbols in a currency have one rate, so the first one decides. */
+    private boolean changesRate(String currency, long rate) {
+        return IntStream.range(0, symbols.size())
+                .mapToObj(symbols::getValuation)
+                .filter(valuation -> valuation.currency().equals(currency))
+                .limit(1)
+                .anyMatch(valuation -> valuation.exchangeRate() != rate);
     }
 
     /** Returns {@code changed}, and the new valuation of each other symbol in one of the currencies. */

@@ -77,7 +77,7 @@ public class NamedTable extends RowTable {
     /** The copy is shared until a name is added, so nobody may modify it. */
     final NameTable copyNames() {
         if (namesCopy == null) {
-            namesCopy = names.copy();
+            namesCopy = names.copyReadOnly();
         }
         return namesCopy;
     }

@@ -14,10 +14,12 @@ import com.rakestone.protocol.reference.SymbolTerms;
 import com.rakestone.protocol.reference.TradingRules;
 import com.rakestone.protocol.reference.Valuation;
 import java.math.BigInteger;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Symbols, by the ID of their name. */
@@ -73,6 +75,15 @@ public final class SymbolTable extends NamedTable {
     private byte[] scaleCodes = {};
 
     private @Nullable SymbolCatalog catalog;
+
+    /** An element is null, or absent, for a placeholder. */
+    private @Nullable TradingRules[] rulesBySymbolId = {};
+
+    /** The rules of loaded rows are derived later, because {@link #tickRanges} is loaded after them. */
+    private boolean hasUnindexedRules;
+
+    /** Lets the symbols of one command share an object for equal rules. */
+    private final Map<TradingRules, TradingRules> distinctRules = new HashMap<>();
 
     /** The symbols whose working orders are valued above the band or the factor in force. It is derived from the rows. */
     private final BitSet raisedSymbolIds = new BitSet();
@@ -196,44 +207,65 @@ public final class SymbolTable extends NamedTable {
         setFlag(symbolId, ALLOWS_NEGATIVE_PRICES, terms.allowsNegativePrices());
         set(symbolId, TICK_TABLE, tickRanges.internTable(terms.tickTable()));
         extensions.setValue(symbolId, SymbolExtensionTable.BAND_AMOUNT, terms.priceBandAmount());
+        indexScale(symbolId);
+        indexRules(symbolId);
     }
 
-    /** Derives the scales' index from the rows. */
+    /** Follows the last {@link #setDefinition} of a command. */
     public void finishDefinitions() {
-        int length = size();
-        while (length > 0 && !isSet(length - 1, SCALE)) {
+        int length = scaleCodes.length;
+        while (length > 0 && scaleCodes[length - 1] == Scale.DEFAULT_CODE) {
             length--;
         }
-        scaleCodes = new byte[length];
-        for (int symbolId = 0; symbolId < length; symbolId++) {
-            scaleCodes[symbolId] = (byte) get(symbolId, SCALE);
-        }
-        catalog = null;
+        scaleCodes = Arrays.copyOf(scaleCodes, length);
+        distinctRules.clear();
     }
 
-    /** Symbols with equal rules share one object. */
     SymbolCatalog copyCatalog() {
+        if (hasUnindexedRules) {
+            hasUnindexedRules = false;
+            IntStream.range(0, size())
+                    .filter(symbolId -> !isPlaceholder(symbolId))
+                    .forEach(this::indexRules);
+            distinctRules.clear();
+        }
         if (catalog == null) {
-            @Nullable TradingRules[] rules = new TradingRules[size()];
-            Map<TradingRules, TradingRules> distinctRules = new HashMap<>();
-            for (int symbolId = 0; symbolId < rules.length; symbolId++) {
-                if (!isPlaceholder(symbolId)) {
-                    TradingRules value = new TradingRules(
-                            getScale(symbolId),
-                            get(symbolId, TICK_SIZE),
-                            get(symbolId, LOT_SIZE),
-                            tickRanges.getRanges(getInt(symbolId, TICK_TABLE)));
-                    rules[symbolId] = distinctRules.computeIfAbsent(value, Function.identity());
-                }
-            }
-            catalog = new SymbolCatalog(scaleCodes, rules);
+            catalog = new SymbolCatalog(scaleCodes.clone(), rulesBySymbolId.clone());
         }
         return catalog;
+    }
+
+    private void indexScale(int symbolId) {
+        int scaleCode = getInt(symbolId, SCALE);
+        if (symbolId >= scaleCodes.length && scaleCode != Scale.DEFAULT_CODE) {
+            scaleCodes = Arrays.copyOf(scaleCodes, size());
+        }
+        if (symbolId < scaleCodes.length) {
+            scaleCodes[symbolId] = (byte) scaleCode;
+        }
+    }
+
+    private void indexRules(int symbolId) {
+        if (symbolId >= rulesBySymbolId.length) {
+            rulesBySymbolId = Arrays.copyOf(rulesBySymbolId, size());
+        }
+        TradingRules rules = new TradingRules(
+                getScale(symbolId),
+                get(symbolId, TICK_SIZE),
+                get(symbolId, LOT_SIZE),
+                tickRanges.getRanges(getInt(symbolId, TICK_TABLE)));
+        rulesBySymbolId[symbolId] = distinctRules.computeIfAbsent(rules, Function.identity());
+        catalog = null;
     }
 
     @Override
     protected void rebuildIndexes() {
         super.rebuildIndexes();
+        scaleCodes = new byte[0];
+        rulesBySymbolId = new TradingRules[0];
+        catalog = null;
+        hasUnindexedRules = true;
+        IntStream.range(0, size()).forEach(this::indexScale);
         finishDefinitions();
         raisedSymbolIds.clear();
         for (int symbolId = 0; symbolId < size(); symbolId++) {

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -85,8 +86,14 @@ public final class SymbolLoad {
             GroupRequests requests, List<Integer> groupIds, List<Command.ApplySymbols> parts, CommandOrigin origin) {
         Map<Integer, GroupResult> resultsByGroupId = new TreeMap<>();
         List<Integer> remainingIds = new ArrayList<>(groupIds);
-        for (int index = 0; index < parts.size(); index++) {
-            Command part = parts.get(index);
+        CompletableFuture<Command> nextPart = CompletableFuture.completedFuture(parts.get(0));
+        for (int index = 0; index < parts.size() && !remainingIds.isEmpty(); index++) {
+            Command part = nextPart.join();
+            if (index + 1 < parts.size()) {
+                Command unpackedPart = parts.get(index + 1);
+                nextPart = CompletableFuture.supplyAsync(
+                        () -> requests.filePacker().apply(unpackedPart));
+            }
             for (GroupResult result :
                     requests.executeInGroups(remainingIds, origin.derivePart(index), groupId -> part)) {
                 resultsByGroupId.merge(result.groupId(), result, SymbolLoad::addPart);

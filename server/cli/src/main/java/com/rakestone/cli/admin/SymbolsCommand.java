@@ -17,8 +17,8 @@ import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.Collectors;
 import picocli.CommandLine;
 import picocli.CommandLine.Option;
@@ -124,11 +124,12 @@ public final class SymbolsCommand {
         private void warnIfVenuesDiffer(List<SymbolDefinition> symbols) {
             Path venueFile = configuration.get().symbolsFile();
             try {
-                Set<SymbolDefinition> listed = SymbolsFile.read(venueFile).stream()
-                        .map(symbol -> symbol.withValuation(Valuation.IDENTITY))
-                        .collect(Collectors.toSet());
+                Map<String, SymbolDefinition> listed = SymbolsFile.read(venueFile).stream()
+                        .collect(Collectors.toMap(
+                                SymbolDefinition::symbol, symbol -> symbol.withValuation(Valuation.IDENTITY)));
                 List<SymbolDefinition> differing = symbols.stream()
-                        .filter(symbol -> !listed.contains(symbol.withValuation(Valuation.IDENTITY)))
+                        .filter(symbol -> !listed.containsKey(symbol.symbol())
+                                || !symbol.withValuation(Valuation.IDENTITY).equals(listed.get(symbol.symbol())))
                         .toList();
                 if (!differing.isEmpty()) {
                     getErrorOutput()
