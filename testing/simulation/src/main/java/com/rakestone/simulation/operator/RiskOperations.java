@@ -128,7 +128,7 @@ final class RiskOperations {
         if (random.nextInt(8) == 0) {
             SymbolDefinition symbol = Choices.pickElement(random, cluster.getSymbols());
             Optional<Valuation> raised = symbol.valuation()
-                    .filter(valuation -> random.nextBoolean())
+                    .filter(valuation -> !valuation.currency().isEmpty() && random.nextBoolean())
                     .map(valuation -> valuation.withExchangeRate(valuation.exchangeRate() * 3 / 2));
             Command command = raised.<Command>map(
                             valuation -> new Command.SetExchangeRate(valuation.currency(), valuation.exchangeRate()))
