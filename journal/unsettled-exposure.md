@@ -65,3 +65,5 @@ Client order IDs restart each day, so a kept row needs its day in the key of the
 is read in 57 statements, most of them on the order path. The alternative, a new ID at the roll that is translated at each boundary, needs about as much code as it deletes. Version 4's sums also cannot be converted into rows exactly.
 
 It pays once reopened and restored orders are rows too, which follows a restore that cancels by mass cancel instead of by replayed ClOrdID. The known issues of detached orders are fixed without it.
+
+The cutoffs and these reservations together added about 1,250 lines to the engine and deleted about 620.

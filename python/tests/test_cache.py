@@ -145,7 +145,7 @@ class CacheClusterTest(unittest.IsolatedAsyncioTestCase):
         resting_id = submit_buy(client)
         submit_buy(client, price="100.5")
         wait_for_event(client, EventType.FILLED)
-        self.run_admin_command("positions set --account ACCOUNT3 --symbol SYM1 --position 500")
+        self.run_admin_command("positions set --account ACCOUNT3 --symbol SYM1 --position 500 --booked-only")
 
         restarted_cache = OrderCache()
         client = self.connect_client(3, restarted_cache)

@@ -150,7 +150,7 @@ class Operator:
         path = self.cluster.directory / "positions.csv"
         path.write_text(f"account,symbol,position\nACCOUNT{strategy_id},{symbol},{position}\n")
         start_time_ns = time.monotonic_ns()
-        self.cluster.run_command("positions load --partial --opening", path)
+        self.cluster.run_command("positions load --partial --opening --booked-only", path)
         self.record.settings.append(Setting(strategy_id, symbol, position, start_time_ns, time.monotonic_ns()))
 
     def revoke_key(self, strategy_id: int) -> None:

@@ -6,6 +6,7 @@ import com.rakestone.engine.api.Alarm;
 import com.rakestone.engine.api.Capacities;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.Topology;
+import com.rakestone.engine.state.CarriedExposureTable;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.InboundMessage;
 import com.rakestone.protocol.OutboundMessage;
@@ -245,6 +246,24 @@ class DetachedOutcomeTest {
 
         venue.settleExecutions();
         assertThat(venue.getWorkingNotional()).isZero();
+    }
+
+    /** Only a restore can remove such a venue, so the test moves the reservation to an unknown one. */
+    @Test
+    void clearBreaksReleasesTheUnknownFillsOfARemovedVenue() {
+        rejectCancelOfResync();
+        sendStatus(VenueOrderStatus.REJECTED, 0);
+        link.fireTimer(200);
+        CarriedExposureTable rows = fixture.getState().carriedExposure;
+        int row = rows.streamUnsettledRows().findFirst().orElseThrow();
+        int movedRow = rows.insertRow(CarriedExposureTable.UNSETTLED + 9, rows.get(row, CarriedExposureTable.KEY));
+        List.of(CarriedExposureTable.QUANTITY, CarriedExposureTable.NOTIONAL)
+                .forEach(column -> rows.set(movedRow, column, rows.get(row, column)));
+        rows.deleteRow(row);
+
+        fixture.applyCommand(new Command.ClearBreaks());
+
+        venue.assertNothingRemains();
     }
 
     /** The reset has discarded a fill of 4. The limits count at least that at every step. */

@@ -2,13 +2,16 @@ package com.rakestone.engine.upgrade;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import com.rakestone.engine.api.Capacities;
 import com.rakestone.engine.fix.FixLayer;
+import com.rakestone.engine.state.CarriedExposureTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.table.Column;
 import com.rakestone.engine.table.RowLayout;
 import com.rakestone.engine.table.RowTable;
+import com.rakestone.legacy.v4.engine.state.DoubtfulPositionTable;
 import com.rakestone.legacy.v4.engine.table.TableSet;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -77,5 +80,21 @@ class StateConversionTest {
         orders.set(2, price, 300);
         orders.set(2, quantity, 7);
         return new OldTables(new TableSet().addTable("orders", orders).exportTables());
+    }
+
+    @Test
+    void quantityInDoubtStaysReservedUntilClearBreaks() {
+        var frozenState =
+                new com.rakestone.legacy.v4.engine.state.State(com.rakestone.legacy.v4.engine.api.Capacities.MINIMAL);
+        int doubt = frozenState.doubtfulPositions.insertRow(0, 5);
+        frozenState.doubtfulPositions.set(doubt, DoubtfulPositionTable.RESERVED_SELLS, 4);
+        State state = new State(Capacities.MINIMAL);
+
+        new DoubtfulPositionStep(new OldTables(frozenState.tables.exportTables())).fillTables(state);
+
+        CarriedExposureTable rows = state.carriedExposure;
+        assertThat(rows.streamSessionRows(CarriedExposureTable.UNRECONCILED).boxed())
+                .extracting(rows::getPosition, rows::isSell, row -> rows.get(row, CarriedExposureTable.QUANTITY))
+                .containsExactly(tuple(5, true, 4L));
     }
 }
