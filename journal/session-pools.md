@@ -39,6 +39,15 @@ So a member can be a standby, and `StandbyLogons` is all that remains in the FIX
 An order stays on its session, except that one without a sequence number leaves a member that cannot send. The first version moved such orders as soon as any member was open.
 A test of a takeover then showed the first member to log on taking the orders of the next. Now they move only after 100 ms without a logon.
 
+## Measured
+
+One run each, on 7 CPUs of a shared host with a load average of 26 to 32. Two lean FIX acceptors, and 70% of the requests in one account, at 78% of the sessions' total throttle. Neither run had a `VENUE_THROTTLE` denial.
+
+| Sessions | Requests a second | p50 and p99 to the venue | Longest wait |
+|---|---|---|---|
+| 16 of 2,000/s | 25,000 | 2.3 and 22 ms | 78 ms |
+| 64 of 400/s, with a crash of the primary | 20,000 | 2.2 and 31 ms | 172 ms |
+
 ## What the simulator found
 
 The breaker's hash of an order included its session, so identical orders on two members did not count as a run. 3 of the first 300 seeds failed for it.
