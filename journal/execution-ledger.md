@@ -85,7 +85,39 @@ journal entries, and a chunk of 256 rows at least three commits in sequence. A d
 
 The live engine has grown by the import. [Cutoffs](position-cutoffs.md) have since replaced the positions in doubt. The fills without an ID and the [detached orders](unsettled-exposure.md#why-a-detach-still-deletes-its-orders) remain.
 
-**Limits.** If the session reports a correction whose two parts were imported, after the cache has lost them, no record links them. A later bust that names the first ID is then taken for a repetition, until the next import.
+## Wrong answers that independent tests found
+
+Seven scripts against real processes gave wrong positions or reservations. They had four causes.
+
+**A held execution was overtaken by its own order.** A correction's LeavesQty included a fill that still awaited its lookup, so both released it, and a limit of 100 admitted 110.
+
+| Option | Assessment |
+|---|---|
+| Hold the whole session behind a held execution | One late bust would put every fill through the queue, which never drains at the peak. Not built. |
+| Hold every report of the order | An answer that waits looks like an unanswered request to the slots' timers. Not built. |
+| Hold the order's later executions; let its other reports release nothing that a held fill will | Chosen. `HeldOrderTable` has each order's count and held quantity. An execution that only waited needs no lookup of its own. |
+
+Booking those followers in the entry of the first result was wrong at first, in 4 of 24,000 seeds: the history reads a bust and a fill in one entry as a correction, so a repeated bust reversed another trade.
+An entry now ends after a bust.
+
+**The history could not link an imported correction.** Its two parts are in different entries. The link is now in `ImportedExecutionTable`, which does not evict, and so is each later version of that trade.
+Passing the links to the lookup would have needed an index by order, which is unknown before the lookup.
+
+**A recovered quantity was treated as a fill with real terms.** The session's bust or correction of an unknown ID was booked under that ID, with a guessed quantity and price, which the statement then contradicted for ever.
+Now an event has an execution's ID only once a source has stated that fill. Until then, only the provisional quantity changes. Even a bust's own terms are a guess: a venue that names a trade by its first ID sends those of its last correction.
+
+Every fill of the gap releases as much of the provisional quantity as it can, less what its bust has released. The gap's fills and raising corrections sum to at least that quantity, whether or not CumQty follows busts, so it reaches zero in any order.
+`ProvisionalFillPropertyTest` checks events, position and notional over random resends, partial imports, lookups and evictions. It also found that a late fill of an ended order whose row still awaited an answer was in no sum, so its repetition needed no lookup.
+
+**Reports that an operator had requested again looked new.** They have PossDupFlag, as every resend has, and a lookup for each resent fill would slow every takeover. So only those below the number that `set-numbers` has lowered get PossResend.
+
+A restore made no lookups, and so dropped the correction of an evicted fill. It now looks up what a bust or a correction names, and its confirmation waits for the results, and for the operator if a correction stays unbooked.
+
+For IDs that a spreadsheet has changed, the first idea was to reject a new row if its order has an equal fill that the file does not name. `reconcile --write-missing` writes exactly such files, and equal fills are common.
+The lookup compares the IDs instead. Sequential IDs of 16 digits look rounded one time in ten, so any unrounded ID in the file ends that suspicion.
+
+**Limits.** If an order's provisional fills had different prices, the lowest is released, so the filled notional can stay too high. A resent correction is refused with a break, and left to an import, in two cases: its ExecRefID has
+been corrected already, so it may be the earlier of the two; or it raises an evicted fill of an order with provisional quantity, because the lookup's entry has only one price.
 
 ## What the next sources need
 

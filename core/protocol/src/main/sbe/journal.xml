@@ -687,7 +687,7 @@
         <field name="filledQuantity" id="5" type="int64"/>
         <field name="latestExecutionId" id="6" type="int64" description="The referenced execution or its last correction; 0 for none"/>
         <field name="latestQuantity" id="7" type="int64"/>
-        <field name="latestPrice" id="8" type="int64"/>
+        <field name="latestPrice" id="8" type="int64" description="Without such an execution, the lowest price of the fills without an ID"/>
         <field name="recoveredQuantity" id="12" type="int64" description="The sum of the fills without an execution ID"/>
         <field name="strategyId" id="9" type="uint16"/>
         <field name="isLatestBusted" id="10" type="uint8"/>
@@ -720,6 +720,8 @@
         <field name="venueId" id="10" type="uint16"/>
         <field name="isBusted" id="11" type="uint8"/>
         <field name="hasBust" id="12" type="uint8" description="Some execution of the order is busted or corrected"/>
+        <field name="hasPaddedId" id="13" type="uint8" description="A fill has the row's terms, and its ID after leading zeros"/>
+        <field name="hasUnroundedId" id="14" type="uint8" description="A fill has the row's terms, and an ID that rounds to the row's"/>
     </sbe:message>
 
     <!-- The highest client order ID that a venue has received from a strategy on tradingDay. -->

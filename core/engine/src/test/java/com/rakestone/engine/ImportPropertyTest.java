@@ -45,9 +45,10 @@ class ImportPropertyTest {
     private boolean losesReports;
     private boolean makesCorrections;
 
-    /** The last two repeat a correction whose imported fill has been busted and evicted. */
+    /** Seeds 2226 and 3642 repeat a correction whose imported fill has been busted and evicted. In 7946, a correction follows a held bust. */
     static LongStream listSeeds() {
-        return LongStream.concat(LongStream.range(0, Long.getLong("import.seeds", 300)), LongStream.of(2226, 3642));
+        return LongStream.concat(
+                LongStream.range(0, Long.getLong("import.seeds", 300)), LongStream.of(2226, 3642, 7946));
     }
 
     @ParameterizedTest

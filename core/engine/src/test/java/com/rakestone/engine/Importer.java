@@ -12,6 +12,7 @@ import com.rakestone.protocol.OrderKeys;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.ExecutionLookupEntryEncoder;
 import com.rakestone.protocol.sbe.ImportLookupEntryEncoder;
+import com.rakestone.protocol.sbe.Reason;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -67,13 +68,14 @@ final class Importer {
         fixture.getState().group.set(GroupTable.LAST_EVICTED_EXECUTION, 1);
     }
 
-    /** The message must name the latest version of a corrected execution. */
     private byte[] searchReportedExecution(ExecutionLookup lookup) {
         InboundMessage message = lookup.message();
         ExecutionLookupEntryEncoder result = new ExecutionLookupEntryEncoder()
                 .wrap(new UnsafeBuffer(new byte[ExecutionLookupEntryEncoder.BLOCK_LENGTH]), 0)
                 .number(lookup.number());
         long filledQuantity = 0;
+        long recoveredQuantity = 0;
+        Event latest = null;
         for (Event event : fixture.output.events) {
             boolean isFill = event.type == EventType.FILLED;
             if (Math.abs(event.clientOrderId) != message.clientOrderId) {
@@ -84,17 +86,35 @@ final class Importer {
                         .orderId(event.clientOrderId)
                         .currentId(event.clientOrderId)
                         .orderKey(OrderKeys.removeTimeInForce(event.getOrderKey()));
-            } else if (event.executionId != 0 && event.executionId == message.referencedExecutionId) {
-                result.latestExecutionId(event.executionId)
-                        .latestQuantity(event.quantity)
-                        .latestPrice(event.price)
-                        .isLatestBusted((short) (isFill ? 0 : 1));
-            } else if (isFill && event.executionId == message.executionId) {
+            } else if (event.executionId == 0 && (isFill || event.type == EventType.BUSTED)) {
+                recoveredQuantity += isFill ? event.quantity : -event.quantity;
+                result.latestPrice(event.price);
+            } else if (isVersionOf(event, latest, message.referencedExecutionId)) {
+                latest = event;
+            }
+            if (isFill && event.executionId == message.executionId) {
                 result.isBooked((short) 1);
             }
             filledQuantity += isFill && event.clientOrderId > 0 ? event.quantity : 0;
         }
-        return StagedRows.toFrame(result.filledQuantity(filledQuantity));
+        if (latest != null) {
+            result.latestExecutionId(latest.executionId)
+                    .latestQuantity(latest.quantity)
+                    .latestPrice(latest.price)
+                    .isLatestBusted((short) (latest.type == EventType.BUSTED ? 1 : 0));
+        }
+        return StagedRows.toFrame(result.filledQuantity(filledQuantity).recoveredQuantity(recoveredQuantity));
+    }
+
+    /** A correction's fill directly follows its bust. */
+    private static boolean isVersionOf(Event event, Event latest, long referencedId) {
+        if (latest == null) {
+            return event.executionId != 0 && event.executionId == referencedId;
+        }
+        return event.executionId == latest.executionId
+                || (latest.type == EventType.BUSTED
+                        && event.reason == Reason.CORRECTION
+                        && event.journalIndex == latest.journalIndex);
     }
 
     private byte[] searchExecution(ExecutionLookup lookup) {

@@ -45,6 +45,8 @@ final class IntendedChanges {
             outcome -> outcome.hasAddedLine("event,\\d+,REPLACE_REJECTED,.*")
                     && outcome.engine().getState().detachedOutcomes.size() > 0
                     && outcome.formatEntry().contains("type=REPLACE_REJECTED"),
+            // An execution waits behind a held one of its order.
+            outcome -> outcome.followsHeldExecution() && !outcome.hasAddedLine("event,\\d+,(FILLED|BUSTED),.*"),
             // An invalid message gets a Reject.
             outcome -> outcome.formatEntry().contains("|type=UNEXPECTED|") && outcome.hasAddedLine("slot,.*,REJECT,.*"),
             // An order that is canceled under its own ClOrdID has the reason of its sent cancel.
@@ -88,6 +90,11 @@ final class IntendedChanges {
             }
             OutboundQueue queue = engine.getOutboundQueue(Integer.parseInt(matcher.group(1)));
             return queue.getPhase() == OutboundQueue.Phase.RECOVERING && queue.hasUnansweredCancel();
+        }
+
+        boolean followsHeldExecution() {
+            return formatEntry().matches(".*\\|type=(FILLED|BUSTED|CORRECTED)\\|.*")
+                    && engine.getSessionLookups().listLookups().size() > 1;
         }
 
         boolean hasAddedLine(String pattern) {

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Strategies 1 and 2 each have a resting buy of 10 at the FIX venue ALPHA, whose statement has fills that no session has reported. */
+/** Strategies 1 and 2 have resting buys of 10 at the FIX venue ALPHA, whose statement has fills that no session has reported. */
 class ImportClusterTest extends ClusterTestBase {
     private static final String HEADER = "execution_id,type,cl_ord_id,symbol,side,quantity,price\n";
 
@@ -28,6 +28,7 @@ class ImportClusterTest extends ClusterTestBase {
     void submitOrders() {
         submitRestingOrder(1, 1).expectDone();
         submitRestingOrder(2, 1).expectDone();
+        submitRestingOrder(2, 2).expectDone();
         tradingDay = cluster.awaitStatus(status -> status.findPrimary(1).isPresent(), TIMEOUT)
                 .streamPrimaryEngines()
                 .findFirst()
@@ -76,6 +77,27 @@ class ImportClusterTest extends ClusterTestBase {
                 .expectOutput("unsettled_count: 0", "booked_count: 1");
         run("reconcile --settle 0.5 --venue ALPHA --fix-log", log, "--write-missing", directory.resolve("none.csv"))
                 .expectOutput("written_count: 0");
+    }
+
+    @Test
+    void idThatASpreadsheetHasChangedIsNotBookedAgain() {
+        importFills("00012345", "1234567890123456").expectDone().expectOutput("booked_count: 2");
+
+        importFills("12345").expectErrorLine(ExitCodes.BAD_INPUT, "only in leading zeros");
+        importFills("1234567890123450").expectErrorLine(ExitCodes.BAD_INPUT, "rounded to 15 digits");
+        importFills("1234567890123460").expectErrorLine(ExitCodes.BAD_INPUT, "rounded to 15 digits");
+        importFills("1234567890123450", "1234567890123456").expectDone().expectOutput("booked_count: 1");
+    }
+
+    private CommandRun importFills(String... executionIds) {
+        String id = FixOrderId.format(tradingDay, 2, 2);
+        return run(
+                "executions import",
+                writeFile(
+                        "fills.csv",
+                        Stream.of(executionIds)
+                                .map(executionId -> executionId + ",FILLED," + id + ",SYM2,BUY,2,95\n")
+                                .collect(Collectors.joining("", HEADER, ""))));
     }
 
     @ParameterizedTest

@@ -6,6 +6,7 @@ package com.rakestone.engine.api;
  * @param orderId the order's first ID
  * @param isWorking whether the order still has a reservation
  * @param unfilledQuantity by how much the order's identified fills, less its busts, were below its highest known quantity
+ * @param mayHaveRoundedId whether a booked fill has the row's terms, and an ID that a spreadsheet would round to the row's
  */
 public record ImportOutcome(
         Status status,
@@ -15,7 +16,8 @@ public record ImportOutcome(
         String symbol,
         boolean isBuy,
         boolean isWorking,
-        long unfilledQuantity) {
+        long unfilledQuantity,
+        boolean mayHaveRoundedId) {
     /** The state stores the index of a constant, so append new ones. */
     public enum Status {
         PENDING,
@@ -35,6 +37,8 @@ public record ImportOutcome(
         /** See {@link Command.ImportExecutions#MAX_BOOKED_COUNT}. */
         CAPACITY,
         /** Its position has a cutoff, and the statement lacks the time of the execution or of a bust's fill. */
-        TIME_UNKNOWN
+        TIME_UNKNOWN,
+        /** A booked fill has the row's terms, and its ID but for leading zeros. */
+        CHANGED_ID
     }
 }

@@ -51,6 +51,7 @@ class FixTables {
                 .addTable("identity_ring", orderIdentities)
                 .addTable("identity_ring_instructions", orderIdentities.instructions)
                 .addTable("held_executions", heldExecutions)
+                .addTable("held_orders", heldExecutions.orders)
                 .addTable("session_accounts", sessionAccounts);
     }
 
@@ -62,7 +63,8 @@ class FixTables {
     /** The tables are not preallocated. Each session counts with a full window of unanswered requests. */
     final long estimateHeapBytes(int sessionCount) {
         long slotCount = (long) sessionCount * OutboundSlotTable.MAX_UNCONFIRMED_COUNT;
-        long boundedSize = HeldExecutionTable.MAX_CAPACITY * heldExecutions.getBytesPerRow()
+        long boundedSize = HeldExecutionTable.MAX_CAPACITY
+                        * (heldExecutions.getBytesPerRow() + heldExecutions.orders.getBytesPerRow())
                 + OrderIdentityTable.MAX_ROW_COUNT
                         * (orderIdentities.getBytesPerRow() + orderIdentities.instructions.getBytesPerRow())
                 + SessionAccountTable.MAX_ROW_COUNT * sessionAccounts.getBytesPerRow();

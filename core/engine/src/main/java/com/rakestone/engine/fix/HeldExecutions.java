@@ -7,7 +7,6 @@ import static com.rakestone.engine.table.SlotTable.NO_ROW;
 import com.rakestone.engine.api.ExecutionLookup;
 import com.rakestone.engine.api.LookupQueue;
 import com.rakestone.engine.ledger.Lookups;
-import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.protocol.FixOrderId;
@@ -19,6 +18,7 @@ import java.util.stream.LongStream;
 /**
  * Queues the executions whose order or earlier versions have left the bounded tables. The state machine must not wait
  * for the disk, so the primary searches the event history and journals the results, in the order of the queue.
+ * An order's later executions follow its held one, because their CumQty and LeavesQty include it.
  */
 final class HeldExecutions implements LookupQueue {
     /** The rest of the queue is for the executions that the adapters have read before they learn of the pause. */
@@ -68,11 +68,12 @@ final class HeldExecutions implements LookupQueue {
         return queue.size() == 0;
     }
 
-    /** Returns false while a restore replays the executions of orders that the history lacks, and for an unused ID. */
+    boolean hasExecutionOf(InboundMessage message, long orderId) {
+        return queue.orders.findOrder(message.strategyId, message.tradingDay, orderId) != NO_ROW;
+    }
+
+    /** Returns false for an unused ID. */
     boolean maySearchFor(InboundMessage message) {
-        if (state.group.isSet(GroupTable.IS_RESTORE_UNCONFIRMED)) {
-            return false;
-        }
         return message.strategyId == FixOrderId.GATEWAY_STRATEGY_ID
                 || message.tradingDay != state.group.getTradingDay()
                 || state.strategies.isUsedId(message.strategyId, message.clientOrderId);
@@ -98,9 +99,19 @@ final class HeldExecutions implements LookupQueue {
         return queue.isFull() && isInputPaused(sessionId);
     }
 
-    void holdMessage(int sessionId, InboundMessage message) {
-        queue.appendMessage(sessionId, message);
+    void holdMessage(int sessionId, InboundMessage message, long orderId, boolean isFollower) {
+        queue.appendMessage(sessionId, message, orderId, isFollower);
         fix.sequencedSessions.add(sessionId, HELD_EXECUTION_COUNT, 1);
+    }
+
+    /** Copies the first message if it has only waited for its order's earlier ones. Returns its session ID, or 0. */
+    int peekFollower(InboundMessage message) {
+        return queue.startsWithFollower() ? queue.decodeMessage(queue.getFirstNumber(), message) : 0;
+    }
+
+    void removeFirstMessage(int sessionId) {
+        queue.removeFirstMessage();
+        fix.sequencedSessions.add(sessionId, HELD_EXECUTION_COUNT, -1);
     }
 
     /**
@@ -112,8 +123,7 @@ final class HeldExecutions implements LookupQueue {
             return 0;
         }
         int sessionId = queue.decodeMessage(result.number(), message);
-        queue.removeFirstMessage();
-        fix.sequencedSessions.add(sessionId, HELD_EXECUTION_COUNT, -1);
+        removeFirstMessage(sessionId);
         if (result.orderId() != 0 && Lookups.hasKnownNames(state, result.orderKey())) {
             message.strategyId = result.strategyId();
             message.clientOrderId = result.orderId();

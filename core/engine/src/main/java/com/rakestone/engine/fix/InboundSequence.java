@@ -166,6 +166,7 @@ final class InboundSequence {
     }
 
     private void applyInSequence(int sessionId) {
+        OperatorNumbers.markRepetition(layers, sessionId, message);
         switch (message.type) {
             case HEARTBEAT -> applyHeartbeat(sessionId);
             case TEST_REQUEST -> sendAnswer(sessionId, OutboundMessage.Type.HEARTBEAT, message.sequenceNumber);

@@ -37,15 +37,16 @@ final class MissedFills {
         reports = new SequencedReports(fix, fill, reportEntries, restore);
     }
 
-    /** Precedes the booking of {@code report}. A held execution may be part of the difference, so none is booked then. */
+    /** Precedes the booking of {@code report}. A held execution of its order may be part of the difference, so none is booked then. */
     void bookMissedQuantity(int sessionId, InboundMessage report) {
-        if (!fix.sequencedSessions.isSet(sessionId, SequencedSessionTable.HAS_DISCARDED_REPORTS)
-                || fix.heldExecutions.size() > 0) {
+        if (!fix.sequencedSessions.isSet(sessionId, SequencedSessionTable.HAS_DISCARDED_REPORTS)) {
             return;
         }
         int order = executedOrders.findLiveOrder(sessionId, report);
         executedOrders.identifyOrder(report, order);
-        if (!executedOrders.isKnown() || !isBeingCanceled(sessionId, order, report)) {
+        if (!executedOrders.isKnown()
+                || !isBeingCanceled(sessionId, order, report)
+                || new HeldExecutions(fix).hasExecutionOf(report, executedOrders.orderId)) {
             return;
         }
         // Venues differ in whether a bust or a correction changes CumQty. Unless its report shows that, the larger

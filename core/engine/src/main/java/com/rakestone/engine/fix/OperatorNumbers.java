@@ -3,8 +3,10 @@ package com.rakestone.engine.fix;
 import static com.rakestone.engine.fix.SequencedSessionTable.CONFIRMED_SLOT;
 import static com.rakestone.engine.fix.SequencedSessionTable.NEXT_INBOUND_NUMBER;
 import static com.rakestone.engine.fix.SequencedSessionTable.NEXT_SLOT;
+import static com.rakestone.engine.fix.SequencedSessionTable.REPETITION_END_NUMBER;
 
 import com.rakestone.engine.table.Column;
+import com.rakestone.protocol.InboundMessage;
 import java.util.List;
 
 /** Continues a session at the numbers that an operator has agreed with the venue. */
@@ -47,6 +49,19 @@ final class OperatorNumbers {
         fix.slots.continueAt(sessionId, number);
     }
 
+    /**
+     * Gives PossResend to a resent message that may have been applied before its number was lowered. Any other message in
+     * sequence shows that the resend has ended, or that the venue uses those numbers for new messages.
+     */
+    static void markRepetition(SequencedSessionTable layers, int sessionId, InboundMessage message) {
+        long endNumber = layers.get(sessionId, REPETITION_END_NUMBER);
+        if (message.isPossibleDuplicate && message.sequenceNumber < endNumber) {
+            message.isPossibleResend = true;
+        } else if (endNumber != 0) {
+            layers.set(sessionId, REPETITION_END_NUMBER, 0);
+        }
+    }
+
     /** A higher number skips reports. A lower one means that the venue has lost its latest, or repeats them. */
     private void setInboundNumber(int sessionId, long number) {
         long previousNumber = layers.get(sessionId, NEXT_INBOUND_NUMBER);
@@ -54,6 +69,10 @@ final class OperatorNumbers {
             fix.slots.restartInboundNumbering(sessionId);
         }
         layers.set(sessionId, NEXT_INBOUND_NUMBER, number);
+        layers.set(
+                sessionId,
+                REPETITION_END_NUMBER,
+                Math.max(previousNumber, layers.get(sessionId, REPETITION_END_NUMBER)));
         layers.recordDiscardedReports(sessionId);
         fix.services
                 .alarms()

@@ -210,9 +210,12 @@ final class OrderStateChecks {
                 : orders.get(order, OrderTable.RESERVED_QUANTITY);
     }
 
-    private boolean tryApplyDeferredEnd(int order) {
+    /** {@code order} must be open. */
+    boolean tryApplyDeferredEnd(int order) {
         int row = orders.isCancelable(order) ? NO_ROW : deferredEnds.findDeferredEnd(order);
-        if (row == NO_ROW || !isBookedQuantity(order, deferredEnds.get(row, DeferredEndTable.CUMULATIVE_QUANTITY))) {
+        if (row == NO_ROW
+                || getHeldFillQuantity(order) > 0
+                || !explainsEnd(order, deferredEnds.get(row, DeferredEndTable.CUMULATIVE_QUANTITY))) {
             return false;
         }
         int cancel = deferredEnds.isSet(row, DeferredEndTable.ANSWERS_CANCEL) ? sentRequests.findCancel(order) : NO_ROW;
@@ -223,6 +226,24 @@ final class OrderStateChecks {
             booking.bookAnswer(cancel, EventType.CANCELED, Reason.NONE);
         }
         return true;
+    }
+
+    /** Returns whether the booked fills include those of a final report with {@code cumulativeQuantity}. */
+    private boolean explainsEnd(int order, long cumulativeQuantity) {
+        return isBookedQuantity(order, cumulativeQuantity)
+                || cumulativeQuantity < Math.min(orders.getFilledQuantity(order), getNetFilledQuantity(order))
+                || hasUntrackedFills(order);
+    }
+
+    private int findHeldOrder(int order) {
+        return heldExecutions.orders.findOrder(
+                orders.getInt(order, OrderTable.STRATEGY_ID),
+                state.group.getTradingDay(),
+                orders.get(order, OrderTable.ORDER_ID));
+    }
+
+    private long getHeldFillQuantity(int order) {
+        return Math.max(0, heldExecutions.orders.get(findHeldOrder(order), HeldOrderTable.FILL_QUANTITY));
     }
 
     private void reduceOrder(int order, long quantity, long price) {
@@ -241,7 +262,14 @@ final class OrderStateChecks {
             long filledQuantity = hasBookedFills(order) || mayOmitBusts
                     ? orders.getFilledQuantity(order)
                     : message.cumulativeQuantity;
-            return Amounts.addSaturated(filledQuantity, message.leavesQuantity);
+            long quantity = Amounts.addSaturated(filledQuantity, message.leavesQuantity);
+            // LeavesQty excludes a held fill, whose booking releases its own quantity.
+            long unreleasedQuantity = Amounts.addSaturated(
+                    Amounts.addSaturated(orders.getFilledQuantity(order), getHeldFillQuantity(order)),
+                    message.leavesQuantity);
+            return getHeldFillQuantity(order) == 0
+                    ? quantity
+                    : Math.max(quantity, Math.min(unreleasedQuantity, orders.get(order, OrderTable.QUANTITY)));
         }
         return message.quantity > 0 ? message.quantity : orders.get(order, OrderTable.QUANTITY);
     }
@@ -252,7 +280,9 @@ final class OrderStateChecks {
             booking.keepUnsettledOrder(order);
             return true;
         }
-        if (hasBookedFills(order) || precedesFill(order) || hasUntrackedFills(order)) {
+        // After a bust, CumQty can match the booked fills although it includes a held one.
+        if (getHeldFillQuantity(order) == 0
+                && (hasBookedFills(order) || precedesFill(order) || hasUntrackedFills(order))) {
             return true;
         }
         if (heldExecutions.size() > 0 && deferredEnds.tryDeferEnd(order, message.cumulativeQuantity, answersCancel)) {
@@ -303,8 +333,12 @@ final class OrderStateChecks {
                 || (orders.getFilledQuantity(order) > 0 && fillAdjustments.mayLackAdjustments());
     }
 
+    /** Only a report that is no execution can overtake a held execution of its order. */
     private boolean provesQuantity(int order) {
-        return message.cumulativeQuantity != ABSENT && hasBookedFills(order) && namesCurrentVersion(order);
+        return message.cumulativeQuantity != ABSENT
+                && hasBookedFills(order)
+                && namesCurrentVersion(order)
+                && (message.isExecution() || getHeldFillQuantity(order) == 0);
     }
 
     /** Whether a bust or a correction changes CumQty differs between venues, and between the busts of one order. */

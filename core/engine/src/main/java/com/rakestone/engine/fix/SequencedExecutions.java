@@ -5,7 +5,7 @@ import static com.rakestone.engine.table.SlotTable.NO_ROW;
 import com.rakestone.engine.ledger.RecentExecutionTable;
 import com.rakestone.engine.ledger.ReportedExecutions;
 import com.rakestone.engine.order.EngineServices;
-import com.rakestone.engine.risk.Amounts;
+import com.rakestone.engine.state.CounterTable;
 import com.rakestone.engine.state.DetachedOrderTable;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.OrderTable;
@@ -38,6 +38,12 @@ final class SequencedExecutions {
     /** The order is known, and each of its executions that matters to the message is in the table. */
     private boolean isHistoryComplete;
 
+    /** The message's ExecRefID, which a lookup replaces with the ID of that execution's latest version. */
+    private long namedExecutionId;
+
+    /** The order has provisional fills, but the lookup's result had to state another execution's price instead of theirs. */
+    private boolean lacksProvisionalFills;
+
     SequencedExecutions(FixServices fix, InboundMessage message, ReportEntries reports) {
         this.fix = fix;
         services = fix.services;
@@ -64,8 +70,9 @@ final class SequencedExecutions {
     boolean applyExecution(int sessionId, int order) {
         prepareReport(sessionId, order);
         isHistoryComplete = executedOrder.isKnown() && !executions.hasEvictedRows() && heldExecutions.isEmpty();
-        if (heldExecutions.maySearchFor(message) && isDoubtful()) {
-            heldExecutions.holdMessage(sessionId, message);
+        boolean needsLookup = needsLookup();
+        if (needsLookup || heldExecutions.hasExecutionOf(message, report.orderId)) {
+            heldExecutions.holdMessage(sessionId, message, report.orderId, !needsLookup);
             return false;
         }
         return bookMessage(false);
@@ -79,12 +86,37 @@ final class SequencedExecutions {
                 : OrderKeys.packKey(report.accountId, report.symbolId, side);
     }
 
-    /** Books the first held execution. A result for another one is ignored. */
+    /** Books the first held execution, and the next ones that need no lookup. A result for another one is ignored. */
     void applyLookup(ExecutionLookupEntryDecoder result) {
+        long bustCount = state.counters.getCount(CounterTable.BUSTS);
         int sessionId = heldExecutions.takeMessage(result, message);
-        if (!fix.isFixSession(sessionId) || !scaling.tryConvertMessage(sessionId)) {
-            return;
+        if (fix.isFixSession(sessionId) && scaling.tryConvertMessage(sessionId)) {
+            applyResult(sessionId, result);
         }
+        // In the event history, a fill that follows a bust in the same entry is its correction.
+        do {
+            services.events().discardVenueDetails();
+        } while (state.counters.getCount(CounterTable.BUSTS) == bustCount && tryApplyFollower());
+    }
+
+    private boolean tryApplyFollower() {
+        int sessionId = heldExecutions.peekFollower(message);
+        if (!fix.isFixSession(sessionId) || !scaling.tryConvertMessage(sessionId)) {
+            return false;
+        }
+        int order = executedOrder.findLiveOrder(sessionId, message);
+        prepareReport(sessionId, order);
+        isHistoryComplete = executedOrder.isKnown() && !executions.hasEvictedRows();
+        if (needsLookup()) {
+            return false;
+        }
+        heldExecutions.removeFirstMessage(sessionId);
+        bookHeldMessage(sessionId, order, false);
+        return true;
+    }
+
+    private void applyResult(int sessionId, ExecutionLookupEntryDecoder result) {
+        long referencedId = message.referencedExecutionId;
         int order = executedOrder.findLiveOrder(sessionId, message);
         prepareReport(sessionId, order);
         isHistoryComplete = result.orderId() != 0 && executedOrder.isKnown();
@@ -94,31 +126,51 @@ final class SequencedExecutions {
                     result.latestQuantity(),
                     result.latestPrice(),
                     result.isLatestBusted() != 0);
-        }
-        if (isHistoryComplete && result.recoveredQuantity() > 0 && ledger.findRecoveredFills() == NO_ROW) {
-            putRecoveredQuantity(result.recoveredQuantity());
+        } else if (isHistoryComplete && result.latestExecutionId() == 0 && result.recoveredQuantity() > 0) {
+            ledger.restoreProvisionalFills(
+                    result.recoveredQuantity(), result.latestPrice(), executedOrder.getFillAdjustment(message));
         }
         prepareReport(sessionId, order);
-        boolean wasOpen = state.orders.isSet(order, OrderTable.IS_OPEN);
-        if (bookMessage(isHistoryComplete && result.isBooked() != 0)) {
-            checkOrderState(sessionId, wasOpen);
-        }
+        namedExecutionId = referencedId;
+        lacksProvisionalFills = isHistoryComplete && result.recoveredQuantity() > 0 && !ledger.hasProvisionalRow();
+        bookHeldMessage(sessionId, order, isHistoryComplete && result.isBooked() != 0);
     }
 
-    /** Does what {@link SequencedReports} does after an execution that is booked at once. */
-    private void checkOrderState(int sessionId, boolean wasOpen) {
+    /** Also does what {@link SequencedReports} does after an execution that is booked at once. */
+    private void bookHeldMessage(int sessionId, int order, boolean isInHistory) {
+        boolean wasOpen = state.orders.isSet(order, OrderTable.IS_OPEN);
+        boolean isNew = bookMessage(isInHistory);
         VenueReport orderReport = new VenueReport();
         orderReport.sessionId = sessionId;
         orderReport.message = message;
         ReportBooking booking = new ReportBooking(fix, message, orderReport, reports);
-        int order = executedOrder.findLiveOrder(sessionId, message);
-        new ReopenedOrders(fix, message, booking).checkReport(order, wasOpen, getOrderKey());
-        new OrderStateChecks(fix, message, booking).checkOrder(order);
+        OrderStateChecks stateChecks = new OrderStateChecks(fix, message, booking);
+        int bookedOrder = executedOrder.findLiveOrder(sessionId, message);
+        if (isNew) {
+            new ReopenedOrders(fix, message, booking).checkReport(bookedOrder, wasOpen, getOrderKey());
+            stateChecks.checkOrder(bookedOrder);
+        } else if (state.orders.isSet(bookedOrder, OrderTable.IS_OPEN)) {
+            stateChecks.tryApplyDeferredEnd(bookedOrder);
+        }
+    }
+
+    /** A restore replays only what its backup lacks, so the history can add nothing but a bust's or a correction's fill. */
+    private boolean needsLookup() {
+        if (!heldExecutions.maySearchFor(message)) {
+            return false;
+        } else if (!state.group.isSet(GroupTable.IS_RESTORE_UNCONFIRMED)) {
+            return isDoubtful();
+        }
+        boolean lacksFill = message.changesEarlierFill()
+                && executions.hasEvictedRows()
+                && ledger.findReferencedExecution() == NO_ROW;
+        ledger.resetTerms();
+        return lacksFill;
     }
 
     private boolean isDoubtful() {
         int row = message.type == InboundType.FILLED ? ledger.findExecution() : ledger.findReferencedExecution();
-        report.executionId = message.executionId;
+        ledger.resetTerms();
         if (!executedOrder.isKnown()) {
             // A bust or a correction that leaves quantity may have reopened the order.
             return !isNamedByMessage(row)
@@ -127,15 +179,27 @@ final class SequencedExecutions {
                             : message.hasWorkingQuantity());
         }
         if (message.type != InboundType.FILLED) {
-            return row == NO_ROW && !isHistoryComplete;
+            // A resent correction may have to release provisional quantity.
+            boolean lacksRow = row == NO_ROW
+                    || (message.type == InboundType.CORRECTED
+                            && message.isPossibleResend
+                            && message.isPossibleDuplicate
+                            && !ledger.hasProvisionalRow());
+            return lacksRow && !isHistoryComplete;
         }
         if (row == NO_ROW && ledger.isImportedFill()) {
             return false;
         }
         boolean mayRepeatEarlierFill = executedOrder.filledQuantity > 0
-                && message.cumulativeQuantity <= executedOrder.filledQuantity
-                && (message.isPossibleResend || message.cumulativeQuantity != InboundMessage.ABSENT);
+                && (message.isPossibleResend
+                        ? message.isPossibleDuplicate || !continuesFills()
+                        : message.cumulativeQuantity != InboundMessage.ABSENT
+                                && message.cumulativeQuantity <= executedOrder.filledQuantity);
         return mayRepeatEarlierFill && (row == NO_ROW ? !isHistoryComplete : !executions.hasTerms(row, report));
+    }
+
+    private boolean continuesFills() {
+        return message.cumulativeQuantity == executedOrder.filledQuantity + message.quantity;
     }
 
     private boolean isNamedByMessage(int row) {
@@ -157,55 +221,46 @@ final class SequencedExecutions {
             checkPossibleResend(row);
             return ledger.bookBust(row, isHistoryComplete);
         }
-        return !isInHistory && applyCorrection();
+        return applyCorrection(isInHistory);
     }
 
     private boolean applyFill(boolean isInHistory) {
         if (message.executionId == 0 && executedOrder.isKnown()) {
-            return bookRecoveredFill();
-        }
-        int row = ledger.findExecution();
-        boolean isImported = ledger.isImportedFill();
-        if (row == NO_ROW && isImported && ledger.isBustReported()) {
-            // A new row for this repetition would hide the correction that the event history may have.
-            return false;
-        } else if (row == NO_ROW && isImported) {
-            // The order's state in the first report of an imported fill still needs its checks.
-            ledger.bookFill(row);
+            executedOrder.addLateFill(report.quantity);
+            ledger.bookProvisionalFill(executedOrder.getFillAdjustment(message));
             return true;
         }
-        if (row == NO_ROW && repeatsRecoveredFill()) {
-            ledger.putExecution();
-            return false;
+        int row = ledger.findExecution();
+        if (row == NO_ROW && ledger.isImportedFill()) {
+            // The order's state in the first report of an imported fill still needs its checks.
+            boolean isFirstReport = !ledger.isReported(row, isInHistory) && !ledger.isBustReported();
+            ledger.bookFill(row, false);
+            return isFirstReport;
         }
         checkPossibleResend(row);
-        if (!executions.isSet(row, RecentExecutionTable.AWAITS_FILL) && isRepetition(row, isInHistory)) {
+        if (!ledger.awaitsFill(row) && isRepetition(row, isInHistory)) {
             return false;
         }
-        executedOrder.addLateFill(isImported ? 0 : report.quantity);
-        ledger.bookFill(row);
-        return true;
-    }
-
-    /** {@link MissedFills} knows no execution ID, so the order's row for the ID 0 has the sum of such fills. */
-    private boolean bookRecoveredFill() {
-        executedOrder.addLateFill(report.quantity);
-        ledger.bookFill(NO_ROW);
-        putRecoveredQuantity(Amounts.addSaturated(ledger.getRecoveredQuantity(), Math.max(0, message.quantity)));
+        boolean isImported = ledger.isImportedFill();
+        if (!ledger.bookFill(row, mayBeRecoveredFill())) {
+            // The report that showed the provisional quantity was later than this one.
+            return false;
+        }
+        executedOrder.addLateFill(isImported ? 0 : message.quantity);
         return true;
     }
 
     /** After a bust, a new fill too can have a CumQty within the booked fills, but it has no PossResend. */
-    private boolean repeatsRecoveredFill() {
-        return message.cumulativeQuantity != InboundMessage.ABSENT
-                && message.cumulativeQuantity <= executedOrder.filledQuantity
-                && message.quantity > 0
-                && message.quantity <= ledger.getRecoveredQuantity()
-                && (message.isPossibleResend || executedOrder.getFillAdjustment(message) == 0);
-    }
-
-    private void putRecoveredQuantity(long quantity) {
-        ledger.putRecoveredQuantity(quantity, executedOrder.getFillAdjustment(message));
+    private boolean mayBeRecoveredFill() {
+        if (ledger.getProvisionalQuantity() == 0 || message.cumulativeQuantity == InboundMessage.ABSENT) {
+            return false;
+        }
+        long adjustment = executedOrder.getFillAdjustment(message);
+        return message.isPossibleResend
+                ? message.isPossibleDuplicate
+                        || message.cumulativeQuantity - message.quantity
+                                < executedOrder.filledQuantity + Math.max(0, adjustment)
+                : message.cumulativeQuantity <= executedOrder.filledQuantity && adjustment == 0;
     }
 
     /** An unflagged fill that advances its order's CumQty is new, even if the venue has reused its execution ID. */
@@ -217,54 +272,50 @@ final class SequencedExecutions {
                     && (executions.get(row, RecentExecutionTable.CLIENT_ORDER_ID) == message.clientOrderId
                             || message.isPossibleResend);
         }
-        return (hasTerms || isInHistory)
-                && (message.isPossibleResend
-                        || message.cumulativeQuantity != executedOrder.filledQuantity + message.quantity);
+        return (hasTerms || isInHistory) && (message.isPossibleResend || !continuesFills());
     }
 
-    private boolean applyCorrection() {
-        boolean hasOwnId = message.executionId != 0 && message.executionId != message.referencedExecutionId;
-        if (hasOwnId && ledger.findExecution() != NO_ROW) {
+    private boolean applyCorrection(boolean isInHistory) {
+        boolean hasOwnId = message.executionId != 0 && message.executionId != namedExecutionId;
+        if (hasOwnId ? ledger.isReported(ledger.findExecution(), isInHistory) : isInHistory) {
             return false;
         }
         int row = ledger.findReferencedExecution();
-        if (hasOwnId && row == NO_ROW && message.quantity > 0) {
-            row = identifyRecoveredFill();
+        if (hasOwnId && row == NO_ROW && message.quantity > 0 && tryCorrectProvisionalFill()) {
+            return true;
         }
+        // A resent correction from a skipped gap may precede the one that has been booked under the same ExecRefID.
+        boolean mayBeOutdated =
+                message.isPossibleResend && message.isPossibleDuplicate && report.executionId != namedExecutionId;
+        boolean needsProvisionalFills = message.isPossibleResend
+                && lacksProvisionalFills
+                && message.quantity > executions.get(row, RecentExecutionTable.QUANTITY);
         if (!hasOwnId
+                || needsProvisionalFills
                 || row == NO_ROW
                 || executions.isSet(row, RecentExecutionTable.IS_BUSTED)
+                || mayBeOutdated
                 || message.quantity <= 0) {
-            ledger.raiseBreak("the correction of executionId " + message.referencedExecutionId + " to quantity "
-                    + message.quantity + " is not booked");
+            ledger.refuseCorrection();
             return false;
         }
         ledger.bookCorrection(row);
         return true;
     }
 
-    /**
-     * Moves the corrected part of the recovered fills to a row with the referenced ID, and returns it, or {@code NO_ROW}.
-     * Only the change of CumQty shows its quantity.
-     */
-    private int identifyRecoveredFill() {
-        long netFilledQuantity = executedOrder.filledQuantity
-                + executions.get(ledger.findRecoveredFills(), RecentExecutionTable.FILL_ADJUSTMENT);
+    /** Only the change of CumQty shows the quantity of the corrected fill, and not at every venue. */
+    private boolean tryCorrectProvisionalFill() {
+        long netFilledQuantity = executedOrder.filledQuantity + ledger.getProvisionalAdjustment();
         long quantity = message.quantity - (message.cumulativeQuantity - netFilledQuantity);
-        if (message.cumulativeQuantity == InboundMessage.ABSENT
-                || quantity <= 0
-                || quantity > ledger.getRecoveredQuantity()) {
-            return NO_ROW;
+        if (message.cumulativeQuantity == InboundMessage.ABSENT || !ledger.tryCorrectProvisionalFill(quantity)) {
+            return false;
         }
-        executions.copyTerms(ledger.findRecoveredFills(), report);
-        putRecoveredQuantity(report.quantity - quantity);
-        report.quantity = quantity;
         services.alarms()
                 .raiseReconciliationNeeded(
                         report.sessionId,
-                        "the correction of executionId " + report.executionId + " replaces quantity " + quantity
-                                + " of a recovered fill, as its CumQty implies");
-        return ledger.putExecution();
+                        "the correction of executionId " + message.referencedExecutionId + " replaces quantity "
+                                + quantity + " of a recovered fill, as its CumQty implies");
+        return true;
     }
 
     /** Once rows have been evicted, a missing {@code row} no longer proves that the execution is new. */
@@ -288,11 +339,9 @@ final class SequencedExecutions {
         report.sessionId = sessionId;
         report.tradingDay = message.tradingDay;
         report.strategyId = message.strategyId;
-        report.executionId = message.executionId;
-        report.quantity = message.quantity;
-        report.price = message.price;
-        report.isCorrection = false;
-        report.correctedQuantity = 0;
+        namedExecutionId = message.referencedExecutionId;
+        lacksProvisionalFills = false;
+        ledger.resetTerms();
         executedOrder.identifyOrder(message, order);
         ledger.setOrder(executedOrder.orderId);
         if (executedOrder.isKnown()) {

@@ -124,6 +124,9 @@ public final class SequencedSessionTable extends SmallTable {
     /** A reset or a skipped number may have discarded fills of open orders. The end of a resync or a detach clears it. */
     public static final Column HAS_DISCARDED_REPORTS = LAYOUT.addFlag("has_discarded_reports");
 
+    /** The expected inbound number before an operator lowered it, until the venue's resend has ended; otherwise 0. */
+    static final Column REPETITION_END_NUMBER = LAYOUT.addLong("repetition_end_number");
+
     /** The latest expected inbound number whose message was garbled, and on how many connections. */
     public static final Column GARBLED_NUMBER = LAYOUT.addLong("garbled_number");
 

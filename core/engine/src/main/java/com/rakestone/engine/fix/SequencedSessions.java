@@ -146,7 +146,6 @@ public final class SequencedSessions {
 
     public void applyExecutionLookup(ExecutionLookupEntryDecoder entry) {
         executions.applyLookup(entry);
-        events.discardVenueDetails();
     }
 
     public void applyGapFill(int sessionId, long requestNumber) {

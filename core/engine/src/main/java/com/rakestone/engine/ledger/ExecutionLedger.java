@@ -5,6 +5,7 @@ import static com.rakestone.engine.table.SlotTable.NO_ROW;
 import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.order.EventPublisher;
 import com.rakestone.engine.state.EntryContext;
+import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.venue.ReportEntries;
@@ -46,14 +47,40 @@ public final class ExecutionLedger {
                 && !report.isImported
                 && row != NO_ROW
                 && !imported.isSet(row, ImportedExecutionTable.IS_BUST_REPORTED);
-        if (isFirstReportOfBust) {
-            imported.setFlag(row, ImportedExecutionTable.IS_BUST_REPORTED, true);
-        }
         if (!imported.isSet(row, isFill ? ImportedExecutionTable.HAS_FILL : ImportedExecutionTable.HAS_BUST)) {
             applyExecution(report);
         } else if (isFirstReportOfBust) {
             reports.countImportedBust(report);
         }
+        if (row != NO_ROW || (report.isImported && report.executionId != 0)) {
+            recordBooking(report, orderId);
+        }
+    }
+
+    /** Returns the row of the {@link ImportedExecutionTable}, which then has the booking of {@code report}. */
+    int recordBooking(VenueReport report, long orderId) {
+        int row = putImportedRow(report, orderId);
+        boolean isFill = report.getType() == EventType.FILLED;
+        imported.setFlag(row, isFill ? ImportedExecutionTable.HAS_FILL : ImportedExecutionTable.HAS_BUST, true);
+        if (!report.isImported) {
+            imported.setFlag(
+                    row,
+                    isFill ? ImportedExecutionTable.IS_FILL_REPORTED : ImportedExecutionTable.IS_BUST_REPORTED,
+                    true);
+        }
+        return row;
+    }
+
+    int putImportedRow(VenueReport report, long orderId) {
+        return imported.putExecution(report, getVenueId(report), orderId, state.group.getTradingDay());
+    }
+
+    boolean isRestoring() {
+        return state.group.isSet(GroupTable.IS_RESTORE_UNCONFIRMED);
+    }
+
+    boolean hasImportCapacity() {
+        return imported.hasCapacity(state.group);
     }
 
     /** Returns the row of the {@link ImportedExecutionTable}, or {@code NO_ROW}. */
@@ -64,14 +91,11 @@ public final class ExecutionLedger {
     private void applyExecution(VenueReport report) {
         Objects.requireNonNull(report.message).copyDetails(events.attachVenueDetails(report.getType()));
         tables.importRows.repeatLookups(report, context.index);
-        if (!report.isImported) {
+        if (report.isImported) {
+            reports.applyImportedExecution(report);
+        } else {
             reports.applyNextReport(report);
-            return;
         }
-        if (report.executionId != 0) {
-            imported.recordBooking(report, getVenueId(report), state.group.getTradingDay());
-        }
-        reports.applyImportedExecution(report);
     }
 
     private int getVenueId(VenueReport report) {

@@ -16,6 +16,7 @@ import com.rakestone.protocol.VenueReport;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.ImportLookupEntryDecoder;
 import com.rakestone.protocol.sbe.InboundType;
+import java.util.stream.IntStream;
 
 /** Decides a row of an import from the result of its lookup, and books it. */
 public final class ImportBooking {
@@ -25,6 +26,7 @@ public final class ImportBooking {
     private final ExecutionLedger ledger;
     private final ImportRowTable rows;
     private final PositionCutoffs cutoffs;
+    private final ProvisionalFills provisionalFills;
 
     public ImportBooking(EngineServices services, ExecutionLedger ledger) {
         this.services = services;
@@ -32,6 +34,7 @@ public final class ImportBooking {
         state = services.state();
         rows = ledger.tables.importRows;
         cutoffs = new PositionCutoffs(services);
+        provisionalFills = new ProvisionalFills(ledger, report);
         report.isExecution = true;
         report.isImported = true;
     }
@@ -60,6 +63,7 @@ public final class ImportBooking {
         rows.set(row, ImportRowTable.VENUE_ID, result.venueId());
         rows.set(row, ImportRowTable.UNFILLED_QUANTITY, result.unfilledQuantity());
         rows.setFlag(row, ImportRowTable.IS_WORKING, findWorkingSession() != 0);
+        rows.setFlag(row, ImportRowTable.MAY_HAVE_ROUNDED_ID, result.hasUnroundedId() != 0);
         if (status == Status.NEW && !isDryRun) {
             bookRow(message, result);
             status = Status.BOOKED;
@@ -86,12 +90,7 @@ public final class ImportBooking {
         // No record has the session of an ended order, and any session of its venue gives the same booking.
         report.sessionId = workingSessionId != 0
                 ? workingSessionId
-                : state.sessions
-                        .streamIds()
-                        .filter(id -> state.sessions.hasLayer(id)
-                                && state.sessions.get(id, SessionTable.VENUE_ID) == result.venueId())
-                        .findFirst()
-                        .orElse(0);
+                : streamSessionIds(result.venueId()).findFirst().orElse(0);
         return report.sessionId != 0 && state.sessions.hasLayer(report.sessionId);
     }
 
@@ -101,6 +100,8 @@ public final class ImportBooking {
             return Status.OTHER_TERMS;
         } else if (isFillBooked && (message.type == InboundType.FILLED || result.isBusted() != 0)) {
             return Status.KNOWN;
+        } else if (!isFillBooked && result.hasPaddedId() != 0) {
+            return Status.CHANGED_ID;
         } else if (!state.hasRoute(report.accountId) || state.accounts.hasLeftGroup(report.accountId)) {
             return Status.ACCOUNT_MOVED;
         } else if (!isFillBooked && findWorkingSession() != 0 && !isPlainFill(message, result)) {
@@ -108,7 +109,7 @@ public final class ImportBooking {
         } else if (cutoffs.needsVenueTime(report) && lacksTime(message, isFillBooked)) {
             return Status.TIME_UNKNOWN;
         }
-        return ledger.tables.importedExecutions.hasCapacity(state.group) ? Status.NEW : Status.CAPACITY;
+        return ledger.hasImportCapacity() ? Status.NEW : Status.CAPACITY;
     }
 
     /** A bust's row has only its own time. The client books the fills first, so a dry run cannot require that. */
@@ -133,36 +134,58 @@ public final class ImportBooking {
                                 && message.quantity <= state.orders.get(order, OrderTable.RESERVED_QUANTITY)));
     }
 
-    /** A bust states its fill too, so the order of the two rows does not matter. */
+    /** A bust states its fill too, so the order of the two rows does not matter. A session may have reported it already. */
     private void bookRow(InboundMessage message, ImportLookupEntryDecoder result) {
+        long releasedQuantity =
+                ledger.tables.importedExecutions.getReleasedQuantity(ledger.findImportedRow(report, report.orderId));
         if (result.quantity() == 0) {
-            bookFill(message, result);
+            bookFill(message, result, releasedQuantity);
         }
-        if (message.type == InboundType.BUSTED) {
+        if (message.type == InboundType.BUSTED || releasedQuantity > 0) {
             setTerms(message.executionId, message.quantity, message.price);
             bookExecution(EventType.BUSTED);
         }
         services.events().discardVenueDetails();
     }
 
-    /** Fills that were booked without an ID, at an estimated price, are corrected to the row's. */
-    private void bookFill(InboundMessage message, ImportLookupEntryDecoder result) {
-        long correctedQuantity = Math.max(0, Math.min(message.quantity, result.recoveredQuantity()));
+    /** The fill replaces {@link ProvisionalFills}, of which a session has released {@code releasedQuantity} for it. */
+    private void bookFill(InboundMessage message, ImportLookupEntryDecoder result, long releasedQuantity) {
+        long newQuantity = Math.max(0, message.quantity - releasedQuantity);
+        long correctedQuantity = Math.max(0, Math.min(newQuantity, result.recoveredQuantity()));
         if (findLiveOrder() == NO_ROW) {
             state.layers
                     .getSessionLayer(report.sessionId)
-                    .addLateFill(
-                            report.strategyId, report.tradingDay, report.orderId, message.quantity - correctedQuantity);
+                    .addLateFill(report.strategyId, report.tradingDay, report.orderId, newQuantity - correctedQuantity);
         }
+        report.correctedQuantity = correctedQuantity;
         if (correctedQuantity > 0) {
-            setTerms(0, correctedQuantity, result.recoveredPrice());
-            report.correctedQuantity = correctedQuantity;
-            bookExecution(EventType.BUSTED);
-            setTerms(message.executionId, message.quantity, message.price);
-            report.correctedQuantity = correctedQuantity;
-            report.isCorrection = true;
+            provisionalFills.bookRelease(report.orderId, correctedQuantity, result.recoveredPrice());
+            updateProvisionalFills(result, result.recoveredQuantity() - correctedQuantity);
         }
+        report.isCorrection = correctedQuantity > 0 || releasedQuantity > 0;
         bookExecution(EventType.FILLED);
+    }
+
+    /**
+     * Any session of the venue may have the order's row. One with held executions may also get it from a lookup that
+     * precedes this booking.
+     */
+    private void updateProvisionalFills(ImportLookupEntryDecoder result, long quantity) {
+        int bookingSessionId = report.sessionId;
+        for (int sessionId : streamSessionIds(result.venueId()).toArray()) {
+            report.sessionId = sessionId;
+            if (provisionalFills.findRow(report.orderId) != NO_ROW
+                    || state.layers.getSessionLayer(sessionId).getHeldExecutionCount(sessionId) > 0) {
+                provisionalFills.putQuantity(report.orderId, quantity, result.recoveredPrice(), 0);
+            }
+        }
+        report.sessionId = bookingSessionId;
+    }
+
+    private IntStream streamSessionIds(int venueId) {
+        return state.sessions
+                .streamIds()
+                .filter(id -> state.sessions.hasLayer(id) && state.sessions.get(id, SessionTable.VENUE_ID) == venueId);
     }
 
     private void setTerms(long executionId, long quantity, long price) {

@@ -77,7 +77,7 @@ public final class ImportQueue implements LookupQueue {
     private ImportOutcome describeRow(int row) {
         long orderKey = rows.get(row, ImportRowTable.ORDER_KEY);
         if (orderKey == OrderKeys.NONE) {
-            return new ImportOutcome(rows.getStatus(row), 0, 0, "", "", false, false, 0);
+            return new ImportOutcome(rows.getStatus(row), 0, 0, "", "", false, false, 0, false);
         }
         return new ImportOutcome(
                 rows.getStatus(row),
@@ -87,6 +87,7 @@ public final class ImportQueue implements LookupQueue {
                 state.symbols.getName(OrderKeys.getSymbolId(orderKey)),
                 OrderKeys.getSide(orderKey) == Side.BUY,
                 rows.isSet(row, ImportRowTable.IS_WORKING),
-                rows.get(row, ImportRowTable.UNFILLED_QUANTITY));
+                rows.get(row, ImportRowTable.UNFILLED_QUANTITY),
+                rows.isSet(row, ImportRowTable.MAY_HAVE_ROUNDED_ID));
     }
 }

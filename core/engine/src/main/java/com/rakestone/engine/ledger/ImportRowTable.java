@@ -41,6 +41,7 @@ final class ImportRowTable extends ListTable {
     private static final Column STATUS = LAYOUT.addBits("status", Byte.SIZE);
     static final Column VENUE_ID = LAYOUT.addBits("venue_id", Short.SIZE);
     static final Column IS_WORKING = LAYOUT.addFlag("is_working");
+    static final Column MAY_HAVE_ROUNDED_ID = LAYOUT.addFlag("may_have_rounded_id");
     static final Column ORDER_KEY = LAYOUT.addLong("order_key");
     static final Column UNFILLED_QUANTITY = LAYOUT.addLong("unfilled_quantity");
 

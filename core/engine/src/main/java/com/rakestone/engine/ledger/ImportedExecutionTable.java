@@ -7,12 +7,12 @@ import com.rakestone.engine.table.EvictingTable;
 import com.rakestone.engine.table.Hashes;
 import com.rakestone.engine.table.RowLayout;
 import com.rakestone.protocol.VenueReport;
-import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Side;
 
 /**
  * The executions that an import has booked first. Their session can still report them, and such a report looks new, so a row
- * stays as long as the event history has the day of its booking.
+ * stays as long as the event history has the day of its booking. The table also has what that history cannot show: the
+ * corrections to and from such an execution, and the busts and corrections of a fill that was only provisional.
  */
 final class ImportedExecutionTable extends EvictingTable {
     /** The full table takes about 2 MiB. */
@@ -28,6 +28,11 @@ final class ImportedExecutionTable extends EvictingTable {
 
     /** The session has reported a bust or a correction of the execution, before or after an import. */
     static final Column IS_BUST_REPORTED = LAYOUT.addFlag("is_bust_reported");
+
+    static final Column IS_FILL_REPORTED = LAYOUT.addFlag("is_fill_reported");
+
+    /** The execution that has replaced this one; 0 if none. */
+    static final Column CORRECTION_ID = LAYOUT.addLong("correction_id");
 
     ImportedExecutionTable(ImportStatusTable status) {
         super(LAYOUT, MAX_ROW_COUNT, status, ImportStatusTable.LAST_EVICTED_EXECUTION);
@@ -59,20 +64,29 @@ final class ImportedExecutionTable extends EvictingTable {
         return get(row, ORDER_ID) == orderId ? row : findRow(report.strategyId, addOrderId(key, orderId));
     }
 
-    /** If a venue reuses an execution ID for another order, the key of that execution also has its order. */
-    void recordBooking(VenueReport report, int venueId, int bookingDay) {
-        int row = findExecution(report, venueId, report.orderId);
+    /**
+     * Returns what a session's bust or correction of the execution has released of its order's provisional quantity, or 0
+     * once the fill is booked.
+     */
+    long getReleasedQuantity(int row) {
+        return isSet(row, HAS_FILL) || isSet(row, HAS_BUST) ? 0 : get(row, QUANTITY);
+    }
+
+    /**
+     * Returns the execution's row, which has the terms of {@code report}. If a venue reuses an execution ID for another
+     * order, the key of that execution also has its order.
+     */
+    int putExecution(VenueReport report, int venueId, long orderId, int bookingDay) {
+        int row = findExecution(report, venueId, orderId);
         if (row == NO_ROW) {
             long key = computeKey(report, venueId);
-            row = putRow(
-                    report.strategyId,
-                    findRow(report.strategyId, key) == NO_ROW ? key : addOrderId(key, report.orderId));
-            set(row, ORDER_ID, report.orderId);
-            set(row, QUANTITY, report.quantity);
-            set(row, PRICE, report.price);
+            row = putRow(report.strategyId, findRow(report.strategyId, key) == NO_ROW ? key : addOrderId(key, orderId));
+            set(row, ORDER_ID, orderId);
         }
+        set(row, QUANTITY, report.quantity);
+        set(row, PRICE, report.price);
         set(row, BOOKING_DAY, bookingDay);
-        setFlag(row, report.getType() == EventType.FILLED ? HAS_FILL : HAS_BUST, true);
+        return row;
     }
 
     /** {@code key} is mixed first, because small execution IDs and order IDs would otherwise offset each other. */

@@ -19,7 +19,7 @@ public final class RecentExecutionTable extends EvictingTable {
     private static final Column ACCOUNT_ID = LAYOUT.addRowNumber("account_id");
     private static final Column SYMBOL_ID = LAYOUT.addRowNumber("symbol_id");
     public static final Column QUANTITY = LAYOUT.addLong("quantity");
-    private static final Column PRICE = LAYOUT.addLong("price");
+    static final Column PRICE = LAYOUT.addLong("price");
 
     /** The ID that the fill's message named, which a repetition names too. */
     public static final Column CLIENT_ORDER_ID = LAYOUT.addLong("client_order_id");

@@ -18,6 +18,7 @@ public final class ReportedExecutions {
     private final ExecutionLedger ledger;
     private final RecentExecutionTable executions;
     private final ImportedExecutionTable imported;
+    private final ProvisionalFills provisionalFills;
     private final InboundMessage message;
     private final Alarms alarms;
     private long orderId;
@@ -29,6 +30,7 @@ public final class ReportedExecutions {
         this.message = message;
         executions = ledger.tables.recentExecutions;
         imported = ledger.tables.importedExecutions;
+        provisionalFills = new ProvisionalFills(ledger, report);
         report.isExecution = true;
         report.message = message;
     }
@@ -43,30 +45,52 @@ public final class ReportedExecutions {
         return executions.findExecution(report, orderId);
     }
 
-    public int putExecution() {
-        return executions.putExecution(report, orderId);
+    /** Gives the report the message's own execution. */
+    public void resetTerms() {
+        report.executionId = message.executionId;
+        report.quantity = message.quantity;
+        report.price = message.price;
+        report.isCorrection = false;
+        report.correctedQuantity = 0;
     }
 
-    /** Returns whether an import has booked the report's execution as a fill. */
+    /** Returns whether the report's fill is booked, and in the table of imported executions. */
     public boolean isImportedFill() {
-        return imported.isSet(ledger.findImportedRow(report, orderId), ImportedExecutionTable.HAS_FILL);
+        return imported.isSet(findImportedRow(), ImportedExecutionTable.HAS_FILL);
     }
 
-    /** Returns whether the session has busted or corrected the report's execution, which an import must have booked. */
+    /** As {@link #isImportedFill}, for a session's bust or correction of the report's execution. */
     public boolean isBustReported() {
-        return imported.isSet(ledger.findImportedRow(report, orderId), ImportedExecutionTable.IS_BUST_REPORTED);
+        return imported.isSet(findImportedRow(), ImportedExecutionTable.IS_BUST_REPORTED);
+    }
+
+    /**
+     * Returns whether the session has reported the report's fill before.
+     *
+     * @param row the result of {@link #findExecution}
+     * @param isInHistory whether a lookup has found the fill, which an import may have booked
+     */
+    public boolean isReported(int row, boolean isInHistory) {
+        return isImportedFill()
+                ? imported.isSet(findImportedRow(), ImportedExecutionTable.IS_FILL_REPORTED)
+                : !awaitsFill(row) && (row != NO_ROW || isInHistory);
+    }
+
+    /** Returns whether the session has busted or corrected the report's execution before its fill. */
+    public boolean awaitsFill(int row) {
+        return executions.isSet(row, RecentExecutionTable.AWAITS_FILL) || getReleasedQuantity() > 0;
     }
 
     /** Follows the corrections to the execution's latest version, whose ID it leaves in the report. */
     public int findReferencedExecution() {
         report.executionId = message.referencedExecutionId;
-        int row = findExecution();
-        while (executions.isSet(row, RecentExecutionTable.CORRECTION_ID)) {
-            report.executionId = executions.get(row, RecentExecutionTable.CORRECTION_ID);
-            row = findExecution();
+        // A venue that reuses the IDs of its corrections can make the links a cycle.
+        for (int count = executions.size() + imported.size(); count > 0 && findCorrectionId() != 0; count--) {
+            report.executionId = findCorrectionId();
         }
+        int row = findExecution();
         if (row == NO_ROW) {
-            return copyImportedFill();
+            return copyImportedExecution();
         }
         return executions.hasOtherSymbol(row, report) ? NO_ROW : row;
     }
@@ -74,20 +98,60 @@ public final class ReportedExecutions {
     /** Puts the referenced execution that a lookup has found into the table, unless the table has it. */
     public void restoreReferencedExecution(long executionId, long quantity, long price, boolean isBusted) {
         message.referencedExecutionId = executionId;
-        if (findReferencedExecution() == NO_ROW) {
+        if (findReferencedExecution() == NO_ROW && report.executionId == executionId) {
             report.quantity = quantity;
             report.price = price;
             executions.setFlag(putExecution(), RecentExecutionTable.IS_BUSTED, isBusted && !hasUnreportedBust());
         }
     }
 
-    /** {@code row} is the result of {@link #findExecution}. */
-    public void bookFill(int row) {
-        boolean followsItsBust = executions.isSet(row, RecentExecutionTable.AWAITS_FILL);
-        bookExecution(EventType.FILLED);
-        if (followsItsBust) {
-            bookExecution(EventType.BUSTED);
+    /** As {@link #restoreReferencedExecution}, for the {@link ProvisionalFills}. */
+    public void restoreProvisionalFills(long quantity, long price, long fillAdjustment) {
+        if (!hasProvisionalRow()) {
+            provisionalFills.putQuantity(orderId, quantity, price, fillAdjustment);
         }
+    }
+
+    public boolean hasProvisionalRow() {
+        return provisionalFills.findRow(orderId) != NO_ROW;
+    }
+
+    public long getProvisionalQuantity() {
+        return executions.get(provisionalFills.findRow(orderId), RecentExecutionTable.QUANTITY);
+    }
+
+    /** Returns what busts and corrections have added to the fills of an order with {@link ProvisionalFills}. */
+    public long getProvisionalAdjustment() {
+        return executions.get(provisionalFills.findRow(orderId), RecentExecutionTable.FILL_ADJUSTMENT);
+    }
+
+    /** Books a fill without an execution ID. {@code fillAdjustment} is its order's. */
+    public void bookProvisionalFill(long fillAdjustment) {
+        bookExecution(EventType.FILLED);
+        long quantity = getProvisionalQuantity();
+        provisionalFills.putQuantity(
+                orderId,
+                Amounts.addSaturated(quantity, Math.max(0, report.quantity)),
+                quantity == 0 ? report.price : Math.min(report.price, getProvisionalPrice()),
+                fillAdjustment);
+    }
+
+    /**
+     * Returns false if the fill has replaced provisional quantity, which already counts toward its order.
+     *
+     * @param row the result of {@link #findExecution}
+     * @param mayBeProvisional whether the order's provisional quantity may include the fill
+     */
+    public boolean bookFill(int row, boolean mayBeProvisional) {
+        boolean followsItsBust = awaitsFill(row);
+        long releasedQuantity = getReleasedQuantity();
+        if ((mayBeProvisional || releasedQuantity > 0) && !isImportedFill()) {
+            releaseForCorrection(report.quantity - releasedQuantity);
+        }
+        boolean isReplacement = report.correctedQuantity > 0 || releasedQuantity > 0;
+        report.isCorrection = isReplacement;
+        bookFillAndEarlyBust(followsItsBust);
+        return !isReplacement;
     }
 
     /**
@@ -100,10 +164,9 @@ public final class ReportedExecutions {
     public boolean bookBust(int row, boolean isHistoryComplete) {
         if (executions.isSet(row, RecentExecutionTable.IS_BUSTED)) {
             return false;
-        }
-        long recoveredQuantity = getRecoveredQuantity();
-        if (row == NO_ROW && report.quantity > 0 && report.quantity <= recoveredQuantity) {
-            putRecoveredQuantity(recoveredQuantity - report.quantity, 0);
+        } else if (row == NO_ROW && canRelease(report.quantity)) {
+            releaseReferencedExecution(report.quantity);
+            return true;
         } else if (row == NO_ROW && isHistoryComplete) {
             recordEarlyBust();
             return false;
@@ -119,70 +182,162 @@ public final class ReportedExecutions {
 
     /** Busts the execution in {@code row} and books the message's, which changes the position but not the order. */
     public void bookCorrection(int row) {
-        executions.copyTerms(row, report);
         long bustedId = report.executionId;
         boolean hasImportedBust = hasUnreportedBust();
+        boolean hasImportedPart = findImportedRow() != NO_ROW;
+        executions.copyTerms(row, report);
+        long bustedQuantity = report.quantity;
         report.executionId = message.executionId;
+        hasImportedPart |= findImportedRow() != NO_ROW;
+        boolean hasImportedFill = isImportedFill();
+        if (message.isPossibleResend && !hasImportedFill) {
+            // The provisional quantity includes what a discarded correction has added to CumQty.
+            releaseForCorrection(message.quantity - bustedQuantity - getReleasedQuantity());
+        }
         // An import books the two parts as unrelated executions, so the remaining part counts in full.
-        report.correctedQuantity = hasImportedBust || isImportedFill() ? 0 : report.quantity;
+        report.correctedQuantity = hasImportedBust || hasImportedFill ? 0 : bustedQuantity;
         report.executionId = bustedId;
         executions.set(bookExecution(EventType.BUSTED), RecentExecutionTable.CORRECTION_ID, message.executionId);
-        report.executionId = message.executionId;
-        report.quantity = message.quantity;
-        report.price = message.price;
-        report.isCorrection = true;
-        bookExecution(EventType.FILLED);
-    }
-
-    /** Returns the order's row for the execution ID 0, which has the sum of its fills without an ID; or {@code NO_ROW}. */
-    public int findRecoveredFills() {
-        long executionId = report.executionId;
-        report.executionId = 0;
-        int row = orderId == 0 ? NO_ROW : findExecution();
-        report.executionId = executionId;
-        return row;
-    }
-
-    public long getRecoveredQuantity() {
-        return executions.get(findRecoveredFills(), RecentExecutionTable.QUANTITY);
-    }
-
-    /** {@code fillAdjustment} is the initial {@link RecentExecutionTable#FILL_ADJUSTMENT} of a new row. */
-    public void putRecoveredQuantity(long quantity, long fillAdjustment) {
-        int row = findRecoveredFills();
-        if (row == NO_ROW) {
-            long executionId = report.executionId;
-            report.executionId = 0;
-            row = putExecution();
-            report.executionId = executionId;
-            executions.set(row, RecentExecutionTable.FILL_ADJUSTMENT, fillAdjustment);
+        if (hasImportedPart && checkImportCapacity()) {
+            imported.set(
+                    ledger.recordBooking(report, orderId), ImportedExecutionTable.CORRECTION_ID, message.executionId);
         }
-        executions.set(row, RecentExecutionTable.QUANTITY, quantity);
+        bookCorrectedFill(hasImportedPart);
+    }
+
+    /**
+     * Books the message's correction of a fill that has no record, and is estimated to be {@code quantity} of the
+     * provisional ones. Returns false if they cannot include it.
+     */
+    public boolean tryCorrectProvisionalFill(long quantity) {
+        if (!canRelease(quantity)) {
+            return false;
+        }
+        report.correctedQuantity = quantity;
+        imported.set(releaseReferencedExecution(quantity), ImportedExecutionTable.CORRECTION_ID, message.executionId);
+        bookCorrectedFill(true);
+        return true;
+    }
+
+    /** A restore ends the session's break, so its confirmation must wait for another alarm. */
+    public void refuseCorrection() {
+        String problem = "the correction of executionId " + message.referencedExecutionId + " to quantity "
+                + message.quantity + " is not booked";
+        raiseBreak(problem);
+        if (ledger.isRestoring()) {
+            alarms.raiseUnbookedExecution(
+                    problem + ", in order " + report.clientOrderId + " of strategy " + report.strategyId);
+        }
     }
 
     public void raiseBreak(String problem) {
         alarms.raiseBreak(report.sessionId, BreakCause.CONTRADICTORY_REPORT, message.sequenceNumber, problem);
     }
 
-    private boolean hasUnreportedBust() {
-        int row = ledger.findImportedRow(report, orderId);
-        return imported.isSet(row, ImportedExecutionTable.HAS_BUST)
-                && !imported.isSet(row, ImportedExecutionTable.IS_BUST_REPORTED);
+    private void bookCorrectedFill(boolean needsImportedRow) {
+        report.executionId = message.executionId;
+        report.quantity = message.quantity;
+        report.price = message.price;
+        report.isCorrection = true;
+        bookFillAndEarlyBust(awaitsFill(findExecution()));
+        if (needsImportedRow && findImportedRow() == NO_ROW && checkImportCapacity()) {
+            report.typeCode = EventType.FILLED.value();
+            int row = ledger.recordBooking(report, orderId);
+            boolean isBusted = executions.isSet(findExecution(), RecentExecutionTable.IS_BUSTED);
+            imported.setFlag(row, ImportedExecutionTable.HAS_BUST, isBusted);
+            imported.setFlag(row, ImportedExecutionTable.IS_BUST_REPORTED, isBusted);
+        }
+    }
+
+    private void bookFillAndEarlyBust(boolean followsItsBust) {
+        bookExecution(EventType.FILLED);
+        if (followsItsBust) {
+            report.isCorrection = false;
+            report.correctedQuantity = 0;
+            bookExecution(EventType.BUSTED);
+        }
+    }
+
+    private boolean canRelease(long quantity) {
+        return quantity > 0 && quantity <= getProvisionalQuantity() && ledger.hasImportCapacity();
     }
 
     /**
-     * A session can bust or correct a fill that only an import has stated. Returns its new row, or {@code NO_ROW}. After such
-     * a report, only the event history has the fill's state.
+     * The message need not have the terms of the fill, so no event gets that fill's ID until a source states it. Returns its
+     * row in the table of imported executions.
      */
-    private int copyImportedFill() {
-        int importedRow = ledger.findImportedRow(report, orderId);
-        if (!imported.isSet(importedRow, ImportedExecutionTable.HAS_FILL)
-                || imported.isSet(importedRow, ImportedExecutionTable.IS_BUST_REPORTED)) {
+    private int releaseReferencedExecution(long quantity) {
+        releaseQuantity(quantity);
+        report.quantity = quantity;
+        int row = ledger.putImportedRow(report, orderId);
+        imported.setFlag(row, ImportedExecutionTable.IS_BUST_REPORTED, true);
+        return row;
+    }
+
+    /** Releases up to {@code maxQuantity} for the fill that is booked next. */
+    private void releaseForCorrection(long maxQuantity) {
+        report.correctedQuantity = Math.max(0, Math.min(maxQuantity, getProvisionalQuantity()));
+        if (report.correctedQuantity > 0) {
+            releaseQuantity(report.correctedQuantity);
+        }
+    }
+
+    private void releaseQuantity(long quantity) {
+        long price = getProvisionalPrice();
+        provisionalFills.bookRelease(orderId, quantity, price);
+        provisionalFills.putQuantity(orderId, getProvisionalQuantity() - quantity, price, 0);
+        provisionalFills.addAdjustment(orderId, -quantity);
+    }
+
+    private long getProvisionalPrice() {
+        return executions.get(provisionalFills.findRow(orderId), RecentExecutionTable.PRICE);
+    }
+
+    /** Returns false, with an alarm, if the report's execution needs a row that the table of imported ones cannot spare. */
+    private boolean checkImportCapacity() {
+        boolean hasCapacity = findImportedRow() != NO_ROW || (orderId != 0 && ledger.hasImportCapacity());
+        if (!hasCapacity) {
+            alarms.raiseReconciliationNeeded(
+                    report.sessionId,
+                    "a later bust of the corrected executionId " + message.referencedExecutionId + " may be lost");
+        }
+        return hasCapacity;
+    }
+
+    private long findCorrectionId() {
+        long correctionId = executions.get(findExecution(), RecentExecutionTable.CORRECTION_ID);
+        return correctionId != 0 || orderId == 0
+                ? correctionId
+                : imported.get(findImportedRow(), ImportedExecutionTable.CORRECTION_ID);
+    }
+
+    private int findImportedRow() {
+        return ledger.findImportedRow(report, orderId);
+    }
+
+    private long getReleasedQuantity() {
+        return imported.getReleasedQuantity(findImportedRow());
+    }
+
+    private int putExecution() {
+        return executions.putExecution(report, orderId);
+    }
+
+    private boolean hasUnreportedBust() {
+        return imported.isSet(findImportedRow(), ImportedExecutionTable.HAS_BUST) && !isBustReported();
+    }
+
+    /** Returns the new row of an execution whose state the table of imported ones has, or {@code NO_ROW}. */
+    private int copyImportedExecution() {
+        int importedRow = findImportedRow();
+        if (!isImportedFill() && !isBustReported()) {
             return NO_ROW;
         }
         report.quantity = imported.get(importedRow, ImportedExecutionTable.QUANTITY);
         report.price = imported.get(importedRow, ImportedExecutionTable.PRICE);
-        return putExecution();
+        int row = putExecution();
+        executions.setFlag(row, RecentExecutionTable.IS_BUSTED, isBustReported());
+        return row;
     }
 
     private void recordEarlyBust() {
@@ -197,13 +352,8 @@ public final class ReportedExecutions {
     private int bookExecution(EventType type) {
         report.typeCode = type.value();
         ledger.bookExecution(report, orderId);
-        int recoveredRow = type == EventType.BUSTED || report.isCorrection ? findRecoveredFills() : NO_ROW;
-        if (recoveredRow != NO_ROW) {
-            long change = type == EventType.BUSTED ? -report.quantity : report.quantity;
-            executions.set(
-                    recoveredRow,
-                    RecentExecutionTable.FILL_ADJUSTMENT,
-                    Amounts.addSaturated(executions.get(recoveredRow, RecentExecutionTable.FILL_ADJUSTMENT), change));
+        if (type == EventType.BUSTED || report.isCorrection) {
+            provisionalFills.addAdjustment(orderId, type == EventType.BUSTED ? -report.quantity : report.quantity);
         }
         if (report.executionId == 0 || report.accountId < 0 || report.symbolId < 0) {
             return NO_ROW;

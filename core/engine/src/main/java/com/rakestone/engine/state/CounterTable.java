@@ -28,6 +28,10 @@ public final class CounterTable extends SmallTable {
         ensureRow(BUSTS);
     }
 
+    public long getCount(int counter) {
+        return get(counter, COUNT);
+    }
+
     public void incrementCounter(int counter) {
         add(counter, COUNT, 1);
     }

@@ -23,6 +23,9 @@ public final class RestoreStatus {
         if (!sessionNames.isEmpty()) {
             return Optional.of("waits for the fills of " + String.join(", ", sessionNames));
         }
+        if (sessions.streamIds().anyMatch(id -> state.layers.getSessionLayer(id).getHeldExecutionCount(id) > 0)) {
+            return Optional.of("has executions that await a search of the event history");
+        }
         List<Integer> groupIds = state.shared.peers.streamAwaitedIds().boxed().toList();
         if (!groupIds.isEmpty()) {
             return Optional.of("waits for the allocations of groups " + groupIds

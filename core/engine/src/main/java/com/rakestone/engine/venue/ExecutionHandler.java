@@ -6,6 +6,7 @@ import com.rakestone.engine.api.Alarm;
 import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.order.FormerAccounts;
 import com.rakestone.engine.order.PositionCutoffs;
+import com.rakestone.engine.risk.Amounts;
 import com.rakestone.engine.state.CounterTable;
 import com.rakestone.engine.state.DetachedOutcomeTable;
 import com.rakestone.engine.state.GroupTable;
@@ -247,6 +248,10 @@ public final class ExecutionHandler {
     private boolean fillOrder(VenueReport report, int position) {
         int order = orders.findRow(report.strategyId, report.orderId);
         if (!orders.isSet(order, OrderTable.IS_OPEN)) {
+            if (order != NO_ROW && report.message != null) {
+                // The order awaits the answer to a request. The sum tells a repetition of this fill from a new one.
+                orders.setFilledQuantity(order, Amounts.addSaturated(orders.getFilledQuantity(order), report.quantity));
+            }
             return state.strategies.isUsedId(report.strategyId, report.orderId);
         }
         if (orders.getInt(order, OrderTable.POSITION) != position

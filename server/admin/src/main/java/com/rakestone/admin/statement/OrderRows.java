@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** The rows of one order that are not booked yet. They are booked together or not at all. */
 final class OrderRows {
@@ -17,6 +18,7 @@ final class OrderRows {
     private final long unfilledQuantity;
     private boolean isWorking;
     private boolean hasRejectedRow;
+    private @Nullable StatementRow possiblyRoundedRow;
 
     OrderRows(int groupId, ImportOutcome order) {
         this.groupId = groupId;
@@ -26,6 +28,9 @@ final class OrderRows {
     /** Returns the earlier row with the same execution ID that {@code row} repeats or contradicts, if there is one. */
     Optional<StatementRow> addRow(StatementRow row, ImportOutcome outcome) {
         isWorking |= outcome.isWorking();
+        if (outcome.mayHaveRoundedId()) {
+            possiblyRoundedRow = row;
+        }
         StatementRow other = rowsByKey.get(new RowKey(row.executionId(), !row.isBust()));
         return other != null && !hasSameTerms(row, other)
                 ? Optional.of(other)
@@ -45,12 +50,21 @@ final class OrderRows {
         return List.copyOf(rowsByKey.values());
     }
 
-    /** Returns a rejection for each row if they cannot be booked, and otherwise none. */
-    List<Rejection> listRejections() {
+    /**
+     * Returns a rejection for each row if they cannot be booked, and otherwise none.
+     *
+     * @param hasUnroundedId whether an ID in the file proves that no spreadsheet has rounded it
+     */
+    List<Rejection> listRejections(boolean hasUnroundedId) {
         List<StatementRow> rows = listRows();
-        if (hasRejectedRow) {
+        StatementRow roundedRow = hasUnroundedId ? null : possiblyRoundedRow;
+        if (hasRejectedRow || roundedRow != null) {
             return rows.stream()
-                    .map(row -> Rejection.ofOrder(row, "has another row that is rejected"))
+                    .map(row -> row.equals(roundedRow)
+                            ? Rejection.ofExecution(
+                                    row,
+                                    "may be that of a booked fill, rounded to 15 digits; use the venue's original file, with that fill's row")
+                            : Rejection.ofOrder(row, "has another row that is rejected"))
                     .toList();
         }
         if (isWorking && rows.stream().map(StatementRow::isBust).distinct().count() > 1) {

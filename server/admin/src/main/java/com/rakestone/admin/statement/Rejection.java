@@ -21,6 +21,9 @@ public record Rejection(long lineNumber, String column, String value, String pro
                 ofOrder(
                         row,
                         "is still working, and has a bust, an unanswered request or too little open quantity; cancel it, and import again");
+            case CHANGED_ID ->
+                ofExecution(
+                        row, "differs from that of a booked fill only in leading zeros; use the venue's original file");
             case ACCOUNT_MOVED -> ofOrder(row, "is of an account that has left its group; use 'positions set'");
             case TIME_UNKNOWN ->
                 ofExecution(

@@ -10,6 +10,7 @@ import com.rakestone.engine.api.ImportOutcome;
 import com.rakestone.protocol.FixOrderId;
 import com.rakestone.protocol.InboundMessageCodec;
 import com.rakestone.protocol.Scale;
+import com.rakestone.protocol.SpreadsheetIds;
 import com.rakestone.protocol.sbe.Side;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -21,7 +22,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -34,9 +34,6 @@ public final class StatementImport {
 
     private static final int ACCOUNT_TAG = 1;
     private static final int CHUNK_LENGTH = Command.ImportExecutions.MAX_ROW_COUNT;
-
-    /** Such an ID differs from the booked one, so its execution would look new. */
-    private static final Pattern REFORMATTED_NUMBER = Pattern.compile("\\d+[.,]0+");
 
     private record OrderKey(int groupId, int tradingDay, int strategyId, long orderId) {}
 
@@ -55,6 +52,7 @@ public final class StatementImport {
     private long knownCount;
     private long bookedCount;
     private long roundedCount;
+    private boolean hasUnroundedId;
 
     /** {@code venues} are the FIX venues that the statement may be from. */
     public StatementImport(GroupRequests requests, List<VenueConfiguration> venues) {
@@ -80,11 +78,13 @@ public final class StatementImport {
         } else if (!InboundMessageCodec.isValidId(row.executionId())) {
             addRejection(Rejection.ofExecution(
                     row, "must have 1 to " + InboundMessageCodec.MAX_ID_LENGTH + " printable ASCII characters"));
-        } else if (REFORMATTED_NUMBER.matcher(row.executionId()).matches()) {
+        } else if (SpreadsheetIds.isReformatted(row.executionId())) {
+            // Such an ID differs from the booked one, so its execution would look new.
             addRejection(
                     Rejection.ofExecution(row, "was reformatted as a decimal number; use the venue's original file"));
         } else {
             addToChunk(row);
+            hasUnroundedId |= SpreadsheetIds.exceedsPrecision(row.executionId());
         }
         if (chunk.size() == CHUNK_LENGTH) {
             checkChunk();
@@ -95,7 +95,7 @@ public final class StatementImport {
     public void finishCheck() {
         checkChunk();
         for (OrderRows order : rowsByOrder.values()) {
-            List<Rejection> orderRejections = order.listRejections();
+            List<Rejection> orderRejections = order.listRejections(hasUnroundedId);
             orderRejections.forEach(this::addRejection);
             if (orderRejections.isEmpty()) {
                 newRowsByGroupId

@@ -2,6 +2,7 @@ package com.rakestone.gateway.lookup;
 
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.InboundMessage;
+import com.rakestone.protocol.SpreadsheetIds;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Reason;
 import org.agrona.collections.LongHashSet;
@@ -25,6 +26,11 @@ final class ExecutionSums {
 
     long price;
     boolean isBusted;
+
+    /** A fill has the message's terms, and an ID that a spreadsheet may have changed to the message's. */
+    boolean hasPaddedId;
+
+    boolean hasUnroundedId;
 
     private final LongHashSet fillIds = new LongHashSet();
     private final InboundMessage message;
@@ -63,6 +69,11 @@ final class ExecutionSums {
             recoveredPrice = recoveredPrice == 0 ? fill.price : Math.min(recoveredPrice, fill.price);
         } else {
             fillIds.add(fill.executionId);
+        }
+        if (fill.quantity == message.quantity && fill.price == message.price && fill.venueDetails != null) {
+            String id = fill.venueDetails.getExecutionId();
+            hasPaddedId |= SpreadsheetIds.differInZeros(id, message.venueExecutionId.toString());
+            hasUnroundedId |= SpreadsheetIds.roundsTo(id, message.venueExecutionId.toString());
         }
     }
 }

@@ -63,7 +63,7 @@ public final class OrderHistory {
                 .recoveredQuantity(sums.recoveredQuantity)
                 .latestExecutionId(latestQuantity == 0 ? 0 : latestExecutionId)
                 .latestQuantity(latestQuantity)
-                .latestPrice(latestPrice)
+                .latestPrice(latestQuantity == 0 ? sums.recoveredPrice : latestPrice)
                 .isLatestBusted((short) (bustIndex == 0 ? 0 : 1))
                 .isBooked((short) (sums.hasTermsOfMessage() ? 1 : 0));
     }
@@ -79,6 +79,8 @@ public final class OrderHistory {
                 .isBusted((short) (sums.isBusted ? 1 : 0))
                 .hasBust((short) (sums.hasBust ? 1 : 0))
                 .recoveredQuantity(sums.recoveredQuantity)
+                .hasPaddedId((short) (sums.hasPaddedId ? 1 : 0))
+                .hasUnroundedId((short) (sums.hasUnroundedId ? 1 : 0))
                 .recoveredPrice(sums.recoveredPrice)
                 .unfilledQuantity(maxQuantity - sums.netQuantity + sums.recoveredQuantity);
     }
