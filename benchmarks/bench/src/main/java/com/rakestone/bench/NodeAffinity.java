@@ -15,7 +15,7 @@ import net.openhft.affinity.impl.LinuxHelper;
 
 /** Gives the highest CPUs to the order path of one group and to the venues' trading threads. See journal/cpu-placement.md. */
 record NodeAffinity(BitSet allowedCpus, List<Integer> orderPathCpus, List<Integer> venueCpus) {
-    /** Three sequencers, and the primary's engine, venue, event and four strategy threads. */
+    /** Three sequencers, and the primary's engine, event, two venue and three strategy threads. */
     private static final int ORDER_PATH_CPU_COUNT = 10;
 
     /** Returns nothing unless over half of the CPUs remain for the strategies and all other threads. A QuickFIX/J venue has no trading thread, so it is not in {@code venueCount}. */

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.agrona.ErrorHandler;
@@ -158,11 +159,13 @@ final class GatewayThreads implements StageThreads, AutoCloseable {
         List<Integer> hostCpus = tuning.settings().orderPathCpus();
         if (!hostCpus.isEmpty()) {
             OrderPathCpus cpus = OrderPathCpus.reserveCpus(hostCpus, identity.selectOrderPathCpus());
-            // The other venue threads are rarely active, and a list may end with CPUs that the gateway must only keep
-            // off.
-            List<String> names = Stream.concat(
+            // The other threads are rarely active, and a list may end with CPUs that the gateway must only keep off.
+            List<String> names = Stream.of(
                             listMainThreads().stream(),
-                            listThreads(Stage.STRATEGY).stream().skip(1))
+                            listThreads(Stage.STRATEGY).stream().skip(1).limit(1),
+                            listThreads(Stage.VENUE).stream().skip(1).limit(1),
+                            listThreads(Stage.STRATEGY).stream().skip(2).limit(1))
+                    .flatMap(Function.identity())
                     .toList();
             for (String name : names) {
                 boolean isSequencer = name.equals(getThreadName(Stage.SEQUENCER, 0));

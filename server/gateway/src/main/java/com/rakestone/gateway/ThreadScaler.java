@@ -9,17 +9,28 @@ import org.agrona.concurrent.NanoClock;
 
 /**
  * Decides how many threads run the instances of one stage, so that no more of them spin than the load needs. The count is
- * a power of two, and instance {@code i} runs on thread {@code i % count}. See journal/session-threads.md.
+ * a power of two, and instance {@code i} runs on thread {@code i % count}.
+ *
+ * <p>A stage makes one system call for whatever a socket has, so it is nearly always working, at any high rate. What
+ * rises with the load is the <i>pass time</i>: the sum of the mean duty cycles of a thread's instances, which is how long
+ * a request can wait for that thread. See journal/session-threads.md.
  */
 final class ThreadScaler {
     static final long WINDOW_NS = TimeUnit.MILLISECONDS.toNanos(50);
     static final int WINDOWS_PER_REDUCTION = 20;
 
-    /** A thread that works for more than this part of a window activates all threads. */
+    /** A thread that exceeds both in a window activates all threads. */
     private static final double MAX_UTILIZATION = 0.8;
 
-    /** The count is halved if that would have left every thread below this, on average. */
+    private static final long MAX_PASS_TIME_NS = TimeUnit.MICROSECONDS.toNanos(500);
+
+    /** The count is halved if that would have left every thread below either, on average. */
     private static final double MAX_MERGED_UTILIZATION = 0.6;
+
+    private static final long MAX_MERGED_PASS_TIME_NS = TimeUnit.MICROSECONDS.toNanos(100);
+
+    /** Merged instances have longer duty cycles than predicted, so a reduction can fail. Each failure doubles the wait. */
+    private static final int MAX_REDUCTION_BACKOFF = 32;
 
     /** Each instance writes its own pair of cache lines. */
     private static final int SLOT_STRIDE = 16;
@@ -28,10 +39,15 @@ final class ThreadScaler {
     private final int maxThreadCount;
     private final BooleanSupplier mayMerge;
     private final NanoClock clock;
-    private final AtomicLongArray workingTimesNs;
+
+    /** For each instance, the sum of its duty cycles that did work, and then their number. */
+    private final AtomicLongArray totals;
+
     private final Period window;
     private final Period reductionPeriod;
     private volatile int threadCount;
+    private int reductionBackoff = 1;
+    private boolean isReductionUnproven;
 
     /** @param mayMerge while it is false, all threads are active, so a takeover starts with all of them */
     ThreadScaler(int instanceCount, BooleanSupplier mayMerge, NanoClock clock) {
@@ -40,7 +56,7 @@ final class ThreadScaler {
         this.clock = clock;
         maxThreadCount = BitUtil.findNextPositivePowerOfTwo(instanceCount);
         threadCount = maxThreadCount;
-        workingTimesNs = new AtomicLongArray((instanceCount + 1) * SLOT_STRIDE);
+        totals = new AtomicLongArray((instanceCount + 1) * SLOT_STRIDE);
         window = new Period(clock.nanoTime());
         reductionPeriod = new Period(clock.nanoTime());
     }
@@ -67,7 +83,8 @@ final class ThreadScaler {
                 }
                 int workCount = agent.doWork();
                 if (workCount > 0) {
-                    workingTimesNs.setRelease(slot, workingTimesNs.getPlain(slot) + clock.nanoTime() - startTimeNs);
+                    totals.setRelease(slot, totals.getPlain(slot) + clock.nanoTime() - startTimeNs);
+                    totals.setRelease(slot + 1, totals.getPlain(slot + 1) + 1);
                 }
                 return workCount;
             }
@@ -80,17 +97,29 @@ final class ThreadScaler {
     }
 
     private void updateThreadCount(long nowNs) {
-        if (!mayMerge.getAsBoolean() || window.computeMaxUtilization(threadCount, nowNs) > MAX_UTILIZATION) {
+        if (!mayMerge.getAsBoolean()) {
             threadCount = maxThreadCount;
-            reductionPeriod.restart(nowNs);
-        } else if (threadCount > 1 && nowNs - reductionPeriod.startTimeNs >= WINDOWS_PER_REDUCTION * WINDOW_NS) {
-            int halvedCount = threadCount / 2;
-            if (reductionPeriod.computeMaxUtilization(halvedCount, nowNs) < MAX_MERGED_UTILIZATION) {
-                threadCount = halvedCount;
-            }
-            reductionPeriod.restart(nowNs);
+            reductionBackoff = 1;
+            restartReductionPeriod(nowNs);
+        } else if (window.hasThreadAbove(threadCount, MAX_UTILIZATION, MAX_PASS_TIME_NS, nowNs)) {
+            threadCount = maxThreadCount;
+            reductionBackoff =
+                    isReductionUnproven ? Math.min(MAX_REDUCTION_BACKOFF, 2 * reductionBackoff) : reductionBackoff;
+            restartReductionPeriod(nowNs);
+        } else if (nowNs - reductionPeriod.startTimeNs >= WINDOW_NS * WINDOWS_PER_REDUCTION * reductionBackoff) {
+            boolean isReduced = threadCount > 1
+                    && !reductionPeriod.hasThreadAbove(
+                            threadCount / 2, MAX_MERGED_UTILIZATION, MAX_MERGED_PASS_TIME_NS, nowNs);
+            threadCount /= isReduced ? 2 : 1;
+            restartReductionPeriod(nowNs);
+            isReductionUnproven = isReduced;
         }
         window.restart(nowNs);
+    }
+
+    private void restartReductionPeriod(long nowNs) {
+        reductionPeriod.restart(nowNs);
+        isReductionUnproven = false;
     }
 
     private static int getSlot(int instanceIndex) {
@@ -99,6 +128,7 @@ final class ThreadScaler {
 
     private final class Period {
         private final long[] initialWorkingTimesNs = new long[instanceCount];
+        private final long[] initialCycleCounts = new long[instanceCount];
         private long startTimeNs;
 
         Period(long nowNs) {
@@ -108,21 +138,26 @@ final class ThreadScaler {
         void restart(long nowNs) {
             startTimeNs = nowNs;
             for (int index = 0; index < instanceCount; index++) {
-                initialWorkingTimesNs[index] = workingTimesNs.get(getSlot(index));
+                initialWorkingTimesNs[index] = totals.get(getSlot(index));
+                initialCycleCounts[index] = totals.get(getSlot(index) + 1);
             }
         }
 
-        /** Returns the part of this period in which the busiest of {@code count} threads would have worked. */
-        double computeMaxUtilization(int count, long nowNs) {
-            long maxTimeNs = 0;
+        /** Returns whether one of {@code count} threads would have exceeded both limits in this period. */
+        boolean hasThreadAbove(int count, double maxUtilization, long maxPassTimeNs, long nowNs) {
             for (int threadIndex = 0; threadIndex < count; threadIndex++) {
-                long timeNs = 0;
+                long workingTimeNs = 0;
+                long passTimeNs = 0;
                 for (int index = threadIndex; index < instanceCount; index += count) {
-                    timeNs += workingTimesNs.get(getSlot(index)) - initialWorkingTimesNs[index];
+                    long timeNs = totals.get(getSlot(index)) - initialWorkingTimesNs[index];
+                    workingTimeNs += timeNs;
+                    passTimeNs += timeNs / Math.max(1, totals.get(getSlot(index) + 1) - initialCycleCounts[index]);
                 }
-                maxTimeNs = Math.max(maxTimeNs, timeNs);
+                if (workingTimeNs > maxUtilization * (nowNs - startTimeNs) && passTimeNs > maxPassTimeNs) {
+                    return true;
+                }
             }
-            return (double) maxTimeNs / (nowNs - startTimeNs);
+            return false;
         }
     }
 }

@@ -47,6 +47,23 @@ class ThreadScalerTest {
     }
 
     @Test
+    void busyThreadsWithShortDutyCyclesMerge() throws Exception {
+        assertThat(runWindows(LONG_WINDOW_COUNT, 0.9, 60_000)).isEqualTo(4);
+        assertThat(runWindows(LONG_WINDOW_COUNT, 0.9, 40_000)).isEqualTo(2);
+        assertThat(runWindows(LONG_WINDOW_COUNT, 0.9, 240_000)).isEqualTo(2);
+        assertThat(runWindows(2, 0.9, 260_000)).isEqualTo(4);
+    }
+
+    @Test
+    void failedReductionDoublesTheWaitForTheNext() throws Exception {
+        int windowCount = ThreadScaler.WINDOWS_PER_REDUCTION;
+        assertThat(runWindows(windowCount + 1, 0.9, 40_000)).isEqualTo(2);
+        assertThat(runWindows(2, 0.9, 260_000)).isEqualTo(4);
+        assertThat(runWindows(windowCount + 2, 0.9, 40_000)).isEqualTo(4);
+        assertThat(runWindows(windowCount, 0.9, 40_000)).isEqualTo(2);
+    }
+
+    @Test
     void allThreadsAreActiveWhileMergingIsForbidden() throws Exception {
         runWindows(LONG_WINDOW_COUNT, 0.1);
         mayMerge = false;
@@ -59,14 +76,21 @@ class ThreadScalerTest {
         assertThat(IntStream.range(1, 8).map(ThreadScaler::getParentIndex)).containsExactly(0, 0, 1, 0, 1, 2, 3);
     }
 
-    /** Each instance works for {@code utilization} of the time. Returns the number of active threads. */
     private long runWindows(int windowCount, double utilization) throws Exception {
-        workingTimeNs = (long) (utilization * ThreadScaler.WINDOW_NS);
+        return runWindows(windowCount, utilization, (long) (utilization * ThreadScaler.WINDOW_NS));
+    }
+
+    /** Each instance works for {@code utilization} of the time. Returns the number of active threads. */
+    private long runWindows(int windowCount, double utilization, long cycleTimeNs) throws Exception {
+        workingTimeNs = cycleTimeNs;
+        long cycleCount = Math.round(utilization * ThreadScaler.WINDOW_NS / cycleTimeNs);
         for (int window = 0; window < windowCount; window++) {
             long startTimeNs = timeNs;
             for (Agent agent : agents) {
                 timeNs = startTimeNs;
-                agent.doWork();
+                for (int cycle = 0; cycle < cycleCount; cycle++) {
+                    agent.doWork();
+                }
             }
             timeNs = startTimeNs + ThreadScaler.WINDOW_NS;
         }
