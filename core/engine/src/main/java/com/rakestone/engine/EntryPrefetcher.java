@@ -39,7 +39,13 @@ public final class EntryPrefetcher {
     private static final int WINDOW_ENTRY_COUNT = 256;
 
     /** With fewer pages of unanswered requests, the rows that an answer needs are still cached from its request. */
-    private static final int MAX_CACHED_PAGE_COUNT = 512;
+    private static final int MAX_CACHED_PAGE_COUNT = 48;
+
+    // What an entry does to its target. The rows for the end of a canceled order are loaded with the request or the
+    // answer.
+    private static final byte CANCELS = 0;
+    private static final byte ENDS = 1;
+    private static final byte EXTENDS = 2;
 
     private final State state;
     private final OrderTable orders;
@@ -59,8 +65,7 @@ public final class EntryPrefetcher {
     private final int[] targetStrategyIds = new int[WINDOW_ENTRY_COUNT];
     private final long[] targetIds = new long[WINDOW_ENTRY_COUNT];
 
-    /** A replace or a fill can give its order an extension. */
-    private final boolean[] needsExtension = new boolean[WINDOW_ENTRY_COUNT];
+    private final byte[] targetUses = new byte[WINDOW_ENTRY_COUNT];
 
     private final ReportRunReader runReader = new ReportRunReader();
     private final AnswerRunReader answerReader = new AnswerRunReader();
@@ -146,9 +151,9 @@ public final class EntryPrefetcher {
             int order = targets.getRow(index);
             if (order == NO_ROW) {
                 targetAliases.addKey(targetStrategyIds[index], targetIds[index]);
-            } else if (needsExtension[index]) {
+            } else if (targetUses[index] == EXTENDS) {
                 changedOrders.addOrderWithExtension(order);
-            } else {
+            } else if (targetUses[index] == ENDS || !hasRequestBacklog()) {
                 changedOrders.addOrder(order);
             }
         }
@@ -209,7 +214,7 @@ public final class EntryPrefetcher {
             addTarget(
                     getUnsignedShort(bytes, offset + ExecutionReportEntryDecoder.strategyIdEncodingOffset()),
                     getLong(bytes, offset + ExecutionReportEntryDecoder.orderIdEncodingOffset()),
-                    true);
+                    EXTENDS);
         } else if (InboundMessageCodec.isMessageEntry(type)
                 && length >= InboundMessageCodec.getPrefixLength(type) + InboundMessageEntryDecoder.BLOCK_LENGTH) {
             addInboundMessage(bytes, offset + InboundMessageCodec.getPrefixLength(type));
@@ -221,7 +226,7 @@ public final class EntryPrefetcher {
         int strategyId = getUnsignedShort(bytes, offset + InboundMessageEntryDecoder.strategyIdEncodingOffset());
         long orderId = getLong(bytes, offset + InboundMessageEntryDecoder.argumentEncodingOffset());
         byte type = bytes[offset + InboundMessageEntryDecoder.typeEncodingOffset()];
-        addTarget(strategyId, orderId, type != InboundType.ACCEPTED.value());
+        addTarget(strategyId, orderId, type == InboundType.ACCEPTED.value() ? ENDS : EXTENDS);
     }
 
     /** An accepted order's row is still cached from its admission. */
@@ -230,7 +235,7 @@ public final class EntryPrefetcher {
         while (answerReader.nextRecord()) {
             if (!answerReader.hasType(InboundType.ACCEPTED)) {
                 answerReader.readIds();
-                addTarget(answerReader.getStrategyId(), answerReader.getClientOrderId(), false);
+                addTarget(answerReader.getStrategyId(), answerReader.getClientOrderId(), ENDS);
                 countEntry();
             }
         }
@@ -241,7 +246,7 @@ public final class EntryPrefetcher {
         runReader.startRun(bytes, offset, length);
         while (runReader.readReport(bytes)) {
             if (report.isExecution || report.requestNumber == 0) {
-                addTarget(report.strategyId, report.orderId, report.isExecution);
+                addTarget(report.strategyId, report.orderId, report.isExecution ? EXTENDS : ENDS);
             } else if (hasRequestBacklog()) {
                 answeredRequests.addRow(state.requests.locateRow(report.sessionId, report.requestNumber));
             }
@@ -271,11 +276,9 @@ public final class EntryPrefetcher {
         if (type > DeadlineOrderEntryDecoder.TEMPLATE_ID) {
             long targetId = getLong(bytes, offset + CancelEntryDecoder.origClientOrderIdEncodingOffset());
             // After its strategy's first bulk cancel, a cancel can write the order's extension too.
-            addTarget(
-                    strategyId,
-                    targetId,
-                    type != CancelEntryDecoder.TEMPLATE_ID
-                            || (isKnown && StrategyTable.BULK_CANCEL_NUMBER.isSet(strategyWords, strategy)));
+            boolean mayExtend = type != CancelEntryDecoder.TEMPLATE_ID
+                    || (isKnown && StrategyTable.BULK_CANCEL_NUMBER.isSet(strategyWords, strategy));
+            addTarget(strategyId, targetId, mayExtend ? EXTENDS : CANCELS);
         } else if (length >= NewOrderEntryDecoder.BLOCK_LENGTH) {
 
             int symbolId = getInt(bytes, offset + NewOrderEntryDecoder.symbolIdEncodingOffset());
@@ -296,8 +299,8 @@ public final class EntryPrefetcher {
         return state.requests.pages.size() > MAX_CACHED_PAGE_COUNT;
     }
 
-    private void addTarget(int strategyId, long targetId, boolean mayAddExtension) {
-        needsExtension[targets.size()] = mayAddExtension;
+    private void addTarget(int strategyId, long targetId, byte use) {
+        targetUses[targets.size()] = use;
         targetStrategyIds[targets.size()] = strategyId;
         targetIds[targets.size()] = targetId;
         targets.addKey(strategyId, targetId);

@@ -145,7 +145,7 @@ public class EngineStageBenchmark {
 
     /** Reads the journal in place of the queue, whose producer is another thread. Returns the next offset. */
     private int fillWindow(int firstOffset) {
-        window.fillFrom(channels.engine().commits);
+        window.fillFrom(channels.engine().commits, false);
         int offset = firstOffset;
         while (offset < journal.capacity()
                 && window.onFrame(

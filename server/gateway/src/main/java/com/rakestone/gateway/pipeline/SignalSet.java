@@ -15,8 +15,13 @@ public final class SignalSet {
 
     /** Any thread may call it, after it has published the work. It does not wake the consumer. */
     public void addId(int id) {
-        if (setBit(words, id) == 0) {
-            setBit(usedWords, id / Long.SIZE);
+        addIds(id / Long.SIZE, 1L << id);
+    }
+
+    /** As {@link #addId}, for each set bit of the IDs from {@code 64 * wordIndex} on. */
+    public void addIds(int wordIndex, long bits) {
+        if (setBits(words, wordIndex, bits) == 0) {
+            setBits(usedWords, wordIndex / Long.SIZE, 1L << wordIndex);
         }
     }
 
@@ -33,8 +38,8 @@ public final class SignalSet {
         }
     }
 
-    /** Returns the previous value of the bit's word. */
-    private static long setBit(AtomicLongArray array, int bitIndex) {
-        return array.getAndAccumulate(bitIndex / Long.SIZE, 1L << bitIndex, (word, bit) -> word | bit);
+    /** Returns the word's previous value. */
+    private static long setBits(AtomicLongArray array, int wordIndex, long bits) {
+        return array.getAndAccumulate(wordIndex, bits, (word, newBits) -> word | newBits);
     }
 }

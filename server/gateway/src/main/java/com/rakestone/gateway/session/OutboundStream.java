@@ -6,6 +6,7 @@ import com.rakestone.engine.api.VenueQueue;
 import com.rakestone.protocol.OutboundMessage;
 import com.rakestone.protocol.RequestRecord;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicLongArray;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,9 +16,18 @@ import org.jspecify.annotations.Nullable;
 final class OutboundStream {
     private static final int CAPACITY = 1024;
 
+    // Indexes in positions. The two threads write different cache lines.
+    private static final int HEAD = 8;
+    private static final int TAIL = 24;
+
+    /** The producer's copies, which spare it a cache miss in each visit. It reads HEAD only when the ring seems full. */
+    private static final int KNOWN_HEAD = 40;
+
+    private static final int KNOWN_TAIL = KNOWN_HEAD + 1;
+    private static final int POSITION_COUNT = KNOWN_HEAD + 16;
+
     private final OutboundMessage[] messages = new OutboundMessage[CAPACITY];
-    private final AtomicLong head = new AtomicLong();
-    private final AtomicLong tail = new AtomicLong();
+    private final AtomicLongArray positions = new AtomicLongArray(POSITION_COUNT);
     private final OutboundCursor cursor;
     private final Runnable producerWakeup;
 
@@ -48,13 +58,13 @@ final class OutboundStream {
 
     @Nullable
     OutboundMessage peekMessage() {
-        return head.getPlain() == tail.getAcquire() ? null : getMessage(head.getPlain());
+        return positions.getPlain(HEAD) == positions.getAcquire(TAIL) ? null : getMessage(positions.getPlain(HEAD));
     }
 
     /** The producer is woken after each half of the ring. */
     void consumeMessage() {
-        long position = head.getPlain() + 1;
-        head.setRelease(position);
+        long position = positions.getPlain(HEAD) + 1;
+        positions.setRelease(HEAD, position);
         if (position % (CAPACITY / 2) == 0) {
             producerWakeup.run();
         }
@@ -80,31 +90,39 @@ final class OutboundStream {
 
     /** See {@link RequestStream#markWithheldRequests}. */
     boolean markWithheldRequests(VenueQueue queue) {
-        long endPosition = tail.getPlain();
-        for (long position = head.getAcquire(); position < endPosition; position++) {
+        long endPosition = positions.getPlain(TAIL);
+        for (long position = positions.getAcquire(HEAD); position < endPosition; position++) {
             OutboundMessage message = getMessage(position);
             long number = message.hasRequest() ? RequestRecord.getNumber(message.getWords(), message.getOffset()) : 0;
             if (number != 0 && queue.isWithheld(number, 0)) {
                 RequestRecord.markWithheld(message.getWords(), message.getOffset());
             }
         }
-        tail.setRelease(endPosition);
-        return head.getAcquire() < endPosition;
+        positions.setRelease(TAIL, endPosition);
+        return positions.getAcquire(HEAD) < endPosition;
     }
 
     private boolean appendMessages(OutboundQueue queue) {
-        long endPosition = head.getAcquire() + CAPACITY;
-        long position = tail.getPlain();
+        long startPosition = positions.getPlain(KNOWN_TAIL);
+        long position = startPosition;
         for (boolean hasMessage = cursor.hasNextMessage(queue);
-                hasMessage && position < endPosition;
+                hasMessage && hasSpace(position);
                 hasMessage = cursor.hasFurtherMessage(queue)) {
             cursor.copyNextMessage(queue, claimMessage(position++));
         }
-        if (position == tail.getPlain()) {
+        if (position == startPosition) {
             return false;
         }
-        tail.setRelease(position);
+        positions.setPlain(KNOWN_TAIL, position);
+        positions.setRelease(TAIL, position);
         return true;
+    }
+
+    private boolean hasSpace(long position) {
+        if (position - positions.getPlain(KNOWN_HEAD) == CAPACITY) {
+            positions.setPlain(KNOWN_HEAD, positions.getAcquire(HEAD));
+        }
+        return position - positions.getPlain(KNOWN_HEAD) < CAPACITY;
     }
 
     /** The ring fills on its first pass, so that a refused logon costs one element. */

@@ -2,7 +2,6 @@ package com.rakestone.gateway.session;
 
 import com.rakestone.engine.api.OutboundQueue;
 import com.rakestone.engine.api.VenueQueue;
-import java.lang.invoke.VarHandle;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
@@ -15,6 +14,7 @@ final class SessionFeed {
     private final Consumer<ReplicatedSessionState> stateListener;
     private ReplicatedSessionState state = ReplicatedSessionState.INITIAL;
     private long withholdingVersion;
+    private boolean hasNewReportSequence;
 
     SessionFeed(VenueQueue queue, OutboundQueue outboundQueue, Consumer<ReplicatedSessionState> stateListener) {
         this.queue = queue;
@@ -24,12 +24,11 @@ final class SessionFeed {
 
     /** Returns whether the venue stage must visit the session. */
     boolean poll() {
-        boolean needsVisit = publishNumbers();
+        publishNumbers();
         boolean mayWithhold = pollWithholdingChange();
         mayWithhold |= publishState();
         RequestStream stream = channel.stream;
-        needsVisit |= stream == null ? fillOutboundStream(mayWithhold) : fillRequestStream(stream, mayWithhold);
-        return needsVisit;
+        return stream == null ? fillOutboundStream(mayWithhold) : fillRequestStream(stream, mayWithhold);
     }
 
     void publishOutage() {
@@ -39,15 +38,17 @@ final class SessionFeed {
         }
     }
 
-    /** Returns whether the adapter waits for the new report sequence. */
-    boolean publishNumbers() {
+    void publishNumbers() {
         publishValue(channel.lastRequestNumber, queue.getLastRequestNumber());
-        if (!publishValue(channel.lastReportSequence, queue.getLastReportSequence())) {
-            return false;
-        }
-        // The sequence must be visible before the flag is read, or both threads could miss each other's write.
-        VarHandle.fullFence();
-        return channel.isReportWindowFull;
+        hasNewReportSequence = publishValue(channel.lastReportSequence, queue.getLastReportSequence());
+    }
+
+    /**
+     * Returns whether the adapter waits for the sequence of {@link #publishNumbers}. A full fence must lie between the two
+     * calls, or both threads could miss each other's write.
+     */
+    boolean isReportSequenceAwaited() {
+        return hasNewReportSequence && channel.isReportWindowFull;
     }
 
     /** Returns whether the {@link ReplicatedSessionState} has changed. {@link #publishNumbers} must precede it. */

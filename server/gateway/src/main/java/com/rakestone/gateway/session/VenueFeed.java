@@ -4,6 +4,7 @@ import com.rakestone.engine.Engine;
 import com.rakestone.engine.api.ReferenceSnapshot;
 import com.rakestone.engine.api.Topology;
 import com.rakestone.replication.Takeover;
+import java.lang.invoke.VarHandle;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -23,6 +24,7 @@ public final class VenueFeed {
     private final BitSet changedIds = new BitSet();
     private final IntConsumer changeRecorder = changedIds::set;
     private final IntArrayList publishedIds = new IntArrayList();
+    private final IntArrayList unchangedIds = new IntArrayList();
     private Int2ObjectHashMap<SessionFeed> feedsBySession = new Int2ObjectHashMap<>();
     private @Nullable ReferenceSnapshot pendingReferenceData;
     private @Nullable Takeover pendingTakeover;
@@ -72,19 +74,26 @@ public final class VenueFeed {
         return changedIds.isEmpty() ? 0 : pollChangedSessions();
     }
 
-    /** The signals follow all copies, because each is an atomic write that waits for the earlier cache misses. */
+    /** The fence and the signals follow all copies, because each waits for the earlier cache misses. */
     private int pollChangedSessions() {
         publishedIds.clear();
+        unchangedIds.clear();
         for (int id = changedIds.nextSetBit(0); id >= 0; id = changedIds.nextSetBit(id + 1)) {
             SessionFeed feed = feedsBySession.get(id);
             if (feed != null) {
                 feed.publishOutage();
-                if (isServing && feed.poll()) {
-                    publishedIds.addInt(id);
+                if (isServing) {
+                    (feed.poll() ? publishedIds : unchangedIds).addInt(id);
                 }
             }
         }
         changedIds.clear();
+        VarHandle.fullFence();
+        for (int index = 0; index < unchangedIds.size(); index++) {
+            if (feedsBySession.get(unchangedIds.getInt(index)).isReportSequenceAwaited()) {
+                publishedIds.addInt(unchangedIds.getInt(index));
+            }
+        }
         stages.signalSessions(publishedIds);
         return publishedIds.size();
     }

@@ -28,6 +28,7 @@ public final class VenueStages implements AutoCloseable {
     private final VenueChannels channels;
     private final List<VenueStage> stages;
     private final TakeoverLog takeoverLog;
+    private final long[] signalBitsByStage = new long[Long.SIZE];
     private volatile Map<Principal, InetSocketAddress> addressesByPrincipal = Map.of();
 
     /** {@code contextFactory} gets the index of each stage. */
@@ -115,13 +116,23 @@ public final class VenueStages implements AutoCloseable {
         stage.channel.tasks.execute(() -> stage.runTask(sessionId, task));
     }
 
-    /** Makes the stages visit these sessions, with one wakeup for each stage. */
+    /** Makes the stages visit these sessions, with one wakeup for each stage and one atomic write for nearby IDs. */
     void signalSessions(IntArrayList sessionIds) {
         long signaledStages = 0;
-        for (int index = 0; index < sessionIds.size(); index++) {
-            int stageIndex = channels.getChannelIndex(sessionIds.getInt(index));
-            channels.list().get(stageIndex).changedSessions.addId(sessionIds.getInt(index));
-            signaledStages |= 1L << stageIndex;
+        for (int index = 0; index < sessionIds.size(); ) {
+            int wordIndex = sessionIds.getInt(index) / Long.SIZE;
+            long wordStages = 0;
+            for (; index < sessionIds.size() && sessionIds.getInt(index) / Long.SIZE == wordIndex; index++) {
+                int stageIndex = channels.getChannelIndex(sessionIds.getInt(index));
+                signalBitsByStage[stageIndex] |= 1L << sessionIds.getInt(index);
+                wordStages |= 1L << stageIndex;
+            }
+            signaledStages |= wordStages;
+            for (; wordStages != 0; wordStages &= wordStages - 1) {
+                int stageIndex = Long.numberOfTrailingZeros(wordStages);
+                channels.list().get(stageIndex).changedSessions.addIds(wordIndex, signalBitsByStage[stageIndex]);
+                signalBitsByStage[stageIndex] = 0;
+            }
         }
         for (; signaledStages != 0; signaledStages &= signaledStages - 1) {
             channels.list()

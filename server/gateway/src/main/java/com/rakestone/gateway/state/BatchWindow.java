@@ -16,19 +16,24 @@ final class BatchWindow implements FrameHandler {
     /** About 100 entries. A window always takes its first batch, however long. */
     private static final int TARGET_LENGTH = 4096;
 
+    /** Behind a backlog, the visits of the sessions that follow each window are shared by more entries. */
+    private static final int BACKLOG_TARGET_LENGTH = 4 * TARGET_LENGTH;
+
     private final MutableDirectBuffer batches;
 
     private final Batch batch = new Batch();
+    private int targetLength;
     private int batchesLength;
     private int entriesLength;
     private int nextBatchOffset;
 
     BatchWindow(int maxBatchLength) {
-        batches = new UnsafeBuffer(new byte[Math.max(TARGET_LENGTH, maxBatchLength)]);
+        batches = new UnsafeBuffer(new byte[Math.max(BACKLOG_TARGET_LENGTH, maxBatchLength)]);
     }
 
     /** Replaces the window with the next batches of {@code queue}. Returns false if there are none. */
-    boolean fillFrom(CommitQueue queue) {
+    boolean fillFrom(CommitQueue queue, boolean hasBacklog) {
+        targetLength = hasBacklog ? BACKLOG_TARGET_LENGTH : TARGET_LENGTH;
         batchesLength = 0;
         entriesLength = 0;
         nextBatchOffset = 0;
@@ -38,7 +43,7 @@ final class BatchWindow implements FrameHandler {
 
     @Override
     public boolean onFrame(int type, DirectBuffer buffer, int offset, int length) {
-        if (batchesLength > 0 && batchesLength + length > TARGET_LENGTH) {
+        if (batchesLength > 0 && batchesLength + length > targetLength) {
             return false;
         }
         batches.putBytes(batchesLength, buffer, offset, length);

@@ -122,8 +122,11 @@ public final class EngineAgent implements Agent, AutoCloseable {
 
     /** Returns the work count. A standby that has no backlog reports none, so that its thread does not spin. */
     private int applyCommittedBatches() {
+        boolean hasBacklog = budget.isExhausted();
         budget.beginCycle(servingEpoch != 0);
-        while (!budget.isExhausted() && eventStage.hasCapacity() && window.fillFrom(channels.engine().commits)) {
+        while (!budget.isExhausted()
+                && eventStage.hasCapacity()
+                && window.fillFrom(channels.engine().commits, hasBacklog)) {
             if (!earlyPrefetch.consumeEntries(window.getEntriesLength())) {
                 window.prefetchEntries(liveEngine.getPrefetcher());
             }
