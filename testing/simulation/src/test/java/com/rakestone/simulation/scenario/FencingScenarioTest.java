@@ -30,7 +30,8 @@ class FencingScenarioTest extends ClusterScenario {
             cluster.runFor(Duration.ofMillis(1));
         }
         assertThat(primary.getEngine().getAppliedIndex()).isEqualTo(appliedIndex);
-        assertThat(primary.getReplica().getLastIndex()).isEqualTo(appliedIndex + 3);
+        // Each logon has journaled its venue's features and its SessionReconciled.
+        assertThat(primary.getReplica().getLastIndex()).isEqualTo(appliedIndex + 2 * 3);
         cluster.getLink(venue, primary).setDelayNs(70_000_000);
 
         invariants.settleAndCheck();
