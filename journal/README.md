@@ -11,6 +11,7 @@ Each entry gives the problem, the options with their measurements, and what fail
 - [Failure detection and the choice of a successor](failure-detection.md)
 - [Recovery](recovery.md)
 - [Five voters](five-voters.md)
+- [Changing the voters](voter-changes.md)
 - [Learners](learners.md)
 - [Promoting a learner's site](promotion.md)
 - [Comparing before a forced join](forced-join.md)

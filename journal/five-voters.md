@@ -11,8 +11,8 @@ group, and no placement over sites survives the loss of the site with two voters
 |---|---|---|
 | Whom a recovery asks | Three peers that have completed their own recovery, or all four. With three voters the same rule gives "both". | Any three: a second wiped disk among them hides the one copy that is left. All four: two reboots and one outage would stop the group. |
 | The peer that a recovery omits | It learns the new generation from the others' member tables, which precede their later acknowledgements and votes, and stops counting the old process. | Relying on the closed connection, as with three voters: the omitted primary has not seen it close. |
-| Who may lead an epoch | `epoch % voterCount`. | `epoch % 8`: it reassigns the epochs that stored data has already promised. A change of the voters can skip to a fresh range instead. |
-| A changed voter count in the file | Refused, by the count in the member table and in the hello. | Trusting the file: quorums of three and of five need not intersect. |
+| Who may lead an epoch | `epoch % voterCount`. | `epoch % 8`: it reassigns the epochs that stored data has already promised. [Voter changes](voter-changes.md#epoch-owners) later replaced this rule. |
+| A changed voter count in the file | It changes nothing: the member table has the count, and only [a command](voter-changes.md) changes that. | Trusting the file: quorums of three and of five need not intersect. |
 | Key IDs | Replicas 0 to 2 keep `groupId * 3 + id`; the others have a range from 2^20. | `groupId * 8 + id` for all: it changes the released keys. |
 | Member table | A third record, for eight members. The revision of an old table is unchanged, so its sync marker stays valid. | A new layout: a restart after the upgrade would have needed a recovery. |
 | Digests | A majority confirms, and a majority excludes. | One match confirms: two pairs could each confirm themselves and exclude the other. |

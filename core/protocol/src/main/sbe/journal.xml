@@ -46,6 +46,7 @@
       <validValue name="TRANSFER_PRIMARY" description="Only records the request">23</validValue>
       <validValue name="FORCE_JOIN" description="Only records the request">24</validValue>
       <validValue name="MOVE_REPLICA" description="Only records the request">25</validValue>
+      <validValue name="CHANGE_VOTERS" description="From version 5. Only records the request; targetId is the voter count">26</validValue>
       <validValue name="QUERY_ALLOCATIONS">40</validValue>
       <validValue name="QUERY_SYMBOL_ALLOCATIONS">41</validValue>
       <validValue name="ACTIVATE_VERSION" description="targetId is the version">50</validValue>

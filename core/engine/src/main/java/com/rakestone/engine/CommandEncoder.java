@@ -311,6 +311,9 @@ public final class CommandEncoder {
             return CommandType.ACCEPT_JOURNAL;
         } else if (command instanceof Command.ConfirmRestore) {
             return CommandType.CONFIRM_RESTORE;
+        } else if (command instanceof Command.RecordVoterChange change) {
+            entry.targetId(change.voterCount());
+            return CommandType.CHANGE_VOTERS;
         } else if (command instanceof Command.RecordReplicaAction action) {
             entry.targetId(action.replicaId());
             return CommandType.valueOf(action.action().name());

@@ -12,6 +12,7 @@ import java.util.List;
  * A replica's identity and the addresses of its group. Of two replicas, the one with the higher ID connects.
  *
  * @param replicaAddresses the replication addresses of the voters and then the learners, as this member reaches them, by replica ID
+ * @param quorum that of all listed replicas. Of five, the member table may give only the first three or four a vote.
  * @param fencedAddresses the replication addresses of a site that the group has left
  */
 public record Membership(

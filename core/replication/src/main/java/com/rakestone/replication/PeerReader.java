@@ -172,12 +172,18 @@ final class PeerReader implements FrameHandler {
     }
 
     private void onHello(Connection connection, PeerHelloDecoder hello, int extensionLength) {
+        peer.listedReplicaCount = readVoterCount(hello, extensionLength);
+        // Replicas 0 to 2 restart with another list one at a time. A higher ID is a learner in only one of the lists.
+        boolean mayListsDiffer = Math.max(peer.id, membership.replicaId()) < Quorum.MIN_VOTER_COUNT;
         String expected = describeMember(
-                membership.groupId(), peer.id, membership.quorum().voterCount(), options.memoryDurability());
+                membership.groupId(),
+                peer.id,
+                mayListsDiffer ? peer.listedReplicaCount : membership.quorum().voterCount(),
+                options.memoryDurability());
         String actual = describeMember(
                 hello.groupId(),
                 hello.replicaId(),
-                readVoterCount(hello, extensionLength),
+                peer.listedReplicaCount,
                 hello.flags().memoryDurability());
         peer.addressHash = hello.addressHash();
         VersionRange versions = new VersionRange(hello.minVersion(), hello.maxVersion());
@@ -208,7 +214,7 @@ final class PeerReader implements FrameHandler {
     }
 
     private static String describeMember(int groupId, int replicaId, int voterCount, boolean isMemoryDurability) {
-        return "replica %d of group %d with %s durability and %d voters"
+        return "replica %d of group %d with %s durability and %d listed replicas"
                 .formatted(replicaId, groupId, isMemoryDurability ? "memory" : "disk", voterCount);
     }
 
@@ -226,8 +232,16 @@ final class PeerReader implements FrameHandler {
                         ? added::values
                         : MemberTable.NO_ADDED_MEMBERS);
         boolean isValid = table.values().stream().allMatch(value -> value >= 0 && value < FrameDecoders.FIELD_LIMIT)
-                && table.getVoterCount() <= membership.quorum().voterCount();
-        if (isValid) {
+                && (table.getVoterSetVersion() == 0 || table.getVoterSetVersion() >= Quorum.MIN_VOTER_COUNT);
+        if (isValid && table.getVoterCount() > membership.quorum().voterCount()) {
+            String reason = "the group has %d voters, but the configuration of replica %d lists %d replicas"
+                    .formatted(
+                            table.getVoterCount(),
+                            membership.replicaId(),
+                            membership.quorum().voterCount());
+            Objects.requireNonNull(peer.getConnection()).refuse(RefusalReason.WRONG_CLUSTER, reason);
+            peer.disconnect(reason);
+        } else if (isValid) {
             members.onReport(peer, table);
         }
         return isValid;
@@ -261,7 +275,7 @@ final class PeerReader implements FrameHandler {
     }
 
     private boolean isOwnedByPeer(long epoch) {
-        return epoch > 0 && membership.quorum().getEpochOwner(epoch) == peer.id;
+        return epoch > 0 && EpochOwners.getOwner(epoch) == peer.id;
     }
 
     private boolean onStreamReply(StreamReplyDecoder reply) {

@@ -17,7 +17,6 @@ import org.jspecify.annotations.Nullable;
  */
 public record PeerStatus(
         int replicaId,
-        boolean isLearner,
         long incarnation,
         @Nullable ReplicaRole role,
         @Nullable VersionRange versions,

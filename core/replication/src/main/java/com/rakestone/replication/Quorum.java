@@ -3,18 +3,19 @@ package com.rakestone.replication;
 import com.rakestone.storage.metadata.MemberTable;
 
 /**
- * The arithmetic of a group's voters, whose IDs are 0 to {@code voterCount - 1}. A member with a higher ID is a learner, and
+ * The arithmetic of a group's voters, whose IDs are 0 to {@code voterCount - 1}. A member with a higher ID
  * counts in nothing here. See journal/five-voters.md.
  */
 public record Quorum(int voterCount) {
     /** The limit of a group's voters and learners together. */
     public static final int MAX_MEMBER_COUNT = MemberTable.MAX_MEMBER_COUNT;
 
+    public static final int MIN_VOTER_COUNT = 3;
     public static final int MAX_VOTER_COUNT = 5;
 
     public Quorum {
-        if (voterCount != 3 && voterCount != MAX_VOTER_COUNT) {
-            throw new IllegalArgumentException("Expected a voterCount of 3 or 5, got " + voterCount);
+        if (voterCount < MIN_VOTER_COUNT || voterCount > MAX_VOTER_COUNT) {
+            throw new IllegalArgumentException("Expected a voterCount of 3 to 5, got " + voterCount);
         }
     }
 
@@ -42,26 +43,21 @@ public record Quorum(int voterCount) {
         return voterCount - getSize() + 1;
     }
 
-    /** Returns the ID of the only voter that can lead {@code epoch}. */
-    public int getEpochOwner(long epoch) {
-        return (int) (epoch % voterCount);
+    /** Returns whether the group is changing between three and five voters. */
+    public boolean isTransitional() {
+        return voterCount % 2 == 0;
     }
 
-    /** Returns the lowest epoch from {@code minimumEpoch} that {@code voterId} can lead. */
-    public long computeOwnedEpoch(int voterId, long minimumEpoch) {
-        return minimumEpoch + Math.floorMod(voterId - minimumEpoch, voterCount);
-    }
-
-    /** Returns the highest index that a quorum has reached, or 0. Allocates nothing. */
-    public long computeQuorumIndex(long[] indexByVoterId) {
+    /** Returns the highest index that a quorum has reached, or 0. Ignores the elements of non-voters, and allocates nothing. */
+    public long computeQuorumIndex(long[] indexByReplicaId) {
         long quorumIndex = 0;
-        for (long candidateIndex : indexByVoterId) {
+        for (int candidateId = 0; candidateId < voterCount; candidateId++) {
             int holderCount = 0;
-            for (long index : indexByVoterId) {
-                holderCount += index >= candidateIndex ? 1 : 0;
+            for (int voterId = 0; voterId < voterCount; voterId++) {
+                holderCount += indexByReplicaId[voterId] >= indexByReplicaId[candidateId] ? 1 : 0;
             }
             if (holderCount >= getSize()) {
-                quorumIndex = Math.max(quorumIndex, candidateIndex);
+                quorumIndex = Math.max(quorumIndex, indexByReplicaId[candidateId]);
             }
         }
         return quorumIndex;

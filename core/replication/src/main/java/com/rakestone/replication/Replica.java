@@ -84,11 +84,12 @@ public final class Replica implements AutoCloseable {
         LocalRole localRole = new CurrentRole(this::getRoles);
         log = new ReplicatedLog(context, options, clock, peers, localRole, application, restoredIndex);
         log.durableState.requireNotExcluded(replicaId);
-        log.durableState.requireVoterCount(membership.quorum().voterCount());
+        log.durableState.requireCompatibleMembership(membership);
+        peers.adoptVoterSet(log.durableState.getMembers());
         health = new Health(clock, peers, log);
         members = new MemberRegistry(membership, peers, log.durableState, localRole, transport.random());
         roles = new RoleTransitions(
-                new ElectionContext(options, clock, peers, log, health),
+                new ElectionContext(options, clock, peers, log, health, members::updateTable),
                 application,
                 context.wallClock(),
                 this::createRecoveringRole);
@@ -193,7 +194,7 @@ public final class Replica implements AutoCloseable {
 
     /** On a standby, returns how many venues its primary reaches, and otherwise {@link Integer#MAX_VALUE}. */
     public int getPrimaryVenueCount() {
-        for (Peer voter : peers.getVoters()) {
+        for (Peer voter : peers.getReplicas()) {
             if (voter.id == getPrimaryId() && !membership.isLearner()) {
                 return voter.reachability.getVenueCount();
             }
@@ -288,6 +289,19 @@ public final class Replica implements AutoCloseable {
                 : primary.handover.start(targetId, reason);
     }
 
+    /** Works toward {@code voterCount} voters: 3, or all listed replicas. Repeat the call until its reply is accepted. */
+    public CommandReply changeVoters(int voterCount) {
+        if (voterCount != Quorum.MIN_VOTER_COUNT
+                && voterCount != membership.quorum().voterCount()) {
+            throw new IllegalArgumentException(
+                    "Expected a voterCount of 3 or of all listed replicas, got " + voterCount);
+        }
+        PrimaryRole primary = roles.getPrimaryRole();
+        return primary == null
+                ? new CommandReply(false, "replica " + replicaId + " is not the primary")
+                : primary.voterChange.changeVoters(voterCount);
+    }
+
     /**
      * Completes recovery from the replicas that are reachable now, although they may lack committed entries. The reply
      * states what may be lost. With {@code isDryRun} nothing changes.
@@ -305,7 +319,7 @@ public final class Replica implements AutoCloseable {
 
     /** Connects to a peer at {@code address} from now on, and refuses its processes that have another address. */
     public CommandReply setPeerAddress(int peerId, InetSocketAddress address) {
-        for (Peer peer : peers.getVoters()) {
+        for (Peer peer : peers.getReplicas()) {
             if (peer.id == peerId) {
                 CommandReply reply = membership.isLearner()
                         ? new CommandReply(true, "learner " + replicaId + " connects to the new address")
@@ -376,6 +390,7 @@ public final class Replica implements AutoCloseable {
                 role.getRole(),
                 log.durableState.getPromisedEpoch(),
                 role.getPrimaryId(),
+                log.durableState.getMembers().getVoterCount(),
                 log.journal.getLastPosition(),
                 log.journal.getSyncedIndex(),
                 log.applier.getCommitIndex(),

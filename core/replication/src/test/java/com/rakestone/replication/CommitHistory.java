@@ -10,16 +10,10 @@ final class CommitHistory {
     private final List<CommittedEntry> entries = new ArrayList<>();
     private final List<Takeover> takeovers = new ArrayList<>();
 
-    private final int voterCount;
-
-    CommitHistory(int voterCount) {
-        this.voterCount = voterCount;
-    }
-
     record CommittedEntry(long epoch, long journalTimeNs, long value, long digest) {}
 
     void recordTakeover(int replicaId, Takeover takeover) {
-        assertThat(takeover.epoch() % voterCount)
+        assertThat(EpochOwners.getOwner(takeover.epoch()))
                 .as("owner of epoch %d", takeover.epoch())
                 .isEqualTo(replicaId);
         assertThat(takeovers).extracting(Takeover::epoch).as("epochs led").doesNotContain(takeover.epoch());

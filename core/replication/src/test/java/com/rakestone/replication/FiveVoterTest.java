@@ -116,13 +116,11 @@ class FiveVoterTest {
     }
 
     @Test
-    void diskOfAnotherVoterCountIsRefused() {
-        TestNode node =
-                TestGroup.startConverged(TestGroup.createOptions()).nodes.get(1);
-        node.losePower();
-        getNode(1).rollBackDisk(node.disk);
+    void configurationThatLacksVotersIsRefused() {
+        getNode(1).kill();
+        getNode(1).quorum = new Quorum(3);
 
-        assertThatThrownBy(getNode(1)::start).hasMessageContaining("a group of 3 voters, but the configuration has 5");
+        assertThatThrownBy(getNode(1)::start).hasMessageContaining("a group of 5 voters, but the configuration has 3");
     }
 
     @Test
@@ -135,7 +133,7 @@ class FiveVoterTest {
         group.runFor(500);
 
         assertThat(node.getRole()).isEqualTo(ReplicaRole.RECOVERING);
-        assertThat(node.getStatus().detail()).contains("3 voters", "5 voters");
+        assertThat(node.getStatus().detail()).contains("lists 3 replicas", "5 voters");
     }
 
     private void cutLinks(TestNode node, int... otherIds) {

@@ -12,27 +12,38 @@ import org.junit.jupiter.params.provider.CsvSource;
 class RandomFaultTest {
     private static final int STEP_COUNT = 4000;
 
-    @ParameterizedTest(name = "memoryDurability={0}, voters={1}, learners={2}")
-    @CsvSource({"false,3,0,100", "true,3,0,100", "false,3,2,30", "false,5,1,50", "true,5,0,20"})
+    @ParameterizedTest(name = "memoryDurability={0}, voters={1}, learners={2}, changesVoters={3}")
+    @CsvSource({
+        "false,3,0,false,100",
+        "true,3,0,false,100",
+        "false,3,2,false,30",
+        "false,5,1,false,50",
+        "true,5,0,false,20",
+        "false,5,1,true,30",
+        "true,5,0,true,10"
+    })
     void committedEntriesSurviveAndProgressResumes(
-            boolean isMemoryDurability, int voterCount, int learnerCount, int seedCount) {
+            boolean isMemoryDurability, int voterCount, int learnerCount, boolean changesVoters, int seedCount) {
         long firstSeed = Long.getLong("firstSeed", 1);
         LongStream.range(firstSeed, firstSeed + Long.getLong("seedCount", seedCount))
                 .parallel()
                 .forEach(seed -> {
                     try {
-                        runSeed(new TestGroup(
-                                seed,
-                                TestGroup.createOptions().memoryDurability(isMemoryDurability),
-                                voterCount,
-                                learnerCount));
+                        runSeed(
+                                new TestGroup(
+                                        seed,
+                                        TestGroup.createOptions().memoryDurability(isMemoryDurability),
+                                        voterCount,
+                                        learnerCount),
+                                changesVoters);
                     } catch (RuntimeException | AssertionError failure) {
                         throw new AssertionError("failed with -DfirstSeed=" + seed + " -DseedCount=1", failure);
                     }
                 });
     }
 
-    private static void runSeed(TestGroup group) {
+    private static void runSeed(TestGroup group, boolean changesVoters) {
+        group.mayHaveThreeVoters = changesVoters;
         RandomFaults faults = new RandomFaults(group);
         int stepsPerFault = 4 << group.random.nextInt(7);
         int stepsPerRepair = stepsPerFault * group.random.nextInt(1, 4);
@@ -48,6 +59,9 @@ class RandomFaultTest {
                 }
                 if (node.isRunning() && group.random.nextInt(stepsPerSnapshot) == 0) {
                     node.application.beginSnapshot();
+                }
+                if (changesVoters && node.isActivePrimary() && group.random.nextInt(10) == 0) {
+                    node.replica.changeVoters(group.random.nextBoolean() ? 3 : 5);
                 }
                 runRandomDutyCycle(group, node);
             }

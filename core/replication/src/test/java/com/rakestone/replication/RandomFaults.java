@@ -134,7 +134,8 @@ final class RandomFaults {
     private void loseData(TestNode node, Runnable fault) {
         if (!group.quorum.isVoter(node.id)) {
             fault.run();
-        } else if (faultyNodes.contains(node) || faultyNodes.size() < group.quorum.voterCount() / 2) {
+        } else if (faultyNodes.contains(node)
+                || faultyNodes.size() < (group.mayHaveThreeVoters ? 1 : group.quorum.voterCount() / 2)) {
             faultyNodes.add(node);
             fault.run();
         }

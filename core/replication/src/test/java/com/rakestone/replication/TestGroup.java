@@ -27,13 +27,17 @@ final class TestGroup {
     private static final int ENTRY_TYPE = 1;
     private static final int ENTRY_LENGTH = 200;
 
-    final Quorum quorum;
+    Quorum quorum;
     final List<InetSocketAddress> addresses;
     final CommitHistory history;
     final List<TestNode> nodes = new ArrayList<>();
     final ReplicaOptions options;
     final SplittableRandom random;
     final MemoryNetwork network;
+
+    /** Whether two of the first three replicas may be a quorum. */
+    boolean mayHaveThreeVoters;
+
     long timeNs;
     private final UnsafeBuffer entry = new UnsafeBuffer(new byte[Frame.HEADER_LENGTH + ENTRY_LENGTH]);
     private long lastValue;
@@ -45,7 +49,7 @@ final class TestGroup {
     TestGroup(long seed, ReplicaOptions options, int voterCount, int learnerCount) {
         quorum = new Quorum(voterCount);
         addresses = ADDRESSES.subList(0, voterCount + learnerCount);
-        history = new CommitHistory(voterCount);
+        history = new CommitHistory();
         this.options = options;
         random = new SplittableRandom(seed);
         network = new MemoryNetwork(() -> timeNs, 8192);
@@ -158,14 +162,27 @@ final class TestGroup {
         if (options.memoryDurability() || position.index() <= history.getLastIndex()) {
             return;
         }
-        long copyCount = nodes.stream()
-                .filter(node -> node.id < quorum.voterCount())
+        List<TestNode> holders = nodes.stream()
                 .filter(node -> node.syncedIndexes.tailMap(position.epoch()).values().stream()
                         .anyMatch(index -> index >= position.index()))
-                .count();
-        if (copyCount <= quorum.voterCount() / 2) {
-            throw new AssertionError(position + " was delivered with " + copyCount + " synced copies");
+                .toList();
+        if (!isMajority(holders, quorum.voterCount()) && !(mayHaveThreeVoters && isMajority(holders, 3))) {
+            throw new AssertionError(position + " was delivered with " + holders.size() + " synced copies");
         }
+    }
+
+    private static boolean isMajority(List<TestNode> holders, int voterCount) {
+        return holders.stream().filter(node -> node.id < voterCount).count() > voterCount / 2;
+    }
+
+    /** Repeats the command, under load, until a primary reports it complete. */
+    void changeVoters(int voterCount) {
+        mayHaveThreeVoters = true;
+        runUntil(() -> {
+            nodes.stream().filter(TestNode::isActivePrimary).forEach(this::appendEntry);
+            return getPrimary() != null
+                    && getPrimary().replica.changeVoters(voterCount).isAccepted();
+        });
     }
 
     private boolean isConverged(TestNode node) {

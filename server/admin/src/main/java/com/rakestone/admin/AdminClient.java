@@ -159,6 +159,12 @@ public final class AdminClient implements AutoCloseable {
                 .get(0);
     }
 
+    /** Returns when the group has {@code voterCount} voters. */
+    public GroupResult changeVoters(int groupId, int voterCount, Duration timeout) {
+        return sendToPrimaries(Map.of(groupId, new AdminRequest.ChangeVoters(createOrigin(), voterCount)), timeout)
+                .get(0);
+    }
+
     /**
      * Sends each request to its group's primary, concurrently, and retries across failovers until {@code timeout}. Each
      * further page of an answer is a request with its own timeout.

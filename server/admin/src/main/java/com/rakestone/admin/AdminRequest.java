@@ -91,6 +91,9 @@ public sealed interface AdminRequest {
      */
     record TransferPrimary(CommandOrigin origin, int targetReplicaId) implements AdminRequest {}
 
+    /** Asks the primary, which journals the request, for 3 or 5 voters. It answers UNKNOWN until they have all synced that. */
+    record ChangeVoters(CommandOrigin origin, int voterCount) implements AdminRequest {}
+
     /**
      * Makes a recovering replica join without the peers that it is waiting for. Unless {@code isConfirmed}, the replica
      * refuses, and states what may be lost.

@@ -103,7 +103,8 @@ class VersionedJsonTest {
                         .map(role -> new ReplicationStatus.Peer(1, role, 0, Optional.empty(), false, Optional.empty()))
                         .toList(),
                 List.of(),
-                Optional.empty());
+                Optional.empty(),
+                3);
 
         assertThat(VersionedJson.getMapper(4).writeValueAsString(status))
                 .contains("STANDBY")

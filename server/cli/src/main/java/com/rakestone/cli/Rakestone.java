@@ -36,6 +36,7 @@ import com.rakestone.cli.node.VenueCommand;
 import com.rakestone.cli.replica.AcceptJournalCommand;
 import com.rakestone.cli.replica.ActivateVersionCommand;
 import com.rakestone.cli.replica.BackupCommand;
+import com.rakestone.cli.replica.ChangeVotersCommand;
 import com.rakestone.cli.replica.ConfirmRestoreCommand;
 import com.rakestone.cli.replica.ForceJoinCommand;
 import com.rakestone.cli.replica.TransferPrimaryCommand;
@@ -77,6 +78,7 @@ public final class Rakestone {
             KeysCommand.class,
             ActivateVersionCommand.class,
             TransferPrimaryCommand.class,
+            ChangeVotersCommand.class,
             MoveReplicaCommand.class,
             ForceJoinCommand.class,
             AcceptJournalCommand.class,

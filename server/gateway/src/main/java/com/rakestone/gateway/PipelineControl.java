@@ -102,6 +102,11 @@ final class PipelineControl implements GatewayControl {
     }
 
     @Override
+    public CompletableFuture<CommandReply> changeVoters(int voterCount) {
+        return callReplica(target -> target.changeVoters(voterCount));
+    }
+
+    @Override
     public CompletableFuture<CommandReply> forceJoin(boolean isDryRun) {
         return callReplica(target -> target.forceJoin(isDryRun));
     }

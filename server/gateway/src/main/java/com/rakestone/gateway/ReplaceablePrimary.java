@@ -1,10 +1,8 @@
 package com.rakestone.gateway;
 
 import com.rakestone.protocol.sbe.ReplicaRole;
-import com.rakestone.replication.PeerStatus;
 import com.rakestone.replication.Quorum;
 import com.rakestone.replication.ReplicaStatus;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -61,11 +59,10 @@ final class ReplaceablePrimary implements BooleanSupplier {
     }
 
     private static boolean hasQuorumOfStandbys(ReplicaStatus status) {
-        List<PeerStatus> voters =
-                status.peers().stream().filter(peer -> !peer.isLearner()).toList();
-        return voters.stream()
-                        .filter(peer -> peer.role() == ReplicaRole.STANDBY)
+        Quorum quorum = new Quorum(status.voterCount());
+        return status.peers().stream()
+                        .filter(peer -> quorum.isVoter(peer.replicaId()) && peer.role() == ReplicaRole.STANDBY)
                         .count()
-                >= new Quorum(voters.size() + 1).getSize();
+                >= quorum.getSize();
     }
 }

@@ -122,7 +122,8 @@ record StatusCollector(
                         .map(peer -> convertPeer(peer, hasPrimary))
                         .toList(),
                 venueStatus.takeovers(),
-                Optional.of(new VersionStatus(engineStatus.activeVersion(), supportedVersions, BuildInfo.DESCRIPTION)));
+                Optional.of(new VersionStatus(engineStatus.activeVersion(), supportedVersions, BuildInfo.DESCRIPTION)),
+                status.voterCount());
         return new ReplicaStatus(
                 status.replicaId(),
                 convertRole(status.role()),

@@ -78,9 +78,9 @@ class WatchdogTest {
     private static ReplicaStatus createStatus(ReplicaRole peerRole) {
         LogPosition position = new LogPosition(1, 1);
         List<PeerStatus> peers = Stream.of(ReplicaRole.STANDBY, peerRole)
-                .map(role -> new PeerStatus(1, false, 1, role, null, position, 0, 0, false, ""))
+                .map(role -> new PeerStatus(1, 1, role, null, position, 0, 0, false, ""))
                 .toList();
-        return new ReplicaStatus(0, 1, ReplicaRole.PRIMARY, 1, 0, position, 1, 1, 1, 0, true, false, "", peers);
+        return new ReplicaStatus(0, 1, ReplicaRole.PRIMARY, 1, 0, 3, position, 1, 1, 1, 0, true, false, "", peers);
     }
 
     private static Watchdog watchStalledProcess(Process process, boolean isPrimary) {

@@ -144,6 +144,7 @@ public final class SeedRun implements ClusterListener {
             options.builder.primaryPriorities(replicaId -> priorities[replicaId]);
             paths.countPath("members", "PRIORITIES");
         }
+        options.changesVoters = voterCount == 5 && memberRandom.nextBoolean();
         paths.countPath("members", voterCount + "_VOTERS");
         if (learnerCount > 0) {
             paths.countPath("members", "LEARNERS");

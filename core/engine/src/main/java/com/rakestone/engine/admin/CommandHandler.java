@@ -309,7 +309,7 @@ public final class CommandHandler {
                 services.output().onSnapshotRequested();
                 yield CommandEffect.ofCount(0);
             }
-            case TRANSFER_PRIMARY, FORCE_JOIN, MOVE_REPLICA -> CommandEffect.ofCount(0);
+            case TRANSFER_PRIMARY, FORCE_JOIN, MOVE_REPLICA, CHANGE_VOTERS -> CommandEffect.ofCount(0);
             default -> throw new IllegalStateException("command type " + entry.type() + " has no handler");
         };
     }

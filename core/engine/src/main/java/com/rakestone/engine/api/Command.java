@@ -272,6 +272,9 @@ public sealed interface Command {
     /** Records who requested an action on a replica, and why. It changes no state. */
     record RecordReplicaAction(ReplicaAction action, int replicaId) implements Command {}
 
+    /** Records a request to change the number of voters. The state machine does nothing else. */
+    record RecordVoterChange(int voterCount) implements Command {}
+
     enum ReplicaAction {
         TRANSFER_PRIMARY,
         FORCE_JOIN,

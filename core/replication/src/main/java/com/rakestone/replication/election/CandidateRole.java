@@ -5,6 +5,7 @@ import com.rakestone.protocol.sbe.ReplicaRole;
 import com.rakestone.protocol.sbe.VoteGrantDecoder;
 import com.rakestone.protocol.sbe.VoteRefusalDecoder;
 import com.rakestone.replication.Detection;
+import com.rakestone.replication.Quorum;
 import com.rakestone.replication.Takeover;
 import com.rakestone.replication.peer.Deadline;
 import com.rakestone.replication.peer.Peer;
@@ -24,7 +25,7 @@ final class CandidateRole extends VotingRole {
     CandidateRole(ElectionContext context, RoleTransitions roles, long epoch, Detection detection) {
         super(context, roles, epoch);
         this.detection = detection;
-        hasVotedById = new boolean[peers.quorum.voterCount()];
+        hasVotedById = new boolean[Quorum.MAX_VOTER_COUNT];
         nextRequest = new Deadline(context.clock(), context.options().heartbeatIntervalNs());
         electionDeadline = new Deadline(context.clock(), context.options().failureTimeoutNs());
     }
@@ -55,7 +56,8 @@ final class CandidateRole extends VotingRole {
             electionDeadline.restart();
         }
 
-        if (electionDeadline.isExpired() && (wasRefused || !peers.hasQuorumWith(Peer::isResponsive))) {
+        if (electionDeadline.isExpired()
+                && (wasRefused || !peers.hasLocalVote() || !peers.hasQuorumWith(Peer::isResponsive))) {
             roles.becomeStandby("no quorum voted in epoch " + epoch);
         } else if (nextRequest.restartIfExpired()) {
             requestVotes();
@@ -80,7 +82,7 @@ final class CandidateRole extends VotingRole {
     @Override
     public void onVoteGrant(Peer peer, VoteGrantDecoder grant) {
         hasVotedById[peer.id] |= hasRequestedVotes && grant.epoch() == epoch;
-        if (peers.hasQuorumWith(voter -> hasVotedById[voter.id] && !voter.isSuperseded)) {
+        if (peers.hasLocalVote() && peers.hasQuorumWith(voter -> hasVotedById[voter.id] && !voter.isSuperseded)) {
             long epochStartIndex = log.journal.getLastIndex() + 1;
             roles.becomePrimary(new Takeover(
                     epoch,

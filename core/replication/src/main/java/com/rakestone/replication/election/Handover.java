@@ -120,10 +120,21 @@ public final class Handover {
         Peer standby = findBestStandby(peer -> targetId == Replica.NO_REPLICA || targetId == peer.id);
         if (standby == null) {
             String subject = targetId == Replica.NO_REPLICA ? "no replica is" : "replica " + targetId + " is not";
-            return new CommandReply(false, subject + " a healthy, caught-up standby");
+            return new CommandReply(
+                    false,
+                    subject + " a healthy, caught-up standby"
+                            + (targetId >= peers.getQuorum().voterCount() ? " with a vote" : ""));
         }
         startAttempt(standby, reason);
         return new CommandReply(true, "handing over to replica " + standby.id);
+    }
+
+    /** Starts a handover to a standby whose ID is below {@code replicaCount}, unless the last one is too recent. */
+    void tryStartToFirstReplicas(int replicaCount, String reason) {
+        Peer standby = target == null && holdDown.isExpired() ? findBestStandby(peer -> peer.id < replicaCount) : null;
+        if (standby != null) {
+            startAttempt(standby, reason);
+        }
     }
 
     public void doWork() {
@@ -153,7 +164,7 @@ public final class Handover {
     private void abandonEpoch() {
         String reason = "the handover request is delayed by this replica's slow network";
         roles.becomeStandby(reason);
-        for (Peer peer : peers.getVoters()) {
+        for (Peer peer : peers.getReplicas()) {
             peer.disconnect(reason);
         }
     }
@@ -251,6 +262,10 @@ public final class Handover {
     }
 
     private boolean isEligible(Peer peer) {
+        return peers.hasVote(peer) && isCurrentStandby(peer);
+    }
+
+    boolean isCurrentStandby(Peer peer) {
         return peer.isResponsive()
                 && peer.hasRole(ReplicaRole.STANDBY, epoch)
                 && log.getSender(peer).isStreamingInEpoch(epoch)

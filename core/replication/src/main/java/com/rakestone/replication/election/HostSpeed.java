@@ -45,7 +45,7 @@ public final class HostSpeed {
         this.log = log;
         stallMeter = new StallMeter(clock::readMonotonicNs);
         slowPrimaryMemory = new Deadline(clock, SLOW_PRIMARY_MEMORY_NS);
-        roundTripsNs = new long[peers.getVoters().length];
+        roundTripsNs = new long[peers.getReplicas().length];
     }
 
     void update(long newSyncDelayNs) {
@@ -102,7 +102,7 @@ public final class HostSpeed {
             roundTripsNs[index] =
                     voters[index].isActiveVoter() ? voters[index].getRoundTripNs() : UNREACHABLE_ROUND_TRIP_NS;
         }
-        Arrays.sort(roundTripsNs);
-        return roundTripsNs[peers.quorum.getPeerCount() - 1];
+        Arrays.sort(roundTripsNs, 0, voters.length);
+        return roundTripsNs[peers.getQuorum().getPeerCount() - 1];
     }
 }

@@ -1,6 +1,7 @@
 package com.rakestone.replication.election;
 
 import com.rakestone.protocol.sbe.ReplicaRole;
+import com.rakestone.replication.EpochOwners;
 import com.rakestone.replication.Replica;
 import com.rakestone.replication.log.JournalReceiver;
 import com.rakestone.replication.log.ProgressTimeout;
@@ -76,7 +77,7 @@ final class LearnerRole extends RoleState {
     @Override
     public int getPrimaryId() {
         long epoch = getActiveEpoch();
-        return epoch == 0 ? Replica.NO_REPLICA : peers.quorum.getEpochOwner(epoch);
+        return epoch == 0 ? Replica.NO_REPLICA : EpochOwners.getOwner(epoch);
     }
 
     @Override

@@ -67,6 +67,7 @@ final class PreVote {
 
     void doWork() {
         if (grantDeadline.isExpired()
+                && peers.hasLocalVote()
                 && health.isHealthy()
                 && nextRequest.restartIfExpired()
                 // A grant that cannot lead to an election would only keep its sender from campaigning.
@@ -94,7 +95,7 @@ final class PreVote {
 
     /** If a candidate needs several grants, exclusive ones could leave every candidate with too few. */
     private boolean canGrantsSplit() {
-        return peers.quorum.getPeerCount() > 1;
+        return peers.getQuorum().getPeerCount() > 1;
     }
 
     void onGrant(Peer peer, PreVoteGrantDecoder grant) {
@@ -106,7 +107,7 @@ final class PreVote {
         }
         grantorIds.set(peer.id);
         log.durableState.observeEpoch(grant.promisedEpoch());
-        if (grantorIds.cardinality() >= peers.quorum.getPeerCount()) {
+        if (peers.hasLocalVote() && peers.hasQuorumWith(voter -> grantorIds.get(voter.id))) {
             roles.becomeCandidate(detection);
         }
     }

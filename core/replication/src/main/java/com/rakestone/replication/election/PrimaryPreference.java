@@ -1,5 +1,6 @@
 package com.rakestone.replication.election;
 
+import com.rakestone.replication.Quorum;
 import com.rakestone.replication.ReplicaOptions;
 import com.rakestone.replication.peer.Peer;
 import com.rakestone.replication.peer.Peers;
@@ -37,7 +38,7 @@ final class PrimaryPreference {
         this.peers = peers;
         priority = options.primaryPriority();
         baseDelayNs = options.preferenceDelayNs();
-        unfitTimesNs = new long[peers.quorum.voterCount()];
+        unfitTimesNs = new long[Quorum.MAX_VOTER_COUNT];
     }
 
     /** Returns a positive number if {@code peer} has a higher priority than this replica, and 0 if it has the same. */
@@ -73,7 +74,7 @@ final class PrimaryPreference {
     /** Restarts the delay of each voter that has no higher priority, or fails {@code canTakeOver}. */
     void update(Predicate<Peer> canTakeOver) {
         highestFitPriority = priority;
-        for (Peer voter : peers.getVoters()) {
+        for (Peer voter : peers.getReplicas()) {
             if (comparePriority(voter) <= 0 || !canTakeOver.test(voter)) {
                 unfitTimesNs[voter.id] = clock.getTimeNs();
             } else {

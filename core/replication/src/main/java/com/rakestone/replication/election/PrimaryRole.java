@@ -4,6 +4,7 @@ import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.sbe.ClockOffsetEntryEncoder;
 import com.rakestone.protocol.sbe.ReplicaRole;
 import com.rakestone.replication.Application;
+import com.rakestone.replication.Quorum;
 import com.rakestone.replication.Replica;
 import com.rakestone.replication.Takeover;
 import com.rakestone.replication.peer.Deadline;
@@ -25,6 +26,7 @@ public final class PrimaryRole extends VotingRole {
     private static final long COMMIT_STALL_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(1);
 
     public final Handover handover;
+    public final VoterChange voterChange;
     private final Application application;
     private final EpochNanoClock wallClock;
     private final ClockStepDetector clockSteps;
@@ -53,11 +55,12 @@ public final class PrimaryRole extends VotingRole {
         this.application = application;
         this.wallClock = wallClock;
         this.takeover = takeover;
-        durableIndexById = new long[peers.quorum.voterCount()];
+        durableIndexById = new long[Quorum.MAX_VOTER_COUNT];
         clockSteps = new ClockStepDetector(wallClock, context.clock()::readMonotonicNs);
         batchBuilder = log.batchBuilder;
         epochStartIndex = takeover.epochStartIndex();
         handover = new Handover(context, roles, application, takeover);
+        voterChange = new VoterChange(context, handover, takeover);
         quorumDeadline = new Deadline(context.clock(), context.options().quorumTimeoutNs());
         quorumDeadline.restart();
         commitDeadline = new Deadline(context.clock(), COMMIT_STALL_TIMEOUT_NS);
@@ -155,6 +158,10 @@ public final class PrimaryRole extends VotingRole {
 
     @Override
     public void doWork() {
+        if (voterChange.isSuperseded()) {
+            roles.becomeStandby("another primary has changed the voters");
+            return;
+        }
         if (!hasStartedEpoch() && log.journal.hasCapacity(MAX_FIRST_BATCH_LENGTH)) {
             batchBuilder.append(Replica.EPOCH_STARTED_TYPE, new UnsafeBuffer(), 0, 0);
             appendClockOffset(roles.clockOffset.getOffsetNs());
@@ -176,6 +183,7 @@ public final class PrimaryRole extends VotingRole {
             roles.becomeStandby("a peer has another state digest, and none confirms this one");
         } else if (!stepDownIfSuperseded()) {
             startServingIfConfirmed();
+            voterChange.doWork();
             handover.doWork();
         }
     }
@@ -219,7 +227,7 @@ public final class PrimaryRole extends VotingRole {
     }
 
     /**
-     * Commits the median of the voters' durable indexes. Until a quorum holds {@code EpochStarted}, a replica with a
+     * Commits what a majority of the voters holds durably. Until a quorum holds {@code EpochStarted}, a replica with a
      * higher position could still win an election and replace older entries, however many replicas hold them.
      */
     private void advanceCommitIndex() {
@@ -227,7 +235,7 @@ public final class PrimaryRole extends VotingRole {
         for (Peer voter : peers.getVoters()) {
             durableIndexById[voter.id] = log.getSender(voter).getAcknowledgedIndex(epoch);
         }
-        long quorumIndex = peers.quorum.computeQuorumIndex(durableIndexById);
+        long quorumIndex = peers.getQuorum().computeQuorumIndex(durableIndexById);
         if (quorumIndex >= epochStartIndex) {
             log.applier.advanceCommitIndex(quorumIndex);
         }

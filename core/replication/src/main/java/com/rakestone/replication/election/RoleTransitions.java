@@ -3,6 +3,7 @@ package com.rakestone.replication.election;
 import com.rakestone.protocol.sbe.ReplicaRole;
 import com.rakestone.replication.Application;
 import com.rakestone.replication.Detection;
+import com.rakestone.replication.EpochOwners;
 import com.rakestone.replication.Replica;
 import com.rakestone.replication.Takeover;
 import com.rakestone.replication.log.JournalEditor;
@@ -146,7 +147,7 @@ public final class RoleTransitions {
     /** Campaigns for the lowest epoch that this replica owns above every epoch that it knows. */
     void becomeCandidate(Detection detection) {
         long minimumEpoch = Math.max(log.durableState.getHighestEpoch(), log.durableState.getPromisedEpoch()) + 1;
-        long epoch = peers.quorum.computeOwnedEpoch(peers.getLocalId(), minimumEpoch);
+        long epoch = EpochOwners.computeOwnedEpoch(peers.getLocalId(), minimumEpoch);
         log.durableState.promiseEpoch(epoch);
         transitionTo(new CandidateRole(context, this, epoch, detection), detection.reason());
     }

@@ -68,7 +68,7 @@ final class SlowPrimaryDetector {
         requestDelayTimeNs = startTimeNs;
         stallTimeNs = speed.getStallTimeNs();
         isCalibrating = speed.hasJustFollowedSlowPrimary();
-        comparisons = Arrays.stream(peers.getVoters()).map(Comparison::new).toArray(Comparison[]::new);
+        comparisons = Arrays.stream(peers.getReplicas()).map(Comparison::new).toArray(Comparison[]::new);
     }
 
     void update() {

@@ -143,7 +143,10 @@ final class StandbyRole extends VotingRole {
 
     @Override
     public void onHandoverRequest(Peer peer, HandoverRequestDecoder request) {
-        if (isOwner(peer) && request.epoch() == epoch && context.health().isHealthy()) {
+        if (isOwner(peer)
+                && request.epoch() == epoch
+                && peers.hasLocalVote()
+                && context.health().isHealthy()) {
             long nowNs = context.clock().getCycleStartNs();
             roles.becomeCandidate(new Detection("the primary handed over", true, nowNs, nowNs));
         }

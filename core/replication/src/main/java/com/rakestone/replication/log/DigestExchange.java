@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
  * diverged     a quorum had one other digest, so the replica is excluded
  * </pre>
  *
- * <p>A learner's digest is checked in the same way, but neither confirms nor disputes a voter's.
+ * <p>A non-voter's digest is checked in the same way, but neither confirms nor disputes a voter's.
  */
 public final class DigestExchange {
     private static final Logger LOG = LoggerFactory.getLogger(DigestExchange.class);
@@ -107,9 +107,10 @@ public final class DigestExchange {
         comparison.setDigest(peer.id, report.digest());
         boolean isMatch = comparison.areEqual(replicaId, peer.id);
         if (!isMatch
-                && !peer.isLearner
+                && peers.hasVote(peer)
                 && (report.isConfirmed() != 0
-                        || countEqualVoters(comparison, peer.id, replicaId) >= peers.quorum.getSize())) {
+                        || countEqualVoters(comparison, peer.id, replicaId)
+                                >= peers.getQuorum().getSize())) {
             localRole.excludeReplica(
                     Exclusion.DIVERGED,
                     "State digest %016x at index %d differs from %016x of a quorum"
@@ -131,7 +132,7 @@ public final class DigestExchange {
     /** Counts the voters other than {@code omittedId} that have the digest of {@code memberId}. */
     private int countEqualVoters(Comparison comparison, int memberId, int omittedId) {
         int equalCount = 0;
-        for (int voterId = 0; voterId < peers.quorum.voterCount(); voterId++) {
+        for (int voterId = 0; voterId < peers.getQuorum().voterCount(); voterId++) {
             equalCount += voterId != omittedId && comparison.areEqual(memberId, voterId) ? 1 : 0;
         }
         return equalCount;
@@ -139,11 +140,12 @@ public final class DigestExchange {
 
     private void recordResult(Peer peer, Comparison comparison, boolean isMatch) {
         long index = comparison.index;
-        if (countEqualVoters(comparison, replicaId, replicaId) >= peers.quorum.getPeerCount()) {
+        if (countEqualVoters(comparison, replicaId, replicaId)
+                >= peers.getQuorum().getPeerCount()) {
             confirmedIndex = Math.max(confirmedIndex, index);
             confirmedSnapshotIndex = Math.max(confirmedSnapshotIndex, comparison.snapshotIndex);
         }
-        if (!isMatch && !peer.isLearner) {
+        if (!isMatch && peers.hasVote(peer)) {
             mismatchIndex = Math.max(mismatchIndex, index);
         }
         if (!isMatch && !peer.hasDigestMismatch) {
@@ -155,7 +157,8 @@ public final class DigestExchange {
     /** Any frame counts as a heartbeat, so a replica that withholds heartbeats withholds digests too. */
     private void sendDigest(Peer peer, Comparison comparison, boolean isReply) {
         if (peer.isConnected() && localRole.isHeartbeatEnabled()) {
-            boolean isConfirmed = countEqualVoters(comparison, replicaId, peer.id) >= peers.quorum.getSize();
+            boolean isConfirmed = countEqualVoters(comparison, replicaId, peer.id)
+                    >= peers.getQuorum().getSize();
             peer.writer.sendStateDigest(comparison.index, comparison.getDigest(replicaId), isReply, isConfirmed);
         }
     }

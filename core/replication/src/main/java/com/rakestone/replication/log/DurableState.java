@@ -1,5 +1,6 @@
 package com.rakestone.replication.log;
 
+import com.rakestone.replication.Membership;
 import com.rakestone.replication.ReplicaExcludedException;
 import com.rakestone.storage.Storage;
 import com.rakestone.storage.disk.StorageException;
@@ -167,13 +168,17 @@ public final class DurableState {
         }
     }
 
-    /** Quorums of another count need not intersect the earlier ones. */
-    public void requireVoterCount(int voterCount) {
-        long storedCount = getMembers().getVoterCount();
-        if (storedCount != 0 && storedCount != voterCount) {
+    /** A replica needs the address of every voter, and a learner's journal may hold only committed entries. */
+    public void requireCompatibleMembership(Membership membership) {
+        int voterCount = getMembers().getVoterCount();
+        if (membership.isLearner() && voterCount != 0) {
+            throw new StorageException("The data directory belongs to a former voter. Start learner %d on an empty one."
+                    .formatted(membership.replicaId()));
+        }
+        if (voterCount > membership.quorum().voterCount()) {
             throw new StorageException(
-                    "The data directory belongs to a group of %d voters, but the configuration has %d. The number of voters changes only by a restore."
-                            .formatted(storedCount, voterCount));
+                    "The data directory belongs to a group of %d voters, but the configuration has %d replicas. List all five until change-voters has reduced the count."
+                            .formatted(voterCount, membership.quorum().voterCount()));
         }
     }
 

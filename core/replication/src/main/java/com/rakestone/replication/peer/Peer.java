@@ -37,6 +37,9 @@ public final class Peer {
     public boolean hasDigestMismatch;
     public long addressHash;
 
+    /** The number of replicas in the peer's configuration. */
+    public int listedReplicaCount;
+
     /** Whether a later process has taken the peer's replica ID. It may have forgotten this one's votes and acknowledgements. */
     public boolean isSuperseded;
     /** Outlives the connection, because a paused peer returns with this heap. A build before 0.4.0 reports none. */
@@ -62,6 +65,7 @@ public final class Peer {
     private long lastContactNs;
     private long sentHeartbeatCount;
     private long unechoedHeartbeatCount;
+    private long heartbeatVoterSetVersion;
     private String connectionFailure = "the peer has not connected";
 
     Peer(
@@ -155,9 +159,15 @@ public final class Peer {
         return Math.max(0, unechoedHeartbeatCount - 1) * heartbeatIntervalNs;
     }
 
+    /** Returns the version that the peer had synced before it sent {@link #heartbeat}. */
+    public long getHeartbeatVoterSetVersion() {
+        return heartbeatVoterSetVersion;
+    }
+
     public void recordHeartbeat(DirectBuffer buffer, int offset) {
         heartbeatBuffer.putBytes(0, buffer, offset, PeerHeartbeatDecoder.BLOCK_LENGTH);
         unechoedHeartbeatCount = Math.max(0, sentHeartbeatCount - heartbeat.echoedHeartbeatNumber());
+        heartbeatVoterSetVersion = members == null ? 0 : members.getVoterSetVersion();
         reachability.set(heartbeat.venueCount(), heartbeat.flags().strategiesConnected());
         reachability.setImpaired(heartbeat.flags().impaired());
         reachability.setCommandsBlocked(heartbeat.flags().commandsBlocked());
@@ -221,7 +231,6 @@ public final class Peer {
                 && (isVoter() || heartbeat.role() == ReplicaRole.RECOVERING || heartbeat.role() == ReplicaRole.LEARNER);
         return new PeerStatus(
                 id,
-                isLearner,
                 incarnation,
                 hasRole ? heartbeat.role() : null,
                 isResponsive() ? versions : null,

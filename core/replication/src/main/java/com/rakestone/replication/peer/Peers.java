@@ -3,6 +3,7 @@ package com.rakestone.replication.peer;
 import com.rakestone.replication.Membership;
 import com.rakestone.replication.Quorum;
 import com.rakestone.replication.ReplicaOptions;
+import com.rakestone.storage.metadata.MemberTable;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
@@ -10,15 +11,16 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * The members to which this replica connects, in the order of their IDs: a voter has every other member, and a learner has
- * the voters. The arrays are the internal ones, so that a loop in the duty cycle allocates nothing.
+ * The members to which this replica connects, in the order of their IDs: a listed replica has every other member, and a learner has
+ * the listed replicas. The arrays are the internal ones, so that a loop in the duty cycle allocates nothing.
  */
 public final class Peers {
-    public final Quorum quorum;
-
     private final int localId;
     private final Peer[] peers;
-    private final Peer[] voters;
+    private final boolean isLocalLearner;
+    private final Peer[] replicas;
+    private Quorum quorum;
+    private Peer[] voters;
     private long lastRequestId;
 
     public Peers(
@@ -33,7 +35,29 @@ public final class Peers {
                 .filter(peerId -> peerId != localId)
                 .mapToObj(peerId -> new Peer(membership, options, clock, chunkLength, listener, peerId))
                 .toArray(Peer[]::new);
-        voters = Arrays.stream(peers).filter(peer -> !peer.isLearner).toArray(Peer[]::new);
+        isLocalLearner = membership.isLearner();
+        replicas = Arrays.stream(peers).filter(peer -> !peer.isLearner).toArray(Peer[]::new);
+        voters = replicas;
+    }
+
+    public Quorum getQuorum() {
+        return quorum;
+    }
+
+    /** Until {@code members} has a voter set, every listed replica counts as a voter. */
+    public void adoptVoterSet(MemberTable members) {
+        if (members.getVoterSetVersion() != 0 && members.getVoterCount() != quorum.voterCount()) {
+            quorum = new Quorum(members.getVoterCount());
+            voters = Arrays.stream(replicas).filter(this::hasVote).toArray(Peer[]::new);
+        }
+    }
+
+    public boolean hasVote(Peer peer) {
+        return quorum.isVoter(peer.id);
+    }
+
+    public boolean hasLocalVote() {
+        return quorum.isVoter(localId);
     }
 
     /** Returns the ID of this replica, which is none of the peers. */
@@ -42,7 +66,7 @@ public final class Peers {
     }
 
     public boolean isLocalLearner() {
-        return !quorum.isVoter(localId);
+        return isLocalLearner;
     }
 
     /** Includes the learners, so no decision of the group may depend on it. */
@@ -50,7 +74,12 @@ public final class Peers {
         return peers;
     }
 
-    /** Returns the peers that are configured as voters, whether or not they have recovered. */
+    /** Returns the peers that the configuration lists as replicas. One outside the voter set is a standby that nothing counts. */
+    public Peer[] getReplicas() {
+        return replicas;
+    }
+
+    /** Returns the peers in the voter set, whether or not they have recovered. */
     public Peer[] getVoters() {
         return voters;
     }
@@ -67,9 +96,9 @@ public final class Peers {
         return Arrays.stream(voters).filter(condition).toList();
     }
 
-    /** Returns whether the voters that satisfy {@code condition} form a quorum with this replica. */
+    /** Returns whether the voters that satisfy {@code condition} form a quorum, with this replica if it has a vote. */
     public boolean hasQuorumWith(Predicate<Peer> condition) {
-        return countVoters(condition) >= quorum.getPeerCount();
+        return countVoters(condition) + (hasLocalVote() ? 1 : 0) >= quorum.getSize();
     }
 
     /**
@@ -77,15 +106,26 @@ public final class Peers {
      * or an empty list. A recovering voter may have lost data too, so it counts only if every voter does.
      */
     public List<Peer> selectRecoverySources(Predicate<Peer> condition) {
-        if (countVoters(condition) == voters.length) {
-            return List.of(voters);
+        List<Peer> candidates = listPossibleSources();
+        if (candidates.stream().allMatch(condition)) {
+            return candidates;
         }
         List<Peer> recovered = listVoters(voter -> voter.isActiveVoter() && condition.test(voter));
-        return recovered.size() >= quorum.getCoveringPeerCount() ? recovered : List.of();
+        return recovered.size() >= getCoveringPeerCount() ? recovered : List.of();
+    }
+
+    /** During a change of the voters, quorums of both three and five may have counted this replica. */
+    public List<Peer> listPossibleSources() {
+        return List.of(quorum.isTransitional() ? replicas : voters);
+    }
+
+    /** Returns how many recovered sources suffice. */
+    public int getCoveringPeerCount() {
+        return quorum.isTransitional() ? replicas.length : quorum.getCoveringPeerCount();
     }
 
     public String describeVoters() {
-        return Arrays.stream(voters).map(Peer::describeState).collect(Collectors.joining(", "));
+        return listPossibleSources().stream().map(Peer::describeState).collect(Collectors.joining(", "));
     }
 
     /** Returns an ID that no earlier request, stream or transfer of this incarnation had. */

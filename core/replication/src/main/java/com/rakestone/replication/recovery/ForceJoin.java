@@ -24,11 +24,13 @@ public final class ForceJoin {
 
     /** Refuses if the join would not give a quorum, or would create a new group. */
     CommandReply assessLoss(List<Peer> reachablePeers) {
-        if (reachablePeers.size() < peers.quorum.getPeerCount()) {
+        if (reachablePeers.size() < peers.getQuorum().getPeerCount()) {
             return new CommandReply(
                     false,
                     "%s peer is reachable, and a quorum has %d replicas"
-                            .formatted(reachablePeers.isEmpty() ? "no" : "only one", peers.quorum.getSize()));
+                            .formatted(
+                                    reachablePeers.isEmpty() ? "no" : "only one",
+                                    peers.getQuorum().getSize()));
         }
         LogPosition highestPosition = findHighestPosition(reachablePeers);
         if (highestPosition.index() == 0
@@ -66,14 +68,15 @@ public final class ForceJoin {
             result = DiskComparison.Result.GROUP_HAS_PRIMARY;
         } else if (log.durableState.isFaulty() || log.journal.getDamage() != null) {
             result = DiskComparison.Result.LOCAL_DATA_LOST;
-        } else if (intactPeers.size() < peers.quorum.getPeerCount()) {
+        } else if (!peers.hasLocalVote()
+                || intactPeers.size() < peers.getQuorum().getPeerCount()) {
             result = DiskComparison.Result.NO_INTACT_PEER;
         } else {
             Optional<Long> peerIndex = intactPeers.stream()
                     .filter(this::hasSameLatestEpoch)
                     .map(peer -> peer.heartbeat.syncedIndex())
                     .sorted(Comparator.reverseOrder())
-                    .skip(peers.quorum.getPeerCount() - 1)
+                    .skip(peers.getQuorum().getPeerCount() - 1)
                     .findFirst();
             peerIndex.ifPresent(this::commitCommonEntries);
             result = peerIndex.isPresent() ? DiskComparison.Result.CONSISTENT : DiskComparison.Result.DIFFERENT_EPOCHS;

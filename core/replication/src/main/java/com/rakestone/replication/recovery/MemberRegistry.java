@@ -128,7 +128,11 @@ public final class MemberRegistry {
                 Math.max(getGeneration(), highestReportedGeneration),
                 isForced ? FORCED_COUNTER_STEP : 1,
                 random.nextLong(SUFFIX_MASK));
-        updateTable(getTable().withGeneration(replicaId, generation).withVoterCount(peers.quorum.voterCount()));
+        // Without a version from any source, the group is new or restored, and every listed replica votes.
+        long version = getTable().getVoterSetVersion();
+        updateTable(getTable()
+                .withGeneration(replicaId, generation)
+                .withVoterSetVersion(version == 0 ? peers.getQuorum().voterCount() : version));
     }
 
     boolean isGenerationSyncedBy(Peer peer) {
@@ -191,9 +195,11 @@ public final class MemberRegistry {
         return (((value >>> SUFFIX_BITS) + counterStep) << SUFFIX_BITS) | suffix;
     }
 
-    private void updateTable(MemberTable table) {
+    /** The table takes effect at once, and is sent to the peers after its sync. */
+    public void updateTable(MemberTable table) {
         durableState.updateMembers(table);
-        for (Peer peer : peers.getVoters()) {
+        peers.adoptVoterSet(table);
+        for (Peer peer : peers.getReplicas()) {
             // With five voters a recovery omits one peer, which learns of it from the others before their next
             // acknowledgement or vote.
             peer.isSuperseded =

@@ -55,6 +55,7 @@ public final class RecoveringRole extends RoleState {
     private List<Peer> forcedPeers = List.of();
 
     private List<Peer> queriedPeers = List.of();
+    private long queriedVoterSetVersion;
     private boolean hasGeneration;
     private @Nullable PositionQuery query;
     private @Nullable JournalReceiver receiver;
@@ -98,6 +99,11 @@ public final class RecoveringRole extends RoleState {
         }
         if (members.isSuperseded()) {
             hasGeneration = false;
+            moveToStep(Step.CONNECTING);
+        }
+        if (step == Step.QUERYING
+                && queriedVoterSetVersion != log.durableState.getMembers().getVoterSetVersion()) {
+            // The sources were chosen for the former voter set.
             moveToStep(Step.CONNECTING);
         }
         switch (step) {
@@ -196,6 +202,7 @@ public final class RecoveringRole extends RoleState {
         queriedPeers = selectSources(members::isGenerationSyncedBy);
         if (log.journal.isSynced() && !queriedPeers.isEmpty() && nextAttempt.restartIfExpired()) {
             query = new PositionQuery(peers.createRequestId(), queriedPeers, stalledSource);
+            queriedVoterSetVersion = log.durableState.getMembers().getVoterSetVersion();
             moveToStep(Step.QUERYING);
         }
     }
@@ -205,7 +212,8 @@ public final class RecoveringRole extends RoleState {
             return;
         }
         List<Peer> faultyPeers = answers.getFaultyPeers();
-        boolean hasTooManyFaults = log.durableState.isFaulty() && faultyPeers.size() >= peers.quorum.getMaxFaultCount();
+        boolean hasTooManyFaults = log.durableState.isFaulty()
+                && faultyPeers.size() >= peers.getQuorum().getMaxFaultCount();
         excessFaultyPeer = hasTooManyFaults && !isForced() ? faultyPeers.get(0) : null;
         if (excessFaultyPeer != null) {
             moveToStep(Step.CONNECTING);
@@ -213,8 +221,7 @@ public final class RecoveringRole extends RoleState {
         }
         log.durableState.promiseEpoch(answers.getHighestEpoch());
         if (log.durableState.getPromisedEpoch() > 0
-                && (isForced()
-                        || queriedPeers.stream().filter(Peer::isVoter).count() < peers.quorum.getCoveringPeerCount())) {
+                && (isForced() || queriedPeers.stream().filter(Peer::isVoter).count() < peers.getCoveringPeerCount())) {
             // A quorum of disks of unknown age may all be old copies, which only the venues can show.
 
             members.recordColdStart();
@@ -294,14 +301,14 @@ public final class RecoveringRole extends RoleState {
         if (excessFaultyPeer != null && !selectSources(Peer::isResponsive).isEmpty()) {
             return "replica " + excessFaultyPeer.id + " has lost data too, so an operator must run force-join";
         }
-        for (Peer peer : isForced() ? forcedPeers : List.of(peers.getVoters())) {
+        for (Peer peer : isForced() ? forcedPeers : peers.listPossibleSources()) {
             if (isBlockingRegistration(peer)) {
                 return "replica " + peer.id + " is unable to sync; repair its disk, or run force-join";
             }
         }
-        String sources = peers.getVoters().length == peers.quorum.getCoveringPeerCount()
+        String sources = peers.listPossibleSources().size() == 2
                 ? "both peers"
-                : peers.quorum.getCoveringPeerCount() + " recovered peers, or all peers";
+                : peers.getCoveringPeerCount() + " recovered peers, or all peers";
         return "waiting for " + sources + ": " + peers.describeVoters();
     }
 }

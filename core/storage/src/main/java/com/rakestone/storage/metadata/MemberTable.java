@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
  * <pre>
  * 0 to 6    the generations and the placements of replicas 0 to 2, then the cold start epoch
  * 7 to 9    the voter addresses of replicas 0 to 2
- * 10 to 25  the voter count, then the generation, the placement and the voter address of each further replica
+ * 10 to 25  the voter set version, then the generation, the placement and the voter address of each further replica
  * </pre>
  */
 public record MemberTable(List<Long> values) {
@@ -25,6 +25,7 @@ public record MemberTable(List<Long> values) {
     public static final int VOTER_ADDRESSES_OFFSET = 7;
     public static final int ADDED_MEMBERS_OFFSET = 10;
 
+    private static final int[] VOTER_COUNT_CYCLE = {3, 4, 5, 4};
     private static final int GENERATIONS_OFFSET = 0;
     private static final int PLACEMENTS_OFFSET = 3;
     private static final int COLD_START_OFFSET = 6;
@@ -55,9 +56,20 @@ public record MemberTable(List<Long> values) {
                 IntStream.range(0, VALUE_COUNT).mapToLong(valueByIndex).boxed().toList());
     }
 
-    /** Returns the number of voters with which the replica has run; 0 before its first recovery. */
-    public long getVoterCount() {
+    /**
+     * Returns 0 before the replica's first recovery. A group starts with its voter count as the version, and each change of
+     * one voter increments it. See journal/voter-changes.md.
+     */
+    public long getVoterSetVersion() {
         return values.get(ADDED_MEMBERS_OFFSET);
+    }
+
+    /** Returns 0 for version 0. From version 3, the counts 3, 4, 5 and 4 repeat, so no two changes can conflict. */
+    public int getVoterCount() {
+        long version = getVoterSetVersion();
+        return version == 0
+                ? 0
+                : VOTER_COUNT_CYCLE[Math.floorMod(version - ORIGINAL_VOTER_COUNT, VOTER_COUNT_CYCLE.length)];
     }
 
     /** Identifies the address at which the replica last voted and acknowledged; 0 if that is unknown. */
@@ -80,8 +92,8 @@ public record MemberTable(List<Long> values) {
         return values.get(COLD_START_OFFSET);
     }
 
-    public MemberTable withVoterCount(int voterCount) {
-        return withValue(ADDED_MEMBERS_OFFSET, voterCount);
+    public MemberTable withVoterSetVersion(long version) {
+        return withValue(ADDED_MEMBERS_OFFSET, version);
     }
 
     public MemberTable withGeneration(int replicaId, long generation) {
@@ -106,10 +118,11 @@ public record MemberTable(List<Long> values) {
 
     /**
      * Returns a number that rises with every change, so that the sync marker detects an older table. It omits the voter
-     * addresses and the voter count, so that the sync marker of an older build stays valid.
+     * addresses and the original voter set, so that the sync marker of an older build stays valid.
      */
     public long computeRevision() {
         return getColdStartEpoch()
+                + Math.max(0, getVoterSetVersion() - ORIGINAL_VOTER_COUNT)
                 + IntStream.range(0, MAX_MEMBER_COUNT)
                         .mapToLong(replicaId -> getGeneration(replicaId) + getPlacement(replicaId))
                         .sum();

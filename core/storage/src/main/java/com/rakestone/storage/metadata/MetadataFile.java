@@ -16,6 +16,7 @@ import com.rakestone.storage.disk.DiskFile;
 import com.rakestone.storage.disk.OpenMode;
 import com.rakestone.storage.disk.StorageException;
 import java.nio.ByteBuffer;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.agrona.CloseHelper;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -37,7 +38,9 @@ final class MetadataFile implements AutoCloseable {
     private static final int ADDED_LENGTH = MetadataAddedMembersEncoder.BLOCK_LENGTH;
 
     private final Disk disk;
-    private final ReplicaIdentity identity;
+    /** Null only for {@link #inspect}. */
+    private final @Nullable ReplicaIdentity identity;
+
     private final ByteBuffer sector;
     private final UnsafeBuffer buffer;
     private final Checksum checksum = new Checksum();
@@ -45,7 +48,7 @@ final class MetadataFile implements AutoCloseable {
     private @Nullable DiskFile file;
     private long nextUpdateNumber;
 
-    MetadataFile(Disk disk, ReplicaIdentity identity) {
+    MetadataFile(Disk disk, @Nullable ReplicaIdentity identity) {
         this.disk = disk;
         this.identity = identity;
         sector = disk.allocateBuffer(ADDED_OFFSET + ADDED_LENGTH);
@@ -54,23 +57,39 @@ final class MetadataFile implements AutoCloseable {
 
     /** Returns the latest intact update, or {@link ReplicaMetadata#EMPTY} if there is none. */
     ReplicaMetadata read() {
-        ReplicaMetadata latest = ReplicaMetadata.EMPTY;
         if (!disk.exists(NAME)) {
-            return latest;
+            return ReplicaMetadata.EMPTY;
         }
+        ReplicaMetadata latest;
         try (DiskFile existingFile = disk.open(NAME, OpenMode.WRITE_DIRECT)) {
             // The previous process may have crashed inside a write.
             existingFile.sync();
-            for (long slotIndex = 0; slotIndex < SLOT_COUNT; slotIndex++) {
-                if (existingFile.read(slotIndex * sector.capacity(), sector.clear()) >= SLOT_LENGTH + MEMBERS_LENGTH
-                        && checksum.isIntact(buffer, 0, SLOT_LENGTH)
-                        && isAbsentOrIntact(SLOT_LENGTH, MEMBERS_LENGTH)
-                        && isAbsentOrIntact(ADDED_OFFSET, ADDED_LENGTH)) {
-                    latest = decodeIfLater(latest);
-                }
-            }
+            latest = readLatestSlot(existingFile);
         }
         file = disk.open(NAME, OpenMode.WRITE_DIRECT_SYNC);
+        return latest;
+    }
+
+    /** As {@link #read}, for any replica's directory and without write access. */
+    static ReplicaMetadata inspect(Disk disk) {
+        if (!disk.exists(NAME)) {
+            return ReplicaMetadata.EMPTY;
+        }
+        try (DiskFile existingFile = disk.open(NAME, OpenMode.READ)) {
+            return new MetadataFile(disk, null).readLatestSlot(existingFile);
+        }
+    }
+
+    private ReplicaMetadata readLatestSlot(DiskFile existingFile) {
+        ReplicaMetadata latest = ReplicaMetadata.EMPTY;
+        for (long slotIndex = 0; slotIndex < SLOT_COUNT; slotIndex++) {
+            if (existingFile.read(slotIndex * sector.capacity(), sector.clear()) >= SLOT_LENGTH + MEMBERS_LENGTH
+                    && checksum.isIntact(buffer, 0, SLOT_LENGTH)
+                    && isAbsentOrIntact(SLOT_LENGTH, MEMBERS_LENGTH)
+                    && isAbsentOrIntact(ADDED_OFFSET, ADDED_LENGTH)) {
+                latest = decodeIfLater(latest);
+            }
+        }
         return latest;
     }
 
@@ -79,7 +98,7 @@ final class MetadataFile implements AutoCloseable {
                 new MetadataSlotDecoder().wrap(buffer, 0, SLOT_LENGTH, MetadataSlotDecoder.SCHEMA_VERSION);
         FormatVersion.require(disk + "/" + NAME, slot.formatVersion());
         ReplicaIdentity owner = new ReplicaIdentity(slot.clusterId(), slot.groupId(), slot.replicaId());
-        if (!owner.equals(identity)) {
+        if (identity != null && !owner.equals(identity)) {
             throw new StorageException("Data directory %s belongs to %s; expected %s".formatted(disk, owner, identity));
         }
         if (slot.updateNumber() < nextUpdateNumber) {
@@ -112,6 +131,7 @@ final class MetadataFile implements AutoCloseable {
     }
 
     void write(ReplicaMetadata metadata) {
+        ReplicaIdentity owner = Objects.requireNonNull(identity);
         if (file == null) {
             file = disk.open(NAME, OpenMode.WRITE_DIRECT_SYNC);
             disk.syncDirectory();
@@ -119,10 +139,10 @@ final class MetadataFile implements AutoCloseable {
         encoder.wrap(buffer, 0)
                 .formatVersion(FormatVersion.CURRENT)
                 .updateNumber(nextUpdateNumber)
-                .clusterId(identity.clusterId())
+                .clusterId(owner.clusterId())
                 .promisedEpoch(metadata.promisedEpoch())
-                .groupId(identity.groupId())
-                .replicaId(identity.replicaId())
+                .groupId(owner.groupId())
+                .replicaId(owner.replicaId())
                 .rebuilding((byte) (metadata.rebuilding() ? 1 : 0))
                 .cleanStop((byte) (metadata.cleanStop() ? 1 : 0));
         checksum.seal(buffer, 0, SLOT_LENGTH);

@@ -27,6 +27,11 @@ public final class MetadataStore implements AutoCloseable {
         return new MetadataStore(new MetadataFile(disk, identity), wakeups);
     }
 
+    /** Reads any replica's metadata, and changes nothing. */
+    public static ReplicaMetadata inspect(Disk disk) {
+        return MetadataFile.inspect(disk);
+    }
+
     public static boolean exists(Disk disk) {
         return disk.exists(MetadataFile.NAME);
     }

@@ -21,7 +21,8 @@ import java.util.stream.Collectors;
  *
  * @param reference the primary, or a standby that follows it; empty if no primary is known
  */
-record GroupDiagnosis(int voterCount, List<ReplicaStatus> replicas, Optional<ReplicaStatus> reference) {
+record GroupDiagnosis(
+        int listedCount, int voterCount, List<ReplicaStatus> replicas, Optional<ReplicaStatus> reference) {
     private static final String WAIT_STEP =
             "repeat rakestone status; if the lag does not fall, read the log of replica ";
 
@@ -31,6 +32,12 @@ record GroupDiagnosis(int voterCount, List<ReplicaStatus> replicas, Optional<Rep
         reference.ifPresent(source -> source.findCurrentEngine()
                 .ifPresent(engine -> problems.addAll(EngineProblems.listProblems(source, engine))));
         MixedReleases.findProblem(replicas).ifPresent(problems::add);
+        if (voterCount != listedCount) {
+            problems.add(new Problem(
+                    Problem.Severity.WARNING,
+                    "the group has " + voterCount + " voters, and the configuration lists " + listedCount + " replicas",
+                    "rakestone change-voters, or list the voters in cluster.toml"));
+        }
         for (ReplicaStatus replica : replicas) {
             findReplicaProblem(replica).ifPresent(problems::add);
             replica.alarms()
@@ -66,7 +73,11 @@ record GroupDiagnosis(int voterCount, List<ReplicaStatus> replicas, Optional<Rep
     }
 
     private String describeQuorum() {
-        return voterCount == 5 ? "three of five replicas" : "two of three replicas";
+        return switch (voterCount) {
+            case 5 -> "three of five replicas";
+            case 4 -> "three of four replicas";
+            default -> "two of three replicas";
+        };
     }
 
     private Optional<Problem> findOutageWithPrimary(ReplicaStatus source) {
@@ -158,7 +169,7 @@ record GroupDiagnosis(int voterCount, List<ReplicaStatus> replicas, Optional<Rep
         return findReplicaCondition(replica)
                 .map(condition -> new Problem(
                         Problem.Severity.WARNING,
-                        (replicaId < voterCount ? "replica " : "learner ") + replicaId + " is " + condition,
+                        (replicaId < listedCount ? "replica " : "learner ") + replicaId + " is " + condition,
                         selectReplicaStep(replica)));
     }
 

@@ -14,10 +14,21 @@ public record GroupStatus(int groupId, TradingState state, List<Problem> problem
         return evaluate(groupId, replicas.size(), replicas);
     }
 
-    /** The {@code replicas} from {@code voterCount} onwards are learners. */
-    public static GroupStatus evaluate(int groupId, int voterCount, List<ReplicaStatus> replicas) {
-        List<Problem> problems = new GroupDiagnosis(voterCount, replicas, findReference(replicas)).listProblems();
+    /** The {@code replicas} from {@code listedCount} onwards are learners. */
+    public static GroupStatus evaluate(int groupId, int listedCount, List<ReplicaStatus> replicas) {
+        List<Problem> problems = new GroupDiagnosis(
+                        listedCount, countVoters(replicas, listedCount), replicas, findReference(replicas))
+                .listProblems();
         return new GroupStatus(groupId, TradingState.fromProblems(problems), problems, replicas);
+    }
+
+    /** Returns the count that the primary reports, else the lowest that any replica does, else {@code listedCount}. */
+    public static int countVoters(List<ReplicaStatus> replicas, int listedCount) {
+        return findReference(replicas).map(List::of).orElse(replicas).stream()
+                .mapToInt(replica -> replica.replication().voterCount())
+                .filter(voterCount -> voterCount != 0)
+                .min()
+                .orElse(listedCount);
     }
 
     @JsonProperty

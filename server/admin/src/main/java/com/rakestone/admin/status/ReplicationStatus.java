@@ -12,6 +12,7 @@ import java.util.Optional;
  * @param lagMs how far its state machine is behind the committed entries; empty while it knows no primary
  * @param takeovers the latest takeovers by this process, oldest first
  * @param versions empty if the replica did not answer
+ * @param voterCount the replicas with a lower ID vote; 0 if the replica does not know it, as a learner
  */
 public record ReplicationStatus(
         boolean isCaughtUp,
@@ -19,9 +20,10 @@ public record ReplicationStatus(
         Optional<Long> lagMs,
         List<Peer> peers,
         List<TakeoverReport> takeovers,
-        Optional<VersionStatus> versions) {
+        Optional<VersionStatus> versions,
+        int voterCount) {
     public static final ReplicationStatus UNKNOWN =
-            new ReplicationStatus(false, false, Optional.empty(), List.of(), List.of(), Optional.empty());
+            new ReplicationStatus(false, false, Optional.empty(), List.of(), List.of(), Optional.empty(), 0);
 
     /**
      * Another replica, as of its last heartbeat.

@@ -116,7 +116,8 @@ public final class StatusBuilder {
                 Optional.of(engine),
                 List.of(new SessionStatus(1, "ALPHA", true, isCaughtUp && role == ReplicaStatus.Role.PRIMARY)),
                 List.of(),
-                new ReplicationStatus(isCaughtUp, isCommitStalled, Optional.of(0L), peers, List.of(), Optional.empty()),
+                new ReplicationStatus(
+                        isCaughtUp, isCommitStalled, Optional.of(0L), peers, List.of(), Optional.empty(), 0),
                 fixSessionIds);
     }
 }

@@ -79,7 +79,8 @@ public final class GroupJournal {
         List<Tail> intactTails = tails.stream()
                 .filter(tail -> tail.summary().problems().isEmpty())
                 .toList();
-        boolean hasEveryReplica = intactTails.size() == voterCount;
+        // With four voters, during a change, two copies may have committed an entry.
+        boolean hasEveryReplica = intactTails.size() == voterCount && voterCount % 2 == 1;
         lastIndex = hasEveryReplica ? sources.get(quorumSize - 1).lastIndex() : findCommitIndex(quorumSize);
         omittedEntryCount = hasEveryReplica ? 0 : sources.get(0).lastIndex() - lastIndex;
         // The damage can hide later entries, unless a quorum is intact or an intact replica ends at the same position.

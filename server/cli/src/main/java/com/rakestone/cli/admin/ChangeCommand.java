@@ -1,6 +1,7 @@
 package com.rakestone.cli.admin;
 
 import com.rakestone.admin.CommandOrigin;
+import com.rakestone.admin.GroupResult;
 import com.rakestone.cli.Report;
 import com.rakestone.config.AdminRole;
 import com.rakestone.engine.api.Command;
@@ -42,5 +43,17 @@ public abstract class ChangeCommand extends AdminCommand {
     /** Executes {@code command} in the groups that serve {@code target}, and returns the exit code. */
     protected final int executeAndReport(AdminSession session, HaltTarget target, Command command, Report report) {
         return session.execute(target, createOrigin(report), command).reportOutcomes(report);
+    }
+
+    /** For a request that the client repeats until it has taken effect. Those repeats are no retry to a user. */
+    protected final GroupResult withoutOwnRetry(GroupResult result) {
+        return new GroupResult(
+                result.groupId(),
+                result.outcome(),
+                result.message(),
+                result.journalIndex(),
+                0,
+                result.isRetry() && commandId != null,
+                result.data());
     }
 }

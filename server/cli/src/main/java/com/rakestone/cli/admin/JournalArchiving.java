@@ -32,8 +32,9 @@ final class JournalArchiving {
             // The first request starts the work, so the replicas archive concurrently.
             group.replicas()
                     .forEach(replica -> sendRequest(session, group, replica, request, AdminSession.STATUS_TIMEOUT));
-            int voterCount =
-                    session.configuration().getGroup(group.groupId()).replicas().size();
+            int voterCount = GroupStatus.countVoters(
+                    group.replicas(),
+                    session.configuration().getGroup(group.groupId()).replicas().size());
             int archivedCount = 0;
             for (ReplicaStatus replica : group.replicas()) {
                 boolean isAwaited = replica.replication().isCaughtUp();

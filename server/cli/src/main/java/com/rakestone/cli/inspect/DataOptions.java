@@ -6,9 +6,12 @@ import com.rakestone.cli.ConfigurationOption;
 import com.rakestone.cli.GroupOption;
 import com.rakestone.config.GroupConfiguration;
 import com.rakestone.config.InvalidInputException;
+import com.rakestone.config.ReplicaConfiguration;
 import com.rakestone.storage.disk.Disk;
 import com.rakestone.storage.disk.FileSystemDisk;
 import com.rakestone.storage.journal.OfflineJournalReader;
+import com.rakestone.storage.metadata.MemberTable;
+import com.rakestone.storage.metadata.MetadataStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -104,7 +107,8 @@ public final class DataOptions {
     }
 
     private GroupJournal openJournal(GroupConfiguration group) {
-        List<Integer> replicaIds = replicaId != null ? List.of(replicaId) : listLocalReplicaIds(group);
+        int voterCount = readVoterCount(group);
+        List<Integer> replicaIds = replicaId != null ? List.of(replicaId) : listLocalReplicaIds(group, voterCount);
         // Replicas on separate hosts can have the same path, which is one copy on this host.
         Map<Path, List<Disk>> archivesByDirectory = new LinkedHashMap<>();
         replicaIds.forEach(id -> {
@@ -122,22 +126,28 @@ public final class DataOptions {
             Disk disk = openReplicaDirectory(group, directory);
             replicas.add(new ReplicaJournal(disk, archives.isEmpty() ? List.of(disk) : archives));
         });
-        return new GroupJournal(
-                group.id(),
-                replicas,
-                replicaIds.stream().anyMatch(group::isLearner)
-                        ? 1
-                        : group.replicas().size());
+        return new GroupJournal(group.id(), replicas, replicaIds.stream().anyMatch(group::isLearner) ? 1 : voterCount);
     }
 
-    /** Returns the voters whose directories are on this host or, without any, the first such learner. */
-    private static List<Integer> listLocalReplicaIds(GroupConfiguration group) {
+    /** Returns the count of the latest voter set that a directory on this host has stored. */
+    private static int readVoterCount(GroupConfiguration group) {
+        int storedCount = group.replicas().stream()
+                .map(ReplicaConfiguration::dataDirectory)
+                .filter(Files::isDirectory)
+                .map(directory ->
+                        MetadataStore.inspect(new FileSystemDisk(directory)).members())
+                .reduce(MemberTable.EMPTY, MemberTable::mergeWith)
+                .getVoterCount();
+        return storedCount == 0 ? group.replicas().size() : storedCount;
+    }
+
+    /** Returns the voters whose directories are on this host or, without any, the first other member. */
+    private static List<Integer> listLocalReplicaIds(GroupConfiguration group, int voterCount) {
         List<Integer> localIds = IntStream.range(0, group.countMembers())
                 .filter(id -> Files.isDirectory(group.getReplica(id).dataDirectory()))
                 .boxed()
                 .toList();
-        List<Integer> voterIds =
-                localIds.stream().filter(id -> !group.isLearner(id)).toList();
+        List<Integer> voterIds = localIds.stream().filter(id -> id < voterCount).toList();
         return voterIds.isEmpty() ? localIds.stream().limit(1).toList() : voterIds;
     }
 

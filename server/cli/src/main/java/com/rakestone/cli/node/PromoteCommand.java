@@ -3,6 +3,7 @@ package com.rakestone.cli.node;
 import com.rakestone.admin.AdminClient;
 import com.rakestone.admin.AdminException;
 import com.rakestone.admin.Outcome;
+import com.rakestone.admin.status.GroupStatus;
 import com.rakestone.admin.status.ReplicaStatus;
 import com.rakestone.cli.ExitCodes;
 import com.rakestone.cli.OutputFiles;
@@ -174,7 +175,8 @@ public final class PromoteCommand extends ReportingCommand {
                     .filter(ReplicaStatus::isReachable)
                     .toList();
         }
-        Quorum quorum = new Quorum(former.getGroup(groupId).replicas().size());
+        Quorum quorum = new Quorum(GroupStatus.countVoters(
+                survivors, former.getGroup(groupId).replicas().size()));
         List<Integer> voterIds = survivors.stream()
                 .map(ReplicaStatus::replicaId)
                 .filter(quorum::isVoter)
@@ -193,7 +195,7 @@ public final class PromoteCommand extends ReportingCommand {
                                 survivor.journal().commitIndex(),
                                 learnerId,
                                 lastIndex,
-                                quorum.isVoter(survivor.replicaId())
+                                !former.getGroup(groupId).isLearner(survivor.replicaId())
                                         ? "run the learner until it has copied the rest"
                                         : "promote that learner"));
             }

@@ -46,17 +46,7 @@ public final class TransferPrimaryCommand extends ChangeCommand {
         GroupResult result = session.client()
                 .sendToPrimaries(Map.of(groupId, request), timeout)
                 .get(0);
-        // The target always answers a repeat of the request that the old primary journaled, which is no retry to a
-        // user.
-        return new GroupResults(List.of(new GroupResult(
-                        groupId,
-                        result.outcome(),
-                        result.message(),
-                        result.journalIndex(),
-                        0,
-                        result.isRetry() && commandId != null,
-                        result.data())))
-                .reportOutcomes(report);
+        return new GroupResults(List.of(withoutOwnRetry(result))).reportOutcomes(report);
     }
 
     private static int selectStandby(ClusterStatus status, int groupId) {

@@ -18,6 +18,7 @@ import com.rakestone.gateway.pipeline.TaskQueue;
 import com.rakestone.gateway.recovery.Finding;
 import com.rakestone.gateway.state.HeapBudget;
 import com.rakestone.replication.CommandReply;
+import com.rakestone.replication.Quorum;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -68,6 +69,8 @@ final class AdminRequestHandler {
             return executeCommand(execute, key);
         } else if (request instanceof AdminRequest.TransferPrimary transfer) {
             return transferPrimary(transfer, key);
+        } else if (request instanceof AdminRequest.ChangeVoters change) {
+            return changeVoters(change, key);
         } else if (request instanceof AdminRequest.ForceJoin forceJoin) {
             return forceJoin(forceJoin, key);
         } else if (request instanceof AdminRequest.CompareJournal) {
@@ -234,6 +237,26 @@ final class AdminRequestHandler {
                 .thenApply(reply -> control.getPrimaryEpoch() == 0
                         ? createNotPrimaryReply()
                         : toAdminReply(reply, Outcome.UNKNOWN));
+    }
+
+    private CompletableFuture<AdminReply> changeVoters(AdminRequest.ChangeVoters request, KeyIdentity key) {
+        int voterCount = request.voterCount();
+        int listedCount = options.getReplicas().size();
+        if (!submitter.isPrimary()) {
+            return completedFuture(createNotPrimaryReply());
+        }
+        if (voterCount != Quorum.MIN_VOTER_COUNT && voterCount != listedCount) {
+            return completedFuture(AdminReply.ofRefusal(
+                    "voterCount %d is neither 3 nor the %d replicas with which the primary, replica %d, has started"
+                            .formatted(voterCount, listedCount, options.replicaId())));
+        }
+        return submitter
+                .submitCommand(request.origin(), Optional.of(key), new Command.RecordVoterChange(voterCount))
+                .thenCompose(record -> record.outcome() == Outcome.DONE
+                        ? control.changeVoters(voterCount)
+                                .thenApply(reply ->
+                                        reply.isAccepted() ? record : AdminReply.ofUnknownOutcome(reply.message()))
+                        : completedFuture(record));
     }
 
     private CompletableFuture<AdminReply> forceJoin(AdminRequest.ForceJoin request, KeyIdentity key) {

@@ -56,6 +56,9 @@ public interface GatewayControl {
     /** Calls {@link com.rakestone.replication.Replica#setPeerAddress}. An accepted move completes after its sync. */
     CompletableFuture<CommandReply> setPeerAddress(int peerId, Address address);
 
+    /** Calls {@link com.rakestone.replication.Replica#changeVoters} on the replication thread. */
+    CompletableFuture<CommandReply> changeVoters(int voterCount);
+
     /** Calls {@link com.rakestone.replication.Replica#archiveJournal} on the replication thread. */
     CompletableFuture<CommandReply> archiveJournal(long index);
 }

@@ -133,6 +133,11 @@ final class FakeGateway implements GatewayControl, DecodedOutput {
     }
 
     @Override
+    public CompletableFuture<CommandReply> changeVoters(int voterCount) {
+        return CompletableFuture.completedFuture(replicaReply);
+    }
+
+    @Override
     public CompletableFuture<CommandReply> archiveJournal(long index) {
         return CompletableFuture.completedFuture(replicaReply);
     }

@@ -80,6 +80,9 @@ public final class ClusterOptions {
     /** Whether a FIX venue with new numbers answers a Logon with a higher number by a Logout, not a ResendRequest. */
     public boolean requiresNumberOneAfterReset;
 
+    /** Whether the operator changes a group of five replicas between three and five voters. */
+    public boolean changesVoters;
+
     public int strategyStageCount = 1;
     public int venueStageCount = 1;
     public long snapshotIntervalEntries = 1_000_000;

@@ -152,7 +152,7 @@ public final class FaultInjector implements ClusterListener {
     private List<FaultTarget> listSimultaneousTargets(FaultTarget first) {
         ReplicaGroup group = first.getGroup();
         List<GatewayNode> spareVoters = new ArrayList<>(group.listVoters());
-        int addedCount = spareVoters.size() / 2 - (spareVoters.remove(first.gateway()) ? 1 : 0);
+        int addedCount = model.getMaxFaultCount(spareVoters) - (spareVoters.remove(first.gateway()) ? 1 : 0);
         List<GatewayNode> added = new ArrayList<>(group.listPeers(first.gateway()).stream()
                 .filter(GatewayNode::isLearner)
                 .toList());

@@ -67,6 +67,11 @@ public final class FaultModel {
         return true;
     }
 
+    /** A group that changes its voters may have three at any time. */
+    int getMaxFaultCount(List<GatewayNode> voters) {
+        return cluster.getOptions().changesVoters ? 1 : voters.size() / 2;
+    }
+
     boolean allowsOverlappingCrashes() {
         return !isMemoryDurability;
     }
@@ -87,7 +92,7 @@ public final class FaultModel {
         List<GatewayNode> faultyPeers = voters.stream()
                 .filter(voter -> !voter.equals(gateway) && faultyReplicas.contains(voter) && !hasRecovered(voter))
                 .toList();
-        if (faultyPeers.size() >= voters.size() / 2) {
+        if (faultyPeers.size() >= getMaxFaultCount(voters)) {
             return false;
         }
         faultyReplicas.removeIf(replica -> voters.contains(replica) && !faultyPeers.contains(replica));

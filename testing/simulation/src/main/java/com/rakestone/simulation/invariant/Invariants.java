@@ -25,7 +25,8 @@ public final class Invariants {
         history = new HistoryCheck(cluster, resets, executions);
         invariants = new ArrayList<>();
         for (ReplicaGroup group : cluster.getGroups()) {
-            invariants.add(new TwoCopies(group, cluster.getConfiguration().durability()));
+            invariants.add(
+                    new TwoCopies(group, cluster.getConfiguration().durability(), cluster.getOptions().changesVoters));
             invariants.add(new EpochSafety(group));
             invariants.add(new EqualDigests(group));
             invariants.add(new EqualJournals(group));

@@ -70,6 +70,7 @@ final class TwoCopies implements Invariant {
 
     private final ReplicaGroup group;
     private final Durability durability;
+    private final boolean changesVoters;
     private final Map<LogPosition, Set<Node>> holdersByPosition = new HashMap<>();
     private final BitSet copiedIndexes = new BitSet();
     private final LongHashSet copiedClientOrderIds = new LongHashSet();
@@ -78,7 +79,8 @@ final class TwoCopies implements Invariant {
     private final Map<Long, Long> initialCommitIndexesByEpoch = new HashMap<>();
     private long highestCopiedEpoch;
 
-    TwoCopies(ReplicaGroup group, Durability durability) {
+    TwoCopies(ReplicaGroup group, Durability durability, boolean changesVoters) {
+        this.changesVoters = changesVoters;
         this.group = group;
         this.durability = durability;
     }
@@ -153,7 +155,7 @@ final class TwoCopies implements Invariant {
         }
         Set<Node> holders = holdersByPosition.computeIfAbsent(
                 new LogPosition(batch.getEpoch(), batch.getFirstIndex()), position -> new HashSet<>());
-        if (!holders.add(holder) || holders.size() <= group.listVoters().size() / 2) {
+        if (!holders.add(holder) || !isMajority(holders)) {
             return;
         }
         copiedIndexes.set((int) batch.getFirstIndex(), (int) batch.getLastIndex() + 1);
@@ -166,6 +168,19 @@ final class TwoCopies implements Invariant {
                 copiedClientOrderIds.add(buffer.getLong(offset + Frame.HEADER_LENGTH));
             }
         }
+    }
+
+    /** A majority of four voters is one of five too. */
+    private boolean isMajority(Set<Node> holders) {
+        return holders.size() > group.listVoters().size() / 2
+                || (changesVoters
+                        && holders.stream()
+                                        .filter(holder -> ((GatewayNode) holder)
+                                                        .getIdentity()
+                                                        .replicaId()
+                                                < 3)
+                                        .count()
+                                >= 2);
     }
 
     private AssertionError createViolation(WireFrame frame, String subject) {

@@ -1,5 +1,6 @@
 package com.rakestone.simulation.operator;
 
+import com.rakestone.admin.GroupResult;
 import com.rakestone.engine.api.Command;
 import com.rakestone.protocol.reference.AccountLimits;
 import com.rakestone.simulation.cluster.Operator;
@@ -97,6 +98,9 @@ public final class RandomOperator {
                 runOperation(Choices.pickElement(
                         random, isOpen || random.nextInt(3) == 0 ? enabledOperations : CLOSED_DAY_OPERATIONS));
             }
+            if (cluster.getOptions().changesVoters && random.nextBoolean()) {
+                changeVoters();
+            }
             if (importsStatements) {
                 cluster.getVenues().stream()
                         .filter(VenueNode::isFix)
@@ -130,6 +134,14 @@ public final class RandomOperator {
     public void closeLastDay() {
         days.closeDay();
         days.awaitClosedDay();
+    }
+
+    private void changeVoters() {
+        int groupId = Choices.pickElement(random, cluster.getGroups()).id();
+        int voterCount = random.nextBoolean() ? 3 : 5;
+        LOG.info("Operator: change group {} to {} voters", groupId, voterCount);
+        GroupResult result = cluster.getOperator().getClient().changeVoters(groupId, voterCount, HANDOVER_TIMEOUT);
+        counter.accept("CHANGE_TO_" + voterCount + "_VOTERS_" + result.outcome());
     }
 
     private void runOperation(Operation operation) {
