@@ -117,6 +117,7 @@ All are from builds up to 0.3.0, at up to 200,000 requests/s. None lost or repea
 ## Gaps in the checks
 
 - Random FIX seeds have no lost ledger, and their venue refuses a delayed reset. The simulator runs without TLS.
+- Random FIX seeds state cutoffs, but 240 of them miss both mutations `cutoff-*`, with an unchanged run hash. Directed tests detect them, and `PositionLoadScenarioTest` covers each layout.
 - The [procedure runs](../testing/simulation/README.md#procedure-runs) avoid the known issues and the restore of a group that has gained an account, have only crashes and connection resets as faults, and do not use the history checker.
 - The history checker keeps the lower band and rate, omits a detached venue's orders until the next day, and skips the open notional after a position load.
   The comparison with the venues' books covers quantities and filled notional there, but no limit. It skips the filled notional after a lost ledger.
