@@ -11,25 +11,26 @@ import java.util.stream.Collectors;
 final class PermissionNotifier {
     private final int strategyId;
     private final FrameOutbox outbox;
+    private final PermissionIndex index;
     private final Set<Permission> sentPermissions = new HashSet<>();
+    private List<Permission> examinedPermissions = List.of();
 
-    PermissionNotifier(int strategyId, FrameOutbox outbox) {
+    PermissionNotifier(int strategyId, FrameOutbox outbox, PermissionIndex index) {
         this.strategyId = strategyId;
         this.outbox = outbox;
+        this.index = index;
     }
 
+    @SuppressWarnings("ReferenceEquality") // Each change publishes a new list.
     void sendNewPermissions(List<Permission> permissions) {
-        Set<String> ownAccounts = permissions.stream()
-                .filter(permission -> permission.strategyId() == strategyId)
-                .map(Permission::account)
-                .collect(Collectors.toSet());
-        for (Permission permission : permissions) {
-            String account = permission.account();
-            if ((account.isEmpty() || ownAccounts.contains(account)) && sentPermissions.add(permission)) {
-                outbox.sendVersion4Message(
-                        new PermissionNoticeEncoder(),
-                        notice -> notice.account(account).strategyId(permission.strategyId()));
-            }
+        if (permissions == examinedPermissions) {
+            return;
         }
+        examinedPermissions = permissions;
+        index.streamSharedPermissions(permissions, strategyId)
+                .filter(sentPermissions::add)
+                .forEach(permission -> outbox.sendVersion4Message(
+                        new PermissionNoticeEncoder(),
+                        notice -> notice.account(permission.account()).strategyId(permission.strategyId())));
     }
 }

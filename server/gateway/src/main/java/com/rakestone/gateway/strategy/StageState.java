@@ -25,6 +25,7 @@ final class StageState {
     final Request request = new Request();
 
     final ObserverPermits observerPermits = new ObserverPermits();
+    final PermissionIndex permissionIndex = new PermissionIndex();
 
     /** The sessions whose socket has become readable. */
     final ReadyQueue<StrategySession> inputQueue = new ReadyQueue<>();

@@ -424,7 +424,7 @@ final class StrategySession implements FrameHandler, AutoCloseable {
             if (isObserving && request.flags().executionHistory()) {
                 announceTradingDay();
             } else if (getRole() == Role.OBSERVER) {
-                permissionNotifier = new PermissionNotifier(getStrategyId(), outbox);
+                permissionNotifier = new PermissionNotifier(getStrategyId(), outbox, stage.permissionIndex);
                 permissionNotifier.sendNewPermissions(
                         stage.context.referenceData().get().permissions());
             }
