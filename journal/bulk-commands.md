@@ -137,9 +137,11 @@ quotes on one FIX session, 13,519 of the next 28,000 orders were denied as too o
 | An index of the covered orders by position, built at the first new order | No wait, but one entry would visit every order, and it needs 4 bytes for each order row. |
 | **One search of the strategy's orders for all held requests, which cancels those that they cross** | Built, as `CrossingOrders`. A step visits 65,536 orders. A request waits for the running search and its own. |
 
+The same run then denied nothing, and its longest wait was 164 ms. That was one run, on 7 quiet CPUs.
+
 A replace is now held too. An order that passed used to have no covered order on the other side, and now it may be moved across one.
 
 ## Many bulk cancels at once
 
-A tick served one strategy, so the cancel-on-disconnect of 600 strategies with 100 orders each took 3.4 s. A tick now continues with the next strategy until one needs a further step.
+A tick served one strategy, so the cancel-on-disconnect of 600 strategies with 100 orders each took 3.4 s. A tick now continues with the next strategy until one needs a further step, and one run on a quieter host took 265 ms.
 Each logon and disconnection also scanned all strategies for the earliest grace period. The stored time is now only a lower bound, at the price of one needless tick.

@@ -27,8 +27,7 @@ With 600 strategies, change 5 was worse than no change. In three alternating pai
 only the new build denied orders, in two runs. Two simultaneous pairs showed why. The median `ingress` was 20 and 21 ms, against 3.2 and 6.6 for the build before change 1, while the other stages were alike.
 A cycle took about 3 ms with either, mostly for writes and the engine stage, so 64 reads made a round of the connections last eight cycles. (In the second pair, the old build then handed over three times.)
 
-The limits are now 512 reads and 768 requests. **These values are not measured:** in the runs that should have compared 256 and 1,024 reads, the primary got under 0.7 of a core, and all were overloaded.
-Repeat the workloads of 600 and 2,000 strategies on a quiet host.
+The limits became 512 reads and 768 requests, without a measurement. [On a quiet host](#on-a-quiet-host) they were not the cause.
 
 ## Why each was needed
 
@@ -49,11 +48,56 @@ whose CA is retired becomes readable without an event. Each tick therefore queue
 
 ## What remains
 
-- The protocol requires a heartbeat every 50 ms in each direction, on the connection to each replica. For 2,000 strategies that is 80,000 system calls a second, and it took
-  0.6 to 0.8 cores of a standby. Only a new protocol version can lower that, for example with rare heartbeats to standbys.
-- Refused clients dial again, which took 0.4 to 0.7 cores of each standby's relay and acceptor threads during an overload.
+- Clients of release 0.4.0 still exchange a heartbeat every 50 ms with each replica, so one thread does not carry 2,000 of them.
+- With 2,000 strategies the one order-path thread is always busy, and the median wait is 72 ms. Socket writes grow to fill it. More cores give the strategies their own threads.
 - Each stage still passes over all of its connections once in 25 ms, and the acceptor over its pending handshakes, at most 1,024, in each of its cycles.
-- The seeded simulator has four strategies, so only unit tests reach the limits of a cycle and `RelayLimit`.
+- The seeded simulator has four strategies, so only unit tests reach the limits of a cycle and `RelayLimit`, and one scenario the heartbeat extension.
+
+## On a quiet host
+
+100,000 requests/s for 15 s, on 14 vCPUs of an AMD EPYC host, which gives each gateway one order-path thread. Two runs shared the host and its disk, on separate CPUs. Each row is one run.
+Steal was under 100 ms/s unless it is stated.
+
+| Strategies | Build | Reads in a cycle | p50 / p99 to the venue, ms | Longest wait, ms | Denied as too old |
+|---|---|---|---|---|---|
+| 600 | Change 5 | 128 | 45 / 610 | 1,372 | 238,529 |
+| | | 512 | 285 / 986 | 2,950 | 358,983 |
+| | | 4,096, and as many requests | 506 / 1,239 | 13,124 | 403,522 |
+| | 6 | 512 | 40 / 102 | 138 | 0 |
+| | **6 and 7** | **256** | **18 / 57** | **106** | **0** |
+| 2,000 | Change 5 | 128; steal 1,600 | 1,781 / 4,640 | 22,901 | 571,897 |
+| | | 512 | 2,253 / 4,289 | 21,570 | 549,505 |
+| | | 4,096, and as many requests; steal 1,600 | 1,531 / 22,780 | 28,685 | 589,751 |
+| | 6 | 128; steal 270 | 508 / 4,823 | 18,456 | 530,850 |
+| | | 512 | 442 / 2,382 | 11,739 | 327,019 |
+| | | 512, and nearly twice the writes; steal 270 | 500 / 3,510 | 16,920 | 489,033 |
+| | 6 and 7 | 128; steal 1,400 | 128 / 351 | 450 | 0 |
+| | | **256** | **72 / 211** | **332** | **0** |
+| | | 1,024; steal 1,400 | 136 / 443 | 1,597 | 59,813 |
+
+**Wrong guess: the limits of the reads decide it.** No value carried even 600 strategies. The longest stage was the apply queue, at 232 and 2,084 ms.
+
+**6. The later stages get time, not a count.** A duty cycle took 10 to 30 ms, and the event stage took 1,024 records in each: 50,000 requests/s at best. The engine stage then stood behind it, which
+lowered the in-flight limit too. The event stage now takes up to 16,384, and the engine stage one entry for each 500 ns that the thread has spent elsewhere (`TimeShare`). The apply queue fell to 0.2 and 0.4 ms.
+The load generator also stopped polling its idle clients, which took it from 4.8 to 2.9 cores with 600 strategies.
+
+**7. Heartbeats are rarer on a thread with many connections.** With 2,000 strategies a standby's order path took 0.9 cores without a request, and its relay as much. In a profile of an overloaded
+primary, socket writes were about 45% of the thread's stages, and the ticks' `ioctl` 9%. These went in together, and were not measured apart:
+
+- `HeartbeatExtension` adds 50 ms for each 256 connections, up to 200 ms, to both ends' intervals and to the client's timeouts. Below 256 nothing changes. The standbys fell to 0.47 and 0.19 cores.
+- A client whose crowded replica is only slow no longer dials its relays every 400 ms.
+- A tick asks the socket for its unread bytes only if the client states no creation times.
+
+| Other option | Assessment |
+|---|---|
+| Rare heartbeats to the standbys only | Not built. The primary's thread is the limit. |
+| A longer interval for everyone | Not built. It would delay every client's change of path by 200 ms. |
+
+## A logon's cost in the state machine
+
+Each logon with an order cache scanned all permissions. With 600 strategies of 400 accounts, another strategy waited 8,002 ms in a takeover on 7 busy CPUs, and 1,416 of its orders were denied. A topology inserts each
+strategy's rows together, so the index is one range for each strategy, where a list would have cost 1 MiB. The wait was then 301 ms without a denial, in one run on 7 quiet CPUs. All replicas still encode the 240,000 notices.
+The events of a session's outage and the notices to observer keys had the same scan.
 
 ## The slowest 1% before the primary reads it
 

@@ -16,6 +16,8 @@ Only the last was built.
 | Count the references to a row | Limits, staged files, detached orders and positions in doubt all store row numbers, and each would have to release its own. |
 | **An order that needs a row deletes unused ones, from 13/16 of the capacity** | Below that, and for an order whose row exists, it costs one comparison. |
 
+The same run then had no denial.
+
 ## Why a deleted row has no reference
 
 - A row is reclaimable only if an order added it. Every other user gets its row from `findOrAddPosition`, which keeps it for the day. So do the rows of an upgraded state.

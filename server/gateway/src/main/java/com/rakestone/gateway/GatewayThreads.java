@@ -138,8 +138,9 @@ final class GatewayThreads implements StageThreads, AutoCloseable {
         if (threadCount == 1) {
             return;
         }
-        ThreadScaler scaler =
-                new ThreadScaler(threadCount, () -> channels.areOrdersExpected(stage), SystemNanoClock.INSTANCE);
+        // A low load merges every thread anyway. The burst that ends it must not wait a window for all but the first.
+        ThreadScaler scaler = new ThreadScaler(
+                threadCount, () -> channels.areOrdersExpected(stage) && !monitor.isLoadLow(), SystemNanoClock.INSTANCE);
         agents.replaceAll(agent -> agent.stage() == stage
                 ? new StageAgent(
                         stage, agent.instanceIndex(), scaler.createTimedAgent(agent.instanceIndex(), agent.agent()))

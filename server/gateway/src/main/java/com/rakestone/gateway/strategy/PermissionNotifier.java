@@ -5,7 +5,6 @@ import com.rakestone.protocol.sbe.PermissionNoticeEncoder;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Collectors;
 
 /** Tells an observer key which strategies may have events of its strategy's accounts, so that a drop copy omits none. */
 final class PermissionNotifier {
