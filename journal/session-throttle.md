@@ -2,10 +2,10 @@
 
 ## Keeping every second within it
 
-The sender paced requests evenly, at 97% of the throttle. The test venues have a token bucket of one second's allowance, which hid two faults. A check of a sliding second at the simulated venue showed them:
+The sender paced requests evenly, at 97% of the throttle. The test venues have a token bucket of one second's allowance, which hid two faults. The simulator's FIX venue now checks every sliding second.
 
 - Session messages and gap fills were not counted. A halt turned a quarter of a second's requests into gap fills, which left at once.
-- Even sending is not even arrival. A path that stalls for 400 ms delivers the whole window of unconfirmed requests at once, and the following second then has about 125% of the throttle.
+- Even sending is not even arrival. A path that stalls for 400 ms delivers the whole window of unconfirmed requests at once, and the following second then has up to 125% of the throttle.
 
 | Option | Outcome |
 |---|---|
@@ -26,7 +26,7 @@ A new primary lacks the confirmation times.
 
 ## Sharing it
 
-A session had one queue. A kill of 500,000 orders delayed another strategy's cancels by 3.8 s and ended 1,834 of its orders unsent, on a session without a throttle. At 500 requests/s, a kill of 6,000 orders denied everyone for 12 s.
+A session had one queue. A kill of 500,000 orders delayed another strategy's cancels by 3.8 s and ended 1,834 of its orders unsent, on a session without a throttle.
 
 | Option | Outcome |
 |---|---|
@@ -49,4 +49,4 @@ The tables raised the heap estimate by 46 MiB at 40 FIX sessions, and the defaul
 | 7 CPUs of a shared host, QuickFIX/J | The other strategy's longest wait | Its orders that never arrived |
 |---|---|---|
 | Release 0.4.0 | 2.7 to 5.0 s | 1,834 |
-| With the backlog | 182 ms | 0 |
+| With the backlog, two runs at load averages of 14 and over 30 | 182 and 191 ms | 0 |
