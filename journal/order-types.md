@@ -63,9 +63,22 @@ The state machine checks each standard group's count. A venue that takes a messa
 
 Cancels have no extra fields. A detached or restored order is canceled after its row is gone, and a cancel that needed them would then fail.
 
+## The cost to a plain order
+
+Its journal entry, its row and its ack keep their bytes. `EngineBenchmark.applyBatch` with `oldOrderPercent=10` and only plain orders gave these times for each entry, in ns.
+The commits alternated on three CPUs of a shared machine, at a load average of 12 to 34. The runs show no change, and cannot resolve one below about 20%.
+An order with a type or extra fields was not measured, and neither was the FIX encoder.
+
+| Change | Before | After |
+|---|---|---|
+| Order types (c7350e5b) | 342, 369, 399 | 321, 313, 403 |
+| Extra fields (53f8d430) | 330, 317, 436 | 339, 323, 358 |
+
 ## What went wrong
 
 - The checker first took the protection price when it read the ack. It can read a ledger ahead of the events, so 17 of 40 seeds failed with a false mismatch.
+- An order with extra fields did not fit the smallest block of a strategy's backlog, which the simulator uses. The first version let it wait in the socket, and a cancel then waited behind it
+  for over 400 ms (seed 2). The smallest block now has 512 bytes.
 - A venue restates a pegged order whenever the quote moves. The existing rule would have lowered the order's price at the first restatement,
   and raised a venue break when it moved back.
 - Self-trade prevention left out every order that is not `DAY`. That is wrong for an auction, and for an `IOC` that waits for its trigger.
