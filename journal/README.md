@@ -43,6 +43,7 @@ Each entry gives the problem, the options with their measurements, and what fail
 - [Engine table layout](engine-table-layout.md)
 - [One definition of an order's optional terms](order-terms.md)
 - [What bounds a market or stop order](order-types.md)
+- [Each symbol's own decimals](symbol-scales.md)
 - [Open notional and the reduce-only mode](open-notional.md)
 - [Limits of strategies and of the firm, and the breaker](strategy-limits.md)
 - [Multipliers and exchange rates](valuations.md)
