@@ -2,6 +2,7 @@ package com.rakestone.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.rakestone.engine.api.EngineSummary;
 import com.rakestone.engine.upgrade.Conversions;
 import com.rakestone.legacy.v4.GoldenJournal;
 import com.rakestone.legacy.v4.GoldenJournal.Step;
@@ -47,12 +48,30 @@ class PlainAnswerTest {
                 assertThat(replays.get(0).applyStep(convertToRun(step)))
                         .as("outputs at index %d", step.index())
                         .isEqualTo(replays.get(1).applyStep(step));
+                assertThat(describeState(replays.get(0).engine.getLiveEngine()))
+                        .as("state at index %d", step.index())
+                        .isEqualTo(describeState(replays.get(1).engine.getLiveEngine()));
             }
         }
     }
 
     static Stream<String> listFixJournalNames() throws IOException {
         return GoldenJournal.listNamesOfVersion(Versions.V4).filter(name -> name.contains("fix"));
+    }
+
+    /** The digests differ, because only the general path stores the rows of an implied request. */
+    private static List<Object> describeState(Engine engine) {
+        EngineSummary summary = engine.getSummary();
+        return List.of(
+                summary.openOrderCount(),
+                summary.counters(),
+                summary.sessions(),
+                summary.halts(),
+                summary.alarms(),
+                engine.getNextTimerNs(),
+                engine.getExposures().stream()
+                        .map(exposure -> engine.getExposure(exposure.account()))
+                        .toList());
     }
 
     private Step convertToRun(Step step) {
