@@ -57,7 +57,6 @@ final class TakeoverLog {
         private final long inDoubtCount;
         private final long servingTimeNs = clock.nanoTime();
         private final long servingWallClockTimeNs = wallClock.nanoTime();
-        private volatile boolean isComplete;
         private int remainingStageCount;
         private long resentCount;
 
@@ -70,14 +69,8 @@ final class TakeoverLog {
         synchronized void onStageReconciled(long stageResentCount) {
             resentCount += stageResentCount;
             if (--remainingStageCount == 0) {
-                isComplete = true;
                 addReport(createReport());
             }
-        }
-
-        /** Returns whether every session is sending or down. */
-        boolean isComplete() {
-            return isComplete;
         }
 
         private TakeoverReport createReport() {

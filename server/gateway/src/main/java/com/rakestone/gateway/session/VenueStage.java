@@ -135,7 +135,6 @@ public final class VenueStage implements Agent, AutoCloseable {
         context.entries().setEpoch(epoch);
         for (ScheduledSession scheduled : sessionsById.values()) {
             scheduled.session.setServingEpoch(epoch);
-            scheduled.backlogHold.setTakeover(measurement);
             scheduled.sendEntry.markReady();
         }
         takeover = measurement;
@@ -240,7 +239,6 @@ public final class VenueStage implements Agent, AutoCloseable {
         private final ReadyQueue<ScheduledSession>.Entry sendEntry = sendQueue.createEntry(this);
         private final ReadyQueue<ScheduledSession>.Entry receiveEntry = receiveQueue.createEntry(this);
         private final DeadlineQueue.Timer timer = deadlines.createTimer(sendEntry::markReady);
-        private final BacklogHold backlogHold = new BacklogHold();
         private final VenueSession session;
         private boolean isReachable;
         private boolean isRefused;
@@ -268,10 +266,8 @@ public final class VenueStage implements Agent, AutoCloseable {
 
         int sendRequests(long nowNs) {
             session.pollConnection(nowNs);
-            boolean isSendDue = session.pacer.isSendDue(nowNs) && !backlogHold.pollHold(session.adapter, nowNs);
-            int sentCount = isSendDue ? session.adapter.sendRequests(nowNs) : 0;
+            int sentCount = session.pacer.isSendDue(nowNs) ? session.adapter.sendRequests(nowNs) : 0;
             if (sentCount > 0) {
-                backlogHold.recordRequests(sentCount);
                 session.pacer.onSend(sentCount, channels.strategies().getExcessLatencyNs(), nowNs);
                 sendEntry.markReady();
             }

@@ -7,8 +7,6 @@ import com.rakestone.config.VenueProtocolName;
 import com.rakestone.gateway.pipeline.PipelineFixture;
 import com.rakestone.gateway.pipeline.StageChannels;
 import com.rakestone.protocol.sbe.Role;
-import com.rakestone.replication.Detection;
-import com.rakestone.replication.Takeover;
 import com.rakestone.transport.Principal;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -24,8 +22,6 @@ import org.junit.jupiter.api.Test;
 
 class VenueStagesTest {
     private static final int SESSION_COUNT = 512;
-    private static final int REQUESTS_PER_WRITE = 256;
-    private static final Takeover TAKEOVER = new Takeover(1, 1, new Detection("test", false, 0, 0), 0, 0);
 
     private final PipelineFixture environment = new PipelineFixture();
     private final StageChannels channels = StageChannels.create(1, 3, 4096, 4096, (stage, index) -> () -> {});
@@ -119,37 +115,6 @@ class VenueStagesTest {
         assertThat(channels.venues().watchdogProgress().consumeProgress()).isTrue();
     }
 
-    @Test
-    void backlogWaitsUntilTheOtherSessionsOfATakeoverAreSending() {
-        FakeAdapter first = openFirstSessionOfTakeover();
-        runCycles(10);
-        assertThat(first.sentCount).isEqualTo(BacklogHold.UNHELD_REQUEST_COUNT);
-
-        adapters.get(2).phase = VenueAdapter.Phase.SENDING;
-        runCycles(2);
-
-        assertThat(first.sentCount).isGreaterThan(BacklogHold.UNHELD_REQUEST_COUNT);
-    }
-
-    @Test
-    void sessionThatNeverOpensDelaysABacklogOnlyBriefly() {
-        FakeAdapter first = openFirstSessionOfTakeover();
-
-        runCycles((int) TimeUnit.NANOSECONDS.toMillis(BacklogHold.MAX_DURATION_NS) + 2);
-
-        assertThat(first.sentCount).isGreaterThan(BacklogHold.UNHELD_REQUEST_COUNT);
-    }
-
-    /** The two sessions belong to different stages. */
-    private FakeAdapter openFirstSessionOfTakeover() {
-        setSessionCount(2);
-        stages.sendTakeover(TAKEOVER, 0);
-        FakeAdapter first = adapters.get(1);
-        first.phase = VenueAdapter.Phase.SENDING;
-        first.pollDelayNs = 0;
-        return first;
-    }
-
     private void setSessionCount(int sessionCount) {
         var credential = PipelineFixture.SECRET.deriveCredential(new Principal(Role.VENUE_TRADE, 1, 1));
         stages.sendSessions(IntStream.rangeClosed(1, sessionCount)
@@ -174,8 +139,6 @@ class VenueStagesTest {
         private long pollDelayNs = Long.MAX_VALUE;
         private boolean isFlooding;
         private int fullReadCount;
-        private Phase phase = Phase.CONNECTING;
-        private int sentCount;
 
         FakeAdapter(int sessionId) {
             this.sessionId = sessionId;
@@ -194,9 +157,7 @@ class VenueStagesTest {
 
         @Override
         public int sendRequests(long nowNs) {
-            int count = phase == Phase.SENDING ? REQUESTS_PER_WRITE : 0;
-            sentCount += count;
-            return count;
+            return 0;
         }
 
         @Override
@@ -217,7 +178,7 @@ class VenueStagesTest {
 
         @Override
         public Phase getPhase() {
-            return phase;
+            return Phase.CONNECTING;
         }
 
         @Override
