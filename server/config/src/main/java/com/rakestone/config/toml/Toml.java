@@ -45,7 +45,12 @@ public final class Toml {
     }
 
     public static void write(Path file, Record root) {
-        TextFiles.write(file, RecordFormatter.format(root, getDirectory(file)));
+        TextFiles.write(file, format(root, getDirectory(file)));
+    }
+
+    /** Returns the text of a file in {@code directory}, to which its paths are relative. */
+    public static String format(Record root, Path directory) {
+        return RecordFormatter.format(root, directory.toAbsolutePath().normalize());
     }
 
     /** Sets {@code key} in the section at {@code jsonPointer}, and keeps the file's other lines and comments. */

@@ -3,6 +3,8 @@ package com.rakestone.gateway.adapters.fix;
 import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.config.InvalidInputException;
 import com.rakestone.config.SessionConfiguration;
+import com.rakestone.config.TextFiles;
+import com.rakestone.config.toml.Toml;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.DirectoryStream;
@@ -38,10 +40,11 @@ public final class SavedSessions {
     }
 
     public void saveSessions(IntPredicate isSelectedId) {
+        String text = Toml.format(configuration, directory);
         try {
             listFixSessions(configuration).stream()
                     .filter(session -> isSelectedId.test(session.id()))
-                    .forEach(session -> configuration.write(getFile(session)));
+                    .forEach(session -> TextFiles.write(getFile(session), text));
         } catch (UncheckedIOException failure) {
             LOG.warn("The settings of the FIX sessions are not saved: {}", failure.getMessage());
         }
