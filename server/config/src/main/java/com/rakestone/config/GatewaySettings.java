@@ -37,7 +37,8 @@ import java.util.Optional;
  *     two disks and every venue agree. Off by default because an old copy of a disk that lacks only entries that no
  *     venue has seen passes those checks. Turn it on if disks are never rolled back (journal/forced-join.md)
  * @param killFrozenPrimary in a group with a FIX session and disk durability, a child process kills a primary that has
- *     had no runnable thread for 250 ms, which frees its logons seconds earlier (journal/bugs/fix-frozen-primary.md)
+ *     had no runnable thread for 150 or 250 ms, which frees its logons seconds earlier
+ *     (journal/bugs/fix-frozen-primary.md)
  * @param watchdogTimeoutMs that child process instead kills a primary that stalls this long for any cause. 0 by default,
  *     because a lack of CPU then costs a restart. Set 250 if the gateway has its own CPUs (journal/fix-adapter.md)
  * @param witnessDirectory a tmpfs directory, outside every data directory

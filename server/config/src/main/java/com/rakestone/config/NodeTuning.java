@@ -22,6 +22,11 @@ public record NodeTuning(GatewaySettings settings, int coreCount, int hostCoreCo
     /** A thread that shares its core can wait several time slices, which must not look like a failure. */
     private static final Duration SHARED_CORE_FAILURE_TIMEOUT = Duration.ofMillis(200);
 
+    /** Two and a half failure timeouts, so the standbys have replaced a primary well before it is killed. */
+    private static final Duration FREEZE_TIMEOUT = Duration.ofMillis(150);
+
+    private static final Duration MAX_FREEZE_TIMEOUT = Duration.ofMillis(250);
+
     private static final Duration WARM_UP_DURATION = Duration.ofSeconds(8);
 
     /** At the peak rate this lasts until the second snapshot, after which segments are recycled. */
@@ -65,6 +70,11 @@ public record NodeTuning(GatewaySettings settings, int coreCount, int hostCoreCo
             return Duration.ofMillis(settings.failureTimeoutMs());
         }
         return coreCount >= MIN_CORES_TO_SPIN ? FAILURE_TIMEOUT : SHARED_CORE_FAILURE_TIMEOUT;
+    }
+
+    /** Returns how long a primary may have no runnable thread before its watchdog kills it. */
+    public Duration getFreezeTimeout() {
+        return getFailureTimeout().compareTo(FAILURE_TIMEOUT) <= 0 ? FREEZE_TIMEOUT : MAX_FREEZE_TIMEOUT;
     }
 
     public Duration getWarmUpDuration() {

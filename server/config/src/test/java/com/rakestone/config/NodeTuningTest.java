@@ -27,6 +27,17 @@ class NodeTuningTest {
     }
 
     @Test
+    void frozenPrimaryIsKilledOnlyAfterTheDefaultFailureTimeout() {
+        NodeTuning sharedCore = new NodeTuning(GatewaySettings.DEFAULTS, 1);
+        NodeTuning ownCores = new NodeTuning(GatewaySettings.DEFAULTS, 8);
+
+        assertThat(sharedCore.getFreezeTimeout()).isGreaterThan(sharedCore.getFailureTimeout());
+        assertThat(ownCores.getFreezeTimeout())
+                .isGreaterThan(ownCores.getFailureTimeout().multipliedBy(2))
+                .isLessThan(sharedCore.getFreezeTimeout());
+    }
+
+    @Test
     void venueThreadCountFollowsTheCores() {
         assertThat(List.of(4, 7, 8, 16))
                 .map(coreCount -> new NodeTuning(GatewaySettings.DEFAULTS, coreCount).getVenueThreadCount())

@@ -5,6 +5,7 @@ import com.rakestone.config.FixVenueSettings;
 import com.rakestone.config.GatewaySettings;
 import com.rakestone.config.KeyDirectory;
 import com.rakestone.config.NodeTls;
+import com.rakestone.config.NodeTuning;
 import com.rakestone.config.VenueConfiguration;
 import com.rakestone.engine.table.KeyedTable;
 import com.rakestone.gateway.admin.InitialData;
@@ -42,7 +43,6 @@ public final class GatewayProcess implements AutoCloseable {
     private static final long CATCH_UP_POLL_INTERVAL_MS = 20;
     private static final Duration LIVENESS_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration ARCHIVE_OPEN_TIMEOUT = Duration.ofSeconds(1);
-    private static final Duration FREEZE_TIMEOUT = Duration.ofMillis(250);
 
     private final Gateway gateway;
     private final GatewayThreads threads;
@@ -100,7 +100,7 @@ public final class GatewayProcess implements AutoCloseable {
             monitoring.startServing();
             process.commitPositions.start();
             if (configuration.hasWatchdog(groupId)) {
-                process.startWatchdog(Duration.ofMillis(configuration.gateway().watchdogTimeoutMs()));
+                process.startWatchdog(identity.getTuning());
             }
             return process;
         } catch (RuntimeException failure) {
@@ -168,11 +168,12 @@ public final class GatewayProcess implements AutoCloseable {
         termination.complete(Optional.empty());
     }
 
-    /** With a {@code stallTimeout} of zero, only a freeze is a stall. */
-    private synchronized void startWatchdog(Duration stallTimeout) {
+    /** Without {@code watchdog_timeout_ms}, only a freeze is a stall. */
+    private synchronized void startWatchdog(NodeTuning tuning) {
+        Duration stallTimeout = Duration.ofMillis(tuning.settings().watchdogTimeoutMs());
         watchdog = new Watchdog(
                 ProcessHandle.current().pid(),
-                stallTimeout.isZero() ? FREEZE_TIMEOUT : stallTimeout,
+                stallTimeout.isZero() ? tuning.getFreezeTimeout() : stallTimeout,
                 !stallTimeout.isZero(),
                 gateway.getChannels().venues().watchdogProgress(),
                 new ReplaceablePrimary(
