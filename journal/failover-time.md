@@ -192,3 +192,64 @@ pinning the successor's order path at the start of the election; its threads sle
 
 Crashes ran only on a machine with a load average of 37 and 22 ms/s of steal: 54, 96 and 246 ms, of which detection took a median of 35. That run's ten handovers
 cost 29 to 236 ms, and its one freeze 108.
+
+## Over FIX
+
+The targets at 200,000 requests/s with a million working orders are 500 ms for a freeze, 100 ms for a crash, and one second for `STALL_THEN_PAUSE`. **Only the first is met.**
+
+Every run is `bench --rate 200000 --working-orders 1000000 --strategy-processes 60 --venue-protocol fix --fix-acceptor lean` for 12 to 34 s, on a 32-vCPU host that ran nothing else. The first fault came
+after 10 to 13 s. Temporary log records gave each session's phases. The rows are successive builds, which also differ in unrelated changes.
+
+### A freeze
+
+Times are in ms from the freeze, by run. The old primary's sockets close when the watchdog has killed it, and until then the venue refuses each logon.
+
+| Build | Steal, ms/s | Sockets closed | Last session open | Longest wait |
+|---|---|---|---|---|
+| Before; the third replica still replayed. Two of the runs had other trap limits. | 1,927; 743; 2,730; 1,799 | 514; 553; not recorded twice | 1,232; 954; 1,109; 1,096 | **1,833; 981; 1,269; 1,353** |
+| The watchdog's timeout follows the clock; the second run with a profiler | 9; 25 | 320; 290 | 500; 350 | 489; 374 |
+| And a hold of 25 ms, not kept; in the first run the third replica still replayed | 2,251; 36 | 310; 325 | 440; 505 | **554; 591** |
+| **A timeout of 150 ms, without the hold** | 6,715; 1,218; 1,451 | 235; 215; 200 | 355; 345; 330 | 434; 384; 371 |
+| With a hold of 100 ms, not kept | 2,620; 2,123; 115 | 205; 245; 225 | 295; 345; 290 | 357; 422; 320 |
+
+No run after the first row refused an order; those of the first refused 45,000 to 126,000. The last two rows alternated.
+
+- **The watchdog took twice its timeout.** It counted ten ticks of 25 ms, and after each it read the state of every thread in bash. That took 2.5 ms for 25 threads on a
+  busy machine, and a gateway on 32 cores has several times as many. It now ends the timeout by `/proc/uptime`, once half of the ticks have passed, so a pause of the whole host still kills nothing.
+- **Its timeout is 150 ms where the failure timeout is 60.** The standbys have replaced the primary by then, and the backlog is a third shorter. The cost: a freeze of 150 to 250 ms now needs a restart.
+- **The first session opens about 15 ms after its connection, and the last 100 to 170 ms after it.** A recovery takes three or four round trips through the journal, and those of the later sessions wait behind the
+  backlog that the first ones have released.
+
+Commit db9dcae1 let an open session send its oldest 512 requests, and then held it for up to 25 ms while others recovered. That was too short, since assigning the backlog's slots alone keeps the engine busy for about as long.
+With 128 requests and 100 ms, the last session opened 51 to 68 ms after the median connection instead of 103 to 112, and the mean of the longest waits was 30 ms lower. **It was reverted:** the target is met without it,
+and one unreachable or distant venue would delay every other venue's cancels for those 100 ms.
+
+Not built: a logon as soon as the old primary's replication socket closes. The retries are 50 ms apart, so it would gain 25 ms on average.
+
+### A crash
+
+Eight crashes cost 97, 101, 115, 140, 147, 149, 225 and 242 ms; those of 115 and 242 had other trap limits. Nothing was changed for them.
+The run with 97 had a wait of 218 ms ten seconds later, during the restarted replica's replay.
+
+| Phase | ms | Cause |
+|---|---|---|
+| Until the sockets close | 29 to 80 | The kernel first frees the process's memory |
+| Election | 2 to 5 | |
+| Epoch start | 2 to 7; twice 61 and 115 | The successor's engine lagged. A standby's engine waited for a CPU for 20 to 40% of the time. |
+| Until the last session is open | 47 to 89 | The first is open after 7 to 18 ms, as above |
+
+### 60,000 requests in doubt
+
+| Duration of the fault, with its stall of 300 ms | Steal, ms/s | Last session open, ms | Longest wait, ms |
+|---|---|---|---|
+| 1 s, before the watchdog's changes | 98 | 1,625 | **1,923** |
+| 0.5 s | 11; 1,360 | 880; 1,000 | **1,004; 1,092** |
+
+The proxy withholds the old connection's close behind its requests, as TCP would, so no watchdog can free the logon before the fault ends. The venue then executes the 60,000 requests, and resends their reports to the
+new connection. From the end of the fault, the last session needed 380 to 630 ms. The engine's profile in that time is flat. Resent reports are not journaled in runs, which is the next thing to try.
+A fault of over about 0.9 s cannot meet the target at any speed.
+
+### The unplanned changes of epoch
+
+With FIX venues, `bench` reports how far the epoch number rose. Each replica owns every third number, so the 5 of one main job were not five elections. Three of four runs reproduced it, with the same cause:
+the primary froze while the restarted replica still replayed, that replica won the election, and it then handed over to the current standby. That was 0.27 to 1.1 s after the freeze. The main job's own logs were not kept.

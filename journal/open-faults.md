@@ -79,7 +79,7 @@ and [missed targets](missed-targets.md) has the speed targets.
 
 | Fault | Test |
 |---|---|
-| With FIX venues at 200,000 requests/s on one host, the engine has little spare capacity, so a backlog can deny orders and delay others by over one second. A freeze of the primary alone costs up to 0.93 s. [The main job](where-time-goes.md) has the runs; the test's own faults were last run on 0.4.0. | `FixPeakTest.noRequestWaitsOverOneSecond`, which runs only with `RAKESTONE_TEST_PEAK=1`, since it depends on the host. [The benchmark](bugs/fix-peak-saturates-engine.md) has the figures. |
+| With FIX venues at 200,000 requests/s on one host, the engine has little spare capacity, so a backlog can deny orders and delay others by over one second. A freeze of the primary alone costs about 0.4 s, and 1.1 s if 60,000 requests were delayed on their way to the venues. [The main job](where-time-goes.md) has the runs; the test's own faults were last run on 0.4.0. | `FixPeakTest.noRequestWaitsOverOneSecond`, which runs only with `RAKESTONE_TEST_PEAK=1`, since it depends on the host. [The benchmark](bugs/fix-peak-saturates-engine.md) has the figures. |
 | With `sequence_reset = "logon"`, a deposed primary's Logon that a FIX venue reads after the successor has traded resets the numbers. The session's orders are canceled, and new ones get `VENUE_BREAK` until `session resync`. | `FixScenarioTest.orderIsAckedAfterADelayedReset` |
 | If a FIX order ends before its replace is gap-filled, the replace is rejected only after one or two report timeouts, 2 to 4 s by default. | `LostReplaceTest.gapFilledReplaceOfAnEndedOrderIsRejectedWithinOneSecond` |
 | With under two cores for each gateway, the warm-up is off by default, and the first orders after a start can wait for seconds, as with `per-venue` on one host of 8 CPUs. | `ColdClusterTest.firstRequestsWaitUnderOneSecond`, which runs only with `RAKESTONE_TEST_SMALL_HOST=1`. [The benchmark](bugs/cold-cluster-on-small-host.md) has the figures. |

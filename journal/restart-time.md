@@ -142,3 +142,36 @@ Not built:
 | Install a peer's newer snapshot although the journal could be replayed | In the FIX run it would have skipped 5.6 million entries, and costs about 1.2 s. The replica must keep the journal for its archive, and acknowledge during the copy. |
 | Scan a snapshot in proportion to the applied entries | It bounds the snapshot's age on a saturated primary, and lowers that primary's rate meanwhile. |
 | Verify the hash in the background | The replica could answer from another group's file until then. |
+
+## Over FIX, on a host without spare CPUs
+
+The runs are those of [the takeovers over FIX](failover-time.md#over-fix). **The target of 5 s is missed.** The changes below show no gain in the whole rejoin: in runs of equal length, four replicas needed 24 to 28 s before them, and one 26 s afterwards.
+In six runs whose load ended 10 s after the restart, they needed 11.5 to 18 s, so none is known to have caught up under load.
+
+| Phase, in five of those six runs | s | On three CPUs of a shared machine, s |
+|---|---|---|
+| The JVM, its heap, the command line and the configuration | 1.2 to 1.8 | 0.7 to 0.9; 2.1 and 4.6 when pre-touching was slow |
+| Until the last segment is scanned | 0.5 to 0.8 | 0.25 |
+| Verifying the snapshot and hashing the last event file | 0.7 to 1.3 | 0.8 to 1.0 |
+| Allocating the tables and loading the snapshot | 1.2 to 1.9 | 0.9 to 1.1 |
+| Replay in its first four seconds, entries/s | 130,000 to 420,000; 260,000 arrive | |
+| Replay after the load's end, entries/s | 620,000 to 980,000 | |
+
+The sixth had no snapshot yet, and 6,700 ms/s of steal.
+
+**The replay is limited by CPU time, and above all the compilers'.** The restarted JVM shares 18 CPUs with 60 strategies, the other standby and the primary's unpinned threads, and its C2 threads waited for a CPU about as long as they ran.
+They need 4 s for about 900 methods. Four busy loops beside a replay on three CPUs reproduced the slow start: 80,000 entries a second at first, and the engine's dispatch method reached C2 again only after 5 s.
+
+| Change | Evidence | Kept |
+|---|---|---|
+| The short warm-up has the cluster's protocols; it had no FIX | The replay's first tenth took 4.1 and 4.9 µs a request instead of 5.3 to 6.7. On the crowded host, the warm-up itself gets too little CPU time to show a gain. | Yes |
+| A snapshot's scan advances by 8 rows for each applied entry | A standby's snapshot had taken 3 to 10 s, and takes 2 to 5 s. The writer's limit of 100 MiB/s accounts for over 2 s. | Yes |
+| The configuration is formatted once for all saved FIX sessions | For 16 sessions it took 0.55 s of CPU time, beside the replay's start. Not measured afterwards. | Yes |
+| The affinity library loads beside the snapshot | The first duty cycle came 0.14 to 0.35 s after the load, against 0.30 s in one run | No |
+| Whole rows are copied from a snapshot with an equal layout | Loading took 0.7 to 0.9 s against 0.7 to 1.1; the reads and the compiler dominate | No |
+| Eight compiler threads instead of four | Rejoins of 13.9, 13.3 and 11.5 s against 18.3, 13.2 and 14.7, but with less steal. Six to twelve made no clear difference on three CPUs. | No |
+| `-XX:-AOTReplayTraining`; `-XX:-TieredCompilation`; lower thresholds for C2; no load feedback | No gain beyond the noise, in one or two runs each | No |
+
+By the formula at the top, 5 s needs a start of 2 s and a replay of over a million entries a second from its first moment. The snapshot is 6 s old on average, so 10 s of traffic must be replayed.
+
+Not built: the three reads of the start in parallel, which would save up to 1 s; and a peer's snapshot on request, whose writing and transfer take about as long as the replay that it saves.

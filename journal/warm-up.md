@@ -69,3 +69,29 @@ On 2-vCPU virtual machines, alone, beside a loop of `dd conv=fsync`, or beside t
 The first six runs of the third variant all passed, which was misleading. In its failures the CPUs were saturated before any fault: 60 strategies exchange
 7,200 heartbeats a second with the replicas. The margin is still small. The first two changes apply below eight idle cores, and the demo says when its
 journals are in memory. Six more runs were lost because their directory was moved while they ran, and two were stopped.
+
+## The compiler does not explain the engine's cost
+
+Over FIX, the engine took 3.5 µs a request in a cluster and 1.5 in the microbenchmark. The suspects were the trap limits of 0, and profiles that the warm-up
+had trained on other traffic. **Both guesses were wrong.**
+
+A standby replayed one FIX journal of 4.6 million requests, with a million working orders and 16 sessions, on three CPUs of a machine with a load average of about 40.
+The figures are the engine thread's CPU time for a request, in µs, as the mean of the journal's last two quarters. The variants alternated, twice.
+
+| Before the replay | Trap limits of 0 | `PerMethodTrapLimit=1` | The JVM's defaults |
+|---|---|---|---|
+| Only the short warm-up, which had no FIX | 1.7; 2.1 | 1.8; 1.4 | 1.8; 1.7 |
+| The full warm-up of 8 s | 1.9; 1.9 | 1.8; 1.9 | 2.1; 1.7 |
+
+No variant differs by more than two runs of one variant do, and their profiles have the same shape. At 200,000 requests/s on a 32-vCPU host, with steal of 700 to 2,700 ms/s:
+
+| One run each, two with limits of 0 | Trap limits of 0 | `PerMethodTrapLimit=1` | The JVM's defaults |
+|---|---|---|---|
+| The engine's CPU time in the two replicas that did not crash first, % | 71 and 72; 69 and 73 | 66 and 71 | 66 and 69 |
+| Longest wait in the first second, ms | 32; 25 | 59 | **557** |
+| The new primary's epoch start after a crash, ms | 3; 2 | **61** | 2 |
+
+So the limits cost about 5% of the engine's time and prevent stalls of half a second, and they stay. The same compiled code takes 1.8 µs in a replay and 3.5 µs in a
+current standby, which sends nothing. The difference lies in the short batches of live traffic and in sharing physical cores; those two were not separated.
+
+Not built, since nothing was left for them to gain: `CompileCommand` directives, and a warm-up with the real cluster's mix.

@@ -58,8 +58,8 @@ The exception was the first run, whose slowest requests also spent 34 ms in the 
 ## What stands in the way
 
 - **The engine works for 56 to 87% of the time** in the short runs at this rate, which is about 3.5 µs a request, against 1.5 in the microbenchmark. It saturates below 400,000 requests/s. A restarted replica probably catches up slowly for the same reason.
-- The freeze's 0.8 to 0.9 s is nearly all takeover. It was not broken down.
-- The second run's three unplanned changes of epoch were not diagnosed.
+- The freeze's 0.8 to 0.9 s was mostly a late watchdog, which [has been fixed](failover-time.md#over-fix) since these runs.
+- The row of epoch changes is how far the epoch number rose. The second run's 5 probably [was one unplanned handover](failover-time.md#the-unplanned-changes-of-epoch).
 
 ## Worse runs on the way
 
@@ -98,7 +98,7 @@ The same host and load, without faults. Each row is one run of 15 s.
 
 The guess was that the cold plain path explained why the engine needs over twice the microbenchmark's time. It explains little of that.
 
-`PerMethodTrapLimit=0` costs more. With the default limits the engine keeps up with 400,000 requests/s once it has been compiled again, but its worst waits, of 0.3 to 1 s, are in the first seconds.
+`PerMethodTrapLimit=0` seemed to cost more, but [later runs](warm-up.md#the-compiler-does-not-explain-the-engines-cost) put it at about 5%. With the default limits the engine keeps up with 400,000 requests/s once it has been compiled again, but its worst waits, of 0.3 to 1 s, are in the first seconds.
 So the option stays until the warm-up takes every branch that real traffic takes.
 
 The engine thread's profile at 400,000 requests/s:
