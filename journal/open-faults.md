@@ -48,7 +48,7 @@ and [missed targets](missed-targets.md) has the speed targets.
 | A sell that fills above its price band can exceed `max_gross_notional`. | `OpenAdmissionIssuesTest.sellThatFillsAboveTheBandStaysWithinTheGrossLimit` |
 | An idle FIX standby session whose logon takes over 8 ms fetches its busts only after 100 times that duration, or a minute, so the position is wrong meanwhile. | `StandbySessionTest.spareOfADistantVenueFetchesItsBustsWithinASecond` |
 | After a failover or an outage, a venue can receive more than the rate limit in one second. | `OpenLimitIssuesTest.backlogForAVenueStaysWithinTheRateLimit` |
-| After a restart of the whole group, a clock that has gone back by less than the outage extends a send deadline by as much. | `StaleRequestScenarioTest.clockOffsetWithinTheOutageDoesNotChangeADeadline` |
+| After a reboot of all hosts, a clock that has gone back by less than the outage extends a send deadline by as much. | `StaleRequestScenarioTest.clockOffsetWithinARebootDoesNotChangeADeadline` |
 | If a new primary has just restarted, and its voter's clock has just jumped forward or its voter's host was suspended, the new primary's clock offset can end queued requests unsent or extend their deadline. | `StaleRequestScenarioTest.clockOffsetOfARestartedSuccessorEndsNoRequestAfterTheVotersForwardStep` |
 | A `--command-id` retry after 528,384 further commands is applied again, so a late `resume` can end a later kill. | `FormerCommandTableTest.commandIdIsRetainedBeyondTheCapacity` |
 
@@ -90,7 +90,6 @@ and [missed targets](missed-targets.md) has the speed targets.
 | While 4,096 FIX executions await a search of the history, their session is down, and its other reports wait. Only the rest of its pool takes new orders. | `HeldExecutionOverflowTest.pausedSessionWithoutASpareAcksOrders` |
 | A path that accepts TCP connections and carries nothing keeps a FIX session down for 11 s. The orders that are acked in the first 1.2 s of that silence wait as long. | `FixAdapterTest.pathThatCarriesNothingCausesAHandoverWithinOneSecond` |
 | With TLS, a gateway whose clock is beyond the expiry of a peer's certificate, but not of its own, cannot connect to that peer. | `TlsCertificateTest.nodeWhoseClockIsBeyondOnlyItsPeersCertificateAcceptsIt` |
-| After all hosts reboot, a lost primary's delayed Logon that follows a FIX venue's scheduled reset can pass for lost history. The group then waits for `confirm-restore`, and its strategies cannot resume from their sequences. | `SequencedSessionTest.delayedLogonAfterAScheduledResetAndAColdStartShowsNoLostHistory` |
 | A replay from the disk reads one page at a time, and the strategy's requests wait for its end. With the simulator's small pages and a latency of 3 ms, 18,000 FIX events take over 15 s. | `BulkCancelScenarioTest.replayAfterACancelAllAtAFixVenueDelivers1200EventsPerSecond` |
 | With one host down, a reboot of a second stops the group until the first returns or an operator runs `force-join`. | `RebootOutageScenarioTest.twoReplicasTradeAfterOneRebootsWhileTheThirdIsDown` |
 | After two or three hosts reboot, one unreachable venue blocks all trading until `accept-journal`. | `RebootOutageScenarioTest.reachableVenueTradesAfterAllHostsRebootWhileAnotherIsUnreachable` |

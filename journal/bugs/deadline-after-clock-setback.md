@@ -11,7 +11,13 @@ outage is unknown. The deadlines then move back by the longest configurable one,
 
 **Cost.** Such a takeover also ends requests that were still within their deadline.
 
-**What remains.** A clock that has gone back by less than the outage shows a shorter outage, and no other clock spans it. A build that ended every deadline at a takeover
-without a known offset passed `clockOffsetWithinTheOutageDoesNotChangeADeadline`, but canceled an acked order in `failoverEndsNoRequestInDoubt`, where no clock is wrong. It was reverted.
+**A smaller setback.** A clock that has gone back by less than the outage shows a shorter outage. The monotonic clock spans a restart of the processes, so the sync marker keeps the last batch's
+wall-clock time beside the monotonic time of its append. A primary without a measured or reported offset journals what its wall clock has lost against that (`clockOffsetWithinTheOutageDoesNotChangeADeadline`).
+The batch may have arrived late, so this bound only shortens deadlines, and never replaces the rule above.
+
+Counting deadlines in journal time alone was rejected by reasoning. That time counts at most 1.1 s of a whole group's outage, so that timeouts do not expire, and each such restart would then have to end every queued request.
+
+**What remains.** No other clock spans a reboot of all hosts (`clockOffsetWithinARebootDoesNotChangeADeadline`). A build that ended every deadline at a takeover
+without a known offset covered that, but canceled an acked order in `failoverEndsNoRequestInDoubt`, where no clock is wrong. It was reverted.
 
 **Test.** `StaleRequestScenarioTest.clockOffsetAfterARestartOfTheGroupDoesNotChangeADeadline` and `Version4LimitRulesTest.clockThatIsBehindTheJournalEndsTheEarlierDeadlines`.

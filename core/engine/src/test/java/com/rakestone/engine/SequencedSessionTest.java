@@ -43,7 +43,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The session layer: numbers, gaps, timers, days and breaks. After a first logon, the next slot and number are 3. */
 class SequencedSessionTest {
@@ -719,8 +718,20 @@ class SequencedSessionTest {
 
     /** A deposed primary's delayed Logon consumes number 1 of the venue's new numbering. */
     @Test
-    @ExpectedToFail(value = "the consumed number counts as a lost request", withExceptions = AssertionError.class)
     void delayedLogonAfterAScheduledResetAndAColdStartShowsNoLostHistory() {
+        refuseLogonsAfterAColdStart(2);
+
+        assertThat(fixture.engine.getJournalGeneration()).isZero();
+    }
+
+    @Test
+    void secondNumberAfterAScheduledResetAndAColdStartShowsLostHistory() {
+        refuseLogonsAfterAColdStart(3);
+
+        assertThat(fixture.engine.getJournalGeneration()).isPositive();
+    }
+
+    private void refuseLogonsAfterAColdStart(long expectedNumber) {
         link.resetPolicy = SequenceResetPolicy.VENUE_SCHEDULE;
         tradeOneOrder();
         openNextDay();
@@ -732,9 +743,7 @@ class SequencedSessionTest {
 
         link.connect();
         link.nextInboundNumber = 3;
-        link.receive(LOGOUT, 2);
-
-        assertThat(fixture.engine.getJournalGeneration()).isZero();
+        link.receive(LOGOUT, expectedNumber);
     }
 
     @Test

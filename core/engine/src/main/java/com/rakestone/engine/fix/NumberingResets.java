@@ -178,7 +178,11 @@ final class NumberingResets {
             return true;
         }
         confirmNumbering(sessionId);
-        if (message.argument > MAX_INITIAL_NUMBER || !slots.isSlotHistoryComplete(sessionId)) {
+        // After a cold start, any number but that of the numbering's first Logon may be a lost request's.
+        if (message.argument
+                > (slots.isSlotHistoryComplete(sessionId)
+                        ? MAX_INITIAL_NUMBER
+                        : InboundSequence.MAX_REQUESTED_SLOT_AFTER_RESET)) {
             return false;
         }
         // The venue has consumed a Logon that it refused, or whose reply was lost.

@@ -3,6 +3,7 @@ package com.rakestone.replication.election;
 import com.rakestone.replication.log.JournalEditor;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongBinaryOperator;
 import java.util.function.LongSupplier;
 import org.agrona.concurrent.EpochNanoClock;
 import org.agrona.concurrent.NanoClock;
@@ -24,6 +25,7 @@ final class ClockOffsetMeter {
 
     private final LongSupplier appendedEpoch;
     private final LongSupplier wallClockBaseNs;
+    private final LongBinaryOperator hiddenSetbackNs;
     private final EpochNanoClock wallClock;
     private final NanoClock monotonicClock;
     private long sampledEpoch;
@@ -50,16 +52,23 @@ final class ClockOffsetMeter {
     private long reportedOffsetNs;
 
     ClockOffsetMeter(JournalEditor journalEditor, EpochNanoClock wallClock, NanoClock monotonicClock) {
-        this(journalEditor::getAppendedEpoch, journalEditor::getWallClockBaseNs, wallClock, monotonicClock);
+        this(
+                journalEditor::getAppendedEpoch,
+                journalEditor::getWallClockBaseNs,
+                journalEditor::computeHiddenSetbackNs,
+                wallClock,
+                monotonicClock);
     }
 
     ClockOffsetMeter(
             LongSupplier appendedEpoch,
             LongSupplier wallClockBaseNs,
+            LongBinaryOperator hiddenSetbackNs,
             EpochNanoClock wallClock,
             NanoClock monotonicClock) {
         this.appendedEpoch = appendedEpoch;
         this.wallClockBaseNs = wallClockBaseNs;
+        this.hiddenSetbackNs = hiddenSetbackNs;
         this.wallClock = wallClock;
         this.monotonicClock = monotonicClock;
     }
@@ -108,11 +117,16 @@ final class ClockOffsetMeter {
         reportedOffsetNs = minOffsetNs >= MIN_OFFSET_NS || maxOffsetNs <= -MIN_OFFSET_NS ? minOffsetNs : 0;
     }
 
-    /** Returns the offset to the primary of the last batch, as measured or else reported; 0 if unknown or insignificant. */
+    /** Returns the offset to the primary of the last batch, as measured, reported, or else bounded by the monotonic clock; 0 if unknown or insignificant. */
     long getOffsetNs() {
         long monotonicNs = monotonicClock.nanoTime();
-        long offsetNs = getMeasuredOffsetNs(computeStepNs(monotonicNs, wallClock.nanoTime()));
-        return offsetNs == UNKNOWN ? reportedOffsetNs : offsetNs;
+        long wallClockNs = wallClock.nanoTime();
+        long offsetNs = getMeasuredOffsetNs(computeStepNs(monotonicNs, wallClockNs));
+        if (offsetNs != UNKNOWN) {
+            return offsetNs;
+        }
+        long setbackNs = hiddenSetbackNs.applyAsLong(monotonicNs, wallClockNs);
+        return reportedOffsetNs == 0 && setbackNs >= MIN_OFFSET_NS ? -setbackNs : reportedOffsetNs;
     }
 
     /**

@@ -15,8 +15,12 @@ class ClockOffsetMeterTest {
     private long primaryOffsetNs;
     private long localOffsetNs;
     private long timeNs;
-    private final ClockOffsetMeter meter =
-            new ClockOffsetMeter(() -> epoch, () -> primaryOffsetNs, () -> timeNs + localOffsetNs, () -> timeNs);
+    private final ClockOffsetMeter meter = new ClockOffsetMeter(
+            () -> epoch,
+            () -> primaryOffsetNs,
+            (monotonicNs, wallClockNs) -> 0,
+            () -> timeNs + localOffsetNs,
+            () -> timeNs);
 
     @Test
     void offsetToAPrimaryOfUnderOneSecondIsKnown() {

@@ -32,6 +32,7 @@ import org.slf4j.LoggerFactory;
  * bytes 48-95   two slots: promised epoch, synced epoch, synced index
  * bytes 96-103  revision of the member table
  * bytes 104-119 monotonic time and journal time of the last append; releases before 0.4.0 do not write them
+ * bytes 120-127 wall-clock time of that batch; releases before 0.5.0 do not write it
  * </pre>
  */
 public final class SyncMarker implements AutoCloseable {
@@ -45,7 +46,8 @@ public final class SyncMarker implements AutoCloseable {
     private static final int REVISION_OFFSET = 96;
     private static final int APPEND_TIME_OFFSET = 104;
     private static final int APPENDED_JOURNAL_TIME_OFFSET = 112;
-    private static final int LENGTH = 120;
+    private static final int APPENDED_WALL_CLOCK_OFFSET = 120;
+    private static final int LENGTH = 128;
     private static final int LOCK_ATTEMPT_COUNT = 100;
     private static final long LOCK_RETRY_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(10);
 
@@ -191,9 +193,10 @@ public final class SyncMarker implements AutoCloseable {
         buffer.putLongVolatile(REVISION_OFFSET, revision);
     }
 
-    /** A process that is killed between the two writes leaves too late a time, which is safe. */
-    public void recordAppend(long journalTimeNs, long monotonicNs) {
+    /** A process that is killed between the writes leaves too late a monotonic time, which is safe. */
+    public void recordAppend(long journalTimeNs, long wallClockNs, long monotonicNs) {
         buffer.putLong(APPEND_TIME_OFFSET, monotonicNs);
+        buffer.putLongRelease(APPENDED_WALL_CLOCK_OFFSET, wallClockNs);
         buffer.putLongRelease(APPENDED_JOURNAL_TIME_OFFSET, journalTimeNs);
     }
 
@@ -203,6 +206,11 @@ public final class SyncMarker implements AutoCloseable {
         return appendedTimeNs != 0 && appendedTimeNs >= journalTimeNs
                 ? OptionalLong.of(buffer.getLong(APPEND_TIME_OFFSET))
                 : OptionalLong.empty();
+    }
+
+    /** Returns the wall-clock time of the batch that {@link #findAppendTimeNs} has found, or 0 if it is not recorded. */
+    public long getAppendedWallClockNs() {
+        return buffer.getLong(APPENDED_WALL_CLOCK_OFFSET);
     }
 
     /** Makes the sync marker invalid until the next update. */

@@ -15,6 +15,7 @@ import com.rakestone.venue.ledger.LedgerRowType;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -308,11 +309,14 @@ class StaleRequestScenarioTest extends ClusterScenario {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a clock that is behind by less than the outage extends a send deadline",
-            withExceptions = AssertionError.class)
     void clockOffsetWithinTheOutageDoesNotChangeADeadline() {
         assertNoOrderIsSentAfterRestart(Duration.ofSeconds(-9));
+    }
+
+    @Test
+    @ExpectedToFail(value = "no monotonic clock spans a reboot", withExceptions = AssertionError.class)
+    void clockOffsetWithinARebootDoesNotChangeADeadline() {
+        assertNoOrderIsSentAfterOutage(GatewayNode::losePower, Duration.ofSeconds(-9));
     }
 
     @Test
@@ -355,11 +359,15 @@ class StaleRequestScenarioTest extends ClusterScenario {
     }
 
     private void assertNoOrderIsSentAfterRestart(Duration clockOffset) {
+        assertNoOrderIsSentAfterOutage(GatewayNode::kill, clockOffset);
+    }
+
+    private void assertNoOrderIsSentAfterOutage(Consumer<GatewayNode> fault, Duration clockOffset) {
         startUncheckedCluster();
         venue.kill();
         awaitEvent(sendOrder(strategy, venue, CROSSING_PRICE), EventType.ACKED);
 
-        group.replicas().forEach(GatewayNode::kill);
+        group.replicas().forEach(fault);
         cluster.runFor(Duration.ofSeconds(10));
         group.replicas().forEach(replica -> replica.setWallClockOffset(clockOffset));
         venue.start();
