@@ -20,7 +20,7 @@ Over half of a record is the venue's OrderID, ExecID and TransactTime, which the
 ## The plain path
 
 `PlainAnswers` compares a report with the session's next request, which it finds by number. If anything differs, it changes nothing, and `SequencedReports` gets the report.
-So it is only a shortcut, and must give the same state and events. `PlainAnswerTest` and the [oracle](engine-freeze.md) check that.
+So it is only a shortcut, and must give the same events. `PlainAnswerTest` and the [oracle](engine-freeze.md) check that.
 In a review, 143,930 mutated reports gave equal digests and events on both paths.
 
 ## What each step gained
@@ -47,5 +47,5 @@ FIX went from 3.7 times the simulated protocol's cost to about twice. The target
 
 ## What remains
 
-A FIX request still writes four rows more than a simulated one: its slot, its sent request with a hash index, an identity for a cancel or replace, and a cancel's reason in the order's extension.
-The slot and the sent request could be columns of the request's own row until something unusual happens. That touches every recovery rule, and was not tried.
+A FIX request still wrote four rows more than a simulated one: its slot, its sent request with a hash index, an identity for a cancel or replace, and a cancel's reason in the order's extension.
+[Implied requests](implied-requests.md) have removed all but the identity.

@@ -45,6 +45,30 @@ This shows the removal of the loops alone, since that layout has one thread. In 
 With a thread for each stage, the host's load average was near 100, so those runs show only that the scaler works. At 20,000 requests/s, one strategy
 thread and one venue thread were active, and a takeover broke no promise. **The gain of several threads, 2,000,000 requests/s and the six cores are not measured here.**
 
+## Scaling by pass time
+
+The first scaler judged a thread by its working time. But a stage makes one system call for whatever a socket has, so at 200,000 requests/s one venue thread worked for 85 to 96% of the time, and each of four for about 45%.
+They never merged, and the primary used 9.7 cores. The threads without a reserved CPU were also preempted, which gave `egress` a p99 of 2 to 7 ms.
+
+What does grow with the load is the time of a pass over the sockets. From the scaler's own measurements on a quiet 32-vCPU host, at that rate with 17 sessions and 60 strategy processes:
+
+| Threads | Venue: working time of each | Pass, µs | Strategy: working time of each | Pass, µs |
+|---|---|---|---|---|
+| 4 | 42% | 20 to 30 | 54% | 15 to 20 |
+| 2 | 70% | 65 to 80 | 87% | 80 to 140 |
+| 1 | 82 to 96% | 260 to 350, and over 500 in some windows | 95% | 600 to 900 |
+
+A merged thread's pass is three to four times the sum of its parts, because each socket has more to do. So the scaler merges below a sum of 100 µs, and splits above 500. With 150 µs it tried one thread every few seconds, and failed each time;
+a failed reduction now also doubles the wait for the next. The second venue thread gets the reserved CPU that the fourth strategy thread had.
+
+| Each row is one run of 15 to 20 s | Steal, ms/s | p50 / p99 to the venue, ms | `egress` p50 / p99, ms | The primary's cores |
+|---|---|---|---|---|
+| Merging below 150 µs; the second venue thread is not pinned | 632; 13 | 1.7 / 14; 1.5 / 8.7 | 0.15 / 6.5; 0.14 / 6.8 | 8.9; 8.3 |
+| Below 100 µs; it is pinned | 745; 455 | 1.5 / 6.0; 1.4 / 7.2 | 0.14 / 1.0; 0.14 / 1.0 | 7.7; 7.9 |
+| One venue thread and two strategy threads, by configuration | 27 | 1.1 / 3.0 | 0.19 / 0.7 | 6.8 |
+
+Seven threads spin even in the last row, so six cores would need two stages on one thread. [That was measured](thread-layout.md#merging-threads-at-a-low-load), and costs latency.
+
 ## The timer entries of idle sessions
 
 Each FIX session journals a timer entry of 30 bytes every 200 ms. For 512 sessions that is 2,560 entries and 77 kB a second, or 0.1% of the entries at
