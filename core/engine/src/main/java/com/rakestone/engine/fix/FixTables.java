@@ -35,7 +35,7 @@ class FixTables {
         orderIdentities = new OrderIdentityTable(this);
         recentExecutions = ledger.recentExecutions;
         heldExecutions = new HeldExecutionTable(state.group);
-        sessionAccounts = new SessionAccountTable(state.group);
+        sessionAccounts = new SessionAccountTable(state.group, state.sessions);
         state.tables
                 .addTable("sequenced_sessions", sequencedSessions)
                 .addTable("resend_ranges", resendRanges)
