@@ -12,6 +12,7 @@ Each entry gives the problem, the options with their measurements, and what fail
 - [Recovery](recovery.md)
 - [Five voters](five-voters.md)
 - [Changing the voters](voter-changes.md)
+- [A planned reboot while a peer is down](planned-reboot.md)
 - [Learners](learners.md)
 - [Promoting a learner's site](promotion.md)
 - [Comparing before a forced join](forced-join.md)

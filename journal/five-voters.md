@@ -59,8 +59,5 @@ five cold JVMs shared three CPUs at a load average of 80, and requests waited fo
 
 ## Not done
 
-- With three voters, a planned reboot while one peer is down still needs `force-join`. The idea was a ticket: the stopping replica leaves its position in the running
-  peer's memory, and a disk that matches it is current. It is safe only if the replica deletes its sync marker, since it could otherwise restart, commit with the third replica, be
-  rolled back and redeem the ticket. Deleting the marker at every such stop would break a plain restart of both replicas, so it needs an operator's command. It was not modelled.
 - A replica that loses its disk during a recovery, after only the peer that its next recovery omits has stored the generation, may be excluded as replaced when that
   peer returns. It then needs a rebuild. No seed has shown this.

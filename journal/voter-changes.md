@@ -35,6 +35,7 @@ pre-votes, digests or snapshots. It lets a change start without the check that e
 | Exhaustive: 3 to 5, 1 epoch, 1 entry, one old disk | No violation in 30,157,302 states; stopped at depth 26 after 90 s |
 | Random: up to six steps from 3, or four from 5; 9 epochs, 4 entries, 2 crashes, 3 disk faults | No violation in 200,507 walks |
 | Random: the same from 3, with 3 crashes and 5 disk faults | No violation in 264,251 walks |
+| Random: from 5 to 3, with 4 disk faults | No violation in 321,736 walks |
 
 | Rule removed | Violation |
 |---|---|

@@ -214,6 +214,16 @@
     <field name="voterCount" id="1" type="uint8"/>
   </sbe:message>
 
+  <!-- From a replica that stops for a planned reboot, to one peer. That peer returns it after each later hello. -->
+  <sbe:message name="RebootTicketReport" id="253">
+    <field name="generation" id="1" type="int64"/>
+    <field name="promisedEpoch" id="2" type="int64"/>
+    <field name="lastEpoch" id="3" type="int64"/>
+    <field name="lastIndex" id="4" type="int64"/>
+    <field name="membersRevision" id="5" type="int64"/>
+    <field name="replicaId" id="6" type="uint8" description="The replica whose disk it describes"/>
+  </sbe:message>
+
   <!-- The only frame on a connection with the fence key. A receiver of an earlier journal generation stops for good. -->
   <sbe:message name="FenceNotice" id="252">
     <field name="promisedEpoch" id="1" type="int64"/>

@@ -14,6 +14,7 @@ import com.rakestone.protocol.sbe.PositionRequestDecoder;
 import com.rakestone.protocol.sbe.PreVoteGrantDecoder;
 import com.rakestone.protocol.sbe.PreVoteRequestDecoder;
 import com.rakestone.protocol.sbe.PrimaryClockReportDecoder;
+import com.rakestone.protocol.sbe.RebootTicketReportDecoder;
 import com.rakestone.protocol.sbe.RefusalReason;
 import com.rakestone.protocol.sbe.SnapshotCancelDecoder;
 import com.rakestone.protocol.sbe.SnapshotChunkDecoder;
@@ -35,6 +36,7 @@ import com.rakestone.replication.log.JournalReceiver;
 import com.rakestone.replication.log.ReplicatedLog;
 import com.rakestone.replication.peer.FrameDecoders;
 import com.rakestone.replication.peer.Peer;
+import com.rakestone.replication.peer.RebootTicket;
 import com.rakestone.replication.recovery.MemberRegistry;
 import com.rakestone.storage.LogPosition;
 import com.rakestone.storage.journal.Batch;
@@ -137,6 +139,8 @@ final class PeerReader implements FrameHandler {
                 log.snapshotDownload.onChunk((SnapshotChunkDecoder) message, payloadLength);
             case PeerHeartbeatDecoder.TEMPLATE_ID -> onHeartbeat((PeerHeartbeatDecoder) message);
             case MemberReportDecoder.TEMPLATE_ID -> onMemberReport((MemberReportDecoder) message, payloadLength);
+            case RebootTicketReportDecoder.TEMPLATE_ID ->
+                onRebootTicket(RebootTicket.decode((RebootTicketReportDecoder) message));
             case VoteRequestDecoder.TEMPLATE_ID -> onVoteRequest((VoteRequestDecoder) message);
             default -> {
                 dispatchValidFrame(message);
@@ -201,6 +205,7 @@ final class PeerReader implements FrameHandler {
                             .wrap(hello.buffer(), hello.limit(), extensionLength, 0)
                             .maxHeapBytes();
             peer.onHello(hello.incarnation(), versions);
+            members.returnTicket(peer);
         }
     }
 
@@ -245,6 +250,17 @@ final class PeerReader implements FrameHandler {
             members.onReport(peer, table);
         }
         return isValid;
+    }
+
+    private boolean onRebootTicket(RebootTicket ticket) {
+        if (ticket.replicaId() == peer.id) {
+            members.holdTicket(ticket);
+        } else if (ticket.replicaId() == membership.replicaId()) {
+            roles.getCurrent().onRebootTicket(peer, ticket);
+        } else {
+            return false;
+        }
+        return true;
     }
 
     private boolean onHeartbeat(PeerHeartbeatDecoder heartbeat) {

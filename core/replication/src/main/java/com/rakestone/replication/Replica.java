@@ -87,7 +87,8 @@ public final class Replica implements AutoCloseable {
         log.durableState.requireCompatibleMembership(membership);
         peers.adoptVoterSet(log.durableState.getMembers());
         health = new Health(clock, peers, log);
-        members = new MemberRegistry(membership, peers, log.durableState, localRole, transport.random());
+        members = new MemberRegistry(
+                membership, peers, log.durableState, localRole, transport.random(), transport.clock());
         roles = new RoleTransitions(
                 new ElectionContext(options, clock, peers, log, health, members::updateTable),
                 application,
@@ -367,6 +368,14 @@ public final class Replica implements AutoCloseable {
                 + (commitIndex < index
                         ? "; catching up, at index " + commitIndex
                         : "; copying, at index " + progress.getCopiedIndex());
+    }
+
+    /** Makes the next clean stop leave a ticket with one peer, after which a start needs only that peer, even after a reboot. */
+    public CommandReply prepareReboot() {
+        if (membership.isLearner() || membership.quorum().voterCount() != Quorum.MIN_VOTER_COUNT) {
+            return new CommandReply(false, "only a voter in a group that lists three replicas can leave a ticket");
+        }
+        return roles.prepareReboot();
     }
 
     /** Starts a clean stop, with a handover if this is the primary. Call {@link #doWork} until it is complete. */

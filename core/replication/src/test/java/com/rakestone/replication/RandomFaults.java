@@ -25,6 +25,7 @@ final class RandomFaults {
         ROLL_BACK,
         FLIP_BIT,
         SHUT_DOWN,
+        PLANNED_REBOOT,
         PAUSE,
         STALL_DISK,
         STALL_PIPELINE,
@@ -101,6 +102,10 @@ final class RandomFaults {
             case ROLL_BACK -> loseData(node, () -> node.rollBackDisk(backups[node.id]));
             case FLIP_BIT -> loseData(node, () -> flipJournalBit(node));
             case SHUT_DOWN -> node.replica.beginShutdown();
+            case PLANNED_REBOOT -> {
+                node.isRebootPlanned = node.replica.prepareReboot().isAccepted();
+                node.replica.beginShutdown();
+            }
             case PAUSE -> node.isPaused = true;
             case STALL_DISK -> node.isDiskStalled = true;
             case STALL_PIPELINE -> node.replica.setPipelineStalled(true);

@@ -37,6 +37,7 @@ final class TestNode {
     boolean isDiskStalled;
     boolean areReadsStalled;
     boolean isExclusionExpected;
+    boolean isRebootPlanned;
     Quorum quorum;
     ReplicaOptions options;
 
@@ -154,6 +155,10 @@ final class TestNode {
             if (replica.isShutdownComplete()) {
                 replica.close();
                 kill();
+                if (isRebootPlanned) {
+                    isRebootPlanned = false;
+                    losePower();
+                }
             }
         }
     }

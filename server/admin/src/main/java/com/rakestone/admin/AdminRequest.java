@@ -100,6 +100,9 @@ public sealed interface AdminRequest {
      */
     record ForceJoin(CommandOrigin origin, boolean isConfirmed) implements AdminRequest {}
 
+    /** Makes one replica leave a reboot ticket with a peer at its next clean stop. */
+    record PrepareReboot(CommandOrigin origin) implements AdminRequest {}
+
     /** Makes one replica compare its journal with its peers' and with the venues. Each line of the reply is a finding. */
     record CompareJournal() implements AdminRequest {}
 
@@ -131,6 +134,7 @@ public sealed interface AdminRequest {
     default boolean changesMembership() {
         return this instanceof SetPeerAddress
                 || this instanceof AnnounceMove
+                || this instanceof PrepareReboot
                 || (this instanceof ForceJoin forceJoin && forceJoin.isConfirmed());
     }
 

@@ -39,6 +39,7 @@ import com.rakestone.cli.replica.BackupCommand;
 import com.rakestone.cli.replica.ChangeVotersCommand;
 import com.rakestone.cli.replica.ConfirmRestoreCommand;
 import com.rakestone.cli.replica.ForceJoinCommand;
+import com.rakestone.cli.replica.PrepareRebootCommand;
 import com.rakestone.cli.replica.TransferPrimaryCommand;
 import com.rakestone.cli.simulation.SimulateCommand;
 import com.rakestone.cli.strategy.DropCopyCommand;
@@ -79,6 +80,7 @@ public final class Rakestone {
             ActivateVersionCommand.class,
             TransferPrimaryCommand.class,
             ChangeVotersCommand.class,
+            PrepareRebootCommand.class,
             MoveReplicaCommand.class,
             ForceJoinCommand.class,
             AcceptJournalCommand.class,

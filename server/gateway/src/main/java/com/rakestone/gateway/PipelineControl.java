@@ -107,6 +107,11 @@ final class PipelineControl implements GatewayControl {
     }
 
     @Override
+    public CompletableFuture<CommandReply> prepareReboot() {
+        return callReplica(Replica::prepareReboot);
+    }
+
+    @Override
     public CompletableFuture<CommandReply> forceJoin(boolean isDryRun) {
         return callReplica(target -> target.forceJoin(isDryRun));
     }

@@ -11,6 +11,7 @@ import com.rakestone.protocol.sbe.VoteRefusalDecoder;
 import com.rakestone.replication.Replica;
 import com.rakestone.replication.log.JournalReceiver;
 import com.rakestone.replication.peer.Peer;
+import com.rakestone.replication.peer.RebootTicket;
 import com.rakestone.storage.LogPosition;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +56,8 @@ public abstract class RoleState {
     public void onHeartbeat(Peer peer) {}
 
     public void onPositionReply(Peer peer, PositionReplyDecoder reply) {}
+
+    public void onRebootTicket(Peer holder, RebootTicket ticket) {}
 
     public void onPreVoteRequest(Peer peer, PreVoteRequestDecoder request) {}
 

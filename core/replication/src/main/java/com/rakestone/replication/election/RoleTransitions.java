@@ -2,6 +2,7 @@ package com.rakestone.replication.election;
 
 import com.rakestone.protocol.sbe.ReplicaRole;
 import com.rakestone.replication.Application;
+import com.rakestone.replication.CommandReply;
 import com.rakestone.replication.Detection;
 import com.rakestone.replication.EpochOwners;
 import com.rakestone.replication.Replica;
@@ -14,6 +15,7 @@ import com.rakestone.replication.peer.Peer;
 import com.rakestone.replication.peer.Peers;
 import com.rakestone.storage.journal.JournalDamage;
 import com.rakestone.storage.metadata.Exclusion;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Function;
 import org.agrona.concurrent.EpochNanoClock;
@@ -52,6 +54,7 @@ public final class RoleTransitions {
     private final Function<String, RoleState> recoveryFactory;
     private final Deadline shutdownDeadline;
     private RoleState current;
+    private boolean isRebootPlanned;
 
     /** The last epoch that this process has led, or 0. */
     private long ledEpoch;
@@ -71,7 +74,7 @@ public final class RoleTransitions {
         clockOffset = new ClockOffsetMeter(log.journalEditor, wallClock, context.clock()::readMonotonicNs);
         preference = new PrimaryPreference(context.options(), context.clock(), peers);
         shutdownDeadline = new Deadline(context.clock(), context.options().quorumTimeoutNs());
-        current = new StoppedRole(log.journal, log.durableState);
+        current = new StoppedRole(context, null);
     }
 
     public void start() {
@@ -102,6 +105,24 @@ public final class RoleTransitions {
         return current instanceof PrimaryRole primary ? primary.epoch : 0;
     }
 
+    public CommandReply prepareReboot() {
+        if (findTicketHolder() == null) {
+            return new CommandReply(
+                    false,
+                    "replica %d is %s, and needs to be in service with a peer: %s"
+                            .formatted(peers.getLocalId(), current.getRole(), peers.describeVoters()));
+        }
+        isRebootPlanned = true;
+        return new CommandReply(
+                true, "replica " + peers.getLocalId() + " leaves a ticket with a peer at its next clean stop");
+    }
+
+    /** Returns one peer only: a ticket that the replica has used at one holder would stay valid at another. */
+    private @Nullable Peer findTicketHolder() {
+        List<Peer> activePeers = current instanceof VotingRole ? peers.listVoters(Peer::isActiveVoter) : List.of();
+        return activePeers.isEmpty() ? null : activePeers.get(0);
+    }
+
     public void beginShutdown() {
         if (!context.health().isShuttingDown()) {
             context.health().markShuttingDown();
@@ -114,7 +135,8 @@ public final class RoleTransitions {
         if (context.health().isShuttingDown()) {
             if (current.getRole() != ReplicaRole.STOPPED
                     && (!current.isNeededByGroup() || shutdownDeadline.isExpired())) {
-                transitionTo(new StoppedRole(log.journal, log.durableState), "shutdown was requested");
+                Peer ticketHolder = isRebootPlanned ? findTicketHolder() : null;
+                transitionTo(new StoppedRole(context, ticketHolder), "shutdown was requested");
             }
         } else if (damage != null && current.getRole() == ReplicaRole.STANDBY && canStartRepair()) {
             log.durableState.markRebuilding();

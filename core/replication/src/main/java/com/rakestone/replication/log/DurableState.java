@@ -2,6 +2,7 @@ package com.rakestone.replication.log;
 
 import com.rakestone.replication.Membership;
 import com.rakestone.replication.ReplicaExcludedException;
+import com.rakestone.replication.peer.RebootTicket;
 import com.rakestone.storage.Storage;
 import com.rakestone.storage.disk.StorageException;
 import com.rakestone.storage.journal.Journal;
@@ -182,6 +183,16 @@ public final class DurableState {
         }
     }
 
+    public RebootTicket describeDisk(int replicaId) {
+        return new RebootTicket(
+                replicaId,
+                getMembers().getGeneration(replicaId),
+                getPromisedEpoch(),
+                journal.getLastPosition(),
+                getMembers().computeRevision());
+    }
+
+    /** Deletes the sync marker, so that only a recovery makes this replica a voter again. */
     public void beginRecovery() {
         isRecovered = false;
         syncMarker.delete();

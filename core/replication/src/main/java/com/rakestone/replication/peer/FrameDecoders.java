@@ -9,6 +9,7 @@ import com.rakestone.protocol.sbe.PositionRequestDecoder;
 import com.rakestone.protocol.sbe.PreVoteGrantDecoder;
 import com.rakestone.protocol.sbe.PreVoteRequestDecoder;
 import com.rakestone.protocol.sbe.PrimaryClockReportDecoder;
+import com.rakestone.protocol.sbe.RebootTicketReportDecoder;
 import com.rakestone.protocol.sbe.SnapshotCancelDecoder;
 import com.rakestone.protocol.sbe.SnapshotChunkDecoder;
 import com.rakestone.protocol.sbe.SnapshotChunkRequestDecoder;
@@ -42,6 +43,7 @@ public final class FrameDecoders {
                         new PeerHelloDecoder(),
                         new MemberReportDecoder(),
                         new PeerHeartbeatDecoder(),
+                        new RebootTicketReportDecoder(),
                         new PositionRequestDecoder(),
                         new PositionReplyDecoder(),
                         new PreVoteRequestDecoder(),

@@ -9,6 +9,7 @@ import com.rakestone.protocol.sbe.PositionRequestEncoder;
 import com.rakestone.protocol.sbe.PreVoteGrantEncoder;
 import com.rakestone.protocol.sbe.PreVoteRequestEncoder;
 import com.rakestone.protocol.sbe.PrimaryClockReportEncoder;
+import com.rakestone.protocol.sbe.RebootTicketReportEncoder;
 import com.rakestone.protocol.sbe.SnapshotCancelEncoder;
 import com.rakestone.protocol.sbe.SnapshotChunkEncoder;
 import com.rakestone.protocol.sbe.SnapshotChunkRequestEncoder;
@@ -117,6 +118,17 @@ public final class PeerWriter {
         if (!sentMembers.equals(members)) {
             sendMembers(members);
         }
+    }
+
+    public void sendRebootTicket(RebootTicket ticket) {
+        sendControlFrame(new RebootTicketReportEncoder()
+                .wrap(body, 0)
+                .generation(ticket.generation())
+                .promisedEpoch(ticket.promisedEpoch())
+                .lastEpoch(ticket.position().epoch())
+                .lastIndex(ticket.position().index())
+                .membersRevision(ticket.membersRevision())
+                .replicaId((short) ticket.replicaId()));
     }
 
     public void sendPositionRequest(long requestId) {

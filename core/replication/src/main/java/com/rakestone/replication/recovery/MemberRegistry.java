@@ -8,13 +8,18 @@ import com.rakestone.replication.log.DurableState;
 import com.rakestone.replication.log.LocalRole;
 import com.rakestone.replication.peer.Peer;
 import com.rakestone.replication.peer.Peers;
+import com.rakestone.replication.peer.RebootTicket;
 import com.rakestone.storage.metadata.Exclusion;
 import com.rakestone.storage.metadata.MemberTable;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import java.util.zip.CRC32C;
+import org.agrona.concurrent.NanoClock;
 
 /**
  * Decides which process holds each replica ID. See journal/exclusion.md.
@@ -30,8 +35,11 @@ public final class MemberRegistry {
     private static final int SUFFIX_BITS = 28;
     private static final long SUFFIX_MASK = (1L << SUFFIX_BITS) - 1;
 
-    /** A forced join cannot ask the missing peer, which may know of later recoveries. */
+    /** A forced join, or one with a ticket, cannot ask the missing peer, which may know of later recoveries. */
     private static final long FORCED_COUNTER_STEP = 1024;
+
+    /** Limits how long a replaced process that is cut off from its group could vouch for a disk. */
+    private static final long TICKET_LIFETIME_NS = TimeUnit.MINUTES.toNanos(30);
 
     private final int replicaId;
     private final long localAddressHash;
@@ -39,6 +47,10 @@ public final class MemberRegistry {
     private final DurableState durableState;
     private final LocalRole localRole;
     private final RandomGenerator random;
+    private final NanoClock clock;
+    private final Map<Integer, HeldTicket> ticketsByReplicaId = new HashMap<>();
+
+    private record HeldTicket(RebootTicket ticket, long receiveTimeNs) {}
 
     /** The highest generation of this replica ID that a peer has reported. It is never merged into the local table. */
     private long highestReportedGeneration;
@@ -48,7 +60,9 @@ public final class MemberRegistry {
             Peers peers,
             DurableState durableState,
             LocalRole localRole,
-            RandomGenerator random) {
+            RandomGenerator random,
+            NanoClock clock) {
+        this.clock = clock;
         replicaId = membership.replicaId();
         localAddressHash = hashLocalAddress(membership);
         this.peers = peers;
@@ -83,6 +97,20 @@ public final class MemberRegistry {
         updateTable(getTable().mergeWith(peer.members).withGeneration(replicaId, getGeneration()));
         if (localRole.isVoter()) {
             recordVoterAddress();
+        }
+    }
+
+    public void holdTicket(RebootTicket ticket) {
+        ticketsByReplicaId.put(ticket.replicaId(), new HeldTicket(ticket, clock.nanoTime()));
+    }
+
+    /** Every recovery of {@code peer} registers a generation here first, so with the same one it has not voted since its stop. */
+    public void returnTicket(Peer peer) {
+        HeldTicket held = ticketsByReplicaId.get(peer.id);
+        if (held != null
+                && held.ticket().generation() == getTable().getGeneration(peer.id)
+                && clock.nanoTime() - held.receiveTimeNs() < TICKET_LIFETIME_NS) {
+            peer.writer.sendRebootTicket(held.ticket());
         }
     }
 
@@ -123,10 +151,10 @@ public final class MemberRegistry {
     }
 
     /** The peers learn the generation only after its local sync, so a crash never makes this disk look superseded. */
-    void startGeneration(boolean isForced) {
+    void startGeneration(boolean omitsPeer) {
         long generation = createSuccessor(
                 Math.max(getGeneration(), highestReportedGeneration),
-                isForced ? FORCED_COUNTER_STEP : 1,
+                omitsPeer ? FORCED_COUNTER_STEP : 1,
                 random.nextLong(SUFFIX_MASK));
         // Without a version from any source, the group is new or restored, and every listed replica votes.
         long version = getTable().getVoterSetVersion();

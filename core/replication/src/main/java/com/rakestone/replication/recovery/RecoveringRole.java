@@ -3,6 +3,7 @@ package com.rakestone.replication.recovery;
 import com.rakestone.protocol.sbe.PositionReplyDecoder;
 import com.rakestone.protocol.sbe.ReplicaRole;
 import com.rakestone.replication.CommandReply;
+import com.rakestone.replication.Quorum;
 import com.rakestone.replication.ReplicaOptions;
 import com.rakestone.replication.election.RoleState;
 import com.rakestone.replication.election.RoleTransitions;
@@ -12,6 +13,7 @@ import com.rakestone.replication.log.ReplicatedLog;
 import com.rakestone.replication.peer.Deadline;
 import com.rakestone.replication.peer.Peer;
 import com.rakestone.replication.peer.Peers;
+import com.rakestone.replication.peer.RebootTicket;
 import com.rakestone.replication.peer.TimeoutClock;
 import com.rakestone.storage.journal.JournalDamage;
 import java.util.List;
@@ -53,6 +55,9 @@ public final class RecoveringRole extends RoleState {
 
     /** Empty unless the join was forced. */
     private List<Peer> forcedPeers = List.of();
+
+    /** The peer whose current connection has shown, by a reboot ticket, that this disk has lost nothing. */
+    private @Nullable Peer ticketHolder;
 
     private List<Peer> queriedPeers = List.of();
     private long queriedVoterSetVersion;
@@ -98,6 +103,7 @@ public final class RecoveringRole extends RoleState {
             return;
         }
         if (members.isSuperseded()) {
+            ticketHolder = null;
             hasGeneration = false;
             moveToStep(Step.CONNECTING);
         }
@@ -123,7 +129,24 @@ public final class RecoveringRole extends RoleState {
     }
 
     @Override
+    public void onRebootTicket(Peer holder, RebootTicket ticket) {
+        if (hasGeneration || log.durableState.isFaulty() || log.journal.getDamage() != null) {
+            return;
+        }
+        RebootTicket disk = log.durableState.describeDisk(peers.getLocalId());
+        if (ticket.isSatisfiedBy(disk) && peers.getReplicas().length == Quorum.MIN_VOTER_COUNT - 1) {
+            ticketHolder = holder;
+        } else {
+            LOG.warn("Replica {} cannot use the ticket {}: it has {}", peers.getLocalId(), ticket, disk);
+        }
+    }
+
+    @Override
     public void onDisconnected(Peer peer) {
+        if (ticketHolder != null && ticketHolder.id == peer.id) {
+            // A copy of this process may use the ticket meanwhile.
+            ticketHolder = null;
+        }
         if (step == Step.QUERYING && queriedPeers.contains(peer)) {
             moveToStep(Step.CONNECTING);
         } else if (receiver != null) {
@@ -172,6 +195,9 @@ public final class RecoveringRole extends RoleState {
 
     /** Returns enough peers that satisfy {@code condition}, or an empty list. */
     private List<Peer> selectSources(Predicate<Peer> condition) {
+        if (ticketHolder != null && condition.test(ticketHolder)) {
+            return List.of(ticketHolder);
+        }
         if (!isForced()) {
             return peers.selectRecoverySources(condition);
         }
@@ -191,7 +217,7 @@ public final class RecoveringRole extends RoleState {
         if (!members.isMovedAway()
                 && !selectSources(peer -> peer.members != null).isEmpty()) {
             if (!hasGeneration) {
-                members.startGeneration(isForced());
+                members.startGeneration(isForced() || ticketHolder != null);
                 hasGeneration = true;
             }
             moveToStep(Step.REGISTERING);
@@ -199,6 +225,15 @@ public final class RecoveringRole extends RoleState {
     }
 
     private void startQuery() {
+        if (ticketHolder != null) {
+            // The new generation invalidates the ticket.
+            if (members.isGenerationSyncedBy(ticketHolder)) {
+                LOG.info(
+                        "The disk of replica {} matches the ticket at replica {}", peers.getLocalId(), ticketHolder.id);
+                moveToStep(Step.SYNCING_COPY);
+            }
+            return;
+        }
         queriedPeers = selectSources(members::isGenerationSyncedBy);
         if (log.journal.isSynced() && !queriedPeers.isEmpty() && nextAttempt.restartIfExpired()) {
             query = new PositionQuery(peers.createRequestId(), queriedPeers, stalledSource);

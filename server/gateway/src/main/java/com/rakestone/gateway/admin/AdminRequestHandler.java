@@ -71,6 +71,9 @@ final class AdminRequestHandler {
             return transferPrimary(transfer, key);
         } else if (request instanceof AdminRequest.ChangeVoters change) {
             return changeVoters(change, key);
+        } else if (request instanceof AdminRequest.PrepareReboot reboot) {
+            LOG.info("Planned reboot {}", describeOrigin(reboot.origin(), key));
+            return control.prepareReboot().thenApply(reply -> toAdminReply(reply, Outcome.DONE));
         } else if (request instanceof AdminRequest.ForceJoin forceJoin) {
             return forceJoin(forceJoin, key);
         } else if (request instanceof AdminRequest.CompareJournal) {

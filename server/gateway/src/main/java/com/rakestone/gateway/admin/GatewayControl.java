@@ -59,6 +59,9 @@ public interface GatewayControl {
     /** Calls {@link com.rakestone.replication.Replica#changeVoters} on the replication thread. */
     CompletableFuture<CommandReply> changeVoters(int voterCount);
 
+    /** Calls {@link com.rakestone.replication.Replica#prepareReboot} on the replication thread. */
+    CompletableFuture<CommandReply> prepareReboot();
+
     /** Calls {@link com.rakestone.replication.Replica#archiveJournal} on the replication thread. */
     CompletableFuture<CommandReply> archiveJournal(long index);
 }

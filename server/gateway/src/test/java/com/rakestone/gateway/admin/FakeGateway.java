@@ -138,6 +138,11 @@ final class FakeGateway implements GatewayControl, DecodedOutput {
     }
 
     @Override
+    public CompletableFuture<CommandReply> prepareReboot() {
+        return CompletableFuture.completedFuture(replicaReply);
+    }
+
+    @Override
     public CompletableFuture<CommandReply> archiveJournal(long index) {
         return CompletableFuture.completedFuture(replicaReply);
     }

@@ -68,6 +68,10 @@ enum ProcessFault implements Fault {
         if (!gateway.isRunning()) {
             return null;
         }
+        if (gateway.getReplica().getLastIndex() % 3 == 0) {
+            // The next start then recovers with a reboot ticket, or without one if the holder has lost it.
+            gateway.getReplica().prepareReboot();
+        }
         gateway.beginCleanStop();
         return NO_REPAIR;
     }
