@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.simulation.cluster.ClusterOptions;
+import com.rakestone.simulation.cluster.WireFrame;
 import com.rakestone.venue.ledger.LedgerRowType;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import quickfix.field.GapFillFlag;
 
 /** A saturated FIX session. Its venue fails the run if any second has more messages than the throttle. */
 class ThrottleScenarioTest extends ClusterScenario {
@@ -49,10 +52,13 @@ class ThrottleScenarioTest extends ClusterScenario {
 
     @Test
     void gapFillsOfAHaltAreWithinTheThrottle() {
+        AtomicLong gapFillCount = countFrames(frame -> frame.schema() == WireFrame.Schema.FIX
+                && frame.getFixField(GapFillFlag.FIELD).equals("Y"));
         executeCommand(new Command.Halt(HaltTarget.ofStrategy(strategy.getStrategyId())));
         strategy = otherStrategy;
 
-        assertThat(sendOrders(Duration.ofSeconds(2))).isGreaterThan(2 * THROTTLE * 75 / 100);
+        assertThat(sendOrders(Duration.ofSeconds(2))).isGreaterThan(2 * THROTTLE * 90 / 100);
+        assertThat(gapFillCount).hasPositiveValue();
     }
 
     /** Offers 500 orders a second, and returns how many have arrived meanwhile. */
