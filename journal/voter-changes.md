@@ -60,6 +60,10 @@ A second violation was the model's own: it let a recovery keep a source that had
 `RandomFaultTest` passed 800 seeds with disk durability and 300 with memory durability, in which every primary asks for three or five voters at random. Half of the simulator's seeds with
 five replicas change the voters. Both permit one lost disk at a time in such runs. `VoterChangeTest` scripts the cases above, and `VoterChangeDrillTest` runs the manual's procedure with real processes.
 
+One run of `bench --replicas 5 --rate 5000 --venue-protocol fix` changed the count every 3 to 5 s, on seven shared CPUs at a load average of 33 to 47. The seven changes under load had four voters for 9 to 66 ms, and
+caused no election. Promises 1 to 4 held. The longest wait was 2,766 ms in the first second, 349 ms in the sixth, and at most 40 ms from the twelfth. A run without changes, at a load average of 50 to 60, waited
+5,426 ms at its start, so the cold JVMs explain those violations of the one-second limit. A change at the peak rate was not measured.
+
 ## Limits
 
 - Only replicas 3 and 4 gain or lose a vote. To keep another host among three, move it to one of the first three IDs.
