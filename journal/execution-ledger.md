@@ -98,7 +98,7 @@ Seven scripts against real processes gave wrong positions or reservations. They 
 | Hold the order's later executions; let its other reports release nothing that a held fill will | Chosen. `HeldOrderTable` has each order's count and held quantity. An execution that only waited needs no lookup of its own. |
 
 Booking those followers in the entry of the first result was wrong at first, in 4 of 24,000 seeds: the history reads a bust and a fill in one entry as a correction, so a repeated bust reversed another trade.
-An entry now ends after a bust.
+An entry now ends after a bust. A restore under random trading then showed one more overtaking report: a cancel's reject with the status Filled ended the order, and reserved its held fill as unknown.
 
 **The history could not link an imported correction.** Its two parts are in different entries. The link is now in `ImportedExecutionTable`, which does not evict, and so is each later version of that trade.
 Passing the links to the lookup would have needed an index by order, which is unknown before the lookup.
@@ -118,6 +118,7 @@ The lookup compares the IDs instead. Sequential IDs of 16 digits look rounded on
 
 **Limits.** If an order's provisional fills had different prices, the lowest is released, so the filled notional can stay too high. A resent correction is refused with a break, and left to an import, in two cases: its ExecRefID has
 been corrected already, so it may be the earlier of the two; or it raises an evicted fill of an order with provisional quantity, because the lookup's entry has only one price.
+A skipped bust that is resent with LeavesQty after its order has ended is a venue break too, because it may have reopened the order.
 
 ## What the next sources need
 

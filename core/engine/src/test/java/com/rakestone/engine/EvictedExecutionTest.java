@@ -10,7 +10,9 @@ import com.rakestone.engine.api.Command;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.InboundType;
+import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.protocol.sbe.RestoreEntryEncoder;
+import com.rakestone.protocol.sbe.VenueOrderStatus;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -82,6 +84,21 @@ class EvictedExecutionTest {
         assertThat(venue.venue.getWorkingNotional()).isEqualTo(55 * 20);
         importer.finishImport();
         assertThat(venue.getPosition()).isEqualTo(45);
+        assertThat(venue.venue.getWorkingNotional()).isZero();
+    }
+
+    @Test
+    void resyncAwaitsTheHeldFillThatARejectOfItsCancelStates() {
+        holdFill();
+        sendExecution(InboundType.FILLED, 5, 0, 45, 90, 0);
+        fixture.getState().sessions.setFlag(1, SessionTable.HAS_BREAK, true);
+        fixture.applyCommand(new Command.ResyncSessions(1));
+        venue.venue.passTimeouts(1);
+
+        venue.venue.rejectCancel(VenueOrderStatus.FILLED, Reason.TOO_LATE);
+        importer.finishImport();
+
+        assertThat(venue.getPosition()).isEqualTo(90);
         assertThat(venue.venue.getWorkingNotional()).isZero();
     }
 

@@ -29,6 +29,7 @@ final class CancelRejects {
     private final ReportBooking booking;
     private final LostRequests lostRequests;
     private final CancelRetries retries;
+    private final HeldOrderTable heldOrders;
     private final Slots slots;
 
     CancelRejects(FixServices fix, InboundMessage message, ReportBooking booking) {
@@ -41,6 +42,7 @@ final class CancelRejects {
         sentRequests = fix.sentRequests;
         lostRequests = new LostRequests(fix);
         retries = new CancelRetries(fix);
+        heldOrders = fix.heldExecutions.orders;
     }
 
     void applyReject(int order) {
@@ -149,6 +151,12 @@ final class CancelRejects {
 
     /** The venue lacks the open order, although no report has ended it. */
     private void applyEndAtVenue(int order, int cancel, boolean isRepeatedClaim) {
+        if (heldOrders.getFillQuantity(state, order) > 0) {
+            // That fill may end the order. If it does not, the answer to the next cancel decides.
+            services.lifecycle().tryCancelOrder(order, Reason.UNANSWERED_REQUEST);
+            applyRefusal(order, cancel);
+            return;
+        }
         if (booking.tryAwaitFills(order, cancel)) {
             return;
         }

@@ -1,5 +1,7 @@
 package com.rakestone.engine.fix;
 
+import com.rakestone.engine.state.OrderTable;
+import com.rakestone.engine.state.State;
 import com.rakestone.engine.table.Column;
 import com.rakestone.engine.table.Hashes;
 import com.rakestone.engine.table.KeyedTable;
@@ -11,7 +13,7 @@ final class HeldOrderTable extends KeyedTable {
     private static final Column EXECUTION_COUNT = LAYOUT.addRowNumber("execution_count");
 
     /** The sum of the held fills, each of which may be a repetition. */
-    static final Column FILL_QUANTITY = LAYOUT.addLong("fill_quantity");
+    private static final Column FILL_QUANTITY = LAYOUT.addLong("fill_quantity");
 
     HeldOrderTable() {
         super(LAYOUT, 0);
@@ -24,6 +26,15 @@ final class HeldOrderTable extends KeyedTable {
 
     int findOrder(int strategyId, int tradingDay, long orderId) {
         return size() == 0 ? NO_ROW : findRow(0, computeKey(strategyId, tradingDay, orderId));
+    }
+
+    /** Returns the sum of the held fills of an undeleted order. */
+    long getFillQuantity(State state, int order) {
+        int row = findOrder(
+                state.orders.getInt(order, OrderTable.STRATEGY_ID),
+                state.group.getTradingDay(),
+                state.orders.get(order, OrderTable.ORDER_ID));
+        return Math.max(0, get(row, FILL_QUANTITY));
     }
 
     void addExecution(long key, long fillQuantity) {

@@ -235,15 +235,8 @@ final class OrderStateChecks {
                 || hasUntrackedFills(order);
     }
 
-    private int findHeldOrder(int order) {
-        return heldExecutions.orders.findOrder(
-                orders.getInt(order, OrderTable.STRATEGY_ID),
-                state.group.getTradingDay(),
-                orders.get(order, OrderTable.ORDER_ID));
-    }
-
     private long getHeldFillQuantity(int order) {
-        return Math.max(0, heldExecutions.orders.get(findHeldOrder(order), HeldOrderTable.FILL_QUANTITY));
+        return heldExecutions.orders.getFillQuantity(state, order);
     }
 
     private void reduceOrder(int order, long quantity, long price) {
