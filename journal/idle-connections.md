@@ -113,3 +113,7 @@ A control at 5,000 requests/s for 25 s, on three busy CPUs:
 | One crash, with a longest wait of 116 ms | 39 ms | 86% |
 
 So there is nothing to remove in the strategy stage. Compare the tail with the floor's in a run without faults, or use the report's "undisturbed" row. The rest of that tail is the disk.
+
+**A run without faults had a second cause.** With 600 strategies at 200,000 requests/s on 32 quiet vCPUs, the slowest 1% spent 10.7 ms in `ingress`. Of those requests, 98% were due in the run's first 80 ms,
+and waited up to 52 ms for their ack; each later second had a p99 under 2 ms. The probable cause is `ThreadScaler`: during the idle time before, it had merged the strategy threads into one, and it needs
+a busy window of 50 ms to undo that. It now keeps all threads active while `LoadMonitor` merges them anyway. **That change was not measured.**

@@ -313,3 +313,31 @@ The client now queues the open run before any amendment of a shed order that it 
 
 That was not enough for seed 13000036281. The gateway's backlog knows only a run's last ID, so a cancel can overtake the run there.
 The client therefore sheds such an amendment until its order is answered, even after the overload. These were the two failures in 100,000 fresh seeds.
+
+# An opening burst
+
+Sixty strategies each send 3,000 or 6,000 orders at one instant. Each row is one run on an otherwise idle host. The 7-vCPU runs shared their host with two or three others.
+"Shared visits" means that a visit takes 64 requests instead of 256 while many connections are ready, and that reading ahead counts little against a duty cycle's requests.
+
+| vCPUs | Orders; venue | Build | Denied as too old | Steal, ms/s |
+|---|---|---|---|---|
+| 32 | 360,000; lean FIX | Before | 0; the longest wait was 455 ms | 3 |
+| 14 | 180,000; lean FIX | Shared visits, and bursts in the warm-up | 0; the longest wait was 880 ms | 16 |
+| 7 | 180,000; QuickFIX/J | Before | 64% | 13 |
+| 7 | 180,000; lean FIX | Before | 40% | 15 |
+| | | Visits of 256, and bursts in the warm-up | 42% | 8 |
+| | | Shared visits | 57% | 355 |
+| | | Shared visits, and bursts in the warm-up | 45% | 358 |
+| 7 | 360,000; simulated | Before | 29% | 15 |
+| | | Shared visits | 58% | 361 |
+| | | Shared visits, and bursts in the warm-up | 67% | 360 |
+
+**On 7 vCPUs for the whole cluster and its load, the burst still loses orders, and shared visits show no gain in that.** They were kept for fairness: a connection's reading ahead had used up a whole duty cycle, so in a
+run on a busy host eight of ten sampled strategies had no answer for 900 ms while another finished. In that run's profile the order path had 31 to 51% of a CPU, and the gateway's JIT compiler up to two.
+
+**Wrong guess: the warm-up lacks bursts.** Adding one of 1,024 requests in every thousand duty cycles gave no clear gain, and was dropped.
+
+## Open: 600 overloaded strategies
+
+The lowest in-flight limit is 128 for each strategy, or 77,000 requests for 600. With the engine saturated over FIX, the median apply queue was 221 ms, which a quiet strategy waits too.
+Dividing that limit among the waiting strategies should shorten it. It has not been measured.
