@@ -46,7 +46,7 @@ final class FixConnection implements Responder {
     private boolean isClosing;
     private boolean isClosed;
 
-    /** {@code sessionFinder} returns the session that a Logon names. */
+    /** {@code sessionFinder} returns the session that a Logon names, or null if the venue refuses the Logon. */
     FixConnection(Socket socket, Function<String, @Nullable Session> sessionFinder, Consumer<Session> arrivalListener) {
         this.arrivalListener = arrivalListener;
         this.socket = socket;
@@ -141,6 +141,10 @@ final class FixConnection implements Responder {
             session = requested;
             session.setHeartBeatInterval(Integer.parseInt(MessageUtils.getStringField(text, HeartBtInt.FIELD)));
             session.setResponder(this);
+        } else if (isClosing && MessageUtils.isLogon(text) && sessionFinder.apply(text) == null) {
+            // A day's first reset uses the open connection, so a delayed one can also come from a timed-out socket.
+            close();
+            return;
         }
         arrivalListener.accept(session);
         try {

@@ -171,6 +171,21 @@ class FixScenarioTest extends ClusterScenario {
         assertThat(venue.findLoggedOnHost(SESSION_ID)).isEmpty();
     }
 
+    /** The venue of the random runs. It still reads the deposed primary's timed-out socket. */
+    @Test
+    void venueThatRefusesDelayedResetsRefusesOneFromATimedOutSocket() {
+        options.refusesDelayedResets = true;
+        overtakeReset(false);
+        awaitEvent(sendOrder(), EventType.ACCEPTED);
+
+        cluster.getLink(primary, venue).setBlocked(false);
+        cluster.runFor(Duration.ofMillis(100));
+        primary.kill();
+        settleAndCheck();
+
+        assertThat(awaitOutcome(sendOrder()).type).isEqualTo(EventType.ACKED);
+    }
+
     /** The simulator has no watchdog, so a pause is that of the whole host. */
     @Test
     @ExpectedToFail(
