@@ -9,7 +9,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.rakestone.engine.api.Capacities;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.HaltTarget;
+import com.rakestone.protocol.Scale;
 import com.rakestone.protocol.reference.LimitType;
+import com.rakestone.protocol.reference.SymbolDefinition;
+import com.rakestone.protocol.reference.SymbolTerms;
 import com.rakestone.protocol.sbe.LogonEntryEncoder;
 import com.rakestone.protocol.sbe.Reason;
 import java.io.ByteArrayInputStream;
@@ -70,6 +73,22 @@ class BulkCancelTest {
         assertEvents(fixture.output.events, "ACKED 20001");
         assertThat(venue.queue.getUnansweredCount()).isEqualTo(CANCELS_PER_STEP + CANCELS_PER_PACED_STEP + 1);
         assertThat(finishCancels(Reason.CANCEL_ALL)).hasSize(ORDER_COUNT).doesNotContain(20_001L);
+    }
+
+    @Test
+    void buyFollowsTheCancelOfASellThatItCrossesInASymbolWithNegativePrices() {
+        SymbolTerms terms = new SymbolTerms(Scale.DEFAULT, true, 20, List.of());
+        fixture.applyCommand(
+                new Command.ApplySymbols(List.of(new SymbolDefinition("SPREAD", 20, 1, 1, 1000).withTerms(terms))));
+        fixture.submitOrder(sell(10_001, 1, 30).withNames("MAIN", "SPREAD"));
+        fixture.submitOrder(sell(10_002, 1, 32).withNames("MAIN", "SPREAD"));
+        venue.confirmRequests();
+        fixture.cancelAll(1, 20_000);
+
+        fixture.applyEntry(fixture.prepareOrder(buy(20_001, 1, 31).withNames("MAIN", "SPREAD")));
+        fixture.advanceTime(1);
+
+        assertThat(listLastOrderIds(3)).endsWith(10_001L, 20_001L).doesNotContain(10_002L);
     }
 
     @Test

@@ -31,6 +31,24 @@ class PoolSelfTradeTest {
         assertThat(fixture.submitOrder(sell(3, 10, 20)).reason).isEqualTo(Reason.NONE);
     }
 
+    /** The other strategy's sell would get its turn, and rest, before the buy. */
+    @Test
+    void orderMayNotCrossAnImmediateOrderInABacklog() {
+        EngineFixture fixture = new EngineFixture();
+        SequencedLink link = new SequencedLink(fixture);
+        link.maxRequestsPerSecond = 200;
+        link.logOn();
+        fixture.setLimit(LimitType.PREVENT_SELF_TRADES, 1);
+        fixture.applyRequest(fixture.prepareOrder(buy(1, 10, 20)).timeInForce(TimeInForce.IOC));
+        assertThat(fixture.submitOrder(sell(1, 10, 20).withStrategy(2)).reason).isEqualTo(Reason.NONE);
+        fixture.cancelOrder(2, 2, 1);
+        link.receive(InboundType.CANCELED, 1, message -> message.strategyId = 2);
+        IntStream.rangeClosed(2, 12).forEach(id -> fixture.submitOrder(buy(id, 1, 19)));
+        assertThat(fixture.applyRequest(fixture.prepareOrder(buy(13, 10, 20)).timeInForce(TimeInForce.IOC)).reason)
+                .isEqualTo(Reason.NONE);
+        assertThat(fixture.submitOrder(sell(3, 10, 20).withStrategy(2)).reason).isEqualTo(Reason.SELF_TRADE);
+    }
+
     @Test
     void spareMayNotCrossADetachedOrder() {
         EngineFixture fixture = new EngineFixture(StandbySessionTest.createTopology());

@@ -69,8 +69,9 @@ public final class OrderLifecycle {
                 candidate.attributes,
                 candidate.quantity,
                 state.symbols.computeNotional(candidate.symbolId, candidate.quantity, candidate.valuationPrice));
-        state.ownBooks.updateOrder(candidate.accountId, order);
         queueRequest(order, RequestTable.NEW, sendDeadlineNs);
+        // Whether an IOC order counts depends on whether it waits in a backlog.
+        state.ownBooks.updateOrder(candidate.accountId, order);
     }
 
     /** Reserves the exposure of an admitted replace, queues it, and returns its alias. */

@@ -15,7 +15,7 @@ import java.util.BitSet;
 /**
  * The best prices of the accounts that prevent self-trades, for each symbol, venue and side. An order counts at the most
  * aggressive price of its versions. One that cannot rest does not count, because its venue ends it before the session's next request,
- * unless another session of its pool can overtake it.
+ * unless another session of its pool, or another strategy of its session's backlog, can overtake it.
  */
 public final class OwnBooks {
     /** The lowest price of more pending replaces than this is not searched for after each answer, so it can stay too low. */
@@ -157,7 +157,8 @@ public final class OwnBooks {
     }
 
     private boolean canBeOvertaken(int order) {
-        return state.sessions.isSet(orders.getInt(order, OrderTable.SESSION_ID), SessionTable.POOL_ID);
+        int sessionId = orders.getInt(order, OrderTable.SESSION_ID);
+        return state.sessions.isSet(sessionId, SessionTable.POOL_ID) || state.backlog.hasRequests(sessionId);
     }
 
     /** A priority of 0 removes the order. */

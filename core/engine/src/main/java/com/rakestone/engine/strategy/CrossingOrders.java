@@ -44,9 +44,7 @@ final class CrossingOrders {
     private final RequestEntry request = new RequestEntry();
     private final UnsafeBuffer heldFrame = new UnsafeBuffer(new byte[HeldRequestTable.FRAME_LENGTH]);
 
-    // Each step fills both maps from the held requests. A side is a result of toSide, and a priority is a buy's price
-    // or a
-    // sell's negated price.
+    // Each step fills both maps from the held requests. A side is a result of toSide, and a priority is as in OwnBooks.
     private final Long2LongHashMap prioritiesBySide = new Long2LongHashMap(NO_PRIORITY);
     private final Long2LongHashMap sidesByHeldId = new Long2LongHashMap(NO_SIDE);
 
@@ -120,7 +118,9 @@ final class CrossingOrders {
         if (isOpposed(side)) {
             sidesByHeldId.putIfAbsent(request.clientOrderId, side);
             // A market or stop order states no price.
-            long priority = request.price <= 0 ? Long.MAX_VALUE : isSell(side) ? -request.price : request.price;
+            long price = request.price
+                    + state.ownBooks.getPriceOffset(state.positions.getInt((int) (side / 2), PositionTable.SYMBOL_ID));
+            long priority = request.price == 0 || price <= 0 ? Long.MAX_VALUE : isSell(side) ? -price : price;
             prioritiesBySide.put(side, Math.max(priority, prioritiesBySide.get(side)));
         }
     }
