@@ -199,6 +199,18 @@ class SessionBacklogTest {
         assertThat(other.takeMessages()).containsExactly("3 NEW_ORDER 7", "4 REPLACE 20 of 7", "5 NEW_ORDER 8");
     }
 
+    @Test
+    void overdueOrderPassesOnlyItsStrategysLaterCancels() {
+        openOrders(30);
+        int earlierCount = WINDOW + 4;
+        LongStream.rangeClosed(1, earlierCount).forEach(id -> fixture.cancelOrder(100 + id, id));
+        submitOrders(200, 200);
+        LongStream.rangeClosed(earlierCount + 1, 30).forEach(id -> fixture.cancelOrder(200 + id, id));
+        fixture.advanceTime(MILLISECONDS.toNanos(501));
+
+        assertThat(takeAllRequests().indexOf("NEW_ORDER 200")).isEqualTo(earlierCount);
+    }
+
     private void submitOrders(long firstId, long lastId) {
         LongStream.rangeClosed(firstId, lastId).forEach(id -> assertAcked(fixture.submitOrder(buy(id, 1, 20))));
     }

@@ -36,6 +36,11 @@ public final class SessionBacklogs {
     private static final Column NEXT_QUEUE = QUEUE_LAYOUT.addRowNumber("next_queue");
     private static final Column LENGTH = QUEUE_LAYOUT.addBits("length", Integer.SIZE);
     private static final Column ADMISSION_COUNT = QUEUE_LAYOUT.addBits("admission_count", Integer.SIZE);
+
+    // The rows that have entered and left CANCELS since the queue was added.
+    private static final Column ADDED_CANCEL_COUNT = QUEUE_LAYOUT.addBits("added_cancel_count", Integer.SIZE);
+    private static final Column SENT_CANCEL_COUNT = QUEUE_LAYOUT.addBits("sent_cancel_count", Integer.SIZE);
+
     private static final RowList CANCELS =
             new RowList(QUEUE_LAYOUT.addRowNumber("first_cancel"), QUEUE_LAYOUT.addRowNumber("last_cancel"));
     private static final RowList OTHERS =
@@ -51,6 +56,9 @@ public final class SessionBacklogs {
     private static final Column FIRST_TIME_NS = CHAIN_LAYOUT.addLong("first_time_ns");
 
     private static final Column LAST_TIME_NS = CHAIN_LAYOUT.addLong("last_time_ns");
+
+    /** The queue's ADDED_CANCEL_COUNT at the chain's last request, which must not overtake those cancels. */
+    private static final Column EARLIER_CANCEL_COUNT = CHAIN_LAYOUT.addBits("earlier_cancel_count", Integer.SIZE);
 
     // By session ID.
     private static final RowLayout SESSION_LAYOUT = new RowLayout();
@@ -176,7 +184,7 @@ public final class SessionBacklogs {
                 appendToChain(queue, chain, kind, order, argument, timeNs);
             }
             while (isFull(sessionId) && queues.isSet(queue, LENGTH)) {
-                numberFirstRequest(queue);
+                numberFirstRequest(queue, selectList(queue));
             }
         }
         deleteQueuesIfEmpty(sessionId);
@@ -184,20 +192,34 @@ public final class SessionBacklogs {
 
     /**
      * Numbers the first request of the queue whose turn it is. The session must have a backlog. A queue keeps its turn
-     * while it starts with an order or a replace from before {@code overdueTimeNs}.
+     * while it starts with an order or a replace from before {@code overdueTimeNs}, which then also precedes the
+     * strategy's later cancels.
      */
     public void numberNextRequest(int sessionId, long overdueTimeNs) {
         int queue = getNextQueue(sessionId);
         for (; !queues.isSet(queue, LENGTH); queue = getNextQueue(sessionId)) {
             deleteNextQueue(sessionId);
         }
-        numberFirstRequest(queue);
+        numberFirstRequest(queue, passesCancels(queue, overdueTimeNs) ? OTHERS : selectList(queue));
         if (!queues.isSet(queue, LENGTH)) {
             deleteNextQueue(sessionId);
         } else if (!queues.isSet(queue, ADMISSION_COUNT) || !isOverdue(queue, overdueTimeNs)) {
             backlogs.set(sessionId, LAST_QUEUE, queue);
         }
         deleteQueuesIfEmpty(sessionId);
+    }
+
+    private RowList selectList(int queue) {
+        return queues.isSet(queue, CANCELS.first) ? CANCELS : OTHERS;
+    }
+
+    private boolean passesCancels(int queue, long overdueTimeNs) {
+        if (!queues.isSet(queue, ADMISSION_COUNT) || !isOverdue(queue, overdueTimeNs)) {
+            return false;
+        }
+        int chain = chains.findRow(0, rows.get(findFirstRow(queue, OTHERS), ORDER));
+        // The difference is right after either count has wrapped around.
+        return queues.getInt(queue, SENT_CANCEL_COUNT) - chains.getInt(chain, EARLIER_CANCEL_COUNT) >= 0;
     }
 
     private boolean isOverdue(int queue, long overdueTimeNs) {
@@ -279,6 +301,7 @@ public final class SessionBacklogs {
         }
         chains.set(chain, LAST_OF_ORDER, row);
         chains.set(chain, LAST_TIME_NS, timeNs);
+        chains.set(chain, EARLIER_CANCEL_COUNT, queues.get(queue, ADDED_CANCEL_COUNT));
     }
 
     private int appendRow(int queue, RowList list, int kind, int order, long argument) {
@@ -292,15 +315,15 @@ public final class SessionBacklogs {
             queues.set(queue, list.first, row);
         }
         queues.set(queue, list.last, row);
+        queues.add(queue, ADDED_CANCEL_COUNT, list.equals(CANCELS) ? 1 : 0);
         countRequest(queue, 1);
         return row;
     }
 
-    private void numberFirstRequest(int queue) {
-        RowList list = queues.isSet(queue, CANCELS.first) ? CANCELS : OTHERS;
+    private void numberFirstRequest(int queue, RowList list) {
         int row = findFirstRow(queue, list);
         int kind = rows.getInt(row, KIND);
-        if (kind == RequestTable.CANCEL || queues.isSet(queue, CANCELS.first)) {
+        if (kind == RequestTable.CANCEL || list.equals(CANCELS)) {
             requests.enqueueRequest(getSessionId(queue), kind, rows.getInt(row, ORDER), rows.get(row, ARGUMENT));
             countRequest(queue, -1);
         } else {
@@ -354,6 +377,7 @@ public final class SessionBacklogs {
     private void deleteFirstRow(int queue, RowList list) {
         int row = queues.getInt(queue, list.first);
         queues.set(queue, list.first, rows.get(row, NEXT_ROW));
+        queues.add(queue, SENT_CANCEL_COUNT, list.equals(CANCELS) ? 1 : 0);
         rows.deleteRow(row);
     }
 
