@@ -15,6 +15,9 @@ import com.rakestone.protocol.Event;
 import com.rakestone.protocol.FixOrderId;
 import com.rakestone.protocol.InboundMessage;
 import com.rakestone.protocol.OutboundMessage;
+import com.rakestone.protocol.Scale;
+import com.rakestone.protocol.reference.SymbolDefinition;
+import com.rakestone.protocol.reference.SymbolTerms;
 import com.rakestone.protocol.sbe.ColdStartEntryEncoder;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.InboundType;
@@ -24,6 +27,7 @@ import com.rakestone.protocol.sbe.SequenceResetPolicy;
 import com.rakestone.protocol.sbe.SessionControlType;
 import com.rakestone.protocol.sbe.VenueOrderStatus;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -270,6 +274,47 @@ class SequenceRecoveryTest {
         assertThat(fixture.getExposure().workingNotional()).isZero();
     }
 
+    /** The band is -40 to 20 at the order's admission. The decoder turns a negative AvgPx into ABSENT, which is -1. */
+    @ParameterizedTest
+    @CsvSource({
+        // limitPrice, referencePrice, bookedQuantity, averagePrice, expectedPrice
+        "0, -10, 0, -1, -40",
+        "5, -10, 0, 0, -40",
+        "-5, -10, 0, -1, -40",
+        "0, -1, 0, -1, -40",
+        "0, 25, 0, -1, 55",
+        "0, -10, 1, 3, -40",
+        "5, -10, 0, 3, 3"
+    })
+    void signedFillWithoutAnAveragePriceIsBookedAtTheHighestMagnitudeOfTheBand(
+            long limitPrice, long referencePrice, long bookedQuantity, long averagePrice, long expectedPrice) {
+        fixture = new EngineFixture(EngineFixture.createTopology(Capacities.DEFAULTS));
+        fixture.applyCommand(new Command.ApplySymbols(List.of(new SymbolDefinition("XYZ", -10, 1, 1, 1000)
+                .withTerms(new SymbolTerms(Scale.DEFAULT, true, 30, List.of())))));
+        startSession(buy(1, 10, limitPrice), ACCEPTED);
+        if (bookedQuantity > 0) {
+            link.receiveExecution(InboundType.FILLED, 1, 71, 0, bookedQuantity);
+        }
+        long earlierNotional = fixture.getExposure().filledNotional();
+        fixture.applyCommand(new Command.SetReferencePrices(Map.of("XYZ", referencePrice)));
+        resyncWithReset();
+
+        List<Event> events = link.receive(InboundType.CANCELED, 1, message -> {
+            addOrderState(message, VenueOrderStatus.CANCELED);
+            message.cumulativeQuantity = bookedQuantity + 4;
+            message.averagePrice = averagePrice;
+        });
+
+        assertThat(events)
+                .filteredOn(event -> event.type == EventType.FILLED)
+                .extracting(event -> event.price)
+                .containsExactly(expectedPrice);
+        assertThat(fixture.getExposure().filledNotional()).isEqualTo(earlierNotional + 4 * Math.abs(expectedPrice));
+
+        new Importer(fixture).importRows(Importer.createRow(1, 72, false, 4, -7));
+        assertThat(fixture.getExposure().filledNotional()).isEqualTo(earlierNotional + 4 * 7);
+    }
+
     @Test
     void resyncReportsAFilledOrderAsFilled() {
         startResyncWithReset();
@@ -471,6 +516,10 @@ class SequenceRecoveryTest {
 
     private void startResyncWithReset() {
         startWithOrder(ACCEPTED);
+        resyncWithReset();
+    }
+
+    private void resyncWithReset() {
         answerLogon(LOGON, 1, 0);
         fixture.applyCommand(new Command.ResyncSessions(1));
         answerLogon(LOGON, 1, 0);
@@ -480,10 +529,14 @@ class SequenceRecoveryTest {
 
     private void startWithOrder(InboundType answer) {
         fixture = new EngineFixture(EngineFixture.createTopology(Capacities.DEFAULTS));
+        startSession(buy(1, 10, 20), answer);
+    }
+
+    private void startSession(TestOrder order, InboundType answer) {
         link = new SequencedLink(fixture);
         link.resetPolicy = SequenceResetPolicy.VENUE_SCHEDULE;
         link.logOn();
-        fixture.submitOrder(buy(1, 10, 20));
+        fixture.submitOrder(order);
         link.receive(answer, 1);
         link.receive(InboundType.GAP_FILL, 20);
         link.nextInboundNumber = 20;

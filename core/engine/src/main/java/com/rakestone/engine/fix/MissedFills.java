@@ -7,6 +7,7 @@ import com.rakestone.engine.state.DetachedOrderTable;
 import com.rakestone.engine.state.OrderTable;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
+import com.rakestone.engine.state.SymbolTable;
 import com.rakestone.engine.venue.JournalRestore;
 import com.rakestone.engine.venue.ReportEntries;
 import com.rakestone.protocol.InboundMessage;
@@ -56,9 +57,11 @@ final class MissedFills {
                 executedOrders.filledQuantity + Math.max(countedAdjustment, executedOrders.getFillAdjustment(report));
         long quantity = getEarlierFilledQuantity(order, report) - bookedQuantity;
         long limitPrice = order == NO_ROW && report.orderPrice > 0 ? report.orderPrice : executedOrders.price;
-        boolean hasAveragePrice = report.averagePrice > 0 && (executedOrders.filledQuantity == 0 || limitPrice <= 0);
         int symbolId = OrderKeys.getSymbolId(executedOrders.orderKey);
-        if (quantity <= 0 || (!hasAveragePrice && limitPrice <= 0 && !state.symbols.allowsNegativePrices(symbolId))) {
+        boolean isSigned = state.symbols.allowsNegativePrices(symbolId);
+        boolean hasAveragePrice =
+                report.averagePrice > 0 && (executedOrders.filledQuantity == 0 || (limitPrice <= 0 && !isSigned));
+        if (quantity <= 0 || (!hasAveragePrice && limitPrice <= 0 && !isSigned)) {
             return;
         }
         fill.reset(InboundType.FILLED, report.sequenceNumber, false);
@@ -67,9 +70,17 @@ final class MissedFills {
         fill.clientOrderId = report.clientOrderId;
         fill.scaleCode = state.symbols.getScaleCode(symbolId);
         fill.quantity = quantity;
-        fill.price = hasAveragePrice ? report.averagePrice : limitPrice;
         fill.venueOrderId = report.venueOrderId;
-        fill.text = "discarded fills, at the " + (hasAveragePrice ? "average" : "limit") + " price";
+        if (hasAveragePrice) {
+            fill.price = report.averagePrice;
+            fill.text = "discarded fills, at the average price";
+        } else if (isSigned) {
+            fill.price = computeWorstCasePrice(order, symbolId, limitPrice);
+            fill.text = "discarded fills, at the worst-case price";
+        } else {
+            fill.price = limitPrice;
+            fill.text = "discarded fills, at the limit price";
+        }
         services.alarms()
                 .raiseReconciliationNeeded(
                         sessionId,
@@ -78,6 +89,18 @@ final class MissedFills {
                                 + fill.text);
         reports.applyReport(sessionId);
         services.events().discardVenueDetails();
+    }
+
+    /**
+     * In a symbol with negative prices, {@code limitPrice} does not bound a fill's magnitude, and no entry carries a negative AvgPx.
+     * Returns the magnitude that the order reserves, with the sign of the band's end that is further from 0.
+     */
+    private long computeWorstCasePrice(int order, int symbolId, long limitPrice) {
+        SymbolTable symbols = state.symbols;
+        long bandTop = symbols.getBandTop(symbolId);
+        long magnitude =
+                Math.max(bandTop, order == NO_ROW ? Math.abs(limitPrice) : orders.getHighestBandTop(order, symbols));
+        return symbols.get(symbolId, SymbolTable.MAX_PRICE) == bandTop ? magnitude : -magnitude;
     }
 
     private boolean isBeingCanceled(int sessionId, int order, InboundMessage report) {
