@@ -103,6 +103,28 @@ class ScaleClusterTest(ClusterTestCase):
         checkpoint = pickle.loads(pickle.dumps(cache.create_checkpoint()))
         self.assertEqual((checkpoint.positions, checkpoint.scales), (image.positions, image.scales))
 
+    def test_ack_states_its_protection_price_in_the_scale(self) -> None:
+        client = self.connect_client(6)
+        submit_stop = partial(
+            client.submit_order,
+            venue="ALPHA",
+            account="ACCOUNT6",
+            symbol="BTC",
+            side=Side.BUY,
+            quantity=Decimal("0.001"),
+            instructions=OrderInstructions(order_type=OrderType.STOP, stop_price=Decimal(65000), scale=BITCOIN_SCALE),
+        )
+        order_id = submit_stop()
+        live_ack = wait_for_event(client, EventType.ACKED)
+        submit_stop(client_order_id=order_id)
+        retry_ack = wait_for_event(client, EventType.ACKED)
+        self.assertEqual(retry_ack.sequence, 0)
+        client.close()
+        replayed_ack = wait_for_event(self.connect_client(6, ClientOptions(resume_points={})), EventType.ACKED)
+
+        for ack in (live_ack, retry_ack, replayed_ack):
+            self.assertEqual((ack.decimal_price, ack.scale, ack.venue_id), (66000, BITCOIN_SCALE, 0))
+
     def test_denial_states_its_amounts_in_the_scale(self) -> None:
         client = self.connect_client(4)
         submit_buy = partial(client.submit_order, venue="ALPHA", account="ACCOUNT4", symbol="BTC", side=Side.BUY)

@@ -192,10 +192,11 @@ public final class EventCodec {
         putLong(bytes, offset + EventFieldsEncoder.quantityEncodingOffset(), isOutcome ? 0 : firstValue);
         boolean hasPrice = !isOutcome || (OrderKeys.hasProtectionPrice(thirdValue) && firstValue != 0 && !isDenial);
         putLong(bytes, offset + EventFieldsEncoder.priceEncodingOffset(), hasPrice ? secondValue : 0);
+        int ackScaleCode = isOutcome && hasPrice ? OrderKeys.getProtectionScaleCode(thirdValue) : Scale.DEFAULT_CODE;
         putShort(
                 bytes,
                 offset + EventFieldsEncoder.venueIdEncodingOffset(),
-                isOutcome && !isDenial ? 0 : EventRecord.getVenueId(header));
+                isOutcome && !isDenial ? ackScaleCode : EventRecord.getVenueId(header));
         bytes[offset + EventFieldsEncoder.typeEncodingOffset()] = (byte) EventRecord.getTypeCode(header);
         bytes[offset + EventFieldsEncoder.reasonEncodingOffset()] = (byte) EventRecord.getReasonCode(header);
         if (frameType == ExecutionEventEncoder.TEMPLATE_ID) {

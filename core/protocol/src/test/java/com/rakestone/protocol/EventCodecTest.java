@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.protocol.sbe.Side;
+import com.rakestone.protocol.sbe.TimeInForce;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -43,6 +44,38 @@ class EventCodecTest {
         assertThat(codec.decodeBody(frameType, buffer, Frame.HEADER_LENGTH, bodyLength, decoded))
                 .isTrue();
         assertThat(decoded.copy()).usingRecursiveComparison().isEqualTo(event);
+    }
+
+    @Test
+    void ackHasAScaleOnlyWithAProtectionPriceAndFromVersion5() {
+        int maxId = 16_000_000;
+        long attributes = OrderTerms.createAttributes(maxId, 3, Side.SELL, TimeInForce.IOC);
+        for (int scaleCode = 0; scaleCode < 1 << Byte.SIZE; scaleCode++) {
+            long marketKey = OrderKeys.packAckKey(maxId, attributes, true, scaleCode);
+            long limitKey = OrderKeys.packAckKey(maxId, attributes, false, scaleCode);
+
+            assertThat(roundTripAck(marketKey))
+                    .extracting(ack -> ack.price, ack -> ack.scaleCode, ack -> ack.venueId)
+                    .containsExactly(8L, scaleCode, 0);
+            assertThat(roundTripAck(limitKey))
+                    .extracting(ack -> ack.price, ack -> ack.scaleCode, ack -> ack.venueId)
+                    .containsExactly(0L, Scale.DEFAULT_CODE, 0);
+            assertThat(OrderKeys.toVersion4AckKey(marketKey)).isEqualTo(limitKey);
+            assertThat(OrderKeys.removeTimeInForce(marketKey)).isEqualTo(OrderKeys.packKey(maxId, maxId, Side.SELL));
+            assertThat(OrderKeys.getAccountId(marketKey)).isEqualTo(maxId);
+        }
+    }
+
+    private Event roundTripAck(long ackKey) {
+        Event ack = new Event().reset(EventType.ACKED, 1);
+        ack.quantity = 7;
+        ack.price = 8;
+        ack.venueId = 3;
+        ack.setOrderKey(ackKey);
+        int bodyLength = EventCodec.encodeFrame(ack, buffer.byteArray(), 0) - Frame.HEADER_LENGTH;
+        assertThat(codec.decodeBody(Frame.getType(buffer, 0), buffer, Frame.HEADER_LENGTH, bodyLength, ack))
+                .isTrue();
+        return ack;
     }
 
     @Test

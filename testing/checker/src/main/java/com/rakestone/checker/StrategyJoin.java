@@ -97,7 +97,8 @@ final class StrategyJoin {
     /** The join can read an arrival in a ledger before it reads the ack that has the price. */
     private void adoptProtectionPrice(Request request) {
         if (request.order != null && request.order.hasProtectionPrice() && request.action != Action.CANCEL) {
-            request.price = records.getProtectionPrice(request.groupId, request.order.getOrderId());
+            request.price = records.getProtectionPrice(
+                    request.groupId, request.order.getOrderId(), context.run().getScale(request.order.symbol));
         }
     }
 

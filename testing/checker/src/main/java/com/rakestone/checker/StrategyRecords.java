@@ -6,6 +6,7 @@ import com.rakestone.checker.history.TraceRow;
 import com.rakestone.checker.history.VenueRow;
 import com.rakestone.checker.history.VenueRowType;
 import com.rakestone.protocol.Event;
+import com.rakestone.protocol.FixedPoint;
 import com.rakestone.protocol.OrderInstructions;
 import com.rakestone.protocol.Scale;
 import com.rakestone.protocol.sbe.EventType;
@@ -37,7 +38,7 @@ final class StrategyRecords {
     private record OrderId(int groupId, long clientOrderId) {}
 
     final int strategyId;
-    private final Map<OrderId, Long> protectionPrices = new HashMap<>();
+    private final Map<OrderId, ProtectionPrice> protectionPrices = new HashMap<>();
     private final NameDictionary names;
     private final PackedRows trace = new PackedRows(12);
     private final PackedRows events = new PackedRows(12);
@@ -119,15 +120,20 @@ final class StrategyRecords {
         }
     }
 
-    /** Returns the price in the order's ack, or 0. */
-    long getProtectionPrice(int groupId, long orderId) {
-        return protectionPrices.getOrDefault(new OrderId(groupId, orderId), 0L);
+    private record ProtectionPrice(long price, int priceDecimals) {}
+
+    /** Returns the price in the order's ack, converted to {@code scale}, or 0. */
+    long getProtectionPrice(int groupId, long orderId, Scale scale) {
+        ProtectionPrice ack = protectionPrices.get(new OrderId(groupId, orderId));
+        return ack == null ? 0 : FixedPoint.rescaleExactly(ack.price(), ack.priceDecimals(), scale.priceDecimals());
     }
 
     void addEventRow(EventRow row) {
         Event event = row.event;
         if (event.type == EventType.ACKED && event.price != 0) {
-            protectionPrices.put(new OrderId(row.groupId, event.clientOrderId), event.price);
+            protectionPrices.put(
+                    new OrderId(row.groupId, event.clientOrderId),
+                    new ProtectionPrice(event.price, event.getScale().priceDecimals()));
         }
         groupIds.set(row.groupId);
         events.addRow(

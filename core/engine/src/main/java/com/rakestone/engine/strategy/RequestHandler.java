@@ -270,7 +270,7 @@ public final class RequestHandler {
                 isNewOrder ? entry.quantity : 0,
                 isNewOrder ? entry.price : replaceQuantity,
                 isNewOrder
-                        ? OrderKeys.packAckKey(entry.accountId, entry.attributes, entry.hasProtectionPrice())
+                        ? OrderKeys.packAckKey(entry.accountId, entry.attributes, entry.hasProtectionPrice(), scaleCode)
                         : orderIdDelta,
                 fingerprint);
     }

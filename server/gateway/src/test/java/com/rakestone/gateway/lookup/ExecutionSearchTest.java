@@ -257,7 +257,7 @@ class ExecutionSearchTest {
         ack.price = 20;
         ack.venueId = venueId;
         ack.setOrderKey(
-                OrderKeys.packAckKey(3, OrderTerms.createAttributes(4, venueId, Side.SELL, TimeInForce.IOC), false));
+                OrderKeys.packAckKey(3, OrderTerms.createAttributes(4, venueId, Side.SELL, TimeInForce.IOC), false, 0));
         appendEvent(strategyId, ack);
         Event accepted = new Event().reset(EventType.ACCEPTED, 1);
         accepted.venueDetails = new VenueDetails().setValues("V1", "E1", 0, "");
