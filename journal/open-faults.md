@@ -110,7 +110,6 @@ All are from builds up to 0.3.0, at up to 200,000 requests/s. None lost or repea
 - Single runs had waits of 1.9 to 6 s without an established cause ([memory bounds](memory-bounds.md), [failover time](failover-time.md), [write pacing](write-pacing.md)).
   Replicas twice stayed behind for 35 and 59 s ([promise check](promise-check.md)).
 - After a stall with 600 strategies on a saturated host, `kill` took up to 7.6 s ([partitions](partial-partitions.md)).
-- In a later build, an ack took 1,006 ms in one [simulated FIX run](bugs/failing-fix-seeds.md#fresh-seeds) whose primary had a slow network.
 - Before Linux 6.15, 5% [packet loss](packet-loss.md) on every host breaks the limit, unless the operator lowers `rto_min`.
 
 ## Gaps in the checks

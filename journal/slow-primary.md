@@ -87,7 +87,23 @@ Not tried: closing them when the handover starts.
 
 A slow network was tested only in simulated time, because the kernel had no `netem`.
 
-## Open
+## A replay that never caught up
 
-In about 1 of 100 simulated FIX runs with a slow network, such as seed 700358, the handover is timely, but the successor then acks only 750 orders a second instead of over 1,400.
-Waits reach one second 2 s later. Healing the network does not end that, so the slow standby is not the cause. The cause is unknown.
+In a few simulated FIX runs with a slow network, the handover was timely, but the strategy then received only 780 acks a second of 1,000, and waits reached one second.
+
+**Wrong guess: the successor admits too little.** It had no backlog, and about 6 requests in flight. The events were late: the takeover's burst had left the stream behind
+the pages in memory. `EventStream` sent a page in one duty cycle and requested the next in the following one. With six events in a page and cycles of 2 ms,
+that is 1,500 events a second, against 2,000 new ones.
+
+| Option | Assessment |
+|---|---|
+| Several pages in one read | Not built. The send space limits a read to eight events here, which only equals the load. |
+| Read ahead after every write | Not built. From memory, the stream would stay one cycle behind, and never return to the live events. |
+| **Request the next page after the write, if the last came from the disk** | One page in each cycle. A stream that is not behind does no more work. |
+
+| In simulated time | Before | After |
+|---|---|---|
+| The longest wait in the three affected runs, of about 70 with a slow network | 882, 918, 938 ms, and rising | 276, 296, 356 ms |
+| `BulkCancelScenarioTest.replayFromTheDiskSendsAPageInEachDutyCycle` | 415 ms | 222 ms |
+
+A disk's latency still [limits a replay](bugs/failing-fix-seeds.md#one-page-per-read) to one page at a time.

@@ -66,7 +66,7 @@ At commit 77ca8146, 27 of 2,400 seeds failed, 20 of them with `REPORT_ORDER`. Th
 | `shared` 700224 and 701118 | `WAIT` | With `send_order_id`, the cancel of a gap-filled order awaited an OrderID, and blocked the session until the timer's TestRequest, a second later. | Fixed: a TestRequest follows the gap fill. `VenueOrderIdTest.gapFilledOrderDelaysLaterRequestsOnlyForARoundTrip` |
 | `shared` 701037 | `NO_PROGRESS` | A refusal before the roll | Fixed |
 | `per-account` 710384 | `INVALID_SEQUENCE` | After a cold start and a scheduled reset, a lost primary's delayed Logon consumed number 1. The venue then seemed ahead of the journal. Version 4 has the same rule, but had no such run. | Fixed: number 1 is always a Logon, so it shows no lost request. `SequencedSessionTest.delayedLogonAfterAScheduledResetAndAColdStartShowsNoLostHistory` |
-| `shared` 700358 | `WAIT` | An ack took 1,006 ms across the handover of a primary with a slow network. | Open, without a test |
+| `shared` 700358 | `WAIT` | An ack took 1,006 ms across the handover of a primary with a slow network. | Probably fixed with [the replay that never caught up](../slow-primary.md#a-replay-that-never-caught-up), but not rerun |
 | `shared` 701529 | `WAIT` | A request waited 1,008 ms behind gap fills, on a session with `send_order_id`. | Probably fixed with 700224, but not rerun |
 | `per-account` 710049 | A refused move | The venue's corrections put the position in doubt again before each of the simulated operator's ten attempts. The refusal is intended. | The operator is unchanged |
 

@@ -50,6 +50,7 @@ final class EventStream {
     private boolean namesEveryExecution;
     private boolean namesEveryAck;
     private long firstUnfilteredSequence;
+    private boolean isLastReadFromDisk;
 
     // The history thread owns these fields while a disk read is pending.
 
@@ -140,6 +141,10 @@ final class EventStream {
         return lastSentSequence < lastKnownSequence;
     }
 
+    boolean isReplayingFromDisk() {
+        return isLastReadFromDisk && isBehind();
+    }
+
     /** Sends the next stored events if the stream is behind. Returns whether the filter dropped all of them. */
     boolean replayEvents() {
         if (!isBehind() || diskRead.isPending()) {
@@ -150,7 +155,8 @@ final class EventStream {
             long sendableCount =
                     Math.min(lastKnownSequence - lastSentSequence, maxReadLength / EventCodec.MAX_FRAME_LENGTH);
             maxReadCount = (int) Math.min(sendableCount, MAX_EVENTS_PER_READ);
-            if (maxReadCount > 0 && readEvents(history.memoryReader) == EventReader.NOT_IN_MEMORY) {
+            isLastReadFromDisk = maxReadCount > 0 && readEvents(history.memoryReader) == EventReader.NOT_IN_MEMORY;
+            if (isLastReadFromDisk) {
                 diskRead.start();
                 return false;
             }

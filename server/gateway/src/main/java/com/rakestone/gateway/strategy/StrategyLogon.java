@@ -196,6 +196,13 @@ final class StrategyLogon implements RetryFilter.Journal {
 
     /** Writes to the socket unless the {@link WritePacer} defers that, and returns the number of bytes. */
     int sendEvents(long nowNs) {
+        int byteCount = replayAndWriteEvents(nowNs);
+        // The write has freed the send space for the next page. Requesting it only in the next duty cycle would halve
+        // the rate of a replay, which may then never catch up with the live events.
+        return byteCount > 0 && events.isReplayingFromDisk() ? byteCount + replayAndWriteEvents(nowNs) : byteCount;
+    }
+
+    private int replayAndWriteEvents(long nowNs) {
         if (events.replayEvents()) {
             // Without a write the duty cycle counts as idle, and the thread would block before each further read.
             stage.channel.wakeup.run();

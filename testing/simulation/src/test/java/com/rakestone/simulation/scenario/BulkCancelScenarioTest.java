@@ -53,6 +53,21 @@ class BulkCancelScenarioTest extends ClusterScenario {
         assertThat(cluster.runUntil(strategy::isIdle)).isLessThan(Duration.ofSeconds(3));
     }
 
+    /** A page holds about six of the 1,200 events, so one page in every second duty cycle takes over 400 ms. */
+    @Test
+    void replayFromTheDiskSendsAPageInEachDutyCycle() {
+        options.busyStepNs = TimeUnit.MILLISECONDS.toNanos(1);
+        options.builder.fixVenues(name -> true, List.of("sequence_reset=never"));
+        startCluster();
+        IntStream.range(0, 600).forEach(index -> sendOrder());
+        cluster.runUntilSettled();
+
+        strategy.setResumeSequenceSelector(sequence -> 0);
+        strategy.restart();
+
+        assertThat(cluster.runUntil(strategy::isIdle)).isLessThan(Duration.ofMillis(300));
+    }
+
     private void startWithRestingOrders() {
         options.bufferScale = 16;
         startCluster();
