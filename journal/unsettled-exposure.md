@@ -39,6 +39,7 @@ Venues differ in whether a bust lowers CumQty, and in whether it restores Leaves
 
 The status request waits 100 ms, since an immediate answer could overtake the same fill. **A wrong first plan** released the quantity when the order ended. If the overtaken fill is the one that
 completes the order, the venue then works b with no order at the gateway. Such an order is now canceled like a reopened one.
+A venue that puts the status Rejected in every reject proves no end by that cancel, so b stayed reserved all day in a simulated run. A status request now follows such a reject.
 
 A venue that keeps CumQty and answers no status request leaves b reserved until the order ends.
 

@@ -182,6 +182,25 @@ class CrossedBustTest {
         venue.assertNothingRemains();
     }
 
+    /** Some venues put the status Rejected in every reject, which proves no end. */
+    @ParameterizedTest
+    @CsvSource({"FILLED, 0", "WORKING, 30"})
+    void statusDecidesACompletedOrderWhoseCancelIsTooLate(VenueOrderStatus status, long leavesQuantity) {
+        venue.sendFill(1, 72, 40, 70, 30);
+        venue.sendReport(InboundType.BUSTED, 1, VenueOrderStatus.WORKING, 70, 30, venue.setTerms(80, 71, 30));
+        venue.sendFill(1, 73, 30, 100, 0);
+        venue.link.fireTimer(200);
+        venue.rejectCancel(VenueOrderStatus.REJECTED, Reason.TOO_LATE);
+        venue.link.fireTimer(200);
+        assertThat(venue.link.takeMessages()).anyMatch(message -> message.endsWith("STATUS_REQUEST 1"));
+        assertThat(venue.getWorkingNotional()).isEqualTo(30 * 20);
+
+        venue.sendReport(InboundType.STATUS, 1, status, 100 - leavesQuantity, leavesQuantity);
+        venue.link.fireTimer(200);
+
+        assertThat(venue.getWorkingNotional()).isEqualTo(leavesQuantity * 20);
+    }
+
     @Test
     void unansweredStatusKeepsTheBustReservedUntilTheOrderEnds() {
         venue.sendReport(InboundType.BUSTED, 1, VenueOrderStatus.WORKING, 30, 70, venue.setTerms(80, 71, 30));

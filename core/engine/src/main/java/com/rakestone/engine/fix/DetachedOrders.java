@@ -116,7 +116,9 @@ final class DetachedOrders {
                 .toArray();
         for (int row : dueRows) {
             rows.set(row, SLOT, fix.sequencedSessions.get(sessionId, SequencedSessionTable.NEXT_SLOT));
-            rows.setFlag(row, IS_REFUSED_ON_OWN_DAY, false);
+            if (!rows.isSet(row, REQUESTS_STATUS)) {
+                rows.setFlag(row, IS_REFUSED_ON_OWN_DAY, false);
+            }
             if (rows.isSet(row, REQUESTS_STATUS)
                     && fix.sequencedSessions.get(sessionId, STATUS_FAILURE_COUNT) == MAX_STATUS_FAILURE_COUNT) {
                 // The row expires as if the venue had ignored the request.
@@ -223,11 +225,19 @@ final class DetachedOrders {
             }
         } else if (rows.get(row, TRADING_DAY) == state.group.getTradingDay()) {
             rows.setFlag(row, IS_REFUSED_ON_OWN_DAY, true);
+            // The order has probably filled, so no report will follow, and each repetition would get the same reject.
+            if (rows.isSet(row, DetachedOrderTable.MAY_BE_RESTORED) && message.claimsOrderEnd()) {
+                requestStatusAfterRefusal(row);
+            }
         } else if (!message.hasOpenStatus()) {
-            rows.setFlag(row, REQUESTS_STATUS, true);
-            rows.set(row, REFUSED_SLOT, rows.get(row, SLOT));
-            rows.set(row, SLOT, 0);
+            requestStatusAfterRefusal(row);
         }
+    }
+
+    private void requestStatusAfterRefusal(int row) {
+        rows.setFlag(row, REQUESTS_STATUS, true);
+        rows.set(row, REFUSED_SLOT, rows.get(row, SLOT));
+        rows.set(row, SLOT, 0);
     }
 
     /** An OrderCancelReject has no CumQty, so only an OrderStatusRequest shows the fills that a reset has discarded. */
