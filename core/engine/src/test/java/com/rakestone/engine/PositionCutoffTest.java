@@ -12,9 +12,11 @@ import com.rakestone.engine.api.ImportOutcome.Status;
 import com.rakestone.engine.api.ResultData;
 import com.rakestone.engine.state.CutoffTable;
 import com.rakestone.engine.state.LateExecutionTable;
+import com.rakestone.protocol.Scale;
 import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.reference.OpeningPosition;
 import com.rakestone.protocol.reference.SymbolDefinition;
+import com.rakestone.protocol.reference.SymbolTerms;
 import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.Reason;
 import java.util.ArrayList;
@@ -231,6 +233,17 @@ class PositionCutoffTest {
         assertRefusal(createLoad(9), "may precede executions");
         loadPosition(100, 10, true);
         assertThat(getPosition()).isEqualTo(100);
+    }
+
+    @Test
+    void cutoffBeforeAnExecutionInAFormerScaleIsRefused() {
+        IntStream.rangeClosed(71, 74).forEach(executionId -> bustFill(executionId, 30));
+        openDay(FIRST_DAY + 1);
+        SymbolTerms terms = new SymbolTerms(new Scale(4, 3), false, 0, List.of());
+        fixture.applyCommand(
+                new Command.ApplySymbols(List.of(new SymbolDefinition("XYZ", 20, 1, 1, 5000).withTerms(terms))));
+        assertRefusal(createLoad(29), "may precede executions");
+        assertThat(queryLaterExecutions(toTimeNs(30)).changes()).isEmpty();
     }
 
     @Test

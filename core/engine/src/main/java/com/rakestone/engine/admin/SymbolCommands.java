@@ -4,6 +4,7 @@ import static com.rakestone.engine.admin.Validation.requireRange;
 
 import com.rakestone.engine.api.ResultData;
 import com.rakestone.engine.order.EngineServices;
+import com.rakestone.engine.order.PositionCutoffs;
 import com.rakestone.engine.state.AccountTable;
 import com.rakestone.engine.state.StagingTable;
 import com.rakestone.engine.state.SymbolExtensionTable;
@@ -54,6 +55,7 @@ final class SymbolCommands {
             rows.storeDefinition(row);
         }
         symbols.finishDefinitions();
+        new PositionCutoffs(services).forgetExecutions(rescaledIds);
         storeValues(rows, symbolRows, valuations, rescaledIds);
         services.output().onReferenceDataChanged(services.state().copyReferenceData());
         return symbolRows.length;

@@ -16,6 +16,7 @@ import com.rakestone.engine.table.Column;
 import com.rakestone.protocol.VenueReport;
 import com.rakestone.protocol.sbe.EventType;
 import java.time.Instant;
+import java.util.BitSet;
 import java.util.stream.IntStream;
 
 /**
@@ -101,6 +102,14 @@ public final class PositionCutoffs {
     /** Permits no cutoff before now, because executions have changed the positions that no record here has. */
     public void forgetExecutions() {
         raiseTime(LAST_EXECUTION_OF_ENDED_DAYS_NS, services.context().wallClockNs);
+    }
+
+    /** Permits no cutoff before a late execution in one of {@code symbolIds}, whose quantity has their former scale. */
+    public void forgetExecutions(BitSet symbolIds) {
+        lateExecutions
+                .streamRows()
+                .filter(row -> symbolIds.get(lateExecutions.getInt(row, LateExecutionTable.SYMBOL_ID)))
+                .forEach(row -> raiseTime(LAST_EXECUTION_OF_ENDED_DAYS_NS, lateExecutions.get(row, VENUE_TIME_NS)));
     }
 
     /** Returns {@code NO_ROW} if the execution follows its position's cutoff at any time. */
