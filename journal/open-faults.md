@@ -90,7 +90,7 @@ and [missed targets](missed-targets.md) has the speed targets.
 | While 4,096 FIX executions await a search of the history, their session is down, and its other reports wait. Only the rest of its pool takes new orders. | `HeldExecutionOverflowTest.pausedSessionWithoutASpareAcksOrders` |
 | A path that accepts TCP connections and carries nothing keeps a FIX session down for 11 s. The orders that are acked in the first 1.2 s of that silence wait as long. | `FixAdapterTest.pathThatCarriesNothingCausesAHandoverWithinOneSecond` |
 | With TLS, a gateway whose clock is beyond the expiry of a peer's certificate, but not of its own, cannot connect to that peer. | `TlsCertificateTest.nodeWhoseClockIsBeyondOnlyItsPeersCertificateAcceptsIt` |
-| A replay from the disk reads one page at a time, and the strategy's requests wait for its end. With the simulator's small pages and a latency of 3 ms, 18,000 FIX events take over 15 s. | `BulkCancelScenarioTest.replayAfterACancelAllAtAFixVenueDelivers1200EventsPerSecond` |
+| A replay from the disk has one read in progress at a time, and the strategy's requests wait for its end. With the simulator's small pages and a latency of 3 ms, 3,600 FIX events take 1.1 s. | `BulkCancelScenarioTest.replayFromASlowDiskDelaysRequestsUnderOneSecond` |
 | With one host down, a reboot of a second without `prepare-reboot` stops the group until the first returns or an operator runs `force-join`. | `RebootOutageScenarioTest.twoReplicasTradeAfterOneRebootsWhileTheThirdIsDown` |
 | After two or three hosts reboot, one unreachable venue blocks all trading until `accept-journal`. | `RebootOutageScenarioTest.reachableVenueTradesAfterAllHostsRebootWhileAnotherIsUnreachable` |
 

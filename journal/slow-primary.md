@@ -97,7 +97,7 @@ that is 1,500 events a second, against 2,000 new ones.
 
 | Option | Assessment |
 |---|---|
-| Several pages in one read | Not built. The send space limits a read to eight events here, which only equals the load. |
+| Several pages in one read | No fix for this. The send space limits a read to eight events here, which only equals the load. |
 | Read ahead after every write | Not built. From memory, the stream would stay one cycle behind, and never return to the live events. |
 | **Request the next page after the write, if the last came from the disk** | One page in each cycle. A stream that is not behind does no more work. |
 
@@ -106,4 +106,4 @@ that is 1,500 events a second, against 2,000 new ones.
 | The longest wait in the three affected runs, of about 70 with a slow network | 882, 918, 938 ms, and rising | 276, 296, 356 ms |
 | `BulkCancelScenarioTest.replayFromTheDiskSendsAPageInEachDutyCycle` | 415 ms | 222 ms |
 
-A disk's latency still [limits a replay](bugs/failing-fix-seeds.md#one-page-per-read) to one page at a time.
+A disk's latency still [limits a replay](bugs/failing-fix-seeds.md#one-page-per-read) to one read at a time.

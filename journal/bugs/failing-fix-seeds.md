@@ -11,7 +11,7 @@ That test now keeps them as ordinary runs, and each cause has a test without a s
 | `shared` 301421 | `NOTIONAL_MISMATCH` | [A passed correction](#a-passed-correction) | Fixed for this seed's case; a narrower one is open | `PassedCorrectionTest` |
 | `per-account` 305497 | `EXPOSURE_MISMATCH` | [A load marks its whole group](#a-load-marks-its-whole-group) | Open | `DoubtfulPositionTest.bustOfAPositionThatNoLoadHasIsNotInDoubt` |
 | `shared` 302179; `per-account` 306945 and 306979 | `NO_PROGRESS` | [A refusal before the roll](#a-refusal-before-the-roll) | Fixed | `SequencedSessionTest.cancelThatWasRefusedBeforeTheRollIsRepeatedBeforeAnyBreak` |
-| `shared` 304277 and 304433 | `NO_PROGRESS` | [One page per read](#one-page-per-read) | Open | `BulkCancelScenarioTest.replayAfterACancelAllAtAFixVenueDelivers1200EventsPerSecond` |
+| `shared` 304277 and 304433 | `NO_PROGRESS` | [One page per read](#one-page-per-read) | Fixed: a read covers up to four pages | `BulkCancelScenarioTest.replayAfterACancelAllAtAFixVenueDelivers1200EventsPerSecond` |
 | `per-account` 53117 | `WAIT` | A gap-filled replace of an ended order | Open | `LostReplaceTest` |
 
 ## A passed correction
@@ -44,7 +44,7 @@ The answer proved the end 3 to 5 ms later, but the break remained. The simulator
 
 ## One page per read
 
-`EventStream` reads one page, and starts the next read after sending it. The simulator's pages of 256 bytes hold few events with a FIX venue's details.
+`EventStream` read one page, and started the next read after sending it. The simulator's pages of 256 bytes hold few events with a FIX venue's details.
 
 | Venue | Page | Disk latency | Step | Events | Simulated replay time |
 |---|---|---|---|---|---|
@@ -54,7 +54,13 @@ The answer proved the end 3 to 5 ms later, but the break remained. The simulator
 | FIX | 256 B | 3 ms | 1 ms, 40% skipped | 3,600 | 4.8 s |
 | FIX | 4,096 B, as in production | 3 ms | 1 ms, 40% skipped | 3,600 | 0.9 s |
 
-So the replay does not stall, and the simulator's page size causes most of the time. The limit of 15 s is unchanged. Read-ahead would fix it.
+So the replay does not stall, and the simulator's page size causes most of the time. The limit of 15 s is unchanged.
+
+Seed 304277 then failed again, with 3 to 9 events in each read, where the send space held 35. A read now covers up to four pages, and the scenario with
+3,600 events takes 1.1 s instead of over 3 s. More pages would delay the history thread's ID lookups further.
+
+The simulator charges one latency for the whole read, so it overstates the gain for pages that are not cached: a real disk serves them one after another,
+and only the round trips between the threads are saved. The gain on a real disk is not measured.
 
 ## Fresh seeds
 

@@ -26,6 +26,9 @@ final class EventStream {
     /** At least the events of one page, so that a replay reads each page from the disk once. */
     private static final int MAX_EVENTS_PER_READ = 1024;
 
+    /** The history thread's other tasks, such as ID lookups, wait for the whole read. */
+    private static final int MAX_PAGES_PER_DISK_READ = 4;
+
     /**
      * The logon flags that affect events.
      *
@@ -81,7 +84,7 @@ final class EventStream {
         this.outbox = outbox;
         lastSentSequence = resumeSequence;
         lastKnownSequence = lastSequence;
-        diskRead = new DiskRead(history, () -> readEvents(history.diskReader));
+        diskRead = new DiskRead(history, this::readPagesFromDisk);
     }
 
     /** Must precede the first event. */
@@ -170,11 +173,35 @@ final class EventStream {
         return isDropped && readCount == 0;
     }
 
+    /** One page can fill only a small part of the send space, and each read costs a round trip between two threads. */
+    private void readPagesFromDisk() {
+        int decodedCount = readEvents(history.diskReader);
+        for (int pageCount = 1; pageCount < MAX_PAGES_PER_DISK_READ; pageCount++) {
+            // decodedCount exceeds readCount once encodeFrame has refused an event.
+            if (decodedCount != readCount || readCount == 0 || readCount == maxReadCount) {
+                return;
+            }
+            int result = readNextPage(history.diskReader);
+            if (result <= 0) {
+                return;
+            }
+            decodedCount += result;
+        }
+    }
+
     private int readEvents(EventReader reader) {
-        int result =
-                reader.read(scope.tradingDay(), scope.strategyId(), lastSentSequence + 1, maxReadCount, frameEncoder);
+        int result = readNextPage(reader);
         isExhausted = result == 0 || result == EventReader.WRONG_TRADING_DAY;
         return result;
+    }
+
+    private int readNextPage(EventReader reader) {
+        return reader.read(
+                scope.tradingDay(),
+                scope.strategyId(),
+                lastSentSequence + readCount + 1,
+                maxReadCount - readCount,
+                frameEncoder);
     }
 
     private void encodeFrame(Event event) {

@@ -32,10 +32,17 @@ class BulkCancelScenarioTest extends ClusterScenario {
 
     /** A random run allows 15 s for the 18,000 events of 6,000 canceled orders. This is a fifth of both. */
     @Test
-    @ExpectedToFail(
-            value = "a replay reads one page of 256 bytes per disk latency",
-            withExceptions = AssertionError.class)
     void replayAfterACancelAllAtAFixVenueDelivers1200EventsPerSecond() {
+        assertThat(measureReplayAfterACancelAll()).isLessThan(Duration.ofSeconds(3));
+    }
+
+    @Test
+    @ExpectedToFail(value = "a replay has one disk read in progress at a time", withExceptions = AssertionError.class)
+    void replayFromASlowDiskDelaysRequestsUnderOneSecond() {
+        assertThat(measureReplayAfterACancelAll()).isLessThan(Duration.ofSeconds(1));
+    }
+
+    private Duration measureReplayAfterACancelAll() {
         options.bufferScale = 4;
         options.busyStepNs = TimeUnit.MILLISECONDS.toNanos(1);
         options.threadSkipProbability = 0.4;
@@ -50,7 +57,7 @@ class BulkCancelScenarioTest extends ClusterScenario {
         strategy.setResumeSequenceSelector(sequence -> 0);
         strategy.restart();
 
-        assertThat(cluster.runUntil(strategy::isIdle)).isLessThan(Duration.ofSeconds(3));
+        return cluster.runUntil(strategy::isIdle);
     }
 
     /** A page holds about six of the 1,200 events, so one page in every second duty cycle takes over 400 ms. */
