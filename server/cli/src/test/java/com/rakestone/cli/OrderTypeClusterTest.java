@@ -90,8 +90,8 @@ class OrderTypeClusterTest extends ClusterTestBase {
                 "," + EXTRA_FIELDS + ",",
                 ",MARKET,-1,5",
                 ",2,XSIM,0.003,1,",
-                ",1,XSIM,-0.002,1,",
-                ",AT_THE_CLOSE,");
+                ",AT_THE_CLOSE,",
+                ",1,XSIM,-0.002,1,");
         openNextDay();
     }
 
