@@ -1,8 +1,84 @@
 # Where the time goes
 
-**Over FIX, the peak now holds with little to spare.** No wait exceeded one second in three runs, but one run refused 11,864 orders. The typical request is within twice the limit; the slowest 1% is not.
+**Over FIX, the peak holds:** three runs refused no order, and no wait exceeded 440 ms. The typical request takes 2 to 2.8 times the limit; the slowest 1% is far from it.
 
 ## The main job at full size
+
+31 million requests at 200,000/s from 60 processes, with a million working orders, a crash at 125 s and a freeze at 146 s; [the command](#the-first-rebuild) is below.
+Commits 197a891f and e44aa386 alternated on one 32-vCPU AMD EPYC host, both with the lean acceptor. No run broke a promise that `bench` checks.
+
+| By run | 197a891f | e44aa386 | Limit or target |
+|---|---|---|---|
+| Steal, ms/s | 427; 1,411; 629 | 562; 95; 600 | |
+| p50 to the venue, ms | 1.7; 2.8; 1.7 | 1.3; 1.1; 1.6 | 0.57 |
+| p90, ms | 4.3; 7.2; 4.3 | 2.9; 1.8; 5.3 | |
+| p99, with the faults, ms | 334; 45; 18 | 6.4; 5.4; **53** | |
+| The median second's p99 before the faults, ms | 5.7; 19; 5.2 | 3.9; 2.3; 5.3 | About 1 |
+| Longest wait before the faults, ms | 193; 119; 41 | 39; 43; **208** | |
+| Longest wait in the crash, ms | 848; 190; 173 | **105**; 78; **175** | 100 |
+| Longest wait in the freeze, ms | 2,893; 1,315; 977 | 440; 368; 338 | 500 |
+| The crashed replica rejoins after, s | 34; 36; 32 | **18; 19; 19** | 5 |
+| Orders refused | 204,091; 47,065; 11,525 | 0; 0; 0 | 0 |
+| Bytes that a replica writes for a request | 326; 315; 322 | 320; 328; 309 | |
+| Cores of the three gateways | 16.1; 16.3; 16.4 | 12.7; 12.8; 12.6 | |
+
+The primary used 7.8 to 7.9 cores in the runs of the next section; the target is 6. The earlier build had less steal in its own first runs, below, and was faster there.
+
+The stages of one request in the quietest and the worst run of e44aa386, in µs. "Slowest" is the mean among the slowest 1% of the sampled requests.
+
+| Stage | The request is | Second run: p50 | p99 | Slowest | Third run: p50 | p99 | Slowest |
+|---|---|---|---|---|---|---|---|
+| `send_lag` | Waiting in the strategy | 96 | 832 | 491 | 103 | 1,334 | 185 |
+| `ingress` | Sent, and waiting for admission | 136 | 864 | 5,354 | 157 | 3,198 | 16,511 |
+| `sequence` | Computed | 11 | 75 | 238 | 11 | 87 | 17 |
+| `replicate` | Sent | 15 | 70 | 2,315 | 16 | 83 | 90 |
+| `write_queue` | Waiting for the disk | 178 | 1,079 | 812 | 242 | 7,795 | **22,605** |
+| `sync` | On the disk | 343 | 1,179 | 750 | 408 | 5,638 | **21,376** |
+| `acknowledge`; `commit` | Sent | 2; 20 | 23; 80 | 66; 64 | 2; 20 | 43; 94 | 53; 45 |
+| `apply_queue` | Waiting for the engine | 47 | 1,007 | 3,792 | 113 | 9,709 | 12,258 |
+| `apply` | Computed | 18 | 116 | 116 | 18 | 186 | 73 |
+| `egress` | Waiting for a venue thread or the venue | 125 | 786 | **27,406** | 198 | 1,666 | **24,412** |
+
+Of the second run's medians, 53% is the disk, 26% the waits for the strategy and venue threads, 10% the strategy, 5% the wait for the engine, and 7% sending and computing.
+Its slowest 1% mostly wait in `egress`, probably for the sessions of a takeover: the two faults alone delay about 0.3% of the requests. In the third run the host's disk was slow too.
+Two strategy threads instead of four raised the median `ingress` from about 45 µs to 140, which is the price of [fewer spinning threads](session-threads.md#scaling-by-pass-time).
+
+## Beside the floor and Aeron Cluster
+
+Three alternating rounds of 20 s at 200,000 requests/s, on commit e75c89f1. The floor is a model of the job with no failover, snapshots or event store, whose load is one spinning process.
+The gateway and Aeron had 60 strategy processes, and Aeron's job has no FIX. Cells are p50 / p99 to the venue, in ms.
+
+| | Round 1 | Round 2 | Round 3 |
+|---|---|---|---|
+| Gateway over FIX; steal 563, 59 and 338 ms/s | 1.3 / 5.1 | 1.1 / 8.7 | 1.3 / 7.3 |
+| Floor; steal 184, 7 and 3 | 0.63 / 1.7 | 0.54 / 1.0 | 0.51 / 1.1 |
+| Aeron Cluster; steal not recorded | 1.8 / 5.2 | 1.2 / 10 | 1.3 / 2.5 |
+
+**The targets of twice the floor and half of Aeron are missed.** With two strategy processes instead of 60, one quiet run of an earlier build had 0.88 / 1.8 ms.
+
+## Higher rates
+
+Single runs of 10 to 12 s from four processes, on builds of the same day.
+
+| Requests/s | Case | Steal, ms/s | Engine's working time | p50 / p99, ms | Refused |
+|---|---|---|---|---|---|
+| 500,000 | FIX | 8 | 91% | 1.8 / 108 | 173,078 |
+| 700,000 | FIX, 70% in one account | 20 | 100% | 33 / 1,072 | 1,588,796 |
+| 400,000 | FIX, 600 strategies, 512 sessions of 5,000/s | 594 | 100% | 54 / 609 | 956,496 |
+| 900,000 | Simulated venues | 23 | 96% | 6.9 / 550 | 1,051,002 |
+
+So the engine's thread acks 420,000 to 470,000 FIX requests a second, and 265,000 with 512 sessions. The last row's 704,000 was not compared with release 0.4.0 on this host.
+
+## What stands in the way
+
+- **The engine's thread,** for a higher rate and for the rejoin: [6,800 instructions a request](implied-requests.md#what-remains). Feeding the venue threads took a further 17 to 20% of it.
+- **The first seconds of load,** for the p99 of a short run. In one run the first six seconds had waits of 26 to 42 ms, and the others at most 8. The compiler then works on the general path of reports, which the warm-up takes too rarely, and threads without a reserved CPU are active. The two were not measured apart.
+- **A rejoin** spends 4 to 6 s on its start, and then replays with about half a CPU among the strategies' processes.
+- **A crash** spends 29 to 80 ms until the process has exited, and 47 to 89 ms on the sessions' recovery.
+
+**A noisy host.** Six runs of 8 s met 5,000 to 10,800 ms/s of steal. Three of them waited for over a second and refused orders, and two of those changed their primary without a fault.
+
+## The first rebuild
 
 31 million requests at 200,000/s from 60 processes, with a million working orders. The primary crashes at 125 s, and the next one freezes for 3 s at 146 s.
 All processes shared one 32-vCPU AMD EPYC host and its disk, so there are no phases by machine. Release 0.4.0 and commit b23e6044 alternated, with random seeds. Promises 1 to 4 held in all six runs.
@@ -33,11 +109,11 @@ Release 0.4.0 has only the QuickFIX/J acceptors, so **the difference includes th
 
 The limit is counted: a request waits for half of the running synced write and for all of its own, at 0.33 ms each, and makes four socket hops of 0.02 ms. One slow write, at its p99, takes about 1 ms.
 
-## One request
+### One request
 
 The third run of each, in µs. "Slowest" is the mean among the slowest 1% of the sampled requests. These means are far below the waits in the freeze, so the samples seem to lack most requests that span a takeover.
 
-| Stage | The request is | 0.4.0 p50 | 0.4.0 slowest | Now p50 | Now p99 | Now slowest |
+| Stage | The request is | 0.4.0 p50 | 0.4.0 slowest | b23e6044 p50 | p99 | Slowest |
 |---|---|---|---|---|---|---|
 | `send_lag` | Waiting in the strategy | 102 | 2,251 | 102 | 911 | 805 |
 | `ingress` | Sent, and waiting for admission | 732 | 58,515 | 34 | 493 | **3,474** |
@@ -55,13 +131,13 @@ Of the sum of the medians, 56% is the disk, 12% the strategy, 12% the way to the
 The slowest 1% wait for threads, and not for the disk: the engine, the venue threads and admission. The processes use 30 of the host's 32 vCPUs, mostly to spin.
 The exception was the first run, whose slowest requests also spent 34 ms in the two stages of the disk.
 
-## What stands in the way
+### What stood in the way
 
 - **The engine works for 56 to 87% of the time** in the short runs at this rate, which is about 3.5 µs a request, against 1.5 in the microbenchmark. It saturates below 400,000 requests/s. A restarted replica probably catches up slowly for the same reason.
 - The freeze's 0.8 to 0.9 s was mostly a late watchdog, which [has been fixed](failover-time.md#over-fix) since these runs.
 - The row of epoch changes is how far the epoch number rose. The second run's 5 probably [was one unplanned handover](failover-time.md#the-unplanned-changes-of-epoch).
 
-## Worse runs on the way
+### Worse runs on the way
 
 | Build | Run | Steal, ms/s | Result |
 |---|---|---|---|
@@ -70,7 +146,7 @@ The exception was the first run, whose slowest requests also spent 34 ms in the 
 
 Nothing that changed afterwards is known to explain the second row, so such runs can recur.
 
-## Fewer threads
+### Fewer threads
 
 Two runs of 20 s for each row, in turn. Steal differed more than the settings did, so only the cores are a result. The defaults were left alone.
 
@@ -83,7 +159,7 @@ Two runs of 20 s for each row, in turn. Steal differed more than the settings di
 One venue thread carries this rate, and had the shorter `egress` tail in all four runs. Four threads each report about 50% working time, and one reports 90 to 96%. So that measure grows with the number of small
 system calls, and `ThreadScaler` seldom merges them.
 
-## The warm-up and the JIT compiler
+### The warm-up and the JIT compiler
 
 The same host and load, without faults. Each row is one run of 15 s.
 
