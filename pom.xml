@@ -12,6 +12,7 @@
     <module>core/protocol</module>
     <module>core/transport</module>
     <module>core/boringssl</module>
+    <module>core/fix</module>
     <module>core/certificates</module>
     <module>core/storage</module>
     <module>core/replication</module>

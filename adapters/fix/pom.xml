@@ -22,6 +22,11 @@
       <artifactId>rakestone-boringssl</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>com.rakestone</groupId>
+      <artifactId>rakestone-fix</artifactId>
+      <version>${project.version}</version>
+    </dependency>
     <!-- Only constants, which the compiler inlines. -->
     <dependency>
       <groupId>com.paritytrading.philadelphia</groupId>

@@ -28,6 +28,7 @@ class ArchitectureTest {
     @CsvSource(textBlock = """
             protocol, protocol
             transport, protocol
+            fix, protocol transport
             storage, protocol
             legacy, legacy
             engine, protocol legacy
@@ -140,7 +141,7 @@ class ArchitectureTest {
         assertThat(artifactIds)
                 .filteredOn(artifactId -> artifactId.startsWith("rakestone-"))
                 .allMatch(artifactId -> artifactId.matches(
-                        "rakestone-(protocol|transport|boringssl|storage|replication|engine|engine-v4"
+                        "rakestone-(protocol|transport|boringssl|fix|storage|replication|engine|engine-v4"
                                 + "|eventstore|client|config|admin|gateway|node|warmup|venue|\\w+-adapter)"));
     }
 

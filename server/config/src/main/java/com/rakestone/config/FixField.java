@@ -1,8 +1,11 @@
 package com.rakestone.config;
 
+import java.nio.charset.StandardCharsets;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** A constant field of a FIX message, written {@code TAG=VALUE}. */
 public record FixField(int tag, String value) {
@@ -27,6 +30,13 @@ public record FixField(int tag, String value) {
         requireUnreservedTag(tag);
         requireValidValue("the value of tag " + tag, matcher.group(2));
         return new FixField(tag, matcher.group(2));
+    }
+
+    /** Returns the fields as they appear in a message, each with its separator. */
+    public static byte[] encodeFields(Stream<FixField> fields) {
+        return fields.map(field -> field.tag() + "=" + field.value() + '\1')
+                .collect(Collectors.joining())
+                .getBytes(StandardCharsets.US_ASCII);
     }
 
     static void requireUnreservedTag(int tag) {

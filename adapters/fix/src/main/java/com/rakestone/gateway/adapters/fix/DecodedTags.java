@@ -1,7 +1,7 @@
 package com.rakestone.gateway.adapters.fix;
 
 import com.paritytrading.philadelphia.fix42.FIX42Tags;
-import com.rakestone.gateway.adapters.fix.wire.TagSet;
+import com.rakestone.fix.TagSet;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;

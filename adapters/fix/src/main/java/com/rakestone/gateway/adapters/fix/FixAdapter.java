@@ -1,5 +1,6 @@
 package com.rakestone.gateway.adapters.fix;
 
+import com.rakestone.fix.SocketBuffers;
 import com.rakestone.gateway.adapters.fix.log.SessionRecorder;
 import com.rakestone.gateway.session.SequencedSession;
 import com.rakestone.gateway.session.SessionContext;
@@ -69,7 +70,7 @@ final class FixAdapter implements VenueAdapter {
         logonFailures = new LogonFailures(profile.venue().heartbeatIntervalSeconds(), clock.nanoTime());
         schedule = new VenueSchedule(profile.venue().parseTradingHours(), wallClock);
         loggedFailure = connector.getLastFailure();
-        buffers = new SocketBuffers(context.transport().network(), recorder);
+        buffers = new SocketBuffers(context.transport().network(), MessageEncoder.MAX_MESSAGE_LENGTH, recorder);
         AnswerTexts answerTexts = new AnswerTexts();
         encoder = new MessageEncoder(journal.getSessionId(), profile, answerTexts);
         decoder = new MessageDecoder(profile, answerTexts);

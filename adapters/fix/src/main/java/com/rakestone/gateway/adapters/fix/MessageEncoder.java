@@ -5,8 +5,8 @@ import com.paritytrading.philadelphia.fix42.FIX42Tags;
 import com.rakestone.config.FixField;
 import com.rakestone.config.FixVenueSettings;
 import com.rakestone.engine.api.ReferenceSnapshot;
-import com.rakestone.gateway.adapters.fix.wire.MessageWriter;
-import com.rakestone.gateway.adapters.fix.wire.Timestamp;
+import com.rakestone.fix.MessageWriter;
+import com.rakestone.fix.Timestamp;
 import com.rakestone.protocol.OutboundMessage;
 import java.nio.ByteBuffer;
 import java.util.function.Function;
@@ -41,12 +41,12 @@ final class MessageEncoder {
         flagsResentRequests = venue.possibleDuplicates() != FixVenueSettings.PossibleDuplicates.RESEND_UNFLAGGED;
         writer = new MessageWriter(venue.getBeginString());
         requestEncoder = new RequestEncoder(sessionId, venue, writer);
-        headerFields = MessageWriter.encodeFields(Stream.concat(
+        headerFields = FixField.encodeFields(Stream.concat(
                 Stream.of(
                         new FixField(FIX42Tags.SenderCompID, profile.senderCompId()),
                         new FixField(FIX42Tags.TargetCompID, venue.targetCompId())),
                 venue.headerTags().stream().map(FixField::parse)));
-        logonFields = MessageWriter.encodeFields(Stream.of(
+        logonFields = FixField.encodeFields(Stream.of(
                         venue.findApplicationVersion().stream(),
                         venue.logonTags().stream().map(FixField::parse),
                         profile.credentials().stream())

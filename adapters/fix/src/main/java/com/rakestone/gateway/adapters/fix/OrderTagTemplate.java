@@ -2,7 +2,7 @@ package com.rakestone.gateway.adapters.fix;
 
 import com.rakestone.config.FixField;
 import com.rakestone.config.FixOrderTags;
-import com.rakestone.gateway.adapters.fix.wire.MessageWriter;
+import com.rakestone.fix.MessageWriter;
 import com.rakestone.protocol.ExtraFields;
 import com.rakestone.protocol.OrderInstructions;
 import java.util.List;
@@ -23,10 +23,10 @@ final class OrderTagTemplate {
     /** {@code isIncluded} selects among the tags outside the Parties group. */
     OrderTagTemplate(FixOrderTags tags, IntPredicate isIncluded) {
         leadingFields =
-                MessageWriter.encodeFields(tags.leadingFields().stream().filter(field -> isIncluded.test(field.tag())));
+                FixField.encodeFields(tags.leadingFields().stream().filter(field -> isIncluded.test(field.tag())));
         parties = tags.parties().stream().map(OrderTagTemplate::createParty).toArray(Party[]::new);
-        trailingFields = MessageWriter.encodeFields(
-                tags.trailingFields().stream().filter(field -> isIncluded.test(field.tag())));
+        trailingFields =
+                FixField.encodeFields(tags.trailingFields().stream().filter(field -> isIncluded.test(field.tag())));
     }
 
     /** {@code instructions} and {@code extraFields} are null for a request without any. Its own parties follow the venue's. */
@@ -87,6 +87,6 @@ final class OrderTagTemplate {
         return new Party(
                 fields.get(0).tag(),
                 idSource,
-                MessageWriter.encodeFields(fields.stream().skip(idSource == null ? 0 : 1)));
+                FixField.encodeFields(fields.stream().skip(idSource == null ? 0 : 1)));
     }
 }

@@ -2,7 +2,7 @@ package com.rakestone.gateway.adapters.fix;
 
 import com.paritytrading.philadelphia.fix42.FIX42Tags;
 import com.rakestone.config.FixVenueSettings;
-import com.rakestone.gateway.adapters.fix.wire.MessageWriter;
+import com.rakestone.fix.MessageWriter;
 import com.rakestone.protocol.OrderFeature;
 import com.rakestone.protocol.OrderInstructions;
 import com.rakestone.protocol.OrderTerms;

@@ -1,8 +1,8 @@
 package com.rakestone.gateway.adapters.fix;
 
 import com.rakestone.config.FixVenueSettings;
-import com.rakestone.gateway.adapters.fix.wire.MessageWriter;
-import com.rakestone.gateway.adapters.fix.wire.ReceivedFields;
+import com.rakestone.fix.MessageWriter;
+import com.rakestone.fix.ReceivedFields;
 import com.rakestone.protocol.OrderInstructions;
 import java.util.Arrays;
 import java.util.Comparator;

@@ -1,9 +1,9 @@
 package com.rakestone.gateway.adapters.fix;
 
 import com.paritytrading.philadelphia.fix42.FIX42Tags;
-import com.rakestone.gateway.adapters.fix.wire.Decimals;
-import com.rakestone.gateway.adapters.fix.wire.InvalidFieldException;
-import com.rakestone.gateway.adapters.fix.wire.ReceivedFields;
+import com.rakestone.fix.Decimals;
+import com.rakestone.fix.InvalidFieldException;
+import com.rakestone.fix.ReceivedFields;
 import com.rakestone.protocol.InboundMessage;
 import com.rakestone.protocol.Prices;
 import com.rakestone.protocol.Scale;

@@ -5,7 +5,7 @@ import static com.rakestone.gateway.adapters.fix.CodecFixture.createInbound;
 import static com.rakestone.gateway.adapters.fix.CodecFixture.toBuffer;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.rakestone.gateway.adapters.fix.wire.Framing;
+import com.rakestone.fix.Framing;
 import com.rakestone.protocol.InboundMessage;
 import com.rakestone.protocol.sbe.InboundType;
 import java.nio.ByteBuffer;

@@ -7,7 +7,7 @@ import static com.rakestone.gateway.adapters.fix.CodecFixture.toBuffer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.engine.api.ReferenceSnapshot;
-import com.rakestone.gateway.adapters.fix.wire.ReceivedFields;
+import com.rakestone.fix.ReceivedFields;
 import com.rakestone.protocol.FillAttributes;
 import com.rakestone.protocol.InboundMessage;
 import com.rakestone.protocol.OrderInstructions;

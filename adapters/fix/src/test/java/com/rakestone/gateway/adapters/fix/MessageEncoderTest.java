@@ -6,7 +6,7 @@ import static com.rakestone.gateway.adapters.fix.CodecFixture.frameBody;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.rakestone.gateway.adapters.fix.wire.Framing;
+import com.rakestone.fix.Framing;
 import com.rakestone.protocol.FixOrderId;
 import com.rakestone.protocol.OrderFeature;
 import com.rakestone.protocol.OrderInstructions;

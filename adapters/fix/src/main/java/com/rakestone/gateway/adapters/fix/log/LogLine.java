@@ -1,7 +1,7 @@
 package com.rakestone.gateway.adapters.fix.log;
 
-import com.rakestone.gateway.adapters.fix.wire.Framing;
-import com.rakestone.gateway.adapters.fix.wire.Timestamp;
+import com.rakestone.fix.Framing;
+import com.rakestone.fix.Timestamp;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.regex.Matcher;

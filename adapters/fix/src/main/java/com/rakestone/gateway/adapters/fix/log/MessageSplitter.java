@@ -2,7 +2,7 @@ package com.rakestone.gateway.adapters.fix.log;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import com.rakestone.gateway.adapters.fix.wire.Framing;
+import com.rakestone.fix.Framing;
 import com.rakestone.protocol.AsciiWords;
 import com.rakestone.protocol.LittleEndian;
 import org.agrona.DirectBuffer;

@@ -1,12 +1,13 @@
 package com.rakestone.gateway.adapters.fix.log;
 
+import com.rakestone.fix.SocketBuffers;
 import java.nio.ByteBuffer;
 import org.agrona.concurrent.AtomicBuffer;
 import org.agrona.concurrent.EpochNanoClock;
 import org.agrona.concurrent.ringbuffer.RingBuffer;
 
 /** One session's end of the {@link MessageLog}. It never waits: what the queue cannot take is counted as lost. */
-public final class SessionRecorder {
+public final class SessionRecorder implements SocketBuffers.Recorder {
     // A record of the queue. Its type is one more than the ordinal of its LineType.
     static final int TIME_OFFSET = 0;
     static final int LOST_COUNT_OFFSET = 8;
@@ -26,8 +27,19 @@ public final class SessionRecorder {
         this.wallClock = wallClock;
     }
 
+    @Override
     public void recordConnection() {
         appendRecord(LineType.CONNECT, ByteBuffer.allocate(0), 0);
+    }
+
+    @Override
+    public void recordInput(ByteBuffer buffer, int startOffset) {
+        recordBytes(LineType.IN, buffer, startOffset);
+    }
+
+    @Override
+    public void recordOutput(ByteBuffer buffer, int startOffset) {
+        recordBytes(LineType.OUT, buffer, startOffset);
     }
 
     /** Records the bytes that a read or write has passed: those from {@code startOffset} to the buffer's position. */

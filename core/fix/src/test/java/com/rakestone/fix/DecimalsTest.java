@@ -1,4 +1,4 @@
-package com.rakestone.gateway.adapters.fix.wire;
+package com.rakestone.fix;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package com.rakestone.gateway.adapters.fix.wire;
+package com.rakestone.fix;
 
 import com.paritytrading.philadelphia.fix42.FIX42Tags;
 import com.rakestone.protocol.TextView;

@@ -1,4 +1,4 @@
-package com.rakestone.gateway.adapters.fix.wire;
+package com.rakestone.fix;
 
 /** Received bytes are not a message of this session, so the rest of the connection cannot be trusted. */
 public final class GarbledMessageException extends Exception {

@@ -1,9 +1,8 @@
-package com.rakestone.gateway.adapters.fix.wire;
+package com.rakestone.fix;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
-import com.rakestone.gateway.adapters.fix.CodecFixture;
 import com.rakestone.protocol.AsciiWords;
 import com.rakestone.protocol.FixOrderId;
 import com.rakestone.protocol.TextView;
@@ -112,7 +111,10 @@ class WireFormatTest {
             writer.startMessage(output);
             writer.putText(58, text);
             writer.finishMessage(output);
-            expected.append(CodecFixture.frameBody("FIX.4.4", "58=" + text + "|"));
+            String prefix = "8=FIX.4.4|9=" + bodyLength + "|58=" + text + "|";
+            expected.append(prefix)
+                    .append("10=%03d|"
+                            .formatted(prefix.replace('|', '\1').chars().sum() % 256));
         }
 
         assertThat(StandardCharsets.US_ASCII.decode(output.flip()).toString().replace('\1', '|'))

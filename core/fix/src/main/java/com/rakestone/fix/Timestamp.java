@@ -1,4 +1,4 @@
-package com.rakestone.gateway.adapters.fix.wire;
+package com.rakestone.fix;
 
 import com.rakestone.protocol.AsciiWords;
 import com.rakestone.protocol.LittleEndian;

@@ -1,2 +1,2 @@
 /** FIX's tag=value encoding, for either end of a session. Nothing here knows a message type or an order. */
-package com.rakestone.gateway.adapters.fix.wire;
+package com.rakestone.fix;

@@ -1,8 +1,5 @@
-package com.rakestone.gateway.adapters.fix;
+package com.rakestone.fix;
 
-import com.rakestone.gateway.adapters.fix.log.LineType;
-import com.rakestone.gateway.adapters.fix.log.SessionRecorder;
-import com.rakestone.gateway.adapters.fix.wire.Framing;
 import com.rakestone.transport.Network;
 import com.rakestone.transport.Socket;
 import java.io.IOException;
@@ -10,7 +7,16 @@ import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** A session's bounded buffers. The codec works on arrays, and the socket and its TLS on the network's buffers. */
-final class SocketBuffers {
+public final class SocketBuffers {
+    /** Receives what passes the socket: the bytes from {@code startOffset} to the buffer's position. */
+    public interface Recorder {
+        void recordConnection();
+
+        void recordInput(ByteBuffer buffer, int startOffset);
+
+        void recordOutput(ByteBuffer buffer, int startOffset);
+    }
+
     /** No further message is encoded above this length, which bounds how many can wait behind a full socket. */
     private static final int MAX_WRITE_LENGTH = 32 * 1024;
 
@@ -20,21 +26,22 @@ final class SocketBuffers {
     private final ByteBuffer input = ByteBuffer.allocate(Framing.MAX_BODY_LENGTH + Framing.MAX_ENVELOPE_LENGTH);
 
     /** Encoded bytes are before the position. */
-    private final ByteBuffer output = ByteBuffer.allocate(MAX_WRITE_LENGTH + MessageEncoder.MAX_MESSAGE_LENGTH);
+    private final ByteBuffer output;
 
     private final ByteBuffer receivedBytes;
     private final ByteBuffer unwrittenBytes;
-    private final @Nullable SessionRecorder recorder;
+    private final @Nullable Recorder recorder;
     private boolean hasWriteFailed;
 
-    SocketBuffers(Network network, @Nullable SessionRecorder recorder) {
+    public SocketBuffers(Network network, int maxSentMessageLength, @Nullable Recorder recorder) {
         this.recorder = recorder;
+        output = ByteBuffer.allocate(MAX_WRITE_LENGTH + maxSentMessageLength);
         receivedBytes = network.allocateBuffer(MAX_READ_LENGTH);
         unwrittenBytes = network.allocateBuffer(output.capacity());
     }
 
     /** Starts another connection. */
-    void clear() {
+    public void clear() {
         if (recorder != null) {
             recorder.recordConnection();
         }
@@ -44,34 +51,36 @@ final class SocketBuffers {
         hasWriteFailed = false;
     }
 
-    ByteBuffer getInput() {
+    public ByteBuffer getInput() {
         return input;
     }
 
     /** May be appended to only after {@link #flushTo} has returned true. */
-    ByteBuffer getOutput() {
+    public ByteBuffer getOutput() {
         return output;
     }
 
-    boolean hasWriteFailed() {
+    public boolean hasWriteFailed() {
         return hasWriteFailed;
     }
 
-    boolean hasOutputSpace() {
+    public boolean hasOutputSpace() {
         return output.position() < MAX_WRITE_LENGTH;
     }
 
     /** Returns the number of bytes read, or -1 at the end of the stream. */
-    int readFrom(Socket socket) throws IOException {
+    public int readFrom(Socket socket) throws IOException {
         int maxByteCount = Math.min(MAX_READ_LENGTH, input.capacity() - input.remaining());
         int byteCount = socket.read(receivedBytes.clear().limit(maxByteCount));
-        recordBytes(LineType.IN, receivedBytes, 0);
+        if (recorder != null) {
+            recorder.recordInput(receivedBytes, 0);
+        }
         input.compact().put(receivedBytes.flip()).flip();
         return byteCount;
     }
 
-    /** Returns whether everything is written. A failure is left to a read, after the venue's last messages. */
-    boolean flushTo(Socket socket) {
+    /** Returns whether everything is written. A failure is left to a read, after the peer's last messages. */
+    public boolean flushTo(Socket socket) {
         if (output.position() > 0) {
             unwrittenBytes.clear().put(output.flip()).flip();
             output.clear();
@@ -80,18 +89,14 @@ final class SocketBuffers {
             if (!hasWriteFailed && hasUnwrittenBytes(socket)) {
                 int startOffset = unwrittenBytes.position();
                 socket.write(unwrittenBytes);
-                recordBytes(LineType.OUT, unwrittenBytes, startOffset);
+                if (recorder != null) {
+                    recorder.recordOutput(unwrittenBytes, startOffset);
+                }
             }
         } catch (IOException cause) {
             hasWriteFailed = true;
         }
         return !hasWriteFailed && !hasUnwrittenBytes(socket);
-    }
-
-    private void recordBytes(LineType direction, ByteBuffer buffer, int startOffset) {
-        if (recorder != null) {
-            recorder.recordBytes(direction, buffer, startOffset);
-        }
     }
 
     private boolean hasUnwrittenBytes(Socket socket) {

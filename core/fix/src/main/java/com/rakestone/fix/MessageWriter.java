@@ -1,14 +1,10 @@
-package com.rakestone.gateway.adapters.fix.wire;
+package com.rakestone.fix;
 
-import com.rakestone.config.FixField;
 import com.rakestone.protocol.AsciiWords;
 import com.rakestone.protocol.FixedPoint;
 import com.rakestone.protocol.LittleEndian;
 import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Writes one message at a time directly into a heap buffer, in whole words. The buffer needs {@link #PADDING_LENGTH}
@@ -39,13 +35,6 @@ public final class MessageWriter {
         firstPrefixWord = AsciiWords.packText(prefix, 0);
         secondPrefixWord = AsciiWords.packText(prefix, Long.BYTES);
         prefixLength = prefix.length();
-    }
-
-    /** Returns a template for {@link #putFields}. */
-    public static byte[] encodeFields(Stream<FixField> fields) {
-        return fields.map(field -> field.tag() + "=" + field.value() + (char) Framing.SEPARATOR)
-                .collect(Collectors.joining())
-                .getBytes(StandardCharsets.US_ASCII);
     }
 
     /** Starts the body of a message at the position of {@code target}. */
