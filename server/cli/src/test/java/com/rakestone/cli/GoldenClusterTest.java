@@ -72,6 +72,8 @@ class GoldenClusterTest {
                 node.addJvmOptions(ClusterTestBase.NODE_JVM_OPTIONS);
                 node.start();
             });
+            cluster.awaitStatus(ClusterStatus::isEveryNodeUp, ClusterTestBase.TIMEOUT);
+            // A replica's stages answer one after another, so the engine's part of that status can be older.
             ClusterStatus status = cluster.awaitStatus(ClusterStatus::isEveryNodeUp, ClusterTestBase.TIMEOUT);
             JsonNode primary =
                     AdminJson.MAPPER.valueToTree(status.findPrimary(1).orElseThrow());

@@ -101,6 +101,10 @@ public record GroupStatus(int groupId, TradingState state, List<Problem> problem
                         .filter(primary -> primary.engine()
                                 .filter(engine -> isAddedGroup || engine.tradingDay() != 0)
                                 .isPresent())
+                        // A primary lists no session until it serves, as while it converts an earlier version's state.
+                        .filter(primary -> !primary.sessions().isEmpty()
+                                || primary.engine().orElseThrow().sessions().stream()
+                                        .allMatch(session -> primary.isRetired(session.sessionId())))
                         .filter(primary -> primary.sessions().stream()
                                 .allMatch(session -> session.isTrading() || primary.isRetired(session.sessionId())))
                         .isPresent()

@@ -25,6 +25,17 @@ class GroupStatusTest {
     }
 
     @Test
+    void primaryThatServesNoSessionYetIsNotUp() {
+        StatusBuilder primary = new StatusBuilder(0, PRIMARY);
+        StatusBuilder first = new StatusBuilder(1, STANDBY);
+        StatusBuilder second = new StatusBuilder(2, STANDBY);
+
+        assertThat(evaluateGroup(primary, first, second).isEveryNodeUp(false)).isTrue();
+        assertThat(evaluateGroup(primary.withoutServedSession(), first, second).isEveryNodeUp(false))
+                .isFalse();
+    }
+
+    @Test
     void groupThatCommitsNothingIsNotTrading() {
         GroupStatus group =
                 evaluateGroup(new StatusBuilder(0, PRIMARY).withStalledCommits(), new StatusBuilder(1, STANDBY));

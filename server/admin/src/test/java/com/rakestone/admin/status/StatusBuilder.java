@@ -26,6 +26,7 @@ public final class StatusBuilder {
     private long epoch = 3;
     private boolean isCaughtUp = true;
     private boolean isCommitStalled;
+    private boolean hasServedSession = true;
 
     public StatusBuilder(int replicaId, ReplicaStatus.Role role) {
         this.replicaId = replicaId;
@@ -84,6 +85,11 @@ public final class StatusBuilder {
         return this;
     }
 
+    StatusBuilder withoutServedSession() {
+        hasServedSession = false;
+        return this;
+    }
+
     StatusBuilder withFixSession() {
         fixSessionIds = List.of(1);
         return this;
@@ -114,7 +120,9 @@ public final class StatusBuilder {
                 "",
                 new JournalStatus(5, 5, 5, 0),
                 Optional.of(engine),
-                List.of(new SessionStatus(1, "ALPHA", true, isCaughtUp && role == ReplicaStatus.Role.PRIMARY)),
+                hasServedSession
+                        ? List.of(new SessionStatus(1, "ALPHA", true, isCaughtUp && role == ReplicaStatus.Role.PRIMARY))
+                        : List.of(),
                 List.of(),
                 new ReplicationStatus(
                         isCaughtUp, isCommitStalled, Optional.of(0L), peers, List.of(), Optional.empty(), 0),
