@@ -11,6 +11,18 @@
       <validValue name="VENUE">4</validValue>
       <validValue name="SYMBOL">5</validValue>
     </enum>
+    <type name="OuchSessionName" primitiveType="char" length="10" characterEncoding="US-ASCII"/>
+    <enum name="OuchControlType" encodingType="uint8">
+      <validValue name="TIMER">1</validValue>
+      <validValue name="CLOSED_TIMER" description="The venue is outside its trading hours">2</validValue>
+      <validValue name="CONNECT" description="The Login Request waits until this is applied">3</validValue>
+      <validValue name="LOGIN_ACCEPTED">4</validValue>
+      <validValue name="SESSION_UNAVAILABLE" description="Login Rejected with the code S">5</validValue>
+      <validValue name="END_OF_SESSION">6</validValue>
+      <validValue name="DISCONNECT">7</validValue>
+      <validValue name="GARBLED_PACKET" description="A packet without a sequence number">8</validValue>
+      <validValue name="GARBLED_REPORT">9</validValue>
+    </enum>
     <enum name="BreakCause" encodingType="uint8">
       <validValue name="REPORT_GAP">1</validValue>
       <validValue name="UNKNOWN_REQUEST">2</validValue>
@@ -372,6 +384,25 @@
     <field name="firstSequenceNumber" id="1" type="uint32"/>
     <field name="tradingDay" id="2" type="int32"/>
     <field name="sessionId" id="3" type="uint16"/>
+  </sbe:message>
+
+  <!-- Version 5. An event of an OUCH session's connection. Ignored unless epoch is that of the batch. -->
+  <sbe:message name="OuchControlEntry" id="250">
+    <field name="epoch" id="1" type="int64"/>
+    <field name="logonNumber" id="2" type="int64"/>
+    <field name="sequence" id="3" type="int64" description="Of the connection's next report"/>
+    <field name="maxRequestsPerSecond" id="4" type="int32" description="0 for no throttle"/>
+    <field name="sessionId" id="5" type="uint16"/>
+    <field name="garbledLength" id="6" type="uint16"/>
+    <field name="garbledType" id="7" type="uint8" description="The type of the packet, or of its message"/>
+    <field name="type" id="8" type="OuchControlType"/>
+    <field name="venueSession" id="9" type="OuchSessionName" description="From Login Accepted"/>
+  </sbe:message>
+
+  <!-- Version 5. Consecutive reports of an OUCH session follow these fields; see OuchReport. -->
+  <sbe:message name="OuchReportRunEntry" id="251">
+    <field name="firstSequence" id="1" type="int64"/>
+    <field name="sessionId" id="2" type="uint16"/>
   </sbe:message>
 
   <!-- Ignored unless epoch is that of the batch and (epoch, logonNumber) is above the session's last. -->

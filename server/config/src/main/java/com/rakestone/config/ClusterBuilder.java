@@ -11,6 +11,7 @@ import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToIntBiFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -38,6 +39,8 @@ public final class ClusterBuilder {
     private List<String> fixOverrides = List.of();
     private BiFunction<String, List<String>, List<List<String>>> accountSplitter =
             (venue, accounts) -> List.of(accounts);
+    private Predicate<String> isOuchVenue = name -> false;
+    private List<String> ouchOverrides = List.of();
     private boolean hasFixSpares;
     private ToIntBiFunction<String, Integer> poolSizes = (venue, groupId) -> 1;
     private final List<String> overrides = new ArrayList<>();
@@ -103,6 +106,13 @@ public final class ClusterBuilder {
     public ClusterBuilder fixVenues(Predicate<String> isFixVenue, List<String> assignments) {
         this.isFixVenue = isFixVenue;
         fixOverrides = List.copyOf(assignments);
+        return this;
+    }
+
+    /** Makes the selected venues local OUCH venues, with {@code assignments} in their {@code ouch} tables. */
+    public ClusterBuilder ouchVenues(Predicate<String> isOuchVenue, List<String> assignments) {
+        this.isOuchVenue = isOuchVenue;
+        ouchOverrides = List.copyOf(assignments);
         return this;
     }
 
@@ -174,7 +184,11 @@ public final class ClusterBuilder {
                     directory.resolve(venueParentDirectory).resolve("venue-" + venueId),
                     1,
                     venueSwitches);
-            venues.add(isFixVenue.test(name) ? venue.withFix(createFixSettings(name)) : venue);
+            if (isOuchVenue.test(name)) {
+                venues.add(venue.withOuch(createOuchSettings()));
+            } else {
+                venues.add(isFixVenue.test(name) ? venue.withFix(createFixSettings(name)) : venue);
+            }
         }
         ClusterConfiguration configuration = new ClusterConfiguration(
                 ClusterConfiguration.FORMAT_VERSION,
@@ -200,6 +214,17 @@ public final class ClusterBuilder {
         return FixVenueSettings.create(venueName)
                 .withOverrides(List.of("sequence_reset=logon"))
                 .withOverrides(fixOverrides);
+    }
+
+    /** The Nth account has the Group ID N, by which a local venue's ledger names it. */
+    private OuchVenueSettings createOuchSettings() {
+        List<String> accounts = listAccounts();
+        String groupIds = IntStream.range(0, accounts.size())
+                .mapToObj(index -> "'" + accounts.get(index) + "=" + (index + 1) + "'")
+                .collect(Collectors.joining(",", "group_ids=[", "]"));
+        return OuchVenueSettings.create()
+                .withOverrides(List.of("time_zone=UTC", groupIds))
+                .withOverrides(ouchOverrides);
     }
 
     private int getGroupCount() {
@@ -239,14 +264,17 @@ public final class ClusterBuilder {
     }
 
     private void addPool(List<SessionConfiguration> sessions, String venue, int groupId, List<String> accounts) {
-        boolean isFix = isFixVenue.test(venue);
+        boolean isOuch = isOuchVenue.test(venue);
+        boolean isFix = !isOuch && isFixVenue.test(venue);
         int activeCount = poolSizes.applyAsInt(venue, groupId);
         for (int index = 0; index < activeCount + (isFix && hasFixSpares ? 1 : 0); index++) {
             int sessionId = sessions.size() + 1;
             Optional<FixSessionSettings> fix =
                     isFix ? Optional.of(new FixSessionSettings("FIRM" + sessionId)) : Optional.empty();
-            sessions.add(
-                    new SessionConfiguration(sessionId, venue, groupId, accounts, index == activeCount, false, fix));
+            Optional<OuchSessionSettings> ouch =
+                    isOuch ? Optional.of(new OuchSessionSettings("U" + sessionId, Optional.empty())) : Optional.empty();
+            sessions.add(new SessionConfiguration(
+                    sessionId, venue, groupId, accounts, index == activeCount, false, fix, ouch));
         }
     }
 

@@ -52,6 +52,7 @@ public record ClusterConfiguration(
         ConfigurationRules.checkNodes(groups, venues);
         ConfigurationRules.checkTlsHosts(groups, venues, tls);
         ConfigurationRules.checkSessions(sessions, groups, venues);
+        ConfigurationRules.checkOuchSessions(sessions, venues);
         ConfigurationRules.checkFixSessions(sessions, venues);
         ConfigurationRules.checkWatchdog(gateway, durability);
         ConfigurationRules.checkAdminKeys(adminKeys);
@@ -151,8 +152,7 @@ public record ClusterConfiguration(
         return gateway.watchdogTimeoutMs() > 0
                 || (gateway.killFrozenPrimary()
                         && durability == Durability.DISK
-                        && getSessionsOfGroup(groupId).stream()
-                                .anyMatch(session -> getVenue(session.venue()).isFix()));
+                        && getSessionsOfGroup(groupId).stream().anyMatch(SessionConfiguration::hasProtocolTable));
     }
 
     /** Returns a copy with assignments such as {@code gateway.spin=off} or {@code durability=memory} applied. */

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -68,7 +69,7 @@ final class ConfigurationRules {
             checkTlsHosts(
                     "venues[" + index + "]",
                     NodeTls.Node.ofVenue(venue).addresses(),
-                    venue.isFix() ? venue.getFix().tls() : tls);
+                    venue.findLinkSettings().map(VenueLinkSettings::tls).orElse(tls));
         }
     }
 
@@ -138,7 +139,36 @@ final class ConfigurationRules {
                         session.fix().isEmpty(),
                         keyPath,
                         "venue " + session.venue() + " does not have protocol = \"fix\"");
-                require(!session.standby(), "sessions[" + index + "].standby", "needs a venue with protocol = \"fix\"");
+                require(
+                        !session.standby() || session.ouch().isPresent(),
+                        "sessions[" + index + "].standby",
+                        "needs a venue with protocol = \"fix\" or \"ouch\"");
+            }
+        }
+    }
+
+    /** Two sessions with one username would share an account's UserRefNums, and discard each other's orders. */
+    static void checkOuchSessions(List<SessionConfiguration> sessions, List<VenueConfiguration> venues) {
+        Set<String> ouchVenues = venues.stream()
+                .filter(VenueConfiguration::isOuch)
+                .map(VenueConfiguration::name)
+                .collect(Collectors.toSet());
+        Set<List<String>> identities = new HashSet<>();
+        for (int index = 0; index < sessions.size(); index++) {
+            SessionConfiguration session = sessions.get(index);
+            String keyPath = "sessions[" + index + "].ouch";
+            if (ouchVenues.contains(session.venue())) {
+                InvalidSettingException.requirePresent(keyPath, session.ouch());
+                String username = session.getOuch().username();
+                require(
+                        identities.add(List.of(session.venue(), username.toUpperCase(Locale.ROOT))),
+                        keyPath + ".username",
+                        username + " is used twice at venue " + session.venue() + ", which ignores the letter case");
+            } else {
+                require(
+                        session.ouch().isEmpty(),
+                        keyPath,
+                        "venue " + session.venue() + " does not have protocol = \"ouch\"");
             }
         }
     }

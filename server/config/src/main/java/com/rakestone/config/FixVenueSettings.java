@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -94,7 +93,8 @@ public record FixVenueSettings(
         @Default("'auto'") TlsMode tls,
         Optional<Path> tlsCaFile,
         Optional<Path> tlsCertificateFile,
-        Optional<Path> tlsKeyFile) {
+        Optional<Path> tlsKeyFile)
+        implements VenueLinkSettings {
     public static final int LAST_LIQUIDITY_IND = 851;
 
     private static final String FIXT_VERSION = "5.0SP2";
@@ -114,7 +114,7 @@ public record FixVenueSettings(
         if (!VERSIONS.contains(version)) {
             throw new InvalidSettingException("version", "\"" + version + "\" is not one of " + VERSIONS);
         }
-        checkTradingHours(tradingHours, timeZone, holidays);
+        TradingHours.checkKeys(tradingHours, timeZone, holidays);
         checkFields("header_tags", headerTags, MAX_TAG_COUNT);
         checkFields("logon_tags", logonTags, MAX_TAG_COUNT);
         checkFields("order_tags", orderTags, MAX_ORDER_TAG_COUNT);
@@ -217,22 +217,9 @@ public record FixVenueSettings(
         return SecurityId.parseMappings(securityIds);
     }
 
+    @Override
     public TradingHours parseTradingHours() {
-        return new TradingHours(
-                tradingHours.stream().map(TradingHours.Period::parse).toList(),
-                holidays.stream().map(TradingHours::parseDate).collect(Collectors.toUnmodifiableSet()),
-                TradingHours.parseZone(timeZone.orElse("UTC")));
-    }
-
-    private static void checkTradingHours(List<String> periods, Optional<String> zone, List<String> holidays) {
-        InvalidSettingException.checkKey("trading_hours", () -> periods.forEach(TradingHours.Period::parse));
-        InvalidSettingException.checkKey("holidays", () -> holidays.forEach(TradingHours::parseDate));
-        InvalidSettingException.checkKey("time_zone", () -> zone.ifPresent(TradingHours::parseZone));
-        if (!periods.isEmpty()) {
-            InvalidSettingException.requirePresent("time_zone", zone);
-        } else if (!holidays.isEmpty()) {
-            throw new InvalidSettingException("holidays", "this key needs trading_hours");
-        }
+        return TradingHours.parseKeys(tradingHours, timeZone.orElse("UTC"), holidays);
     }
 
     private static boolean hasTag(List<String> fields, int tag) {

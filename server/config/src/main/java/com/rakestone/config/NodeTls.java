@@ -77,10 +77,10 @@ public final class NodeTls {
         client.prepareFor(peerAddresses.stream().map(Address::toSocketAddress).toList());
     }
 
-    /** Loads the certificate of a simulated venue's trading port, if that uses TLS. A FIX venue has its own setting. */
+    /** Loads the certificate of a simulated venue's trading port, if that uses TLS. A FIX or OUCH venue has its own setting. */
     public static Optional<TlsCertificate> loadVenueCertificate(
             ClusterConfiguration configuration, VenueConfiguration venue, Consumer<String> warningHandler) {
-        TlsMode mode = venue.isFix() ? venue.getFix().tls() : configuration.tls();
+        TlsMode mode = venue.findLinkSettings().map(VenueLinkSettings::tls).orElse(configuration.tls());
         TlsFiles files = configuration.getTlsFiles();
         String name = TlsFiles.getVenueName(venue.id());
         return Optional.of(venue.address().host())

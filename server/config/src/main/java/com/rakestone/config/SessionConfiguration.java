@@ -22,14 +22,15 @@ public record SessionConfiguration(
         @Default("[]") List<String> accounts,
         @Default("false") boolean standby,
         @Default("false") boolean draining,
-        Optional<FixSessionSettings> fix) {
+        Optional<FixSessionSettings> fix,
+        Optional<OuchSessionSettings> ouch) {
     public SessionConfiguration {
         accounts = List.copyOf(accounts);
     }
 
     public SessionConfiguration(
             int id, String venue, int group, List<String> accounts, Optional<FixSessionSettings> fix) {
-        this(id, venue, group, accounts, false, false, fix);
+        this(id, venue, group, accounts, false, false, fix, Optional.empty());
     }
 
     /** Creates a session of a venue with the simulated protocol. */
@@ -51,14 +52,29 @@ public record SessionConfiguration(
     }
 
     public SessionConfiguration withAccounts(List<String> newAccounts) {
-        return new SessionConfiguration(id, venue, group, newAccounts, standby, draining, fix);
+        return new SessionConfiguration(id, venue, group, newAccounts, standby, draining, fix, ouch);
     }
 
     public SessionConfiguration withDraining(boolean isDraining) {
-        return new SessionConfiguration(id, venue, group, accounts, standby, isDraining, fix);
+        return new SessionConfiguration(id, venue, group, accounts, standby, isDraining, fix, ouch);
     }
 
     public SessionConfiguration withFix(FixSessionSettings settings) {
-        return new SessionConfiguration(id, venue, group, accounts, standby, draining, Optional.of(settings));
+        return new SessionConfiguration(
+                id, venue, group, accounts, standby, draining, Optional.of(settings), Optional.empty());
+    }
+
+    public OuchSessionSettings getOuch() {
+        return ouch.orElseThrow(() -> new InvalidInputException("session " + id + " has no [sessions.ouch] table"));
+    }
+
+    public SessionConfiguration withOuch(OuchSessionSettings settings) {
+        return new SessionConfiguration(
+                id, venue, group, accounts, standby, draining, Optional.empty(), Optional.of(settings));
+    }
+
+    /** Returns whether the session's protocol has a table in each gateway's file, and replicated state of its own. */
+    public boolean hasProtocolTable() {
+        return fix.isPresent() || ouch.isPresent();
     }
 }

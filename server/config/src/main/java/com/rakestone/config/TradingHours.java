@@ -1,5 +1,6 @@
 package com.rakestone.config;
 
+import com.rakestone.config.toml.InvalidSettingException;
 import java.time.DateTimeException;
 import java.time.DayOfWeek;
 import java.time.Instant;
@@ -9,9 +10,11 @@ import java.time.LocalTime;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /** The weekly periods in which a venue accepts logons, in its own time zone. Without a period it is always open. */
 public record TradingHours(List<Period> periods, Set<LocalDate> holidays, ZoneId zone) {
@@ -78,5 +81,23 @@ public record TradingHours(List<Period> periods, Set<LocalDate> holidays, ZoneId
     private boolean hasPeriod(LocalDate startDate, LocalDateTime time) {
         return !holidays.contains(startDate)
                 && periods.stream().anyMatch(period -> period.containsTime(startDate, time));
+    }
+
+    static void checkKeys(List<String> periods, Optional<String> zone, List<String> holidays) {
+        InvalidSettingException.checkKey("trading_hours", () -> periods.forEach(TradingHours.Period::parse));
+        InvalidSettingException.checkKey("holidays", () -> holidays.forEach(TradingHours::parseDate));
+        InvalidSettingException.checkKey("time_zone", () -> zone.ifPresent(TradingHours::parseZone));
+        if (!periods.isEmpty()) {
+            InvalidSettingException.requirePresent("time_zone", zone);
+        } else if (!holidays.isEmpty()) {
+            throw new InvalidSettingException("holidays", "this key needs trading_hours");
+        }
+    }
+
+    static TradingHours parseKeys(List<String> tradingHours, String zone, List<String> holidays) {
+        return new TradingHours(
+                tradingHours.stream().map(TradingHours.Period::parse).toList(),
+                holidays.stream().map(TradingHours::parseDate).collect(Collectors.toUnmodifiableSet()),
+                TradingHours.parseZone(zone));
     }
 }

@@ -6,6 +6,7 @@ import com.rakestone.config.toml.Range;
 import com.rakestone.protocol.sbe.Role;
 import com.rakestone.transport.Principal;
 import java.nio.file.Path;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 
@@ -28,13 +29,12 @@ public record VenueConfiguration(
         Optional<Path> dataDirectory,
         @Default("1") @Range(min = 1) int keyGeneration,
         @Default("{}") VenueSwitches simulator,
-        Optional<FixVenueSettings> fix) {
+        Optional<FixVenueSettings> fix,
+        Optional<OuchVenueSettings> ouch) {
     public VenueConfiguration {
-        if (protocol == VenueProtocolName.FIX) {
-            InvalidSettingException.requirePresent("fix", fix);
-        } else if (fix.isPresent()) {
-            throw new InvalidSettingException("fix", "this table needs protocol = \"fix\"");
-        } else {
+        checkTable("fix", fix, protocol == VenueProtocolName.FIX);
+        checkTable("ouch", ouch, protocol == VenueProtocolName.OUCH);
+        if (protocol == VenueProtocolName.SIMULATED) {
             InvalidSettingException.requirePresent("cancel_address", cancelAddress);
             InvalidSettingException.requirePresent("data_directory", dataDirectory);
         }
@@ -60,6 +60,7 @@ public record VenueConfiguration(
                 Optional.of(dataDirectory),
                 keyGeneration,
                 simulator,
+                Optional.empty(),
                 Optional.empty());
     }
 
@@ -83,16 +84,46 @@ public record VenueConfiguration(
                 dataDirectory,
                 keyGeneration,
                 simulator,
+                Optional.of(settings),
+                Optional.empty());
+    }
+
+    public boolean isOuch() {
+        return protocol == VenueProtocolName.OUCH;
+    }
+
+    public OuchVenueSettings getOuch() {
+        return ouch.orElseThrow(
+                () -> new InvalidInputException("venue " + name + " does not have protocol = \"ouch\""));
+    }
+
+    /** Returns a copy that speaks OUCH, and so has no cancel address. */
+    public VenueConfiguration withOuch(OuchVenueSettings settings) {
+        return new VenueConfiguration(
+                id,
+                name,
+                VenueProtocolName.OUCH,
+                address,
+                Optional.empty(),
+                bindHost,
+                dataDirectory,
+                keyGeneration,
+                simulator,
+                Optional.empty(),
                 Optional.of(settings));
+    }
+
+    /** Is empty for the simulated protocol, which uses the cluster's keys and TLS. */
+    public Optional<VenueLinkSettings> findLinkSettings() {
+        return fix.map(VenueLinkSettings.class::cast).or(() -> ouch);
     }
 
     public Address getCancelAddress() {
         return cancelAddress
-                .filter(value -> !isFix())
-                .orElseThrow(
-                        () -> new InvalidInputException(
-                                "venue " + name
-                                        + " has protocol = \"fix\", which has no cancel port; use kill, or the venue's own cancel facility"));
+                .filter(value -> protocol == VenueProtocolName.SIMULATED)
+                .orElseThrow(() -> new InvalidInputException(
+                        "venue " + name + " has protocol = \"" + protocol.name().toLowerCase(Locale.ROOT)
+                                + "\", which has no cancel port; use kill, or the venue's own cancel facility"));
     }
 
     public Path getDataDirectory() {
@@ -118,6 +149,15 @@ public record VenueConfiguration(
                 dataDirectory,
                 keyGeneration,
                 simulator,
-                fix);
+                fix,
+                ouch);
+    }
+
+    private static void checkTable(String key, Optional<?> table, boolean isSelected) {
+        if (isSelected) {
+            InvalidSettingException.requirePresent(key, table);
+        } else if (table.isPresent()) {
+            throw new InvalidSettingException(key, "this table needs protocol = \"" + key + "\"");
+        }
     }
 }

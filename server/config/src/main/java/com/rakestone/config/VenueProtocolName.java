@@ -1,9 +1,12 @@
 package com.rakestone.config;
 
+import java.util.stream.Stream;
+
 /** The protocol of a venue's sessions. Each has a module in {@code adapters}. */
 public enum VenueProtocolName {
     SIMULATED(""),
-    FIX("fix://");
+    FIX("fix://"),
+    OUCH("ouch://");
 
     private final String scheme;
 
@@ -13,7 +16,10 @@ public enum VenueProtocolName {
 
     /** Returns the protocol of a result of {@link #formatJournaledAddress}. */
     public static VenueProtocolName fromJournaledAddress(String address) {
-        return address.startsWith(FIX.scheme) ? FIX : SIMULATED;
+        return Stream.of(FIX, OUCH)
+                .filter(name -> address.startsWith(name.scheme))
+                .findFirst()
+                .orElse(SIMULATED);
     }
 
     /** The scheme keeps a gateway with an outdated file from speaking another protocol to the address. */

@@ -111,14 +111,14 @@ public record GatewayIdentity(ClusterConfiguration configuration, ClusterSecret 
                 .toList();
     }
 
-    /** Returns the addresses that this gateway may connect to with the cluster's TLS. A FIX venue has its own. */
+    /** Returns the addresses that this gateway may connect to with the cluster's TLS. A FIX or OUCH venue has its own. */
     List<Address> listPeerAddresses() {
         return Stream.of(
                         configuration.listReplicaAddresses(ReplicaConfiguration::replicationAddress),
                         configuration.listReplicaAddresses(ReplicaConfiguration::strategyAddress),
                         configuration.getGroup(groupId).fencedAddresses(),
                         configuration.venues().stream()
-                                .filter(venue -> !venue.isFix())
+                                .filter(venue -> venue.findLinkSettings().isEmpty())
                                 .map(VenueConfiguration::address)
                                 .toList())
                 .flatMap(List::stream)

@@ -3,6 +3,7 @@ package com.rakestone.cli.node;
 import com.rakestone.cli.GroupOption;
 import com.rakestone.config.Address;
 import com.rakestone.config.ClusterConfiguration;
+import com.rakestone.config.InvalidInputException;
 import com.rakestone.config.VenueProtocolName;
 import com.rakestone.gateway.GatewayProcess;
 import com.rakestone.gateway.adapters.fix.FixProtocol;
@@ -64,6 +65,8 @@ public final class GatewayCommand extends NodeCommand {
                         return switch (name) {
                             case SIMULATED -> SimulatedAdapter.PROTOCOL;
                             case FIX -> fixProtocol;
+                            case OUCH ->
+                                throw new InvalidInputException("this build has no adapter for protocol = \"ouch\"");
                         };
                     }
 

@@ -308,6 +308,7 @@ public final class GatewayNode extends Node {
                 syncMarker,
                 protocol -> switch (protocol) {
                     case SIMULATED -> SimulatedAdapter.PROTOCOL;
+                    case OUCH -> throw new IllegalArgumentException("the simulator has no OUCH venue");
                     case FIX -> FixProtocol.create(cluster.getConfiguration(), getGroupId());
                 },
                 () -> new InitialData(

@@ -7,6 +7,10 @@ import com.rakestone.gateway.session.SessionContext;
 import com.rakestone.gateway.session.SessionEndpoint;
 import com.rakestone.gateway.session.SessionJournal;
 import com.rakestone.gateway.session.VenueAdapter;
+import com.rakestone.gateway.session.link.LogonBackoff;
+import com.rakestone.gateway.session.link.LogonFailures;
+import com.rakestone.gateway.session.link.VenueConnector;
+import com.rakestone.gateway.session.link.VenueSchedule;
 import com.rakestone.protocol.InboundMessage;
 import com.rakestone.protocol.OutboundMessage;
 import com.rakestone.protocol.sbe.InboundType;
@@ -66,7 +70,8 @@ final class FixAdapter implements VenueAdapter {
         int heartbeatIntervalSeconds = profile.venue().heartbeatIntervalSeconds();
         backoff =
                 new LogonBackoff(heartbeatIntervalSeconds, profile.venue().maxLogonRetryIntervalMs(), clock.nanoTime());
-        connector = new VenueConnector(context.transport(), profile, endpoint.address(), backoff);
+        connector =
+                new VenueConnector(context.transport(), profile.venue(), profile.tls(), endpoint.address(), backoff);
         logonFailures = new LogonFailures(profile.venue().heartbeatIntervalSeconds(), clock.nanoTime());
         schedule = new VenueSchedule(profile.venue().parseTradingHours(), wallClock);
         loggedFailure = connector.getLastFailure();

@@ -6,6 +6,7 @@ import com.rakestone.gateway.adapters.fix.log.SessionRecorder;
 import com.rakestone.gateway.session.FencingModel;
 import com.rakestone.gateway.session.SessionProbe;
 import com.rakestone.gateway.session.VenueProtocol;
+import com.rakestone.gateway.session.link.UnconfiguredAdapter;
 import org.jspecify.annotations.Nullable;
 
 /** Creates the {@link VenueProtocol} of a group's FIX sessions. */
@@ -25,7 +26,7 @@ public final class FixProtocol {
                 (context, endpoint, journal) -> {
                     SessionProfile profile = profiles.findProfile(endpoint.sessionId());
                     if (profile == null) {
-                        return new UnconfiguredAdapter(endpoint.sessionId());
+                        return new UnconfiguredAdapter(endpoint.sessionId(), "sessions.fix");
                     }
                     SessionRecorder recorder = log == null
                             ? null

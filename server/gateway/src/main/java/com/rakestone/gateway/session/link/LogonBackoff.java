@@ -1,4 +1,4 @@
-package com.rakestone.gateway.adapters.fix;
+package com.rakestone.gateway.session.link;
 
 import java.util.concurrent.TimeUnit;
 
@@ -7,7 +7,7 @@ import java.util.concurrent.TimeUnit;
  * while it still holds an earlier one, and those retries stay frequent so that they do not delay a takeover. See
  * journal/bugs/fix-refused-logons-flood.md.
  */
-final class LogonBackoff {
+public final class LogonBackoff {
     /** The first retries are quick, because a refusal may only have shown which sequence numbers the venue expects. */
     private static final long FIRST_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
@@ -23,7 +23,7 @@ final class LogonBackoff {
     private long holdEndTimeNs;
     private long lastUpTimeNs;
 
-    LogonBackoff(int heartbeatIntervalSeconds, int maxIntervalMs, long nowNs) {
+    public LogonBackoff(int heartbeatIntervalSeconds, int maxIntervalMs, long nowNs) {
         long heartbeatIntervalNs = TimeUnit.SECONDS.toNanos(heartbeatIntervalSeconds);
         maxIntervalNs = TimeUnit.MILLISECONDS.toNanos(maxIntervalMs);
         maxHeldIntervalNs = heartbeatIntervalNs / 2;
@@ -33,45 +33,45 @@ final class LogonBackoff {
     }
 
     /** Returns the minimum time between the starts of two logons. */
-    long getIntervalNs(long nowNs) {
+    public long getIntervalNs(long nowNs) {
         return mayBeHeld(nowNs) ? Math.min(intervalNs, maxHeldIntervalNs) : intervalNs;
     }
 
     /** Returns whether the venue may still hold a logon that it has not seen end. */
-    boolean mayBeHeld(long nowNs) {
+    public boolean mayBeHeld(long nowNs) {
         return nowNs - holdEndTimeNs < 0;
     }
 
     /** The replicated state shows no outage. A standby calls this too. */
-    void recordSessionUp(long nowNs) {
+    public void recordSessionUp(long nowNs) {
         lastUpTimeNs = nowNs;
     }
 
     /** After a long outage, the previous primary has already used the quick retries. */
-    void recordTakeover(long nowNs) {
+    public void recordTakeover(long nowNs) {
         holdEndTimeNs = lastUpTimeNs + holdDurationNs;
         intervalNs = mayBeHeld(nowNs) ? 0 : maxIntervalNs;
     }
 
     /** A connection with a logon has ended, and the venue may not have noticed. */
-    void recordAbandonedLogon(long nowNs) {
+    public void recordAbandonedLogon(long nowNs) {
         holdEndTimeNs = nowNs + holdDurationNs;
     }
 
     /** QuickFIX engines close a second logon without a Logout, so only a refusal with one counts while another may be held. */
-    void recordRefusal(boolean hasLogout, long nowNs) {
+    public void recordRefusal(boolean hasLogout, long nowNs) {
         if (hasLogout || !mayBeHeld(nowNs)) {
             intervalNs = Math.min(maxIntervalNs, Math.max(FIRST_INTERVAL_NS, INTERVAL_FACTOR * intervalNs));
         }
     }
 
     /** No attempt reaches the venue, so more of them cost it nothing, and its return must be noticed soon. */
-    void forgetRefusals() {
+    public void forgetRefusals() {
         intervalNs = 0;
     }
 
     /** The session is open, or has a new address, so the venue holds no other logon. */
-    void reset(long nowNs) {
+    public void reset(long nowNs) {
         intervalNs = 0;
         holdEndTimeNs = nowNs;
     }

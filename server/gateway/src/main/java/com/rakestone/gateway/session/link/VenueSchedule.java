@@ -1,4 +1,4 @@
-package com.rakestone.gateway.adapters.fix;
+package com.rakestone.gateway.session.link;
 
 import com.rakestone.config.TradingHours;
 import java.time.Instant;
@@ -6,18 +6,18 @@ import java.util.concurrent.TimeUnit;
 import org.agrona.concurrent.EpochNanoClock;
 
 /** Tells whether a venue is outside its trading hours. They change only between minutes, so one result serves for a minute. */
-final class VenueSchedule {
+public final class VenueSchedule {
     private final TradingHours hours;
     private final EpochNanoClock wallClock;
     private long cachedMinute = -1;
     private boolean isClosed;
 
-    VenueSchedule(TradingHours hours, EpochNanoClock wallClock) {
+    public VenueSchedule(TradingHours hours, EpochNanoClock wallClock) {
         this.hours = hours;
         this.wallClock = wallClock;
     }
 
-    boolean isClosed() {
+    public boolean isClosed() {
         if (hours.periods().isEmpty()) {
             return false;
         }

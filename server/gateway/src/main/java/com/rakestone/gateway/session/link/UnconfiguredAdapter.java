@@ -1,13 +1,15 @@
-package com.rakestone.gateway.adapters.fix;
+package com.rakestone.gateway.session.link;
 
 import com.rakestone.gateway.session.SessionEndpoint;
 import com.rakestone.gateway.session.VenueAdapter;
 
-/** Stands for a journaled FIX session that this gateway's file lacked at its start. It reaches no venue. */
-final class UnconfiguredAdapter implements VenueAdapter {
+/** Stands for a journaled session that this gateway's file lacked at its start. It reaches no venue. */
+public final class UnconfiguredAdapter implements VenueAdapter {
     private final int sessionId;
+    private final String tableName;
 
-    UnconfiguredAdapter(int sessionId) {
+    public UnconfiguredAdapter(int sessionId, String tableName) {
+        this.tableName = tableName;
         this.sessionId = sessionId;
     }
 
@@ -47,7 +49,7 @@ final class UnconfiguredAdapter implements VenueAdapter {
 
     @Override
     public String getLastFailure() {
-        return "this gateway started without a [sessions.fix] table for session " + sessionId
+        return "this gateway started without a [" + tableName + "] table for session " + sessionId
                 + "; add it to this host's configuration file and restart the gateway";
     }
 

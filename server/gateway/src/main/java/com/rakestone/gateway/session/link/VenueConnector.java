@@ -1,9 +1,11 @@
-package com.rakestone.gateway.adapters.fix;
+package com.rakestone.gateway.session.link;
 
 import com.rakestone.config.Address;
+import com.rakestone.config.VenueLinkSettings;
 import com.rakestone.transport.Network;
 import com.rakestone.transport.Socket;
 import com.rakestone.transport.TransportContext;
+import com.rakestone.transport.tls.TlsClient;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;
@@ -16,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * Opens sockets to a venue, and derives from the results whether this replica reaches it. A venue permits one logon, so a
  * replica that must not log on only probes: it connects, and closes the socket without a byte.
  */
-final class VenueConnector implements AutoCloseable {
+public final class VenueConnector implements AutoCloseable {
     /** An attempt whose SYN was lost is replaced before TCP's own backoff delays it further. */
     private static final long CONNECT_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
@@ -65,24 +67,25 @@ final class VenueConnector implements AutoCloseable {
     private long outageStartTimeNs;
     private long lastContactTimeNs;
 
-    VenueConnector(
+    public VenueConnector(
             TransportContext transport,
-            SessionProfile profile,
+            VenueLinkSettings settings,
+            TlsClient tls,
             @Nullable InetSocketAddress address,
             LogonBackoff backoff) {
         this.transport = transport;
-        logonNetwork = profile.tls().wrapContext(transport).network();
+        logonNetwork = tls.wrapContext(transport).network();
         this.address = address;
         this.backoff = backoff;
-        backupAddresses = profile.venue().backupAddresses().stream()
+        backupAddresses = settings.backupAddresses().stream()
                 .map(Address::toSocketAddress)
                 .toList();
-        probeIntervalNs = TimeUnit.MILLISECONDS.toNanos(profile.venue().probeIntervalMs());
+        probeIntervalNs = TimeUnit.MILLISECONDS.toNanos(settings.probeIntervalMs());
         lastContactTimeNs = transport.clock().nanoTime();
         restartAttempts(lastContactTimeNs);
     }
 
-    void setAddress(@Nullable InetSocketAddress newAddress) {
+    public void setAddress(@Nullable InetSocketAddress newAddress) {
         address = newAddress;
         addressIndex = 0;
         lastLogonAddressIndex = 0;
@@ -91,7 +94,7 @@ final class VenueConnector implements AutoCloseable {
     }
 
     /** Abandons the current attempt, and makes the next one due. */
-    void restartAttempts(long nowNs) {
+    public void restartAttempts(long nowNs) {
         close();
         isAttemptDue = true;
         failedAddressCount = 0;
@@ -99,47 +102,46 @@ final class VenueConnector implements AutoCloseable {
     }
 
     /** Makes an attempt due. Until one connects, the earlier results no longer show that the venue is reachable. */
-    void requireConfirmation(long nowNs) {
+    public void requireConfirmation(long nowNs) {
         restartAttempts(nowNs);
         isConfirmationPending = true;
         confirmationStartTimeNs = nowNs;
     }
 
     /** Returns a socket for a logon, which the caller then owns, or null. */
-    @Nullable
-    Socket pollSocket(long nowNs) {
+    public @Nullable Socket pollSocket(long nowNs) {
         long intervalNs = Math.max(MIN_RETRY_INTERVAL_NS, (nowNs - outageStartTimeNs) / BACKOFF_DIVISOR);
         return advanceAttempt(
                 false, Math.max(Math.min(MAX_RETRY_INTERVAL_NS, intervalNs), backoff.getIntervalNs(nowNs)), nowNs);
     }
 
-    void probeVenue(long nowNs) {
+    public void probeVenue(long nowNs) {
         if (probeIntervalNs > 0) {
             CloseHelper.close(advanceAttempt(true, probeIntervalNs, nowNs));
         }
     }
 
     /** Records that the session is logged on. */
-    void recordOpenSession(long nowNs) {
+    public void recordOpenSession(long nowNs) {
         outageStartTimeNs = nowNs;
         lastLogonAddressIndex = addressIndex;
         backoff.reset(nowNs);
     }
 
     /** The latest socket has ended without a logon. While the venue may hold an earlier one, that explains the failure. */
-    void recordFailedLogon(long nowNs) {
+    public void recordFailedLogon(long nowNs) {
         if (!backoff.mayBeHeld(nowNs)) {
             selectNextAddress();
         }
     }
 
     /** Records that the venue has sent a message. */
-    void recordContact(long nowNs) {
+    public void recordContact(long nowNs) {
         lastContactTimeNs = nowNs;
     }
 
     /** Replaces the attempts and probes outside the trading hours. A primary then has the usual time to reach the venue. */
-    void recordClosedVenue(long nowNs) {
+    public void recordClosedVenue(long nowNs) {
         restartAttempts(nowNs);
         backoff.reset(nowNs);
         lastContactTimeNs = nowNs;
@@ -148,18 +150,18 @@ final class VenueConnector implements AutoCloseable {
         lastFailure = "the venue is outside its trading hours";
     }
 
-    void recordFailure(String failure) {
+    public void recordFailure(String failure) {
         lastFailure = failure;
     }
 
     /** Returns whether an attempt to log on has found the port of the latest logon closed since the last call. */
-    boolean pollRefusal() {
+    public boolean pollRefusal() {
         boolean wasRefused = isRefused;
         isRefused = false;
         return wasRefused;
     }
 
-    boolean hasLastAttemptSucceeded() {
+    public boolean hasLastAttemptSucceeded() {
         return consecutiveSuccessCount > 0;
     }
 
@@ -168,7 +170,7 @@ final class VenueConnector implements AutoCloseable {
      * So that this causes no handover, a primary is the last to lose the venue and the first to regain it. Only after
      * a takeover does it lose the venue sooner, and the standbys then confirm their results. See journal/successor-choice.md.
      */
-    boolean countsAsReachable(boolean isPrimary, boolean hasLogonFailed, long nowNs) {
+    public boolean countsAsReachable(boolean isPrimary, boolean hasLogonFailed, long nowNs) {
         if (probeIntervalNs == 0 || hasLogonFailed) {
             return probeIntervalNs == 0;
         }
@@ -180,7 +182,7 @@ final class VenueConnector implements AutoCloseable {
                 : consecutiveSuccessCount > 1;
     }
 
-    String getLastFailure() {
+    public String getLastFailure() {
         return address == null ? "the venue's address is unknown; run 'config apply'" : lastFailure;
     }
 

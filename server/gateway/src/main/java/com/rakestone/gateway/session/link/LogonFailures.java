@@ -1,4 +1,4 @@
-package com.rakestone.gateway.adapters.fix;
+package com.rakestone.gateway.session.link;
 
 import java.util.concurrent.TimeUnit;
 
@@ -7,9 +7,9 @@ import java.util.concurrent.TimeUnit;
  * over. A standby cannot test a logon, so the failure lasts until the outage ends. If the venue refuses every replica,
  * the role therefore stays with the last one. See journal/bugs/fix-logon-fails-only-on-primary.md and journal/slow-primary.md.
  */
-final class LogonFailures {
+public final class LogonFailures {
     /** How the latest attempt ended. */
-    enum Outcome {
+    public enum Outcome {
         /** With a Logout or a TLS error. The cause may be this replica, or the venue's hours. */
         REFUSED,
         /** The venue closed the connection without a message. The path works, and a standby would get the same result. */
@@ -31,27 +31,27 @@ final class LogonFailures {
     private boolean hasFailed;
     private long startTimeNs;
 
-    LogonFailures(int heartbeatIntervalSeconds, long nowNs) {
+    public LogonFailures(int heartbeatIntervalSeconds, long nowNs) {
         initialTimeoutNs = TimeUnit.SECONDS.toNanos(3L * heartbeatIntervalSeconds + TIMEOUT_MARGIN_SECONDS);
         startTimeNs = nowNs;
     }
 
-    void recordOpenSession() {
+    public void recordOpenSession() {
         doublingCount = 0;
         outcome = Outcome.REFUSED;
     }
 
-    void recordOutcome(Outcome latestOutcome) {
+    public void recordOutcome(Outcome latestOutcome) {
         outcome = latestOutcome;
     }
 
     /** Returns whether {@link #pollFailure} reports a failure that the venue's answers have caused. */
-    boolean isRefused() {
+    public boolean isRefused() {
         return hasFailed && outcome != Outcome.UNANSWERED;
     }
 
     /** Returns whether this replica counts as unable to log on. Each failure doubles the timeout of the next. */
-    boolean pollFailure(boolean isSessionDown, boolean isLoggingOn, long nowNs) {
+    public boolean pollFailure(boolean isSessionDown, boolean isLoggingOn, long nowNs) {
         boolean isConnecting = isLoggingOn && outcome != Outcome.CLOSED;
         long timeoutNs = initialTimeoutNs << doublingCount;
         if (!isSessionDown || (hasFailed && !isConnecting && nowNs - startTimeNs >= TIMEOUTS_PER_RETRY * timeoutNs)) {
