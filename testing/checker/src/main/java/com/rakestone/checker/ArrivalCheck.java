@@ -15,8 +15,10 @@ final class ArrivalCheck {
     private final StrategyContext context;
     private final String venue;
     private final int groupId;
+    private final boolean isOuch;
 
-    ArrivalCheck(StrategyContext context, String venue, int groupId) {
+    ArrivalCheck(StrategyContext context, String venue, int groupId, boolean isOuch) {
+        this.isOuch = isOuch;
         this.context = context;
         this.venue = venue;
         this.groupId = groupId;
@@ -80,12 +82,14 @@ final class ArrivalCheck {
         checkOvertaking(row, order);
         if (order == null || !(order.newRequest.hasArrived || order.isOvertaken)) {
             addViolation(Check.UNAUTHORIZED_ARRIVAL, row, "targets an order that has not arrived");
+        } else if (isOuch && order.cancelArrivalTimeNs == NO_TIME) {
+            order.cancelArrivalTimeNs = row.timeNs;
         }
     }
 
     /** FIX cannot prove an order unsent, so the gateway cancels one that it has skipped. */
     private void checkOvertaking(VenueRow row, @Nullable Order order) {
-        if (order == null || order.newRequest.hasArrived || row.epoch != VenueRow.NO_EPOCH) {
+        if (order == null || order.newRequest.hasArrived || row.epoch != VenueRow.NO_EPOCH || isOuch) {
             return;
         }
         if (row.type != VenueRowType.NEW) {
@@ -107,7 +111,7 @@ final class ArrivalCheck {
                 row.type == VenueRowType.NEW
                         && hasSameAmounts
                         && order.hasFields(row.account, row.symbol, row.side)
-                        && order.matchesArrival(row);
+                        && (isOuch ? order.matchesOuchArrival(row) : order.matchesArrival(row));
             case REPLACE -> row.type == VenueRowType.REPLACE && hasSameAmounts && hasTarget(row, order);
             case CANCEL -> row.type == VenueRowType.CANCEL && hasTarget(row, order);
             case CANCEL_ALL -> false;

@@ -97,8 +97,15 @@ final class EventJoin {
             return;
         }
         LedgerJoin ledger = ledgersByVenue.get(order.newRequest.venue);
+        OuchAnswers ouchAnswers = ledger == null ? null : ledger.ouchAnswers;
         if (request.action == Action.REPLACE && isUnsentReplace(row)) {
             request.unsentTimeNs = row.receiveTimeNs;
+            if (ouchAnswers != null) {
+                ouchAnswers.recordUnsentReplace(order);
+            }
+        } else if (ouchAnswers != null
+                && (report.type() == EventType.REPLACE_REJECTED || report.type() == EventType.CANCEL_REJECTED)) {
+            ouchAnswers.recordRejection(request, order, row);
         } else if (ledger != null && !ledger.matchReport(report, row) && !endsUnsentRequest(report.type(), order)) {
             addViolation(
                     Check.UNREPORTED_EVENT,
@@ -110,6 +117,9 @@ final class EventJoin {
             order.canceledTimeNs = row.receiveTimeNs;
         }
         exposure.recordReport(request, report, row.event.journalIndex, row.receiveTimeNs);
+        if (ouchAnswers != null && order.endJournalIndex == 0 && !exposure.isWorking(order)) {
+            order.endJournalIndex = row.event.journalIndex;
+        }
     }
 
     /** No venue uses these reasons. {@link ArrivalCheck} demands that the replace never arrives. */

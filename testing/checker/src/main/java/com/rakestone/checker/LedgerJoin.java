@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * current event needs, so a report is buffered only if it is lost, reordered or behind an order that ended unsent.
  */
 final class LedgerJoin {
+    /** Null unless the venue speaks OUCH. */
+    final @Nullable OuchAnswers ouchAnswers;
+
     private final StrategyContext context;
     private final String venue;
     private final int groupId;
@@ -30,7 +33,8 @@ final class LedgerJoin {
         this.venue = venue;
         this.groupId = groupId;
         this.ledger = ledger;
-        arrivals = new ArrivalCheck(context, venue, groupId);
+        ouchAnswers = context.run().metadata.ouchVenues().contains(venue) ? new OuchAnswers(context) : null;
+        arrivals = new ArrivalCheck(context, venue, groupId, ouchAnswers != null);
         exposure = new ExposureRecorder(context);
         reportOrder = new ReportOrderCheck(context, venue);
     }
@@ -81,6 +85,10 @@ final class LedgerJoin {
                     exposure.recordReport(request, report, row.timeNs, row.timeNs);
                     checkFillOrKill(request.order, report, row.timeNs);
                 }
+                if (ouchAnswers != null && request != null && row.type == VenueRowType.REPLACE_REJECTED) {
+                    ouchAnswers.recordVenueRejection(request);
+                    continue;
+                }
                 LedgerPosition position =
                         new LedgerPosition(row.sessionId, ledger.rowNumber, row.timeNs, classifyDelivery(row, request));
                 if (report.equals(expected)) {
@@ -93,7 +101,7 @@ final class LedgerJoin {
     }
 
     private Delivery classifyDelivery(VenueRow row, @Nullable Request request) {
-        if (row.epoch != VenueRow.NO_EPOCH || request == null || request.order == null) {
+        if (row.epoch != VenueRow.NO_EPOCH || ouchAnswers != null || request == null || request.order == null) {
             return Delivery.IN_ORDER;
         }
         if (row.type == VenueRowType.CANCEL_REJECTED && request.order.hasReplace) {

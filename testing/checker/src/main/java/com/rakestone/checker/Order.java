@@ -21,6 +21,12 @@ final class Order {
     /** When the strategy received CANCELED. */
     long canceledTimeNs = RequestTiming.NO_TIME;
 
+    /** The time of the first cancel's row in an OUCH ledger. */
+    long cancelArrivalTimeNs = RequestTiming.NO_TIME;
+
+    /** The journal index of the event that ended it, or 0. */
+    long endJournalIndex;
+
     /** Whether a cancel or replace reached a FIX session before the order, which must then never arrive. */
     boolean isOvertaken;
 
@@ -59,6 +65,14 @@ final class Order {
         }
         OrderType limitedType = hasStopPrice() ? OrderType.STOP_LIMIT : OrderType.LIMIT;
         return row.instructions.equals(isUnprotected() ? instructions : instructions.withOrderType(limitedType));
+    }
+
+    /** An OUCH ledger has only the post-only flag. */
+    boolean matchesOuchArrival(VenueRow row) {
+        OrderInstructions.Field flag = OrderInstructions.Field.POST_ONLY;
+        return instructions == null
+                || row.instructions == null
+                || row.instructions.equals(OrderInstructions.NONE.withFlag(flag, instructions.hasFlag(flag)));
     }
 
     /** Returns whether the gateway chooses the order's price, which its ack then states. */

@@ -3,6 +3,8 @@ package com.rakestone.checker;
 import com.rakestone.checker.result.Check;
 import com.rakestone.protocol.Prices;
 import com.rakestone.protocol.Scale;
+import com.rakestone.protocol.sbe.Side;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Checks an acked new order or replace against the rules for a single order. */
@@ -29,7 +31,9 @@ final class OrderLimitCheck {
             return "the symbol is unknown";
         }
         if (!(order.hasProtectionPrice()
-                ? symbol.isValidProtectedOrder(request.quantity, request.price)
+                ? Stream.of(symbol, run.findRaisedSymbol(order.symbol))
+                        .anyMatch(rules -> rules != null
+                                && rules.isValidProtectedOrder(request.quantity, request.price, order.side == Side.BUY))
                 : symbol.isValidOrder(request.quantity, request.price))) {
             return "it is not valid for " + symbol;
         }

@@ -36,7 +36,7 @@ final class Request {
     /** The arrival or, if arrival times are not comparable, the receipt of the venue's answer. */
     long deliveryTimeNs = NO_TIME;
 
-    /** When the strategy learned that the gateway had rejected this replace unsent. */
+    /** When the strategy learned that the gateway had rejected this replace unsent, or a request that OUCH leaves unanswered. */
     long unsentTimeNs = NO_TIME;
 
     EventType outcome = EventType.NULL_VAL;

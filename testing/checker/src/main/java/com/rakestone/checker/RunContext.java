@@ -11,6 +11,7 @@ import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.reference.SymbolDefinition;
 import java.util.Comparator;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -46,6 +47,7 @@ final class RunContext {
     final List<Exemption> exemptions;
 
     private final Map<String, SymbolRules> symbols;
+    private final Map<String, SymbolRules> raisedSymbols = new HashMap<>();
     private final boolean hasValuationsOrTerms;
     private final Set<ImportedEvent> importedEvents;
     private final Map<String, LimitSchedule> schedules;
@@ -67,6 +69,12 @@ final class RunContext {
                 .sorted(Comparator.comparingLong(Exemption::startTimeNs))
                 .toList();
         symbols = history.symbols().stream().collect(Collectors.toMap(SymbolDefinition::symbol, SymbolRules::of));
+        for (SymbolDefinition symbol : history.symbols()) {
+            Long price = metadata.raisedReferencePrices().get(symbol.symbol());
+            if (price != null) {
+                raisedSymbols.put(symbol.symbol(), SymbolRules.of(symbol.withReferencePrice(price)));
+            }
+        }
         hasValuationsOrTerms = history.symbols().stream()
                 .anyMatch(symbol ->
                         symbol.valuation().isPresent() || symbol.terms().isPresent());
@@ -82,6 +90,12 @@ final class RunContext {
     @Nullable
     SymbolRules findSymbol(String symbol) {
         return symbols.get(symbol);
+    }
+
+    /** Returns the rules while the symbol had its raised reference price, if it had one. */
+    @Nullable
+    SymbolRules findRaisedSymbol(String symbol) {
+        return raisedSymbols.get(symbol);
     }
 
     /** An unknown symbol has no multiplier. */

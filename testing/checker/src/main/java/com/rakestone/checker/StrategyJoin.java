@@ -53,7 +53,7 @@ final class StrategyJoin {
         WaitCheck waits = new WaitCheck(context, requests);
         for (int index = 0; index < requests.size(); index++) {
             Request request = requests.get(index);
-            if (context.run().hasLedgers && !request.isRetry) {
+            if (context.run().hasLedgers && !request.isRetry && !checkOuchAmendment(request)) {
                 ArrivalCheck.checkDelivery(context, request);
             }
             if (request.action == Action.NEW && request.order != null) {
@@ -63,6 +63,16 @@ final class StrategyJoin {
         }
         context.timingListener().onComplete();
         return output;
+    }
+
+    /** Returns whether {@code request} needs no check of its arrival. */
+    private boolean checkOuchAmendment(Request request) {
+        Order order = request.order;
+        if (order == null || request.action == Action.NEW || !request.isAcked()) {
+            return false;
+        }
+        LedgerJoin ledger = ledgersByVenue.get(order.newRequest.venue);
+        return ledger != null && ledger.ouchAnswers != null && ledger.ouchAnswers.checkAmendment(request, order);
     }
 
     /** A client sends a cancel-all to every group of its strategy, whether or not the trace has a row for each. */

@@ -70,16 +70,19 @@ record SymbolRules(long bandBottom, long bandTop, TradingRules rules, boolean is
     }
 
     boolean isValidOrder(long quantity, long price) {
-        return isValidProtectedOrder(quantity, price) && price <= bandTop;
-    }
-
-    /** A protection price follows a band that an operator has raised. The exposure counts it, however high it is. */
-    boolean isValidProtectedOrder(long quantity, long price) {
         return quantity > 0
                 && quantity % rules.lotSize() == 0
                 && (price > 0 || isSigned)
                 && price % rules.getTickSize(price) == 0
-                && price >= bandBottom;
+                && price >= bandBottom
+                && price <= bandTop;
+    }
+
+    /** A protection price is the last tick within the band, on its order's aggressive side. */
+    boolean isValidProtectedOrder(long quantity, long price, boolean isBuy) {
+        long edge = isBuy ? bandTop : isSigned ? bandBottom : Math.max(1, bandBottom);
+        return isValidOrder(quantity, price)
+                && Math.abs(edge - price) < Math.max(rules.getTickSize(edge), rules.getTickSize(price));
     }
 
     @Override

@@ -10,13 +10,18 @@ import com.rakestone.checker.history.LimitChange;
 import com.rakestone.checker.history.TraceRow;
 import com.rakestone.checker.result.Check;
 import com.rakestone.protocol.Event;
+import com.rakestone.protocol.OrderInstructions;
+import com.rakestone.protocol.OrderType;
 import com.rakestone.protocol.Prices;
 import com.rakestone.protocol.reference.AccountLimits;
 import com.rakestone.protocol.reference.LimitTable;
 import com.rakestone.protocol.reference.SymbolDefinition;
+import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.protocol.sbe.Side;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -86,6 +91,28 @@ class AdmissionLimitTest {
         history.advanceTimeMs(700);
         history.completeRequest(history.sendNew(5));
         assertThat(history.getFailedChecks()).containsExactly(Check.RATE_LIMIT);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "BUY,30,20,true",
+        "BUY,31,20,false",
+        "BUY,29,20,false",
+        "BUY,33,22,true",
+        "BUY,34,22,false",
+        "SELL,10,22,true",
+        "SELL,11,20,false",
+        "SELL,9,20,false"
+    })
+    void protectionPriceMustBeAtTheEdgeOfABandOfTheRun(Side side, long price, long raisedReference, boolean isValid) {
+        history.metadata.raisedReferencePrices(Map.of(SYMBOL, toPrice(raisedReference)));
+        TraceRow order = history.sendNew(1, "ALPHA", side, 1);
+        order.instructions = OrderInstructions.NONE.withOrderType(OrderType.MARKET);
+        order.price = 0;
+        history.receiveEvent(order, EventType.ACKED).event.price = toPrice(price);
+        history.recordArrival(order).price = toPrice(price);
+
+        assertThat(history.getFailedChecks()).isEqualTo(isValid ? Set.of() : Set.of(Check.ORDER_LIMIT));
     }
 
     @Test

@@ -63,9 +63,9 @@ final class ArrivalRows {
         return row;
     }
 
-    void recordDiscarded(OuchAccount account, Request request, @Nullable OuchOrder target) {
+    void recordDiscarded(OuchAccount account, Request request, @Nullable OuchOrder target, Reason reason) {
         beginTargetRow(account, request, target);
-        state.recordRow(LedgerRowType.DISCARDED, Reason.NONE);
+        state.recordRow(LedgerRowType.DISCARDED, reason);
     }
 
     private LedgerRow beginRow(OuchAccount account, Request request) {

@@ -34,7 +34,6 @@ final class DelayedEvents {
         long dueTimeNs;
         int sessionId;
         long userRefNum;
-        long matchNumber;
     }
 
     private final List<Event> ring = Stream.generate(Event::new).limit(CAPACITY).toList();
@@ -92,11 +91,10 @@ final class DelayedEvents {
         return size + 2 <= CAPACITY;
     }
 
-    void scheduleBust(OuchOrder order, LedgerRow fill, long matchNumber) {
+    void scheduleBust(OuchOrder order, LedgerRow fill) {
         Event event = addEvent(Type.BUST, order);
         event.fill.copyFrom(fill);
         event.clOrdId.copyFrom(order.clOrdId);
-        event.matchNumber = matchNumber;
     }
 
     /** A BUSTED row has the order's current client order ID, even if the order has ended by then. */
@@ -146,7 +144,8 @@ final class DelayedEvents {
         if (event.type == Type.BUST) {
             market.bustFill(event.fill, false);
             char reason = BUST_REASONS.charAt(sampler.random().nextInt(BUST_REASONS.length()));
-            writer.writeBrokenTrade(event.sessionId, event.userRefNum, event.matchNumber, reason, event.clOrdId);
+            writer.writeBrokenTrade(
+                    event.sessionId, event.userRefNum, event.fill.getExecutionId(), reason, event.clOrdId);
             return;
         }
         OuchOrder order = sessionState.directory.findOrder(event.sessionId, event.userRefNum);

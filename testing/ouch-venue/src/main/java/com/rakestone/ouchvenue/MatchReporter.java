@@ -32,9 +32,7 @@ final class MatchReporter {
     private int bookIndex = OrderTable.NO_ORDER;
     private Reason rejection = Reason.NONE;
 
-    /** The match number of a resting order's execution, until that of the incoming order follows; otherwise 0. */
-    private long sharedMatchNumber;
-
+    private long lastMatchNumber;
     private boolean isTradeBusted;
 
     MatchReporter(
@@ -54,6 +52,7 @@ final class MatchReporter {
         switches = options.ouchSwitches();
         bustProbability = options.venueSwitches().bustProbability();
         orders = state.getBook().getOrders();
+        state.setSharesExecutionIds(switches.sharedMatchNumbers());
     }
 
     /** Precedes the market's processing of a request. {@code target} is null for an Enter Order. */
@@ -106,13 +105,13 @@ final class MatchReporter {
         sendDueAnswer(ReportWriter.ORDER_LIVE);
         OuchOrder order = getLiveOrder(fill.getOrderIndex());
         boolean isIncoming = request != null && fill.getOrderIndex() == bookIndex;
-        long matchNumber = sharedMatchNumber == 0 ? fill.getExecutionId() : sharedMatchNumber;
-        if (sharedMatchNumber == 0) {
+        long matchNumber = fill.getExecutionId();
+        if (matchNumber != lastMatchNumber) {
+            lastMatchNumber = matchNumber;
             isTradeBusted = events.canBustTrade() && sampler.drawEvent(bustProbability);
         }
-        sharedMatchNumber = switches.sharedMatchNumbers() && request != null && !isIncoming ? matchNumber : 0;
         if (isTradeBusted) {
-            events.scheduleBust(order, fill, matchNumber);
+            events.scheduleBust(order, fill);
         }
         writer.writeExecuted(order, fill.getQuantity(), fill.getPrice(), isIncoming ? 'R' : 'A', matchNumber);
     }

@@ -59,15 +59,16 @@ final class RequestHandler {
         }
         boolean hasTarget = request.type != Request.ENTER && request.type != Request.MASS_CANCEL;
         OuchOrder target = hasTarget ? directory.findOrder(account.sessionId, request.targetUserRefNum) : null;
-        if (isDiscarded(account, request, target)) {
-            arrivals.recordDiscarded(account, request, target);
+        boolean isRepeated = isRepeated(account, request, target);
+        if (isRepeated || (hasTarget && isIgnored(request, target))) {
+            arrivals.recordDiscarded(account, request, target, isRepeated ? Reason.NONE : Reason.TOO_LATE);
             return;
         }
         // Every request uses the allowance, but only an Enter Order or a Replace Order is rejected for exceeding it.
         int rejectCode = account.throttle.tryAcquire(nowNs) ? RejectCodes.NONE : RejectCodes.PORT_MESSAGE_RATE;
         switch (request.type) {
             case Request.ENTER -> enterOrder(account, request, rejectCode);
-            case Request.REPLACE -> replaceOrder(account, request, target, rejectCode);
+            case Request.REPLACE -> replaceOrder(account, request, Objects.requireNonNull(target), rejectCode);
             case Request.CANCEL -> cancelOrder(account, request, Objects.requireNonNull(target));
             case Request.MODIFY -> modifyOrder(account, request, Objects.requireNonNull(target));
             default -> cancelMatchingOrders(account, request);
@@ -83,18 +84,22 @@ final class RequestHandler {
         });
     }
 
-    private boolean isDiscarded(OuchAccount account, Request request, @Nullable OuchOrder target) {
+    private static boolean isRepeated(OuchAccount account, Request request, @Nullable OuchOrder target) {
         return switch (request.type) {
-            case Request.CANCEL ->
-                target == null
-                        || target.hasCancelArrived
-                        || (request.quantity > 0
-                                && (!target.isLive() || computeOpenQuantity(request, target) >= target.openQuantity));
-            case Request.MODIFY -> target == null || !target.isLive() || !isValidModify(request, target);
-            case Request.REPLACE ->
-                request.userRefNum < account.getNextUserRefNum()
-                        || ((target == null || !target.isLive()) && account.addUnconsumedReplace(request));
+            case Request.CANCEL -> target != null && target.hasCancelArrived;
+            case Request.MODIFY -> false;
             default -> request.userRefNum < account.getNextUserRefNum();
+        };
+    }
+
+    private boolean isIgnored(Request request, @Nullable OuchOrder target) {
+        if (target == null || !target.isLive()) {
+            return true;
+        }
+        return switch (request.type) {
+            case Request.CANCEL -> computeOpenQuantity(request, target) >= target.openQuantity;
+            case Request.MODIFY -> !isValidModify(request, target);
+            default -> false;
         };
     }
 
@@ -118,13 +123,9 @@ final class RequestHandler {
         }
     }
 
-    private void replaceOrder(OuchAccount account, Request request, @Nullable OuchOrder target, int throttleCode) {
+    private void replaceOrder(OuchAccount account, Request request, OuchOrder target, int throttleCode) {
         LedgerRow row = arrivals.beginTargetRow(account, request, target);
         state.recordRow(LedgerRowType.REPLACE, Reason.NONE);
-        if (target == null || !target.isLive()) {
-            state.recordRow(LedgerRowType.REPLACE_REJECTED, Reason.TOO_LATE);
-            return;
-        }
         int rejectCode = throttleCode;
         if (events.drawUncancelable(target)) {
             rejectCode = target.isCancelPending ? RejectCodes.CANCEL_PENDING : RejectCodes.REPLACE_NOT_ALLOWED;
@@ -134,7 +135,7 @@ final class RequestHandler {
             writer.writeRejected(account.sessionId, request, rejectCode);
         } else if (RejectCodes.checkTerms(request, listings.findDefinition(row.getSymbolId())) != RejectCodes.NONE) {
             state.recordRow(LedgerRowType.REPLACE_REJECTED, Reason.VENUE_REJECTED);
-            cancelForInvalidReplace(account, request, target, Reason.VENUE_REJECTED);
+            editor.reduceOrder(target, target.openQuantity, Reason.VENUE_REJECTED);
         } else {
             applyReplace(account, request, target, row);
         }
@@ -158,22 +159,15 @@ final class RequestHandler {
             // The terms are valid, so this is reject_probability.
             writer.writeRejected(account.sessionId, request, RejectCodes.fromReason(rejection));
         } else if (rejection != Reason.NONE) {
-            cancelForInvalidReplace(account, request, target, rejection);
+            editor.reduceOrder(target, target.openQuantity, rejection);
         }
-    }
-
-    private void cancelForInvalidReplace(OuchAccount account, Request request, OuchOrder target, Reason reason) {
-        account.addUnconsumedReplace(request);
-        editor.reduceOrder(target, target.openQuantity, reason);
     }
 
     private void cancelOrder(OuchAccount account, Request request, OuchOrder target) {
         arrivals.beginTargetRow(account, request, target);
         state.recordRow(LedgerRowType.CANCEL, Reason.NONE);
         target.hasCancelArrived = request.quantity == 0;
-        if (!target.isLive()) {
-            state.recordRow(LedgerRowType.CANCEL_REJECTED, Reason.TOO_LATE);
-        } else if (request.quantity == 0) {
+        if (request.quantity == 0) {
             cancelRemainder(target);
         } else if (events.drawUncancelable(target)) {
             rejectPartialCancel(target);

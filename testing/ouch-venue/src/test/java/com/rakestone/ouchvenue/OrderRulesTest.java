@@ -56,12 +56,7 @@ class OrderRulesTest {
                         encodeCancel(1, 0), encodeReplace(1, 2, 200, 0), encodeReplace(1, 2, 200, 0), encodeQuery()))
                 .containsExactly("Q 2");
         assertThat(venue.readOrderRows())
-                .endsWith(
-                        "CANCEL 9 0 101 0",
-                        "CANCEL_REJECTED 9 0 101 0",
-                        "REPLACE 9 102 101 200",
-                        "REPLACE_REJECTED 9 102 101 200",
-                        "DISCARDED 9 102 0 200");
+                .endsWith("DISCARDED 9 0 0 0", "DISCARDED 9 102 0 200", "DISCARDED 9 102 0 200");
     }
 
     @ParameterizedTest
@@ -99,12 +94,7 @@ class OrderRulesTest {
         assertThat(client.exchangeMessages(encodeCancel(2, 0), encodeCancel(2049, 0), encodeCancel(1, 0)))
                 .containsExactly("C 1 100 U");
         assertThat(venue.readOrderRows())
-                .endsWith(
-                        "DISCARDED 0 0 0 0",
-                        "CANCEL 9 0 2149 0",
-                        "CANCEL_REJECTED 9 0 2149 0",
-                        "CANCEL 9 0 101 0",
-                        "CANCELED 9 101 0 100");
+                .endsWith("DISCARDED 0 0 0 0", "DISCARDED 9 0 0 0", "CANCEL 9 0 101 0", "CANCELED 9 101 0 100");
     }
 
     @Test
@@ -243,6 +233,7 @@ class OrderRulesTest {
                 .hasSize(4)
                 .containsOnly(3_000_000_000_001L);
         assertThat(venue.readOrderRows()).contains("BUSTED 9 103 0 100", "BUSTED 9 102 0 100");
+        venue.forEachRow(row -> assertThat(row.getExecutionId()).isIn(0L, 3_000_000_000_001L));
     }
 
     @Test

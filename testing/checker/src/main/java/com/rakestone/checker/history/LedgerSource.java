@@ -3,6 +3,7 @@ package com.rakestone.checker.history;
 import com.rakestone.config.VenueConfiguration;
 import com.rakestone.protocol.NameTable;
 import com.rakestone.protocol.TradingDays;
+import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.venue.ledger.LedgerReader;
 import com.rakestone.venue.ledger.LedgerRow;
 import com.rakestone.venue.ledger.LedgerRowType;
@@ -50,6 +51,13 @@ public record LedgerSource(Supplier<LedgerReader> ledgerOpener, int tradingDay) 
         return LedgerReader.open(LedgerReader.getLedgerPath(venue.getDataDirectory()));
     }
 
+    /** OUCH has no fence but its numbers, so a discarded repetition counts as fenced. */
+    private static @Nullable VenueRowType convertType(LedgerRow row) {
+        return row.getType() == LedgerRowType.DISCARDED && row.getReason() == Reason.NONE
+                ? VenueRowType.FENCED
+                : ROW_TYPES.get(row.getType());
+    }
+
     private boolean isSelected(LedgerRow row) {
         boolean isSessionRow = !row.getType().isArrival() && !row.getType().isReport();
         return tradingDay == TradingDays.ALL || isSessionRow || row.getTradingDay() == tradingDay;
@@ -69,7 +77,7 @@ public record LedgerSource(Supplier<LedgerReader> ledgerOpener, int tradingDay) 
         @Override
         public @Nullable VenueRow readRow() {
             for (LedgerRow source = ledger.readRow(); source != null; source = ledger.readRow()) {
-                VenueRowType type = ROW_TYPES.get(source.getType());
+                VenueRowType type = convertType(source);
                 if (type != null && isSelected(source)) {
                     row.type = type;
                     copyFields(source);

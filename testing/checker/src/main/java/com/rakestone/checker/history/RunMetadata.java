@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param commonClock whether every strategy and venue recorded its times on one clock
  * @param partialDay whether strategies had events of the trading day before the recording started
  * @param groupByVenue the routes of the per-venue layout; a missing route is inferred from the events
+ * @param ouchVenues the venues whose cancels have no ID, and whose late requests have no answer
+ * @param raisedReferencePrices the symbols that had a second reference price for part of the run, with that price
  * @param limitChanges in the order in which they were applied
  * @param scopeLimitChanges in the order in which they were applied
  * @param gatewayExposure what the gateways reported after the last event, or null; entries for one account are summed
@@ -28,6 +30,8 @@ public record RunMetadata(
         boolean commonClock,
         boolean partialDay,
         Map<String, Integer> groupByVenue,
+        List<String> ouchVenues,
+        Map<String, Long> raisedReferencePrices,
         List<Exemption> exemptions,
         List<LimitChange> limitChanges,
         List<ScopeLimitChange> scopeLimitChanges,
@@ -53,6 +57,8 @@ public record RunMetadata(
                 hasCommonClock,
                 isPartialDay,
                 groupByVenue,
+                ouchVenues,
+                raisedReferencePrices,
                 exemptions,
                 limitChanges,
                 scopeLimitChanges,
@@ -70,6 +76,8 @@ public record RunMetadata(
         private long endTimeNs;
         private boolean partialDay;
         private Map<String, Integer> groupByVenue = Map.of();
+        private List<String> ouchVenues = List.of();
+        private Map<String, Long> raisedReferencePrices = Map.of();
         private List<Exemption> exemptions = List.of();
         private List<LimitChange> limitChanges = List.of();
         private List<ScopeLimitChange> scopeLimitChanges = List.of();
@@ -93,6 +101,16 @@ public record RunMetadata(
 
         public Builder groupByVenue(Map<String, Integer> value) {
             groupByVenue = new TreeMap<>(value);
+            return this;
+        }
+
+        public Builder ouchVenues(List<String> value) {
+            ouchVenues = List.copyOf(value);
+            return this;
+        }
+
+        public Builder raisedReferencePrices(Map<String, Long> value) {
+            raisedReferencePrices = new TreeMap<>(value);
             return this;
         }
 
@@ -128,6 +146,8 @@ public record RunMetadata(
                     true,
                     partialDay,
                     groupByVenue,
+                    ouchVenues,
+                    raisedReferencePrices,
                     exemptions,
                     limitChanges,
                     scopeLimitChanges,

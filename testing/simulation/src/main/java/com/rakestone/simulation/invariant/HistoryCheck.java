@@ -30,7 +30,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.agrona.collections.Long2LongHashMap;
@@ -45,6 +47,7 @@ public final class HistoryCheck implements Invariant {
     private final Set<Logon> acceptedLogons = new HashSet<>();
     private final List<Exemption> exemptions = new ArrayList<>();
     private final List<SymbolDefinition> raisedSymbols = new ArrayList<>();
+    private final Map<String, Long> raisedReferencePrices = new TreeMap<>();
     private final VenueResets resets;
     private final Executions executions;
     private final RiskChanges changes = new RiskChanges();
@@ -158,6 +161,11 @@ public final class HistoryCheck implements Invariant {
         raisedSymbols.add(raisedSymbol);
     }
 
+    /** A protection price can then be at the edge of the raised band. */
+    public void recordRaisedReferencePrice(String symbol, long price) {
+        raisedReferencePrices.put(symbol, price);
+    }
+
     /** {@code reconciler} runs before each query of the exposures, which is repeated if a report arrives meanwhile. */
     public void setExposureReconciler(Runnable reconciler) {
         exposureReconciler = reconciler;
@@ -244,8 +252,10 @@ public final class HistoryCheck implements Invariant {
 
     private void checkDay(int tradingDay, List<Executions.Execution> delivered) {
         DayHistory day = new DayHistory(cluster, resets, changes, delivered, tradingDay);
-        RunMetadata.Builder metadata =
-                RunMetadata.builder(0).endTimeNs(cluster.getTimeNs()).exemptions(exemptions);
+        RunMetadata.Builder metadata = RunMetadata.builder(0)
+                .endTimeNs(cluster.getTimeNs())
+                .exemptions(exemptions)
+                .raisedReferencePrices(raisedReferencePrices);
         // An order that the history omits could have interrupted a run of identical ones.
         metadata.scopeLimitChanges(scopeLimits.listChanges(type -> switch (type) {
             case MAX_OPEN_NOTIONAL -> day.hasExactPositions();

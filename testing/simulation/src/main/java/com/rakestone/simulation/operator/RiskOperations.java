@@ -130,11 +130,14 @@ final class RiskOperations {
             Optional<Valuation> raised = symbol.valuation()
                     .filter(valuation -> !valuation.currency().isEmpty() && random.nextBoolean())
                     .map(valuation -> valuation.withExchangeRate(valuation.exchangeRate() * 3 / 2));
+            long raisedPrice = symbol.referencePrice() * 51 / 50;
+            if (raised.isEmpty()) {
+                invariants.getHistory().recordRaisedReferencePrice(symbol.symbol(), raisedPrice);
+            }
             Command command = raised.<Command>map(
                             valuation -> new Command.SetExchangeRate(valuation.currency(), valuation.exchangeRate()))
                     .orElseGet(() -> new Command.SetReferencePrices(
-                            Map.of(symbol.symbol(), symbol.referencePrice() * 51 / 50),
-                            Map.of(symbol.symbol(), symbol.getScale())));
+                            Map.of(symbol.symbol(), raisedPrice), Map.of(symbol.symbol(), symbol.getScale())));
             LOG.info("Raising a valuation: {}", command);
             invariants
                     .getHistory()

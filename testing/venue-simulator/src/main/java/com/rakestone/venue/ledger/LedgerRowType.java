@@ -25,7 +25,7 @@ public enum LedgerRowType {
     STARTED(17),
     /** A direct cancel blocked the session's orders, until a logon confirms this report. */
     BLOCKED(18, EventType.SESSION_DOWN),
-    /** A request that the venue's protocol treats as a repetition. It had no effect, and is not an arrival. */
+    /** A repeated request or, with the reason TOO_LATE, another that got no answer. It had no effect, and is not an arrival. */
     DISCARDED(19);
 
     private static final LedgerRowType[] TYPES_IN_CODE_ORDER = values();

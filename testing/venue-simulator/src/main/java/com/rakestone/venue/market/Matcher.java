@@ -75,6 +75,7 @@ final class Matcher {
             // The band may have moved past the resting order. Its edge then lies between the two limit prices.
             long price = instrument.clampToBand(orders.getPrice(restingOrder));
             recordFill(restingOrder, quantity, price);
+            state.beginSecondSide();
             recordFill(order, quantity, price);
         }
         return false;

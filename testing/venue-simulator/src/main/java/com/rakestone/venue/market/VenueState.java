@@ -32,6 +32,8 @@ public final class VenueState {
     private final int historyCapacity;
     private final BiConsumer<LedgerRow, OrderTable> rowObserver;
     private long lastExecutionId;
+    private boolean sharesExecutionIds;
+    private boolean repeatsExecutionId;
     private long timeNs;
 
     /** Rebuilds the state from {@code ledger}. */
@@ -92,6 +94,16 @@ public final class VenueState {
         return sessions.get(sessionId);
     }
 
+    /** Sets whether both sides of a trade between two orders have one execution ID. */
+    public void setSharesExecutionIds(boolean sharesExecutionIds) {
+        this.sharesExecutionIds = sharesExecutionIds;
+    }
+
+    /** Declares that the next fill is the other side of the last one. */
+    void beginSecondSide() {
+        repeatsExecutionId = sharesExecutionIds;
+    }
+
     /** Sets the time of the rows that follow. */
     public void setTimeNs(long timeNs) {
         this.timeNs = timeNs;
@@ -137,7 +149,8 @@ public final class VenueState {
                     .setField(LedgerField.EPOCH, session.getEpoch());
         }
         if (type == LedgerRowType.FILLED) {
-            row.setField(LedgerField.EXECUTION_ID, lastExecutionId + 1);
+            row.setField(LedgerField.EXECUTION_ID, lastExecutionId + (repeatsExecutionId ? 0 : 1));
+            repeatsExecutionId = false;
         }
         ledger.appendRow(row);
         applyRow(row);

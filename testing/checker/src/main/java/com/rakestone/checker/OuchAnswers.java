@@ -1,0 +1,97 @@
+package com.rakestone.checker;
+
+import static com.rakestone.checker.result.RequestTiming.NO_TIME;
+
+import com.rakestone.checker.history.Action;
+import com.rakestone.checker.history.EventRow;
+import com.rakestone.checker.result.Check;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Checks the answers to one strategy's cancels and replaces at one OUCH venue. A cancel arrives without an ID, and a request
+ * for an ended order has neither an arrival nor an answer, so the gateway rejects it itself.
+ */
+final class OuchAnswers {
+    private final StrategyContext context;
+    private final Set<Request> replacesRejectedByVenue = new HashSet<>();
+    private final Map<Request, Long> rejectionIndexes = new HashMap<>();
+    private final Set<Order> ordersWithRejectedReplace = new HashSet<>();
+
+    /** These can have named the number of a rejected replace, for which the venue has no order. */
+    private final Set<Request> replacesAfterRejection = new HashSet<>();
+
+    OuchAnswers(StrategyContext context) {
+        this.context = context;
+    }
+
+    void recordVenueRejection(Request replace) {
+        replacesRejectedByVenue.add(replace);
+    }
+
+    /** Records the event that rejects a cancel or replace, which need not be in ledger order. */
+    void recordRejection(Request request, Order order, EventRow row) {
+        rejectionIndexes.put(request, row.event.journalIndex);
+        if (request.action == Action.REPLACE && !ordersWithRejectedReplace.add(order)) {
+            replacesAfterRejection.add(request);
+        }
+        request.unsentTimeNs = row.receiveTimeNs;
+    }
+
+    /** Records a replace that the gateway has withheld. */
+    void recordUnsentReplace(Order order) {
+        ordersWithRejectedReplace.add(order);
+    }
+
+    /**
+     * Checks an acked cancel or replace, and returns whether that replaces the check of its arrival. Call it after every
+     * event and ledger row.
+     */
+    boolean checkAmendment(Request request, Order order) {
+        Long rejectionIndex = rejectionIndexes.get(request);
+        boolean isLate =
+                rejectionIndex != null && order.endJournalIndex != 0 && order.endJournalIndex <= rejectionIndex;
+        if (request.action == Action.CANCEL) {
+            checkCancel(request, order, rejectionIndex != null, isLate);
+            return true;
+        }
+        boolean isRejectedByVenue = replacesRejectedByVenue.contains(request);
+        if (rejectionIndex == null) {
+            if (isRejectedByVenue) {
+                addViolation(
+                        Check.LOST_REPORT, request, "was rejected by the venue, but the strategy got no rejection");
+            }
+            return false;
+        }
+        if (!isRejectedByVenue && (request.hasArrived || !(isLate || replacesAfterRejection.contains(request)))) {
+            addViolation(
+                    Check.UNREPORTED_EVENT,
+                    request,
+                    "was rejected, but the venue neither rejected it nor had ended its order");
+        }
+        return true;
+    }
+
+    private void checkCancel(Request cancel, Order order, boolean isRejected, boolean isLate) {
+        if (isRejected && !isLate) {
+            addViolation(Check.UNREPORTED_EVENT, cancel, "was rejected while its order was working");
+        } else if (!isRejected && !order.isCanceled()) {
+            addViolation(
+                    order.endJournalIndex == 0 ? Check.LOST_REQUEST : Check.LOST_REPORT,
+                    cancel,
+                    "was acked, but it was not rejected and its order was not canceled");
+        }
+        if (context.run().hasArrivalTimes
+                && order.cancelArrivalTimeNs != NO_TIME
+                && order.cancelArrivalTimeNs >= cancel.intendedTimeNs) {
+            cancel.deliveryTimeNs = order.cancelArrivalTimeNs;
+        }
+    }
+
+    private void addViolation(Check check, Request request, String problem) {
+        context.addViolation(
+                check, request.clientOrderId, request.action + " of " + request.origClientOrderId + " " + problem);
+    }
+}
