@@ -4,6 +4,7 @@ import static com.rakestone.venue.VenueFixture.getPrice;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.protocol.NameTable;
+import com.rakestone.protocol.sbe.TimeInForce;
 import com.rakestone.storage.memory.MemoryDisk;
 import com.rakestone.venue.ledger.Ledger;
 import com.rakestone.venue.ledger.LedgerHeader;
@@ -44,6 +45,17 @@ class LedgerReaderTest {
             assertThat(reader.readMessage()).isEqualTo(ByteBuffer.allocate(0));
             assertThat(reader.readMessage()).isNull();
         }
+    }
+
+    /** The ledger's rows then have only the fields of release 0.4.0. */
+    @Test
+    void plainOrderHasNoTimeInForceInTheLedger() {
+        gateway.timeInForce = TimeInForce.IOC;
+        gateway.sendRestingOrder(1).receiveMessages();
+
+        assertThat(venue.readRows(LedgerRowType.NEW))
+                .extracting(LedgerRow::getTimeInForce)
+                .containsExactly(TimeInForce.DAY);
     }
 
     @Test

@@ -95,7 +95,7 @@ public final class OrderBook {
         switch (row.getType()) {
             case NEW -> {
                 newestOrder = orders.addOrder(row);
-                if (OrderCondition.isConditional(row)) {
+                if (OrderCondition.isConditional(row.getTimeInForce(), row.getInstructions())) {
                     orders.setPriority(newestOrder, CONDITIONAL);
                     conditionsByOrder.put(newestOrder, new OrderCondition(row.getTimeInForce(), row.getInstructions()));
                 } else {

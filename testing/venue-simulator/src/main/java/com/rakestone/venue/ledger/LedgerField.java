@@ -32,7 +32,7 @@ public final class LedgerField {
     /** Only in STARTED, which has no logon number. */
     public static final int INCARNATION = LOGON_NUMBER;
 
-    /** Valid only in NEW. It is 0 in a ledger of release 0.4.0. */
+    /** Valid only in the NEW row of a conditional order. Release 0.4.0 cannot read a ledger in which it is not 0. */
     public static final int TIME_IN_FORCE = 20;
 
     static final int COUNT = 21;

@@ -44,7 +44,7 @@ public final class LedgerRow {
         return getType() == LedgerRowType.NEW ? instructions : OrderInstructions.NONE;
     }
 
-    /** Valid only in NEW. */
+    /** Valid only in the NEW row of a conditional order. */
     public TimeInForce getTimeInForce() {
         short code = (short) fields[LedgerField.TIME_IN_FORCE];
         return code == 0 ? TimeInForce.DAY : TimeInForce.get(code);

@@ -5,6 +5,7 @@ import com.rakestone.protocol.reference.SymbolDefinition;
 import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.protocol.sbe.TimeInForce;
 import com.rakestone.venue.book.OrderBook;
+import com.rakestone.venue.book.OrderCondition;
 import com.rakestone.venue.book.OrderTable;
 import com.rakestone.venue.book.TradableRange;
 import com.rakestone.venue.ledger.LedgerField;
@@ -70,7 +71,9 @@ public final class Market {
 
     /** {@code sessionRejection} is why the session may not trade now, or NONE. */
     public void submitOrder(LedgerRow row, TimeInForce timeInForce, Reason sessionRejection) {
-        row.setField(LedgerField.TIME_IN_FORCE, timeInForce.value());
+        row.setType(LedgerRowType.NEW, Reason.NONE);
+        boolean isConditional = OrderCondition.isConditional(timeInForce, row.getInstructions());
+        row.setField(LedgerField.TIME_IN_FORCE, isConditional ? timeInForce.value() : 0);
         state.recordRow(LedgerRowType.NEW, Reason.NONE);
         int order = state.getBook().getNewestOrder();
         Reason rejection = orders.size() > OrderBook.MAX_ORDER_COUNT
