@@ -60,3 +60,13 @@ needs more, move decoding to a second thread: `RequestBatch` is the boundary.
 - The store first had 64 MiB for each session, as before. With 512 sessions that is 32 GiB, so the sessions of a venue now share 512 MiB. One ring for all of them
   would use it better, but the busy sessions would overwrite the reports of a session that is down.
 - Writing numbers as whole words broke every frame at first: the store for BodyLength ran into the MsgType behind it.
+
+## As the default of `demo`
+
+One run each on two cores of a shared host with a load average of about 40, at 500 requests/s:
+
+| Venues | Duration | Result |
+|---|---|---|
+| The simulated protocol | 43 s | Passed; the longest wait was 277 ms |
+| **The lean acceptor** | 40 s | Passed; 347 ms |
+| QuickFIX/J | 38 s | Ten requests of the first 1.1 s waited up to 1,249 ms |

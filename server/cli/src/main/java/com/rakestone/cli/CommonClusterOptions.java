@@ -45,13 +45,14 @@ public abstract class CommonClusterOptions {
     @Option(
             names = "--venue-protocol",
             paramLabel = "PROTOCOL",
-            description = "simulated (default), or fix: every venue is a FIX acceptor.")
+            description = "Of every venue: simulated or fix (default: fix for demo, otherwise simulated).")
     protected VenueProtocolName venueProtocol = VenueProtocolName.SIMULATED;
 
     @Option(
             names = "--fix-acceptor",
             paramLabel = "NAME",
-            description = "quickfixj (default), or lean: the project's fast acceptor, for measuring the gateway.")
+            description =
+                    "quickfixj, or lean: the project's fast acceptor (default: lean for demo, otherwise quickfixj).")
     protected @Nullable FixAcceptorName fixAcceptor;
 
     @Option(

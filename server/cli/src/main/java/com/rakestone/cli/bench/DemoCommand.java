@@ -13,8 +13,10 @@ import com.rakestone.bench.workload.TrafficOptions;
 import com.rakestone.bench.workload.Workload;
 import com.rakestone.config.ClusterBuilder;
 import com.rakestone.config.ClusterConfiguration;
+import com.rakestone.config.FixAcceptorName;
 import com.rakestone.config.GatewaySettings;
 import com.rakestone.config.SessionConfiguration;
+import com.rakestone.config.VenueProtocolName;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -81,7 +83,7 @@ public final class DemoCommand extends RunCommand {
     Path outputDirectory;
 
     @Mixin
-    LocalClusterOptions cluster = new LocalClusterOptions();
+    LocalClusterOptions cluster = new LocalClusterOptions().setDefaultProtocol(VenueProtocolName.FIX);
 
     @Override
     RunOptions createRunOptions() {
@@ -99,6 +101,8 @@ public final class DemoCommand extends RunCommand {
                 DURATION_SECONDS,
                 TimeUnit.MICROSECONDS.toSeconds(KILL_TIME_US),
                 TimeUnit.MICROSECONDS.toSeconds(PAUSE_TIME_US)));
+        // Four cold QuickFIX/J acceptors delay the first orders by over a second on two cores.
+        cluster.setDefaultFixAcceptor(FixAcceptorName.LEAN);
         cluster.gatewayJvmOptions.addAll(0, jvmOptions);
         cluster.venueJvmOptions.addAll(0, jvmOptions);
         // The three replicas would share one disk, where another program's writes stall all of them at once.

@@ -7,7 +7,9 @@ import com.rakestone.bench.cluster.SessionOptions;
 import com.rakestone.bench.fault.FaultSchedule;
 import com.rakestone.cli.CommonClusterOptions;
 import com.rakestone.config.ClusterConfiguration;
+import com.rakestone.config.FixAcceptorName;
 import com.rakestone.config.GatewaySettings;
+import com.rakestone.config.VenueProtocolName;
 import com.rakestone.gateway.state.HeapBudget;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -59,6 +61,19 @@ final class LocalClusterOptions extends CommonClusterOptions {
             description = "Where the cluster keeps its temporary data (default: the output directory).")
     @Nullable
     Path dataDirectory;
+
+    /** Call it before the command line is parsed. */
+    LocalClusterOptions setDefaultProtocol(VenueProtocolName protocol) {
+        venueProtocol = protocol;
+        return this;
+    }
+
+    /** Call it after the command line is parsed. */
+    void setDefaultFixAcceptor(FixAcceptorName acceptor) {
+        if (fixAcceptor == null && venueProtocol == VenueProtocolName.FIX) {
+            fixAcceptor = acceptor;
+        }
+    }
 
     BenchOptions createBenchOptions(
             RunOptions run, Function<ClusterConfiguration, FaultSchedule> scheduleFactory, List<Duration> replayTimes) {
