@@ -57,6 +57,11 @@ public final class FixOrderId {
                 | computeGatewayCancelId(sessionId, sequenceNumber);
     }
 
+    /** Returns the MsgSeqNum in a result of {@link #computeGatewayCancelId}. */
+    public static long getSequenceNumber(long gatewayCancelId) {
+        return Integer.toUnsignedLong((int) gatewayCancelId);
+    }
+
     /** Writes {@value #LENGTH} bytes. {@code tradingDay} has the form YYYYMMDD. */
     public static void encode(byte[] bytes, int offset, int tradingDay, int strategyId, long clientOrderId) {
         int dayIndex = Math.floorMod(tradingDay / 10_000 - FIRST_YEAR, YEAR_COUNT) * DAYS_PER_YEAR

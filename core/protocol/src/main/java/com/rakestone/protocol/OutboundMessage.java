@@ -171,6 +171,8 @@ public final class OutboundMessage {
         /** An OrderStatusRequest. The argument is the client order ID of the order's version. */
         STATUS_REQUEST,
         /** A session Reject. The argument is the RefSeqNum. */
-        REJECT
+        REJECT,
+        /** An OrderMassCancelRequest. The argument is the symbol ID plus 1, or 0 for all symbols. The record has only the trading day. */
+        MASS_CANCEL
     }
 }

@@ -30,6 +30,8 @@ import java.util.stream.Stream;
  *     is proportional to its number (journal/fix-adapter.md)
  * @param maxResendMessages the longest range of a ResendRequest; a refusal shortens it
  * @param sendOrderId whether cancels, replaces and status requests have the venue's OrderID, which the state machine then stores
+ * @param massCancelScopes the OrderMassCancelRequests that affect only the orders of their own session
+ * @param massCancelTags constant fields of an OrderMassCancelRequest
  * @param reportTimeoutMs how long a request that the venue has received may stay unanswered before its order is canceled
  * @param probeIntervalMs how often a replica without a logon opens and closes a TCP connection; 0 for never
  * @param maxLogonRetryIntervalMs the longest pause between two logons that the venue refuses
@@ -62,6 +64,8 @@ public record FixVenueSettings(
         @Default("10_000") int maxGapFillNumber,
         @Default("10_000") @Range(min = 1, max = 1_000_000) int maxResendMessages,
         @Default("false") boolean sendOrderId,
+        @Default("[]") List<MassCancelScope> massCancelScopes,
+        @Default("[]") List<String> massCancelTags,
         @Default("2000") @Range(min = 200, max = 600_000) int reportTimeoutMs,
         @Default("1000") @Range(max = 600_000) int probeIntervalMs,
 
@@ -96,6 +100,7 @@ public record FixVenueSettings(
         Optional<Path> tlsKeyFile)
         implements VenueLinkSettings {
     public static final int LAST_LIQUIDITY_IND = 851;
+    public static final int MASS_CANCEL_REQUEST_TYPE = 530;
 
     private static final String FIXT_VERSION = "5.0SP2";
     private static final List<String> VERSIONS = List.of("4.2", "4.4", FIXT_VERSION);
@@ -118,6 +123,14 @@ public record FixVenueSettings(
         checkFields("header_tags", headerTags, MAX_TAG_COUNT);
         checkFields("logon_tags", logonTags, MAX_TAG_COUNT);
         checkFields("order_tags", orderTags, MAX_ORDER_TAG_COUNT);
+        checkFields("mass_cancel_tags", massCancelTags, MAX_TAG_COUNT);
+        if (hasTag(massCancelTags, MASS_CANCEL_REQUEST_TYPE)) {
+            throw new InvalidSettingException(
+                    "mass_cancel_tags", "tag " + MASS_CANCEL_REQUEST_TYPE + " is set by the gateway");
+        }
+        if (version.equals("4.2") && !massCancelScopes.isEmpty()) {
+            throw new InvalidSettingException("mass_cancel_scopes", "FIX 4.2 has no OrderMassCancelRequest");
+        }
         if (version.equals(FIXT_VERSION) && hasTag(logonTags, APPLICATION_VERSION.tag())) {
             throw new InvalidSettingException(
                     "logon_tags", "tag " + APPLICATION_VERSION.tag() + " is set by the gateway");
@@ -159,6 +172,13 @@ public record FixVenueSettings(
         RESEND_UNFLAGGED,
         /** A GapFill. The order then ends as unsent, once the venue has confirmed that it does not know it. */
         GAP_FILL
+    }
+
+    public enum MassCancelScope {
+        /** MassCancelRequestType 7. */
+        SESSION,
+        /** MassCancelRequestType 1. */
+        SYMBOL
     }
 
     /** When both sides restart their sequence numbers at 1. */

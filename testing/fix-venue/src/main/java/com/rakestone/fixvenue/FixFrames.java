@@ -7,6 +7,7 @@ public final class FixFrames {
     public static final int INCOMPLETE = -1;
 
     private static final int BODY_LENGTH_OFFSET = "8=FIX.4.4|9=".length();
+    private static final int TRANSPORT_LETTER_OFFSET = "8=FIX".length();
     private static final int TRAILER_LENGTH = "10=000|".length();
     private static final byte SEPARATOR = 1;
 
@@ -18,7 +19,7 @@ public final class FixFrames {
         if (bodyOffset > limit) {
             return INCOMPLETE;
         }
-        int digitOffset = offset + BODY_LENGTH_OFFSET;
+        int digitOffset = findDigitOffset(buffer, offset, limit);
         int endOffset =
                 bodyOffset + buffer.parseNaturalIntAscii(digitOffset, bodyOffset - 1 - digitOffset) + TRAILER_LENGTH;
         return endOffset <= limit ? endOffset - offset : INCOMPLETE;
@@ -41,8 +42,14 @@ public final class FixFrames {
         return buffer.getByte(findBodyOffset(buffer, offset, buffer.capacity()) + "35=".length());
     }
 
+    /** The BeginString FIXT.1.1 has one more character than the others. */
+    private static int findDigitOffset(DirectBuffer buffer, int offset, int limit) {
+        int letterOffset = offset + TRANSPORT_LETTER_OFFSET;
+        return offset + BODY_LENGTH_OFFSET + (letterOffset < limit && buffer.getByte(letterOffset) == 'T' ? 1 : 0);
+    }
+
     private static int findBodyOffset(DirectBuffer buffer, int offset, int limit) {
-        int index = offset + BODY_LENGTH_OFFSET;
+        int index = findDigitOffset(buffer, offset, limit);
         while (index < limit && buffer.getByte(index) != SEPARATOR) {
             index++;
         }

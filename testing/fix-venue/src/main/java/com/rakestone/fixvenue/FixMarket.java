@@ -31,7 +31,12 @@ import quickfix.Message;
 import quickfix.Session;
 import quickfix.SessionID;
 import quickfix.UnsupportedMessageType;
+import quickfix.field.ClOrdID;
+import quickfix.field.MassCancelRequestType;
+import quickfix.field.MassCancelResponse;
 import quickfix.field.MsgType;
+import quickfix.field.OrderID;
+import quickfix.field.Symbol;
 
 /**
  * The QuickFIX/J application of a venue. Any thread may call it: matching and the ledger write hold one lock, while
@@ -178,11 +183,34 @@ public final class FixMarket extends ApplicationAdapter {
             Objects.requireNonNull(senders.get(getSessionId(fixId))).sendStatus(answer);
             return;
         }
+        if (message.getHeader().getString(MsgType.FIELD).equals(MsgType.ORDER_MASS_CANCEL_REQUEST)) {
+            processBatch(fixId);
+            cancelOrders(message, getSessionId(fixId));
+            return;
+        }
         Queue<FixRequest> requests = getPendingRequests(fixId);
         requests.add(parser.parseRequest(message));
         if (isStopped || requests.size() >= MAX_BATCH_SIZE || !hasQueuedMessages.test(fixId)) {
             processBatch(fixId);
         }
+    }
+
+    private void cancelOrders(Message request, int sessionId) throws FieldNotFound, IncorrectTagValue {
+        char type = request.getChar(MassCancelRequestType.FIELD);
+        Message report = new Message();
+        report.getHeader().setString(MsgType.FIELD, MsgType.ORDER_MASS_CANCEL_REPORT);
+        report.setString(ClOrdID.FIELD, request.getString(ClOrdID.FIELD));
+        report.setString(OrderID.FIELD, request.getString(ClOrdID.FIELD));
+        report.setChar(MassCancelRequestType.FIELD, type);
+        report.setChar(MassCancelResponse.FIELD, type);
+        String symbol = switch (type) {
+            case MassCancelRequestType.CANCEL_ALL_ORDERS -> null;
+            case MassCancelRequestType.CANCEL_ORDERS_FOR_A_SECURITY ->
+                RequestParser.requireName(Symbol.FIELD, request.getString(Symbol.FIELD));
+            default -> throw new IncorrectTagValue(MassCancelRequestType.FIELD);
+        };
+        Objects.requireNonNull(senders.get(sessionId)).sendStatus(report);
+        applyChange(() -> processor.cancelOrders(sessionId, symbol));
     }
 
     /** Takes the lock even if the queue is empty, because {@link #advanceTime} may hold a request that has no row yet. */

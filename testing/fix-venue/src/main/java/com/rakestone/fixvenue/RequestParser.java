@@ -139,7 +139,7 @@ final class RequestParser {
         }
     }
 
-    private static String requireName(int tag, String name) throws IncorrectTagValue {
+    static String requireName(int tag, String name) throws IncorrectTagValue {
         if (!Names.isValid(name)) {
             throw new IncorrectTagValue(tag, name);
         }

@@ -1,6 +1,7 @@
 package com.rakestone.fixvenue;
 
 import com.rakestone.protocol.FixOrderId;
+import com.rakestone.protocol.Names;
 import com.rakestone.protocol.Scale;
 import com.rakestone.protocol.reference.SymbolDefinition;
 import com.rakestone.protocol.sbe.Reason;
@@ -133,6 +134,18 @@ final class RequestProcessor {
         }
         setTimeNs(nowNs);
         batch.size = 0;
+    }
+
+    /** Cancels the session's orders in {@code venueSymbol}, or in all symbols if that is null. */
+    void cancelOrders(int sessionId, @Nullable String venueSymbol) {
+        if (venueSymbol == null) {
+            market.cancelOrders(sessionId, Reason.CANCEL_ALL);
+            return;
+        }
+        FixRequest request = new FixRequest();
+        Names.putName(request.symbol, 0, venueSymbol);
+        int selectedId = internSymbol(request);
+        market.cancelOrders(sessionId, symbolId -> symbolId == selectedId, Reason.CANCEL_ALL);
     }
 
     Message answerStatusRequest(Message request, int sessionId)

@@ -103,12 +103,17 @@ public final class RandomOptions {
         // A delayed reset is a venue break that loses reports. FixScenarioTest has one.
         options.refusesDelayedResets = true;
         boolean isMixed = random.nextInt(4) == 0;
+        int sessionCount = random.nextInt(4) == 0 ? 2 : 1;
+        String version = Choices.pickElement(random, List.of("'4.2'", "'4.4'"));
+        boolean hasMassCancels = version.equals("'4.4'") && options.snapshotIntervalEntries % 3 != 0;
+        options.ignoredMassCancelProbability = 0.2;
         options.builder
-                .fixSessionCount(random.nextInt(4) == 0 ? 2 : 1)
+                .fixSessionCount(sessionCount)
                 .fixVenues(
                         name -> !isMixed || name.equals("ALPHA"),
                         List.of(
-                                "version=" + Choices.pickElement(random, List.of("'4.2'", "'4.4'")),
+                                "version=" + version,
+                                "mass_cancel_scopes=" + (hasMassCancels ? "['session', 'symbol']" : "[]"),
                                 "max_resend_messages=" + (options.fixRequestChunkSize > 0 ? 16 : 10_000),
                                 "send_order_id=" + options.requiresFixOrderIds,
                                 "possible_duplicates="

@@ -59,6 +59,8 @@ final class Connections {
         layers.set(sessionId, SequencedSessionTable.LOGON_NUMBER, logonNumber);
         layers.setFlag(sessionId, SequencedSessionTable.HAS_NO_RESENDS, false);
         layers.setFlag(sessionId, SequencedSessionTable.SENDS_ORDER_IDS, false);
+        layers.setFlag(sessionId, SequencedSessionTable.DELAYS_AMENDMENTS, false);
+        services.massCancels().clearScopes(sessionId);
         if (layers.isSet(sessionId, HAS_NUMBERING_BREAK)) {
             return;
         }

@@ -172,7 +172,9 @@ final class InboundSequence {
             case TEST_REQUEST -> sendAnswer(sessionId, OutboundMessage.Type.HEARTBEAT, message.sequenceNumber);
             case MESSAGE_REJECT -> {
                 // The adapter repeats a rejected ResendRequest with a shorter range.
-                if (getSlotType(sessionId, message.argument) != OutboundMessage.Type.RESEND_REQUEST
+                if (slots.massCancels.tryApplyReject(sessionId, message.argument)) {
+                    raiseAlarm(sessionId, "sends single cancels, because its mass cancel was refused");
+                } else if (getSlotType(sessionId, message.argument) != OutboundMessage.Type.RESEND_REQUEST
                         && !reports.tryApplyMessageReject(sessionId)) {
                     raiseAlarm(sessionId, "had its message " + message.argument + " rejected");
                 }

@@ -177,6 +177,9 @@ final class SequencedQueue implements OutboundQueue {
                 fix.venueOrderIds.copyDetachedId(detachedOrder, target);
             }
         }
+        if (target.getType() == OutboundMessage.Type.MASS_CANCEL) {
+            RequestRecord.putIds(target.getWords(), target.getOffset(), 0, 0, 0, state.group.getTradingDay());
+        }
         if (request == NO_ROW) {
             return;
         }

@@ -266,6 +266,10 @@ final class SequencedReports {
             return;
         }
         Reason endReason = stateChecks.getEndReason(order);
+        if (cancel == NO_ROW && endReason == Reason.VENUE_UNSOLICITED) {
+            endReason = fix.services.massCancels().selectEndReason(order);
+            endReason = statesUnsentOrder(endReason) ? Reason.UNANSWERED_REQUEST : endReason;
+        }
         if (!isAnswer && (cancel == NO_ROW || endReason != Reason.VENUE_UNSOLICITED)) {
             booking.bookReport(order, 0, EventType.CANCELED, endReason);
             return;

@@ -19,6 +19,9 @@ public final class SequencedSessionTable extends SmallTable {
     public static final Column REPORT_TIMEOUT_MS = LAYOUT.addBits("report_timeout_ms", Integer.SIZE);
     static final Column SENDS_ORDER_IDS = LAYOUT.addFlag("sends_order_ids");
 
+    /** The connection sends OrderIDs or mass cancels, for which a cancel or a replace may have to wait. */
+    static final Column DELAYS_AMENDMENTS = LAYOUT.addFlag("delays_amendments");
+
     // The numbering.
     public static final Column NEXT_SLOT = LAYOUT.addLong("next_slot");
     public static final Column CONFIRMED_SLOT = LAYOUT.addLong("confirmed_slot");
@@ -207,6 +210,9 @@ public final class SequencedSessionTable extends SmallTable {
 
     /** The connections in a row that have ended with a detached order's status request unanswered. */
     public static final Column STATUS_FAILURE_COUNT = LAYOUT.addBits("status_failure_count", Byte.SIZE);
+
+    /** The slot of the latest mass cancel in the current numbering, or 0. */
+    static final Column MASS_CANCEL_SLOT = LAYOUT.addLong("mass_cancel_slot");
 
     SequencedSessionTable() {
         super(LAYOUT, 0);

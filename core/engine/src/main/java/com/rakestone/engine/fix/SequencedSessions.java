@@ -1,6 +1,7 @@
 package com.rakestone.engine.fix;
 
 import com.rakestone.engine.order.EventPublisher;
+import com.rakestone.engine.order.MassCancels;
 import com.rakestone.engine.order.RequestScheduler;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.SessionPools;
@@ -83,7 +84,12 @@ public final class SequencedSessions {
             case SILENT_TIMER, CLOSED_TIMER -> timers.applyTimer(sessionId, true);
             case PROBE -> timers.applyProbe(sessionId);
             case NO_RESENDS -> layers.setFlag(sessionId, SequencedSessionTable.HAS_NO_RESENDS, true);
-            case ORDER_IDS -> layers.setFlag(sessionId, SequencedSessionTable.SENDS_ORDER_IDS, true);
+            case ORDER_IDS -> {
+                layers.setFlag(sessionId, SequencedSessionTable.SENDS_ORDER_IDS, true);
+                layers.setFlag(sessionId, SequencedSessionTable.DELAYS_AMENDMENTS, true);
+            }
+            case SESSION_MASS_CANCELS -> addMassCancelScope(sessionId, MassCancels.SESSION_SCOPE);
+            case SYMBOL_MASS_CANCELS -> addMassCancelScope(sessionId, MassCancels.SYMBOL_SCOPE);
             case RESEND_DUE -> connections.continueResend(sessionId);
             case RESEND_REFUSED -> refusedResends.applyRefusal(sessionId);
             case LOGOUT -> {
@@ -103,6 +109,11 @@ public final class SequencedSessions {
         }
         scheduler.releaseRequests(sessionId);
         sendWaitingRequests(sessionId);
+    }
+
+    private void addMassCancelScope(int sessionId, int scope) {
+        fix.services.massCancels().addScope(sessionId, scope);
+        layers.setFlag(sessionId, SequencedSessionTable.DELAYS_AMENDMENTS, true);
     }
 
     /** The entry's body must be valid. */

@@ -50,6 +50,7 @@ final class Slots {
     private final ImpliedRequests implied;
     private final UnsentRequests unsentRequests;
     private final OrderStatusRequests statusRequests;
+    final MassCancelSlots massCancels;
 
     Slots(FixServices fix) {
         this.fix = fix;
@@ -61,6 +62,7 @@ final class Slots {
         implied = sentRequests.implied;
         unsentRequests = new UnsentRequests(fix.services);
         statusRequests = new OrderStatusRequests(fix, this);
+        massCancels = new MassCancelSlots(fix, this);
     }
 
     /** Returns the row of a slot that may be a request's, or {@code NO_ROW} for a gap fill. */
@@ -118,11 +120,13 @@ final class Slots {
         layers.set(sessionId, STALE_DEADLINE_NS, context.journalTimeNs + MAX_MESSAGE_AGE_NS);
     }
 
-    /** Returns whether a slot from {@code firstSlot} to before {@code endSlot} has a new order or a replace. */
+    /** Returns whether a slot from {@code firstSlot} to before {@code endSlot} has a new order, a replace or a mass cancel. */
     boolean hasOrder(int sessionId, long firstSlot, long endSlot) {
         return LongStream.range(firstSlot, Math.min(endSlot, firstSlot + MAX_UNCONFIRMED_COUNT))
                 .mapToObj(slot -> rows.getType(findRow(sessionId, slot)))
-                .anyMatch(type -> type == OutboundMessage.Type.NEW_ORDER || type == OutboundMessage.Type.REPLACE);
+                .anyMatch(type -> type == OutboundMessage.Type.NEW_ORDER
+                        || type == OutboundMessage.Type.REPLACE
+                        || type == OutboundMessage.Type.MASS_CANCEL);
     }
 
     /** The slot becomes a gap fill, as every session message does in a resend. */
@@ -166,6 +170,7 @@ final class Slots {
         long endNumber = Math.min(
                 lastNumber,
                 SessionTable.LAST_REQUEST_NUMBER.get(state.sessions.getWords(), SESSIONS.getOffset(sessionId)));
+        int dropCount = 0;
         for (long number = LAST_ASSIGNED_NUMBER.get(words, layer) + 1;
                 number <= endNumber && NEXT_SLOT.get(words, layer) <= endSlot;
                 number++) {
@@ -179,10 +184,22 @@ final class Slots {
             }
             int kind = RequestTable.KIND.getInt(requests.getWords(), REQUESTS.getOffset(request));
             int order = RequestTable.ORDER.getInt(requests.getWords(), REQUESTS.getOffset(request));
-            if ((SequencedSessionTable.SENDS_ORDER_IDS.isSet(words, layer)
-                            && kind != RequestTable.NEW
-                            && fix.venueOrderIds.isAwaited(sessionId, order))
-                    || (kind == RequestTable.REPLACE && statusRequests.pollPendingStatus(sessionId, number, order))) {
+            if (SequencedSessionTable.DELAYS_AMENDMENTS.isSet(words, layer) && kind != RequestTable.NEW) {
+                if (massCancels.tryDropCancel(sessionId, request)) {
+                    layers.set(sessionId, LAST_ASSIGNED_NUMBER, number);
+                    // A dropped cancel gets no answer, which would otherwise release the backlog's next request.
+                    if (++dropCount < MAX_UNCONFIRMED_COUNT) {
+                        fix.services.scheduler().releaseRequests(sessionId);
+                        endNumber =
+                                Math.min(lastNumber, state.sessions.get(sessionId, SessionTable.LAST_REQUEST_NUMBER));
+                    }
+                    continue;
+                }
+                if (massCancels.pollMassCancel(sessionId, request) || fix.venueOrderIds.isAwaited(sessionId, order)) {
+                    return;
+                }
+            }
+            if (kind == RequestTable.REPLACE && statusRequests.pollPendingStatus(sessionId, number, order)) {
                 return;
             }
             LAST_ASSIGNED_NUMBER.set(words, layer, number);
@@ -384,6 +401,7 @@ final class Slots {
         layers.set(sessionId, SequencedSessionTable.FIRST_RESENDABLE_SLOT, 0);
         layers.set(sessionId, SequencedSessionTable.LAST_ANSWERED_SLOT, 0);
         layers.set(sessionId, SequencedSessionTable.LAST_REQUEST_SLOT, 0);
+        layers.set(sessionId, SequencedSessionTable.MASS_CANCEL_SLOT, 0);
         for (long number = state.requests.findNextNumber(sessionId, 0);
                 number != VenueQueue.NO_REQUEST;
                 number = state.requests.findNextNumber(sessionId, number)) {

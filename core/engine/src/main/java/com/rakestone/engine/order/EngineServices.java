@@ -22,6 +22,7 @@ public record EngineServices(
         RequestScheduler scheduler,
         Kills kills,
         BulkCancels bulkCancels,
+        MassCancels massCancels,
         StateImages images,
         Allocations allocations) {
     public static EngineServices create(Capacities preallocation, EventHistory history, EngineOutput output) {
@@ -41,6 +42,7 @@ public record EngineServices(
         RequestScheduler scheduler = new RequestScheduler(state, context);
         OrderLifecycle lifecycle = new OrderLifecycle(state, exposure, events, images, scheduler);
         CancelPacing pacing = new CancelPacing(state.orders, state.sessions, state.backlog);
+        Kills kills = new Kills(state.halts, state.orderScopes, state.group, lifecycle, pacing);
         return new EngineServices(
                 state,
                 context,
@@ -50,7 +52,7 @@ public record EngineServices(
                 events,
                 lifecycle,
                 scheduler,
-                new Kills(state.halts, state.orderScopes, state.group, lifecycle, pacing),
+                kills,
                 new BulkCancels(
                         state.strategies,
                         state.group,
@@ -59,6 +61,7 @@ public record EngineServices(
                         context,
                         lifecycle,
                         pacing),
+                new MassCancels(state, context, lifecycle, kills),
                 images,
                 new Allocations(state, context, exposure, alarms));
     }

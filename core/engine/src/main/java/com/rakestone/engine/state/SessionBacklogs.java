@@ -165,6 +165,29 @@ public final class SessionBacklogs {
         }
     }
 
+    /** Counts the matching requests. The argument of a NEW or a REPLACE is undefined. */
+    public long countRequests(int sessionId, RequestPredicate isCounted) {
+        if (!hasRequests(sessionId)) {
+            return 0;
+        }
+        long requestCount = 0;
+        int queue = getNextQueue(sessionId);
+        for (long count = backlogs.get(sessionId, QUEUE_COUNT); count > 0; count--) {
+            requestCount += countRequests(queue, CANCELS, isCounted) + countRequests(queue, OTHERS, isCounted);
+            queue = queues.getInt(queue, NEXT_QUEUE);
+        }
+        return requestCount;
+    }
+
+    private long countRequests(int queue, RowList list, RequestPredicate isCounted) {
+        long count = 0;
+        for (int row = queues.getInt(queue, list.first); row != NO_ROW; row = rows.getInt(row, NEXT_ROW)) {
+            int kind = rows.getInt(row, KIND);
+            count += kind != REMOVED && isCounted.test(kind, rows.getInt(row, ORDER), rows.get(row, ARGUMENT)) ? 1 : 0;
+        }
+        return count;
+    }
+
     /** If the tables are full, the strategy's oldest requests get their numbers out of turn. */
     public void addRequest(int sessionId, int strategyId, int kind, int order, long argument, long timeNs) {
         backlogs.ensureRow(sessionId);

@@ -35,6 +35,7 @@ public final class State {
     public final KeyTable keys = new KeyTable();
     public final VenueFeatureTable venueFeatures = new VenueFeatureTable();
     public final HaltTable halts = new HaltTable();
+    public final MassCancelTable massCancels = new MassCancelTable();
     public final ScopeLimitTable scopeLimits = new ScopeLimitTable();
     /** The ended trading days, which cannot be opened again. */
     public final IdSetTable usedDays = new IdSetTable();
@@ -124,6 +125,7 @@ public final class State {
                 .addTable("keys", keys)
                 .addTable("venue_features", venueFeatures)
                 .addTable("halts", halts)
+                .addTable("mass_cancels", massCancels)
                 .addTable("scope_limits", scopeLimits)
                 .addTable("used_days", usedDays)
                 .addTable("dates", dates)

@@ -153,6 +153,12 @@ public final class SequencedSession {
         if (settings.sendsOrderIds()) {
             appendControl(SessionControlType.ORDER_IDS, 0);
         }
+        if (settings.hasSessionMassCancel()) {
+            appendControl(SessionControlType.SESSION_MASS_CANCELS, 0);
+        }
+        if (settings.hasSymbolMassCancel()) {
+            appendControl(SessionControlType.SYMBOL_MASS_CANCELS, 0);
+        }
     }
 
     /** The venue's port is closed. Only the first refusal of an outage is journaled. */

@@ -20,4 +20,6 @@ public record SequencedSessionSettings(
         boolean resendsOrders,
         int maxResendCount,
         boolean sendsOrderIds,
+        boolean hasSessionMassCancel,
+        boolean hasSymbolMassCancel,
         VenueFeatures features) {}

@@ -77,6 +77,11 @@ public final class ClusterOptions {
     /** Whether a FIX venue now refuses some of the gateway's own cancels, once for each order. That delays their end by seconds. */
     public boolean refusesFixCancels;
 
+    public boolean refusesMassCancels;
+
+    /** A FIX venue neither executes nor answers this share of its mass cancels. */
+    public double ignoredMassCancelProbability;
+
     /** Whether a FIX venue with new numbers answers a Logon with a higher number by a Logout, not a ResendRequest. */
     public boolean requiresNumberOneAfterReset;
 

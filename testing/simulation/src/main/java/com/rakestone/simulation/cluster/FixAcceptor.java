@@ -50,6 +50,8 @@ import quickfix.field.ClOrdID;
 import quickfix.field.CxlRejReason;
 import quickfix.field.CxlRejResponseTo;
 import quickfix.field.EndSeqNo;
+import quickfix.field.MassCancelRequestType;
+import quickfix.field.MassCancelResponse;
 import quickfix.field.MsgSeqNum;
 import quickfix.field.MsgType;
 import quickfix.field.OrdStatus;
@@ -234,7 +236,7 @@ final class FixAcceptor {
             if (ignoresNextOrder
                     && !message.getHeader().getString(MsgType.FIELD).equals(MsgType.ORDER_CANCEL_REQUEST)) {
                 ignoresNextOrder = false;
-            } else if (!tryRefuseCancel(message, id)) {
+            } else if (!tryFailMassCancel(message, id) && !tryRefuseCancel(message, id)) {
                 market.fromApp(message, id);
             }
         }
@@ -265,6 +267,24 @@ final class FixAcceptor {
             if (orderId.isEmpty() || !(orderId.equals(knownId) || orderId.equals(OutboundMessage.UNKNOWN_ORDER_ID))) {
                 throw new AssertionError("WRONG_ORDER_ID: expected " + knownId + " in " + request);
             }
+        }
+
+        private boolean tryFailMassCancel(Message request, SessionID id) throws FieldNotFound {
+            if (!request.isSetField(MassCancelRequestType.FIELD)) {
+                return false;
+            }
+            if (!cluster.getOptions().refusesMassCancels) {
+                return cluster.getRandom().nextDouble() < cluster.getOptions().ignoredMassCancelProbability;
+            }
+            Message report = new Message();
+            report.getHeader().setString(MsgType.FIELD, MsgType.ORDER_MASS_CANCEL_REPORT);
+            report.setString(OrderID.FIELD, "NONE");
+            report.setString(ClOrdID.FIELD, request.getString(ClOrdID.FIELD));
+            report.setChar(MassCancelRequestType.FIELD, request.getChar(MassCancelRequestType.FIELD));
+            report.setChar(
+                    MassCancelResponse.FIELD, MassCancelResponse.CANCEL_REQUEST_REJECTED_SEE_MASSCANCELREJECTREASON);
+            getSession(id).send(report);
+            return true;
         }
 
         /** The ledger has no row for the refusal, so it must not cause an event: only the gateway's cancels get one. */

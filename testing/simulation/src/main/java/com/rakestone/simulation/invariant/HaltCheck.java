@@ -32,6 +32,9 @@ public final class HaltCheck implements Invariant {
     private record Halt(
             HaltTarget target, boolean isKill, JournalIndexes start, JournalIndexes end, long resultTimeNs) {}
 
+    private record OrderKey(int tradingDay, int strategyId, long orderId) {}
+
+    private final Set<OrderKey> massCanceledOrders = new HashSet<>();
     private final SimulatedCluster cluster;
     private final VenueResets resets;
     private final List<Halt> halts = new ArrayList<>();
@@ -68,6 +71,9 @@ public final class HaltCheck implements Invariant {
 
     @Override
     public void onLedgerRow(VenueNode venue, LedgerRow row) {
+        if (row.getType() == LedgerRowType.CANCELED && row.getReason() == Reason.CANCEL_ALL) {
+            massCanceledOrders.add(new OrderKey(row.getTradingDay(), row.getStrategyId(), row.getOrderId()));
+        }
         if (row.getType() == LedgerRowType.ACCEPTED && blockedVenues.contains(HaltTarget.ofVenue(venue.getId()))) {
             throw new AssertionError(
                     "HALT_IGNORED: " + venue + " accepted " + row.getClientOrderId() + " after a direct cancel");
@@ -160,6 +166,12 @@ public final class HaltCheck implements Invariant {
             if (order.endReason == Reason.CANCEL_ALL && !model.isFollowedByCancelAll(order)) {
                 throw new AssertionError(
                         "UNREQUESTED_CANCEL: an earlier cancel-all ended order " + order.request.clientOrderId);
+            }
+            if (order.endReason == Reason.VENUE_UNSOLICITED
+                    && massCanceledOrders.contains(
+                            new OrderKey(log.getTradingDay(), order.request.strategyId, order.request.clientOrderId))) {
+                throw new AssertionError(
+                        "UNREQUESTED_CANCEL: a mass cancel ended order " + order.request.clientOrderId);
             }
             if (order.isOpen()
                     && !resets.containsVenue(order.request.venue, log.getTradingDay())

@@ -14,6 +14,7 @@ import com.rakestone.venue.ledger.LedgerRowType;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 
 /**
@@ -156,9 +157,15 @@ public final class Market {
 
     /** Cancels every open order of a session, or of {@link #ALL_SESSIONS}, and returns their number. */
     public int cancelOrders(int sessionId, Reason reason) {
+        return cancelOrders(sessionId, symbolId -> true, reason);
+    }
+
+    public int cancelOrders(int sessionId, IntPredicate isSelectedSymbol, Reason reason) {
         int previousOrderCount = orders.size();
         for (int order = 0; order < orders.getIndexLimit(); order++) {
-            if (orders.isOpen(order) && (sessionId == ALL_SESSIONS || sessionId == orders.getSessionId(order))) {
+            if (orders.isOpen(order)
+                    && (sessionId == ALL_SESSIONS || sessionId == orders.getSessionId(order))
+                    && isSelectedSymbol.test(orders.getSymbolId(order))) {
                 state.recordCancel(order, 0, reason);
             }
         }

@@ -9,9 +9,11 @@ import java.util.stream.IntStream;
 /** The tags that the decoders read. A message's other fields are only checked for their format. */
 final class DecodedTags {
     static final int COMM_CURRENCY = 479;
+    static final int MASS_CANCEL_RESPONSE = 531;
 
     private static final int[] COMMON_TAGS = {
         COMM_CURRENCY,
+        MASS_CANCEL_RESPONSE,
         FIX42Tags.Account,
         FIX42Tags.AvgPx,
         FIX42Tags.BeginSeqNo,

@@ -26,6 +26,8 @@ final class MessageDecoder {
     private static final Pattern EXPECTED_NUMBER =
             Pattern.compile("too low.*?expect\\D*(\\d{1,9})\\b", Pattern.CASE_INSENSITIVE);
 
+    private static final char ORDER_MASS_CANCEL_REPORT = 'r';
+
     /** These change orders or sequence numbers. Any other, except a TradeCaptureReport, only consumes its number. */
     private static final String DECODED_TYPES = "01234589Aj";
 
@@ -251,6 +253,7 @@ final class MessageDecoder {
                 fields.findCount(FIX42Tags.RefSeqNum) > 0
                         ? setArgument(InboundType.MESSAGE_REJECT, fields.getCount(FIX42Tags.RefSeqNum))
                         : reportDecoder.decodeBusinessReject();
+            case ORDER_MASS_CANCEL_REPORT -> reportDecoder.decodeMassCancelReport();
             default -> reportDecoder.decodeOtherMessage(referenceData);
         };
     }

@@ -18,6 +18,8 @@ final class MessageEncoder {
     /** Above the longest message that the configuration's limits on constant fields and credentials allow. */
     static final int MAX_MESSAGE_LENGTH = 16 * 1024;
 
+    private static final char ORDER_MASS_CANCEL_REQUEST = 'q';
+
     private final int heartbeatIntervalSeconds;
     private final SkipSelector skipSelector;
     private final boolean flagsResentRequests;
@@ -114,6 +116,7 @@ final class MessageEncoder {
                 }
             }
             case STATUS_REQUEST -> requestEncoder.putStatusFields(message, referenceData);
+            case MASS_CANCEL -> requestEncoder.putMassCancelFields(message, referenceData, sendingTime);
             case NEW_ORDER, CANCEL, REPLACE -> putRequest(message, referenceData);
         }
     }
@@ -155,6 +158,7 @@ final class MessageEncoder {
             case CANCEL -> FIX42MsgTypes.OrderCancelRequest;
             case REPLACE -> FIX42MsgTypes.OrderCancelReplaceRequest;
             case STATUS_REQUEST -> FIX42MsgTypes.OrderStatusRequest;
+            case MASS_CANCEL -> ORDER_MASS_CANCEL_REQUEST;
         };
     }
 }

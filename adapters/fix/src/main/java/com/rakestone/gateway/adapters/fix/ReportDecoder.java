@@ -45,6 +45,9 @@ final class ReportDecoder {
     /** In MultiLegReportingType. */
     private static final char INDIVIDUAL_LEG = '2';
 
+    /** In MassCancelResponse. */
+    private static final char MASS_CANCEL_REJECTED = '0';
+
     private static final String TRADE_CAPTURE_REPORT = "AE";
 
     // OrdRejReason
@@ -155,6 +158,17 @@ final class ReportDecoder {
                 decodeId(InboundType.REPLACE_REJECTED, FIX42Tags.BusinessRejectRefID);
             default -> InboundType.IGNORED;
         };
+    }
+
+    /** Only a refusal matters, because each canceled order has a report of its own. */
+    InboundType decodeMassCancelReport() {
+        parseId(requestId, FIX42Tags.ClOrdID);
+        if (fields.getCode(DecodedTags.MASS_CANCEL_RESPONSE) != MASS_CANCEL_REJECTED
+                || !requestId.isGatewayCancelId()) {
+            return InboundType.IGNORED;
+        }
+        message.argument = FixOrderId.getSequenceNumber(requestId.getClientOrderId());
+        return InboundType.MESSAGE_REJECT;
     }
 
     /** Of the other types, only a TradeCaptureReport that cancels or changes a trade can affect a position. */

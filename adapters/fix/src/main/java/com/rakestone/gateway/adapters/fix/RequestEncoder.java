@@ -1,6 +1,7 @@
 package com.rakestone.gateway.adapters.fix;
 
 import com.paritytrading.philadelphia.fix42.FIX42Tags;
+import com.rakestone.config.FixField;
 import com.rakestone.config.FixOrderTags;
 import com.rakestone.config.FixVenueSettings;
 import com.rakestone.engine.api.ReferenceSnapshot;
@@ -16,9 +17,13 @@ import com.rakestone.protocol.sbe.Side;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Writes the fields of a NewOrderSingle, an OrderCancelRequest, an OrderCancelReplaceRequest or an OrderStatusRequest. */
+/** Writes the fields of a NewOrderSingle, an OrderCancelRequest, an OrderCancelReplaceRequest, an OrderStatusRequest or an OrderMassCancelRequest. */
 final class RequestEncoder {
     private static final char AUTOMATED_HANDLING = '1';
+
+    // MassCancelRequestType
+    private static final char SECURITY_ORDERS = '1';
+    private static final char ALL_ORDERS = '7';
 
     /** The tags of an order's account, parties and instrument that a cancel also has. A venue may reject any other there. */
     private static final Set<Integer> CANCEL_TAGS = Set.of(
@@ -36,6 +41,7 @@ final class RequestEncoder {
     private final OrderTagTemplate orderTags;
     private final OrderTagTemplate cancelTags;
     private final OrderTagTemplate statusTags;
+    private final byte[] massCancelFields;
     private final boolean hasConstantAccount;
     private final boolean hasConstantHandling;
     private final boolean sendsOrderId;
@@ -53,12 +59,17 @@ final class RequestEncoder {
         orderTags = new OrderTagTemplate(tags, tag -> true);
         cancelTags = new OrderTagTemplate(tags, CANCEL_TAGS::contains);
         statusTags = new OrderTagTemplate(tags, tag -> CANCEL_TAGS.contains(tag) && !CANCEL_ONLY_TAGS.contains(tag));
+        massCancelFields =
+                FixField.encodeFields(settings.massCancelTags().stream().map(FixField::parse));
         hasConstantAccount = settings.hasOrderTag(FIX42Tags.Account);
         hasConstantHandling = settings.hasOrderTag(FIX42Tags.HandlInst);
     }
 
-    /** Returns false for an order that the venue would take for another instrument. */
+    /** Returns false for an order or a mass cancel that the venue would apply to another instrument. */
     boolean canEncode(OutboundMessage message, ReferenceSnapshot referenceData) {
+        if (message.getType() == OutboundMessage.Type.MASS_CANCEL) {
+            return message.getArgument() == 0 || names.hasSymbol(referenceData, (int) message.getArgument() - 1);
+        }
         long attributes = RequestRecord.getAttributes(message.getWords(), message.getOffset());
         return message.getType() != OutboundMessage.Type.NEW_ORDER
                 || names.hasSymbol(referenceData, OrderTerms.getSymbolId(attributes));
@@ -95,6 +106,25 @@ final class RequestEncoder {
         statusTags.putFields(writer, orderInstructions, null);
     }
 
+    void putMassCancelFields(OutboundMessage message, ReferenceSnapshot referenceData, Timestamp transactTime) {
+        putGatewayCancelId(message);
+        boolean hasSymbol = message.getArgument() != 0;
+        writer.putCode(FixVenueSettings.MASS_CANCEL_REQUEST_TYPE, hasSymbol ? SECURITY_ORDERS : ALL_ORDERS);
+        if (hasSymbol) {
+            names.putSymbol(writer, referenceData, (int) message.getArgument() - 1);
+        }
+        writer.putTimestamp(FIX42Tags.TransactTime, transactTime);
+        writer.putFields(massCancelFields);
+    }
+
+    private void putGatewayCancelId(OutboundMessage message) {
+        putId(
+                FIX42Tags.ClOrdID,
+                RequestRecord.getTradingDay(message.getWords(), message.getOffset()),
+                FixOrderId.GATEWAY_STRATEGY_ID,
+                FixOrderId.computeGatewayCancelId(sessionId, message.getSequenceNumber(), message.getResetCount()));
+    }
+
     private void putOrderKey(long[] words, int offset, ReferenceSnapshot referenceData) {
         long attributes = RequestRecord.getAttributes(words, offset);
         if (!hasConstantAccount) {
@@ -120,9 +150,7 @@ final class RequestEncoder {
         int strategyId = RequestRecord.getStrategyId(words, offset);
         long clientOrderId = RequestRecord.getClientOrderId(words, offset);
         if (clientOrderId == 0) {
-            long uniqueNumber =
-                    FixOrderId.computeGatewayCancelId(sessionId, message.getSequenceNumber(), message.getResetCount());
-            putId(FIX42Tags.ClOrdID, tradingDay, FixOrderId.GATEWAY_STRATEGY_ID, uniqueNumber);
+            putGatewayCancelId(message);
         } else {
             putId(FIX42Tags.ClOrdID, tradingDay, strategyId, clientOrderId);
         }

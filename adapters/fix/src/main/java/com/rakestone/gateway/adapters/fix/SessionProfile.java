@@ -58,6 +58,8 @@ record SessionProfile(
                 venue.possibleDuplicates() != FixVenueSettings.PossibleDuplicates.GAP_FILL,
                 venue.maxResendMessages(),
                 venue.sendOrderId(),
+                venue.massCancelScopes().contains(FixVenueSettings.MassCancelScope.SESSION),
+                venue.massCancelScopes().contains(FixVenueSettings.MassCancelScope.SYMBOL),
                 new VenueFeatures(
                         OrderTypeEncoder.computeFeatureMask(venue),
                         venue.extraTags(),
