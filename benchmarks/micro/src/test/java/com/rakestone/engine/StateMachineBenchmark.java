@@ -8,6 +8,7 @@ import com.rakestone.engine.api.VenueQueue;
 import com.rakestone.protocol.EventRecord;
 import com.rakestone.protocol.OutboundMessage;
 import com.rakestone.protocol.RecordBuffer;
+import com.rakestone.protocol.SlotRecord;
 import com.rakestone.storage.journal.Batch;
 import java.lang.reflect.Proxy;
 import java.util.concurrent.TimeUnit;
@@ -40,6 +41,8 @@ public class StateMachineBenchmark {
     /** What one sync commits at the peak rate: about 130 entries. */
     private static final int WINDOW_LENGTH = 7 << 10;
 
+    private static final int MAX_RECORDS_PER_COPY = 64;
+
     @Param("12000000")
     public int journalEntryCount;
 
@@ -66,6 +69,7 @@ public class StateMachineBenchmark {
     private final OutboundCursor[] cursors = new OutboundCursor[SyntheticLoad.SESSION_COUNT];
     private final long[] lastNumbers = new long[SyntheticLoad.SESSION_COUNT];
     private final OutboundMessage message = new OutboundMessage();
+    private final long[] slotRecords = new long[MAX_RECORDS_PER_COPY * SlotRecord.WORD_COUNT];
     private UnsafeBuffer journal;
     private Engine engine;
     private int secondHalfOffset;
@@ -112,7 +116,9 @@ public class StateMachineBenchmark {
             for (boolean hasMessage = cursor.hasNextMessage(queue);
                     hasMessage;
                     hasMessage = cursor.hasFurtherMessage(queue)) {
-                cursor.copyNextMessage(queue, message);
+                if (cursor.copyNextRecords(queue, MAX_RECORDS_PER_COPY, slotRecords) == 0) {
+                    cursor.copyNextMessage(queue, message);
+                }
             }
             return;
         }

@@ -46,6 +46,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 
 /**
  * The deterministic state machine. Its state and its outputs are a function of the committed journal alone: it reads no
@@ -251,11 +252,16 @@ public final class Engine {
 
     /**
      * Makes each later entry set in {@code sessionIds} the sessions whose {@link VenueQueue} or {@link OutboundQueue} it may
-     * change, unless it changes {@link #getSharedSessionVersion}. The caller clears the bits.
+     * change, unless it changes {@link #getSharedSessionVersion} or only advances the session. The caller clears the bits.
      */
     public void trackSessionChanges(BitSet sessionIds) {
         state.sessions.trackChanges(sessionIds);
         fix.trackSessionChanges(sessionIds);
+    }
+
+    /** Passes the sessions that have got further requests, slots or answers since the last call, in ascending order. */
+    public void drainAdvancedSessions(IntConsumer consumer) {
+        state.sessions.drainAdvancedIds(consumer);
     }
 
     /** Returns a value that changes with the state that the queues of all sessions depend on. */

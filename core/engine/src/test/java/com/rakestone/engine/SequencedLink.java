@@ -1,5 +1,7 @@
 package com.rakestone.engine;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.rakestone.engine.api.OutboundCursor;
 import com.rakestone.engine.api.OutboundQueue;
 import com.rakestone.protocol.AnswerRunWriter;
@@ -9,6 +11,7 @@ import com.rakestone.protocol.InboundMessage;
 import com.rakestone.protocol.InboundMessageCodec;
 import com.rakestone.protocol.OutboundMessage;
 import com.rakestone.protocol.RequestRecord;
+import com.rakestone.protocol.SlotRecord;
 import com.rakestone.protocol.sbe.AnswerRunEntryEncoder;
 import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.OrderWithheldEntryEncoder;
@@ -108,7 +111,7 @@ final class SequencedLink {
         List<OutboundMessage> messages = new ArrayList<>();
         while (cursor.hasNextMessage(queue)) {
             OutboundMessage message = new OutboundMessage();
-            cursor.copyNextMessage(queue, message);
+            copyNextMessage(message);
             messages.add(message);
             if (message.hasRequest() && RequestRecord.isWithheld(message.getWords(), 0, fixture.wallClockNs)) {
                 message.convertToGapFill();
@@ -119,6 +122,30 @@ final class SequencedLink {
             }
         }
         return messages;
+    }
+
+    /** A slot's record must have the values of its general form. */
+    private void copyNextMessage(OutboundMessage target) {
+        long[] record = new long[SlotRecord.WORD_COUNT];
+        if (cursor.copyNextRecords(queue, 1, record) == 0) {
+            cursor.copyNextMessage(queue, target);
+            return;
+        }
+        SlotRecord.decodeMessage(record, 0, target);
+        OutboundMessage expected = new OutboundMessage();
+        queue.copySlot(target.getSequenceNumber(), false, expected);
+        assertThat(target.getWords()).isEqualTo(expected.getWords());
+        assertThat(listValues(target)).isEqualTo(listValues(expected));
+    }
+
+    private static List<Object> listValues(OutboundMessage message) {
+        return List.of(
+                message.getType(),
+                message.getArgument(),
+                message.getOriginalSendingTimeNs(),
+                message.getResetCount(),
+                message.findExtraFields() == null,
+                message.appendVenueOrderId(new StringBuilder()).toString());
     }
 
     List<String> takeMessages() {

@@ -173,6 +173,11 @@ public final class OutboundMessage {
         /** A session Reject. The argument is the RefSeqNum. */
         REJECT,
         /** An OrderMassCancelRequest. The argument is the symbol ID plus 1, or 0 for all symbols. The record has only the trading day. */
-        MASS_CANCEL
+        MASS_CANCEL;
+
+        /** {@code kind} is that of a {@link RequestRecord} of an order. */
+        public static Type ofRequestKind(int kind) {
+            return kind == RequestRecord.NEW ? NEW_ORDER : kind == RequestRecord.CANCEL ? CANCEL : REPLACE;
+        }
     }
 }

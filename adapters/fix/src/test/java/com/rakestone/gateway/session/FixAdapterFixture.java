@@ -77,13 +77,20 @@ abstract class FixAdapterFixture {
                 1L,
                 "getNumberingDay",
                 0);
-        channel.outboundStream.fillFrom((OutboundQueue) Proxy.newProxyInstance(
-                getClass().getClassLoader(), new Class<?>[] {OutboundQueue.class}, (proxy, method, arguments) -> {
-                    if (method.getName().equals("copySlot")) {
-                        ((OutboundMessage) arguments[2]).reset(type, (long) arguments[0], argument, 0, false);
-                    }
-                    return results.getOrDefault(method.getName(), 0L);
-                }));
+        channel.outboundStream.fillFrom(
+                (OutboundQueue) Proxy.newProxyInstance(
+                        getClass().getClassLoader(),
+                        new Class<?>[] {OutboundQueue.class},
+                        (proxy, method, arguments) -> {
+                            if (method.getName().equals("copySlotRecords")) {
+                                return 0;
+                            }
+                            if (method.getName().equals("copySlot")) {
+                                ((OutboundMessage) arguments[2]).reset(type, (long) arguments[0], argument, 0, false);
+                            }
+                            return results.getOrDefault(method.getName(), 0L);
+                        }),
+                OutboundStream.allocateStagedWords());
     }
 
     /** Each body starts with the value of MsgType. */

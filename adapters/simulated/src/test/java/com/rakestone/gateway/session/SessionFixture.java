@@ -63,7 +63,8 @@ final class SessionFixture {
     private final OutboundQueue outboundQueue = (OutboundQueue) Proxy.newProxyInstance(
             getClass().getClassLoader(), new Class<?>[] {OutboundQueue.class}, (proxy, method, arguments) -> false);
 
-    private final SessionFeed feed = new SessionFeed(queue, outboundQueue, state -> {});
+    private final SessionFeed feed =
+            new SessionFeed(queue, outboundQueue, OutboundStream.allocateStagedWords(), state -> {});
     private Connection venue;
 
     /** Runs until the venue has the first logon. */

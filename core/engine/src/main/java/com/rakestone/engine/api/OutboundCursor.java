@@ -63,6 +63,14 @@ public final class OutboundCursor {
         }
     }
 
+    /** As {@link #copyNextMessage}, for the messages of {@link OutboundQueue#copySlotRecords}. The result can be 0. */
+    public int copyNextRecords(OutboundQueue queue, int maxCount, long[] words) {
+        int recordCount =
+                endSlot == 0 ? 0 : queue.copySlotRecords(nextSlot, (int) Math.min(maxCount, endSlot - nextSlot), words);
+        nextSlot += recordCount;
+        return recordCount;
+    }
+
     /**
      * A resend follows the first transmission of its slots, or a session message among them would never be written. It
      * includes the confirmed slots as gap fills: a venue that has crashed may wait for a number that it has answered.

@@ -1,6 +1,7 @@
 package com.rakestone.engine.api;
 
 import com.rakestone.protocol.OutboundMessage;
+import com.rakestone.protocol.SlotRecord;
 
 /**
  * A read-only view of a sequenced session's connection and slots, for the engine thread between entries. A slot is an
@@ -57,6 +58,12 @@ public interface OutboundQueue {
 
     /** Copies a slot below {@link #getNextSlot}. A resent session message becomes a gap fill. */
     void copySlot(long slot, boolean isResent, OutboundMessage target);
+
+    /**
+     * Copies up to {@code maxCount} consecutive slots below {@link #getNextSlot} to the start of {@code words}, as {@link
+     * SlotRecord}s. It stops at a slot that needs {@link #copySlot}, and returns the number of records.
+     */
+    int copySlotRecords(long firstSlot, int maxCount, long[] words);
 
     /** Snapshots store the ordinals. */
     enum Phase {

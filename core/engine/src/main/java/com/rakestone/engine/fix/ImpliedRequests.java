@@ -24,8 +24,8 @@ final class ImpliedRequests {
     /** In {@link RequestTable#LAYER_DATA}. The other bits are then the time of the slot, from IMPLIED_TIME_NS on. */
     private static final long IMPLIED_FLAG = Long.highestOneBit(LAYER_DATA.mask());
 
-    /** A longer range is stored as a whole, so that no request is scanned again and again. */
-    private static final int MAX_SCANNED_COUNT = 512;
+    /** A longer search stores the whole range, so that no request is scanned again and again. */
+    private static final int MAX_SCANNED_COUNT = 2048;
 
     private final OrderTable orders;
     private final RequestTable requests;
@@ -43,12 +43,6 @@ final class ImpliedRequests {
 
     static boolean isImplied(long layerData) {
         return layerData >= IMPLIED_FLAG;
-    }
-
-    static OutboundMessage.Type getMessageType(int kind) {
-        return kind == RequestTable.NEW
-                ? OutboundMessage.Type.NEW_ORDER
-                : kind == RequestTable.CANCEL ? OutboundMessage.Type.CANCEL : OutboundMessage.Type.REPLACE;
     }
 
     /** Returns false if another replace of the order is pending, whose answer could change the order's current ID. */
@@ -80,7 +74,11 @@ final class ImpliedRequests {
     }
 
     long getWallClockNs(int sessionId, int request) {
-        return layers.get(sessionId, IMPLIED_TIME_NS) + requests.get(request, LAYER_DATA) - IMPLIED_FLAG;
+        return getWallClockNs(layers.getWords(), layers.getOffset(sessionId), requests.get(request, LAYER_DATA));
+    }
+
+    static long getWallClockNs(long[] layerWords, long layer, long layerData) {
+        return IMPLIED_TIME_NS.get(layerWords, layer) + layerData - IMPLIED_FLAG;
     }
 
     /** Returns the request's row in {@link SentRequestTable}, or {@code NO_ROW} if it has not been sent. */
@@ -97,7 +95,7 @@ final class ImpliedRequests {
             slots.addSlot(
                     sessionId,
                     slot,
-                    getMessageType(requests.getInt(request, RequestTable.KIND)),
+                    OutboundMessage.Type.ofRequestKind(requests.getInt(request, RequestTable.KIND)),
                     orders.getCurrentId(order),
                     number,
                     getWallClockNs(sessionId, request));
@@ -116,13 +114,13 @@ final class ImpliedRequests {
         if (number == VenueQueue.NO_REQUEST) {
             return;
         }
-        if (lastNumber - number >= MAX_SCANNED_COUNT) {
-            storeSessionRequests(sessionId);
-            return;
-        }
+        long lastScannedNumber = Math.min(lastNumber, number + MAX_SCANNED_COUNT - 1);
         for (; remainingCount > 0; remainingCount--) {
-            int request = requests.findOrderRequest(sessionId, order, number, lastNumber);
+            int request = requests.findOrderRequest(sessionId, order, number, lastScannedNumber);
             if (request == NO_ROW) {
+                if (lastScannedNumber < lastNumber) {
+                    storeSessionRequests(sessionId);
+                }
                 return;
             }
             storeRequest(request);

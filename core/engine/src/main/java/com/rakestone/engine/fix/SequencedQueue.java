@@ -13,6 +13,7 @@ import com.rakestone.engine.venue.SessionQueue;
 import com.rakestone.protocol.OrderTerms;
 import com.rakestone.protocol.OutboundMessage;
 import com.rakestone.protocol.RequestRecord;
+import com.rakestone.protocol.SlotRecord;
 
 /** Reads one sequenced session's connection and slots from the tables. */
 final class SequencedQueue implements OutboundQueue {
@@ -142,13 +143,48 @@ final class SequencedQueue implements OutboundQueue {
         }
         long[] words = state.requests.getWords();
         target.reset(
-                ImpliedRequests.getMessageType(RequestTable.KIND.getInt(words, REQUESTS.getOffset(request))),
+                OutboundMessage.Type.ofRequestKind(RequestTable.KIND.getInt(words, REQUESTS.getOffset(request))),
                 slot,
                 state.orders.getCurrentId(RequestTable.ORDER.getInt(words, REQUESTS.getOffset(request))),
                 implied.getWallClockNs(sessionId, request),
                 isResent);
         target.setResetCount(layers.get(sessionId, SequencedSessionTable.INTRADAY_RESET_COUNT));
         copyRequest(request, slot, isResent, target);
+    }
+
+    @Override
+    public int copySlotRecords(long firstSlot, int maxCount, long[] words) {
+        long[] layerWords = layers.getWords();
+        long layer = layers.getOffset(sessionId);
+        if (firstSlot <= SequencedSessionTable.CONFIRMED_SLOT.get(layerWords, layer)) {
+            return 0;
+        }
+        long firstNumber = firstSlot - SequencedSessionTable.IMPLIED_SLOT_OFFSET.get(layerWords, layer);
+        RequestTable table = state.requests;
+        OrderTable orders = state.orders;
+        for (int index = 0; index < maxCount; index++) {
+            int request = table.locateRow(sessionId, firstNumber + index);
+            long[] requestWords = table.getWords();
+            long layerData = RequestTable.LAYER_DATA.get(requestWords, REQUESTS.getOffset(request));
+            int order = RequestTable.ORDER.getInt(requestWords, REQUESTS.getOffset(request));
+            if (!ImpliedRequests.isImplied(layerData)
+                    || OrderTerms.hasInstructions(orders.getAttributes(order))
+                    || (RequestTable.KIND.get(requestWords, REQUESTS.getOffset(request)) != RequestTable.NEW
+                            && (SequencedSessionTable.SENDS_ORDER_IDS.isSet(layerWords, layer)
+                                    || orders.getFilledQuantity(order) > 0))) {
+                return index;
+            }
+            int offset = index * SlotRecord.WORD_COUNT;
+            SlotRecord.putSlot(
+                    words,
+                    offset,
+                    firstSlot + index,
+                    orders.getCurrentId(order),
+                    ImpliedRequests.getWallClockNs(layerWords, layer, layerData),
+                    SequencedSessionTable.INTRADAY_RESET_COUNT.get(layerWords, layer));
+            requests.copyRow(request, firstNumber + index, words, offset);
+        }
+        return maxCount;
     }
 
     private void copyStoredSlot(long slot, boolean isResent, OutboundMessage target) {

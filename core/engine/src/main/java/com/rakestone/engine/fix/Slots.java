@@ -203,7 +203,7 @@ final class Slots {
                 return;
             }
             LAST_ASSIGNED_NUMBER.set(words, layer, number);
-            layers.markChanged(sessionId);
+            state.sessions.markAdvanced(sessionId);
             if (kind != RequestTable.END_OF_DAY
                     && !(isSlotHistoryComplete(sessionId) && unsentRequests.tryDropRequest(request))) {
                 assignRequestSlot(sessionId, number, request, kind, order);
@@ -302,7 +302,7 @@ final class Slots {
         long layer = layers.getOffset(sessionId);
         long confirmedSlot = CONFIRMED_SLOT.get(words, layer);
         CONFIRMED_SLOT.set(words, layer, Math.max(slot, confirmedSlot));
-        layers.markChanged(sessionId);
+        state.sessions.markAdvanced(sessionId);
         long lastRemovedSlot = Math.min(slot, SequencedSessionTable.LAST_STORED_SLOT.get(words, layer));
         while (confirmedSlot < lastRemovedSlot) {
             rows.removeSlot(sessionId, ++confirmedSlot);
@@ -428,7 +428,7 @@ final class Slots {
         if (!implied.canImplyRequest(kind, order)) {
             long previousId = sentRequests.findLatestId(order);
             sentRequests.addRequest(request, slot, previousId);
-            assignSlot(sessionId, ImpliedRequests.getMessageType(kind), previousId, number);
+            assignSlot(sessionId, OutboundMessage.Type.ofRequestKind(kind), previousId, number);
             return;
         }
         implied.addRequest(sessionId, number, request, slot, context.wallClockNs);

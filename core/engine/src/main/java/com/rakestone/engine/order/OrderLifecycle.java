@@ -171,6 +171,10 @@ public final class OrderLifecycle {
             recordFirstBulkCancel(order);
         }
         killCancelCount += reason == Reason.KILL_SWITCH ? 1 : 0;
+        if (OrderTable.UNANSWERED_COUNT.isSet(orders.getWords(), ORDERS.getOffset(order))) {
+            // The cancel can withhold its order, which may already be in the venue stage's stream.
+            state.sessions.markChanged(orders.getInt(order, OrderTable.SESSION_ID));
+        }
         orders.addPendingCancel(order, reason.value());
         if (clientOrderId != 0) {
             queueRequest(order, RequestTable.CANCEL, clientOrderId);

@@ -66,7 +66,7 @@ public final class RequestTable extends PagedTable {
         long number = SessionTable.LAST_REQUEST_NUMBER.get(sessionWords, session) + 1;
         int request = claimRow(sessionId, number);
         SessionTable.LAST_REQUEST_NUMBER.set(sessionWords, session, number);
-        sessions.markChanged(sessionId);
+        sessions.markAdvanced(sessionId);
         LAST_UNANSWERED_NUMBER.set(sessionWords, session, number);
         if (!UNANSWERED_COUNT.isSet(sessionWords, session)) {
             FIRST_UNANSWERED_NUMBER.set(sessionWords, session, number);
@@ -175,12 +175,14 @@ public final class RequestTable extends PagedTable {
 
     /** Deletes the page of a removed request if it is empty, and moves the end of the queue that was at the request. */
     private void trimQueue(int sessionId, int page, long number) {
-        boolean isOnlyRequest = sessions.get(sessionId, UNANSWERED_COUNT) == 1;
-        boolean isFirst = number == sessions.get(sessionId, FIRST_UNANSWERED_NUMBER);
+        long[] words = sessions.getWords();
+        long session = sessions.getOffset(sessionId);
+        boolean isOnlyRequest = UNANSWERED_COUNT.get(words, session) == 1;
+        boolean isFirst = number == FIRST_UNANSWERED_NUMBER.get(words, session);
         if (!isOnlyRequest && isFirst) {
-            sessions.set(sessionId, FIRST_UNANSWERED_NUMBER, skipGap(page, number, 1));
-        } else if (!isOnlyRequest && number == sessions.get(sessionId, LAST_UNANSWERED_NUMBER)) {
-            sessions.set(sessionId, LAST_UNANSWERED_NUMBER, skipGap(page, number, -1));
+            FIRST_UNANSWERED_NUMBER.set(words, session, skipGap(page, number, 1));
+        } else if (!isOnlyRequest && number == LAST_UNANSWERED_NUMBER.get(words, session)) {
+            LAST_UNANSWERED_NUMBER.set(words, session, skipGap(page, number, -1));
         }
         if (isOnlyRequest || (isFirst && (number & ROW_MASK) == ROW_MASK) || isPageEmpty(page)) {
             pageOrder.removePage(page);

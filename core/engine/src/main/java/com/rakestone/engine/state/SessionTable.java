@@ -6,6 +6,7 @@ import com.rakestone.engine.table.Column;
 import com.rakestone.engine.table.RowLayout;
 import com.rakestone.protocol.Names;
 import java.util.List;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 
 /** Venue sessions, by session ID. */
@@ -91,6 +92,11 @@ public final class SessionTable extends TopologyTable {
 
     public final SessionAddressTable addresses = new SessionAddressTable();
 
+    private static final int WORD_SHIFT = 6;
+
+    /** It is no part of the state. */
+    private final long[] advancedIdBits = new long[1 << (Short.SIZE - WORD_SHIFT)];
+
     SessionTable() {
         super(LAYOUT, 0);
     }
@@ -145,6 +151,20 @@ public final class SessionTable extends TopologyTable {
 
     public boolean isAnyClosing() {
         return streamIds().anyMatch(sessionId -> isSet(sessionId, IS_CLOSING));
+    }
+
+    /** As {@link #markChanged}, after a write that only adds a request, gives it a slot or answers it. */
+    public void markAdvanced(int sessionId) {
+        advancedIdBits[sessionId >>> WORD_SHIFT] |= 1L << sessionId;
+    }
+
+    public void drainAdvancedIds(IntConsumer consumer) {
+        for (int word = 0; word << WORD_SHIFT < getRowLimit(); word++) {
+            for (long bits = advancedIdBits[word]; bits != 0; bits &= bits - 1) {
+                consumer.accept((word << WORD_SHIFT) + Long.numberOfTrailingZeros(bits));
+            }
+            advancedIdBits[word] = 0;
+        }
     }
 
     /** Returns whether the session waits for a SessionResetEntry. A break keeps carried exposure until a resync. */

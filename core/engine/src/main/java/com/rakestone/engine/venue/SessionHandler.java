@@ -175,7 +175,7 @@ public final class SessionHandler {
 
     void countReport(int sessionId) {
         LAST_REPORT_SEQUENCE.add(sessions.getWords(), SESSIONS.getOffset(sessionId), 1);
-        sessions.markChanged(sessionId);
+        sessions.markAdvanced(sessionId);
     }
 
     /** The primary can journal a change of a connection before it has applied the removal of its session. */

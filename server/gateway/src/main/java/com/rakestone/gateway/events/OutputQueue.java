@@ -2,6 +2,7 @@ package com.rakestone.gateway.events;
 
 import com.rakestone.gateway.pipeline.RecordRing;
 import com.rakestone.protocol.EventRecord;
+import com.rakestone.protocol.LittleEndian;
 import com.rakestone.protocol.RecordBuffer;
 import com.rakestone.protocol.VenueDetails;
 import java.util.Queue;
@@ -95,13 +96,15 @@ public final class OutputQueue {
     }
 
     private void appendFragments(long connectionToken, int frameLength, int lastTypeCode) {
+        byte[] bytes = paddedFrame.byteArray();
         int copiedLength = 0;
         while (copiedLength < frameLength) {
             int offset = records.claimRecord();
             long[] words = records.getWords();
-            for (int word = PAYLOAD; word < EventRecord.WORD_COUNT; word++, copiedLength += Long.BYTES) {
-                words[offset + word] = paddedFrame.getLong(copiedLength);
+            for (int word = 0; word < EventRecord.WORD_COUNT - PAYLOAD; word++) {
+                words[offset + PAYLOAD + word] = LittleEndian.getLong(bytes, copiedLength + word * Long.BYTES);
             }
+            copiedLength += FRAGMENT_LENGTH;
             words[offset + EventRecord.HEADER] = copiedLength < frameLength ? FRAGMENT : lastTypeCode;
             words[offset + TOKEN] = connectionToken;
         }
@@ -196,9 +199,12 @@ public final class OutputQueue {
         }
 
         private void addFragment(long[] words, int offset) {
-            for (int word = PAYLOAD; word < EventRecord.WORD_COUNT; word++, frameLength += Long.BYTES) {
-                frame.putLong(frameLength, words[offset + word]);
+            frame.checkLimit(frameLength + FRAGMENT_LENGTH);
+            byte[] bytes = frame.byteArray();
+            for (int word = 0; word < EventRecord.WORD_COUNT - PAYLOAD; word++) {
+                LittleEndian.putLong(bytes, frameLength + word * Long.BYTES, words[offset + PAYLOAD + word]);
             }
+            frameLength += FRAGMENT_LENGTH;
             if (words[offset + EventRecord.HEADER] == LAST_FRAGMENT) {
                 frameLength = 0;
                 handler.onFrame(words[offset + TOKEN], frame);

@@ -137,7 +137,7 @@ public final class SequencedSession {
     /** Starts a connection, whose Logon arrives through {@link #peekMessage}. {@link #mayConnect} must have been true. */
     public void onConnected() {
         long logonNumber = journal.allocateLogonNumber();
-        stream = journal.openOutboundStream(servingEpoch, logonNumber);
+        stream = journal.openOutboundStream(servingEpoch, logonNumber, arrivals != null);
         hasLogonReply = false;
         hasReadExecution = false;
         hasRefusal = false;

@@ -6,7 +6,8 @@ import org.jspecify.annotations.Nullable;
 
 /** What the engine stage and the venue stage exchange about one session, apart from tasks. */
 final class SessionChannel {
-    // Written by the engine stage, before the messages and the request records that depend on them.
+    // Written by the engine stage, before the messages and the request records that depend on them. They are not
+    // current while the session has an outboundStream.
     final AtomicLong lastRequestNumber = new AtomicLong();
     final AtomicLong lastReportSequence = new AtomicLong();
     volatile ReferenceSnapshot referenceData = ReferenceSnapshot.EMPTY;

@@ -10,13 +10,19 @@ final class SessionFeed {
     final SessionChannel channel = new SessionChannel();
     final VenueQueue queue;
     private final OutboundQueue outboundQueue;
+    private final long[] stagedWords;
 
     private final Consumer<ReplicatedSessionState> stateListener;
     private ReplicatedSessionState state = ReplicatedSessionState.INITIAL;
     private long withholdingVersion;
     private boolean hasNewReportSequence;
 
-    SessionFeed(VenueQueue queue, OutboundQueue outboundQueue, Consumer<ReplicatedSessionState> stateListener) {
+    SessionFeed(
+            VenueQueue queue,
+            OutboundQueue outboundQueue,
+            long[] stagedWords,
+            Consumer<ReplicatedSessionState> stateListener) {
+        this.stagedWords = stagedWords;
         this.queue = queue;
         this.outboundQueue = outboundQueue;
         this.stateListener = stateListener;
@@ -29,6 +35,20 @@ final class SessionFeed {
         mayWithhold |= publishState();
         RequestStream stream = channel.stream;
         return stream == null ? fillOutboundStream(mayWithhold) : fillRequestStream(stream, mayWithhold);
+    }
+
+    /** As {@link #poll}, for a session that has only advanced. */
+    boolean pollProgress() {
+        if (channel.isInputPaused) {
+            return poll();
+        }
+        OutboundStream outboundStream = channel.outboundStream;
+        if (outboundStream != null) {
+            return outboundStream.fillFrom(outboundQueue, stagedWords);
+        }
+        publishNumbers();
+        RequestStream stream = channel.stream;
+        return stream != null && stream.fillFrom(queue);
     }
 
     void publishOutage() {
@@ -75,7 +95,7 @@ final class SessionFeed {
             return hasChanged;
         }
         hasChanged |= mayWithhold && stream.markWithheldRequests(queue);
-        return stream.fillFrom(outboundQueue) || hasChanged;
+        return stream.fillFrom(outboundQueue, stagedWords) || hasChanged;
     }
 
     /** Returns whether one has changed. */

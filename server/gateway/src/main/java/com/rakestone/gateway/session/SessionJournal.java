@@ -193,8 +193,8 @@ public final class SessionJournal {
         return channel.mayConnect;
     }
 
-    OutboundStream openOutboundStream(long epoch, long logonNumber) {
-        OutboundStream stream = new OutboundStream(epoch, logonNumber, engineWakeup);
+    OutboundStream openOutboundStream(long epoch, long logonNumber, boolean hasThrottle) {
+        OutboundStream stream = new OutboundStream(epoch, logonNumber, hasThrottle, engineWakeup);
         channel.outboundStream = stream;
         return stream;
     }

@@ -23,6 +23,11 @@ public final class VenueFeed {
     private final BitSet sessionIds = new BitSet();
     private final BitSet changedIds = new BitSet();
     private final IntConsumer changeRecorder = changedIds::set;
+    /** The sessions in {@link #changedIds}, and those that have only advanced. */
+    private final BitSet dueIds = new BitSet();
+
+    private final IntConsumer advanceRecorder = dueIds::set;
+    private final long[] stagedWords = OutboundStream.allocateStagedWords();
     private final IntArrayList publishedIds = new IntArrayList();
     private final IntArrayList unchangedIds = new IntArrayList();
     private Int2ObjectHashMap<SessionFeed> feedsBySession = new Int2ObjectHashMap<>();
@@ -71,23 +76,31 @@ public final class VenueFeed {
             changedIds.or(sessionIds);
         }
         stages.drainedStreams.drainIds(changeRecorder);
-        return changedIds.isEmpty() ? 0 : pollChangedSessions();
+        if (isServing) {
+            engine.drainAdvancedSessions(advanceRecorder);
+        }
+        dueIds.or(changedIds);
+        return dueIds.isEmpty() ? 0 : pollChangedSessions();
     }
 
     /** The fence and the signals follow all copies, because each waits for the earlier cache misses. */
     private int pollChangedSessions() {
         publishedIds.clear();
         unchangedIds.clear();
-        for (int id = changedIds.nextSetBit(0); id >= 0; id = changedIds.nextSetBit(id + 1)) {
+        for (int id = dueIds.nextSetBit(0); id >= 0; id = dueIds.nextSetBit(id + 1)) {
             SessionFeed feed = feedsBySession.get(id);
             if (feed != null) {
-                feed.publishOutage();
+                boolean isChanged = changedIds.get(id);
+                if (isChanged) {
+                    feed.publishOutage();
+                }
                 if (isServing) {
-                    (feed.poll() ? publishedIds : unchangedIds).addInt(id);
+                    ((isChanged ? feed.poll() : feed.pollProgress()) ? publishedIds : unchangedIds).addInt(id);
                 }
             }
         }
         changedIds.clear();
+        dueIds.clear();
         VarHandle.fullFence();
         for (int index = 0; index < unchangedIds.size(); index++) {
             if (feedsBySession.get(unchangedIds.getInt(index)).isReportSequenceAwaited()) {
@@ -133,6 +146,7 @@ public final class VenueFeed {
         return new SessionFeed(
                 engine.getVenueQueue(sessionId),
                 engine.getOutboundQueue(sessionId),
+                stagedWords,
                 state -> stages.sendTask(sessionId, session -> session.journal.setState(state)));
     }
 }
