@@ -19,6 +19,11 @@
     </dependency>
     <dependency>
       <groupId>com.rakestone</groupId>
+      <artifactId>rakestone-ouch-venue</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>com.rakestone</groupId>
       <artifactId>rakestone-boringssl</artifactId>
       <version>${project.version}</version>
     </dependency>

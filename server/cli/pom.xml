@@ -34,6 +34,11 @@
     </dependency>
     <dependency>
       <groupId>com.rakestone</groupId>
+      <artifactId>rakestone-ouch-venue</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>com.rakestone</groupId>
       <artifactId>rakestone-simulation</artifactId>
       <version>${project.version}</version>
     </dependency>

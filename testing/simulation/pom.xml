@@ -29,6 +29,11 @@
     </dependency>
     <dependency>
       <groupId>com.rakestone</groupId>
+      <artifactId>rakestone-ouch-venue</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>com.rakestone</groupId>
       <artifactId>rakestone-fix-adapter</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -178,6 +178,7 @@ public final class Bench {
         output.accept("Waiting for the last answers");
         RunMetadata metadata = drainCluster(load, RunMetadata.builder(startTimeNs))
                 .exemptions(Outages.findExemptions(faults, cluster.getConfiguration()))
+                .ouchVenues(cluster.getConfiguration().listOuchVenueNames())
                 .groupByVenue(RunFiles.getGroupByVenue(cluster.getConfiguration()))
                 .build();
         long epochIncrease = cluster.sumEpochs() - initialEpochSum;

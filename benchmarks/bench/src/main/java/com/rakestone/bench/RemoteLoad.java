@@ -56,6 +56,7 @@ public final class RemoteLoad {
             RunMetadata metadata = RunMetadata.builder(0)
                     .endTimeNs(System.nanoTime() - startTimeNs)
                     .partialDay(load.hasEarlierEvents())
+                    .ouchVenues(configuration.listOuchVenueNames())
                     .groupByVenue(RunFiles.getGroupByVenue(configuration))
                     .build();
             GeneratorStatistics generator = load.stop();

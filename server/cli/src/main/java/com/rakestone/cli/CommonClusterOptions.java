@@ -5,10 +5,12 @@ import com.rakestone.config.FixAcceptorName;
 import com.rakestone.config.GroupConfiguration;
 import com.rakestone.config.InvalidInputException;
 import com.rakestone.config.Layout;
+import com.rakestone.config.OuchSwitches;
 import com.rakestone.config.VenueProtocolName;
 import com.rakestone.supervisor.VenueProtocolOptions;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -45,7 +47,7 @@ public abstract class CommonClusterOptions {
     @Option(
             names = "--venue-protocol",
             paramLabel = "PROTOCOL",
-            description = "Of every venue: simulated or fix (default: fix for demo, otherwise simulated).")
+            description = "Of every venue: simulated, fix or ouch (default: fix for demo, otherwise simulated).")
     protected VenueProtocolName venueProtocol = VenueProtocolName.SIMULATED;
 
     @Option(
@@ -73,12 +75,21 @@ public abstract class CommonClusterOptions {
                     "Add a standby to each pool of FIX sessions, which takes new orders while the others' logons are blocked.")
     protected boolean hasFixSpares;
 
+    @Option(
+            names = "--set-ouch",
+            paramLabel = "KEY=VALUE",
+            description = "A key in every venue's ouch table, such as capacity=agency.")
+    protected List<String> ouchSettings = new ArrayList<>();
+
+    @Option(
+            names = "--second-login",
+            paramLabel = "MODE",
+            description = "What an OUCH venue does at an account's second login: mirror (default), evict or refuse.")
+    protected OuchSwitches.@Nullable SecondLogin secondLogin;
+
     protected VenueProtocolOptions createVenueProtocolOptions() {
-        return new VenueProtocolOptions(
-                venueProtocol,
-                venueProtocol == VenueProtocolName.FIX ? addTlsSetting(fixSettings) : fixSettings,
-                fixSessionCount,
-                hasFixSpares);
+        return new VenueProtocolOptions(venueProtocol, fixSettings, ouchSettings, fixSessionCount, hasFixSpares)
+                .withDefaults(addTlsSetting(List.of()));
     }
 
     /** Returns the assignments to every venue's switches. */
@@ -86,7 +97,15 @@ public abstract class CommonClusterOptions {
         if (fixAcceptor != null && venueProtocol != VenueProtocolName.FIX) {
             throw new InvalidInputException("--fix-acceptor needs --venue-protocol fix");
         }
-        return Stream.concat(Stream.ofNullable(fixAcceptor).map(FixAcceptorName::formatSwitch), venueSettings.stream())
+        if (secondLogin != null && venueProtocol != VenueProtocolName.OUCH) {
+            throw new InvalidInputException("--second-login needs --venue-protocol ouch");
+        }
+        return Stream.of(
+                        Stream.ofNullable(fixAcceptor).map(FixAcceptorName::formatSwitch),
+                        Stream.ofNullable(secondLogin)
+                                .map(mode -> "ouch.second_login=" + mode.name().toLowerCase(Locale.ROOT)),
+                        venueSettings.stream())
+                .flatMap(assignments -> assignments)
                 .toList();
     }
 

@@ -38,13 +38,14 @@ class ArchitectureTest {
             config, protocol transport client
             admin, protocol transport engine.api config
             venue, protocol transport storage config
+            ouchvenue, protocol transport storage config venue
             fixvenue, protocol transport storage config venue
             gateway, protocol transport storage replication engine eventstore config admin
             warmup,      protocol transport storage replication engine eventstore client config venue gateway
             audit, protocol storage engine eventstore config venue.ledger
             checker, protocol config venue.ledger
             supervisor, protocol config admin
-            bench, protocol transport storage client engine.api config admin venue fixvenue checker supervisor
+            bench, protocol transport storage client engine.api config admin venue fixvenue ouchvenue checker supervisor
             """)
     void moduleUsesOnlyListedModules(String module, String allowedModules) {
         String[] allowedPackages = Stream.of((module + " " + allowedModules).split(" ", -1))

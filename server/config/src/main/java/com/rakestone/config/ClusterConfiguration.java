@@ -155,6 +155,13 @@ public record ClusterConfiguration(
                         && getSessionsOfGroup(groupId).stream().anyMatch(SessionConfiguration::hasProtocolTable));
     }
 
+    public List<String> listOuchVenueNames() {
+        return venues.stream()
+                .filter(VenueConfiguration::isOuch)
+                .map(VenueConfiguration::name)
+                .toList();
+    }
+
     /** Returns a copy with assignments such as {@code gateway.spin=off} or {@code durability=memory} applied. */
     public ClusterConfiguration withOverrides(List<String> assignments) {
         return Toml.applyOverrides(this, ClusterConfiguration.class, assignments);

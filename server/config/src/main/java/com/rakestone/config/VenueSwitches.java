@@ -4,6 +4,7 @@ import com.rakestone.config.toml.Default;
 import com.rakestone.config.toml.Range;
 import com.rakestone.config.toml.Toml;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * The behaviour of a simulated venue. Every switch except the background flow is off by default, because each one adds
@@ -45,9 +46,14 @@ public record VenueSwitches(
         @Default("false") boolean idleSpin,
         @Default("false") boolean fixMemoryStore,
         @Default("false") boolean fixFillAttributes,
-        @Default("'quickfixj'") FixAcceptorName fixAcceptor) {
+        @Default("'quickfixj'") FixAcceptorName fixAcceptor,
+        Optional<OuchSwitches> ouch) {
 
     public static final VenueSwitches DEFAULTS = Toml.createDefaults(VenueSwitches.class);
+
+    public OuchSwitches getOuch() {
+        return ouch.orElse(OuchSwitches.DEFAULTS);
+    }
 
     /** Returns a copy with each {@code key=value} assignment applied. */
     public VenueSwitches withOverrides(List<String> assignments) {

@@ -98,6 +98,12 @@ final class EventJoin {
         }
         LedgerJoin ledger = ledgersByVenue.get(order.newRequest.venue);
         OuchAnswers ouchAnswers = ledger == null ? null : ledger.ouchAnswers;
+        if (ouchAnswers != null
+                && report.type() == EventType.REPLACED
+                && (request.action == Action.NEW || request.hasVenueAnswer)) {
+            joinReduction(row, request, order, ouchAnswers);
+            return;
+        }
         if (request.action == Action.REPLACE && isUnsentReplace(row)) {
             request.unsentTimeNs = row.receiveTimeNs;
             if (ouchAnswers != null) {
@@ -120,6 +126,18 @@ final class EventJoin {
         if (ouchAnswers != null && order.endJournalIndex == 0 && !exposure.isWorking(order)) {
             order.endJournalIndex = row.event.journalIndex;
         }
+    }
+
+    private void joinReduction(EventRow row, Request version, Order order, OuchAnswers answers) {
+        if (!exposure.isWorking(order)) {
+            addViolation(Check.LIFECYCLE, row, "follows the end of order " + order.getOrderId());
+        }
+        answers.recordDeliveredReduction(version, row.event.quantity);
+        exposure.recordReport(
+                version,
+                Report.ofReduction(version.clientOrderId, row.event.quantity),
+                row.event.journalIndex,
+                row.receiveTimeNs);
     }
 
     /** No venue uses these reasons. {@link ArrivalCheck} demands that the replace never arrives. */

@@ -58,7 +58,11 @@ final class ExposureRecorder {
         }
         ExposureChange change = new ExposureChange();
         change.admission = Admission.ofReport(timeNs);
-        long executedQuantity = report.type() == EventType.BUSTED ? -report.quantity() : report.quantity();
+        long executedQuantity = switch (report.type()) {
+            case FILLED -> report.quantity();
+            case BUSTED -> -report.quantity();
+            default -> 0;
+        };
         change.filledNotional = Long.signum(executedQuantity)
                 * context.run().computeNotional(order.symbol, report.quantity(), report.price());
         change.position = order.side == Side.BUY ? executedQuantity : -executedQuantity;

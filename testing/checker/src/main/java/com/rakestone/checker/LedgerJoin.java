@@ -60,6 +60,9 @@ final class LedgerJoin {
     /** Reads the remaining rows, reports what no event delivered, and adds this venue's streams to {@code output}. */
     void completeJoin(JoinOutput output) {
         readUntilReport(null);
+        if (ouchAnswers != null) {
+            ouchAnswers.checkReductions();
+        }
         undeliveredReports.entrySet().removeIf(entry -> isVoidRejection(entry.getKey(), entry.getValue()));
         undeliveredReports.forEach((report, position) -> context.addViolation(
                 Check.LOST_REPORT,
@@ -80,10 +83,20 @@ final class LedgerJoin {
                     // The venue has chosen a limit of its own, which no event has.
                     row.price = request.price;
                 }
+                if (ouchAnswers != null
+                        && request != null
+                        && row.type == VenueRowType.REPLACED
+                        && row.origClientOrderId == row.clientOrderId) {
+                    recordReduction(ouchAnswers, request, row);
+                    continue;
+                }
                 Report report = Report.of(row);
                 if (request != null) {
                     exposure.recordReport(request, report, row.timeNs, row.timeNs);
                     checkFillOrKill(request.order, report, row.timeNs);
+                    if (ouchAnswers != null && row.type == VenueRowType.REPLACED) {
+                        recordReduction(ouchAnswers, request, row);
+                    }
                 }
                 if (ouchAnswers != null && request != null && row.type == VenueRowType.REPLACE_REJECTED) {
                     ouchAnswers.recordVenueRejection(request);
@@ -98,6 +111,14 @@ final class LedgerJoin {
             }
         }
         return null;
+    }
+
+    /** A better price has no event, so only the quantity of a REPLACED row can restate its order. */
+    private void recordReduction(OuchAnswers answers, Request request, VenueRow row) {
+        if (row.quantity < request.quantity) {
+            answers.recordVenueReduction(request, row.quantity);
+            exposure.recordReport(request, Report.ofReduction(row.clientOrderId, row.quantity), row.timeNs, row.timeNs);
+        }
     }
 
     private Delivery classifyDelivery(VenueRow row, @Nullable Request request) {

@@ -7,15 +7,21 @@ import com.rakestone.checker.history.EventRow;
 import com.rakestone.checker.result.Check;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
 
 /**
  * Checks the answers to one strategy's cancels and replaces at one OUCH venue. A cancel arrives without an ID, and a request
- * for an ended order has neither an arrival nor an answer, so the gateway rejects it itself.
+ * for an ended order has neither an arrival nor an answer, so the gateway rejects it itself. The venue can also
+ * lower an order's quantity.
  */
 final class OuchAnswers {
+    private record Reduction(Request version, long quantity) {}
+
     private final StrategyContext context;
+    private final Set<Reduction> venueReductions = new LinkedHashSet<>();
+    private final Set<Reduction> deliveredReductions = new LinkedHashSet<>();
     private final Set<Request> replacesRejectedByVenue = new HashSet<>();
     private final Map<Request, Long> rejectionIndexes = new HashMap<>();
     private final Set<Order> ordersWithRejectedReplace = new HashSet<>();
@@ -25,6 +31,32 @@ final class OuchAnswers {
 
     OuchAnswers(StrategyContext context) {
         this.context = context;
+    }
+
+    void recordVenueReduction(Request version, long quantity) {
+        venueReductions.add(new Reduction(version, quantity));
+    }
+
+    void recordDeliveredReduction(Request version, long quantity) {
+        if (!deliveredReductions.add(new Reduction(version, quantity))) {
+            addViolation(Check.LIFECYCLE, version, "was lowered to " + quantity + " twice");
+        }
+    }
+
+    /** Call it after every event and ledger row. */
+    void checkReductions() {
+        for (Reduction reduction : venueReductions) {
+            if (!deliveredReductions.remove(reduction)) {
+                addViolation(
+                        Check.LOST_REPORT,
+                        reduction.version(),
+                        "was lowered to " + reduction.quantity() + " by the venue, without an event");
+            }
+        }
+        deliveredReductions.forEach(reduction -> addViolation(
+                Check.UNREPORTED_EVENT,
+                reduction.version(),
+                "was lowered to " + reduction.quantity() + " by an event, but not in the ledger"));
     }
 
     void recordVenueRejection(Request replace) {
@@ -91,7 +123,6 @@ final class OuchAnswers {
     }
 
     private void addViolation(Check check, Request request, String problem) {
-        context.addViolation(
-                check, request.clientOrderId, request.action + " of " + request.origClientOrderId + " " + problem);
+        context.addViolation(check, request.clientOrderId, request.action + " " + problem);
     }
 }

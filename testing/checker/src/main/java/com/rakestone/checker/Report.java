@@ -10,17 +10,27 @@ record Report(EventType type, long clientOrderId, long executionId, long quantit
     Report {
         if (!isExecution(type)) {
             executionId = 0;
-            quantity = 0;
             price = 0;
         }
     }
 
+    /** Returns the report that the venue has lowered the total quantity of the live version {@code clientOrderId}. */
+    static Report ofReduction(long clientOrderId, long quantity) {
+        return new Report(EventType.REPLACED, clientOrderId, 0, quantity, 0);
+    }
+
     static Report of(VenueRow row) {
-        return new Report(row.type.getEventType(), row.clientOrderId, row.executionId, row.quantity, row.price);
+        EventType type = row.type.getEventType();
+        return new Report(type, row.clientOrderId, row.executionId, isExecution(type) ? row.quantity : 0, row.price);
     }
 
     static Report of(Event event) {
-        return new Report(event.type, event.clientOrderId, event.executionId, event.quantity, event.price);
+        return new Report(
+                event.type,
+                event.clientOrderId,
+                event.executionId,
+                isExecution(event.type) ? event.quantity : 0,
+                event.price);
     }
 
     static boolean isExecution(EventType type) {

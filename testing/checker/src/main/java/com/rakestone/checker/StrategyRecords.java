@@ -173,7 +173,10 @@ final class StrategyRecords {
     void addVenueRow(VenueRow row, long rowNumber) {
         // The join takes these fields of every other row from the order's request.
         boolean isNew = row.type == VenueRowType.NEW;
-        boolean hasAmounts = isNew || row.type == VenueRowType.REPLACE || Report.isExecution(row.type.getEventType());
+        boolean hasAmounts = isNew
+                || row.type == VenueRowType.REPLACE
+                || row.type == VenueRowType.REPLACED
+                || Report.isExecution(row.type.getEventType());
         ledgersByVenue
                 .computeIfAbsent(row.venue, venue -> new PackedRows(14))
                 .addRow(

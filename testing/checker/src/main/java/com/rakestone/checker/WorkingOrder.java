@@ -7,11 +7,16 @@ import java.util.List;
 final class WorkingOrder {
     private final List<Request> pendingReplaces = new ArrayList<>(0);
     private Request liveVersion;
+
+    /** That of {@link #liveVersion}, unless the venue has lowered it. */
+    private long liveQuantity;
+
     private long filledQuantity;
     private boolean isEnded;
 
     WorkingOrder(Request newRequest) {
         liveVersion = newRequest;
+        liveQuantity = newRequest.quantity;
     }
 
     boolean isEnded() {
@@ -37,14 +42,15 @@ final class WorkingOrder {
             case REPLACED -> {
                 pendingReplaces.remove(request);
                 liveVersion = request;
+                liveQuantity = report.quantity() == 0 ? request.quantity : report.quantity();
             }
             default -> {}
         }
-        isEnded |= filledQuantity >= liveVersion.quantity;
+        isEnded |= filledQuantity >= liveQuantity;
     }
 
     long getOpenQuantity() {
-        long quantity = liveVersion.quantity;
+        long quantity = liveQuantity;
         for (Request replace : pendingReplaces) {
             quantity = Math.max(quantity, replace.quantity);
         }

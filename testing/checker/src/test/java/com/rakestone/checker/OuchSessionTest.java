@@ -6,6 +6,7 @@ import com.rakestone.checker.history.TraceRow;
 import com.rakestone.checker.history.VenueRow;
 import com.rakestone.checker.history.VenueRowType;
 import com.rakestone.checker.result.Check;
+import com.rakestone.protocol.Event;
 import com.rakestone.protocol.sbe.EventType;
 import java.util.List;
 import java.util.Set;
@@ -88,6 +89,24 @@ class OuchSessionTest {
     }
 
     @Test
+    void loweredQuantityNeedsItsOwnEventButABetterPriceDoesNot() {
+        recordRestatement(order.quantity).price--;
+        assertThat(checkWithOuch()).isEmpty();
+
+        recordRestatement(60);
+        assertThat(checkWithOuch()).containsExactly(Check.LOST_REPORT);
+
+        Event event = history.receiveEvent(order, EventType.REPLACED).event;
+        event.quantity = 50;
+        assertThat(checkWithOuch()).containsOnly(Check.LOST_REPORT, Check.UNREPORTED_EVENT);
+
+        event.quantity = 60;
+        history.completeFill(order, 60);
+        history.receiveEvent(sendAmendment(true), EventType.CANCEL_REJECTED);
+        assertThat(checkWithOuch()).isEmpty();
+    }
+
+    @Test
     void secondArrivalOfAnOrderIsReported() {
         history.recordArrival(order);
 
@@ -97,6 +116,13 @@ class OuchSessionTest {
     private TraceRow sendAmendment(boolean isCancel) {
         return history.receiveAck(
                 isCancel ? history.sendCancel(2, order) : history.sendReplace(2, order, 200, order.price));
+    }
+
+    private VenueRow recordRestatement(long quantity) {
+        VenueRow row = history.recordRow(order, VenueRowType.REPLACED);
+        row.origClientOrderId = order.clientOrderId;
+        row.quantity = quantity;
+        return row;
     }
 
     private void completeCancel(TraceRow cancel) {

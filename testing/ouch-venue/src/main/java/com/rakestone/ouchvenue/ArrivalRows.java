@@ -8,7 +8,8 @@ import com.rakestone.venue.ledger.LedgerField;
 import com.rakestone.venue.ledger.LedgerRow;
 import com.rakestone.venue.ledger.LedgerRowType;
 import com.rakestone.venue.market.VenueState;
-import java.util.List;
+import java.util.Map;
+import org.agrona.collections.Int2IntHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Translates requests into ledger rows. */
@@ -19,33 +20,32 @@ final class ArrivalRows {
     private static final OrderInstructions POST_ONLY =
             OrderInstructions.NONE.withFlag(OrderInstructions.Field.POST_ONLY, true);
 
+    private static final int UNKNOWN_GROUP = -1;
+
     private final VenueState state;
     private final OrderTable orders;
     private final Listings listings;
     private final TradingSchedule schedule;
-    private final int[] ledgerAccountIds;
+    private final Int2IntHashMap accountIdsByGroupId = new Int2IntHashMap(UNKNOWN_GROUP);
 
-    ArrivalRows(List<String> ledgerAccounts, VenueState state, Listings listings, TradingSchedule schedule) {
+    ArrivalRows(Map<String, Integer> groupIdsByAccount, VenueState state, Listings listings, TradingSchedule schedule) {
         this.state = state;
         this.listings = listings;
         this.schedule = schedule;
         orders = state.getBook().getOrders();
-        ledgerAccountIds = ledgerAccounts.stream()
-                .mapToInt(state.getLedger()::internAccount)
-                .toArray();
+        groupIdsByAccount.forEach((account, groupId) ->
+                accountIdsByGroupId.put((int) groupId, state.getLedger().internAccount(account)));
     }
 
     /** An invalid side is a sell, because the book needs a side until the order's rejection. */
     LedgerRow beginEnterRow(OuchAccount account, Request request) {
-        int groupIndex = (int) request.options.getValue(Appendage.GROUP_ID, 0) - 1;
-        boolean isKnownGroup = groupIndex >= 0 && groupIndex < ledgerAccountIds.length;
+        int accountId = accountIdsByGroupId.get((int) request.options.getValue(Appendage.GROUP_ID, 0));
         Side side =
                 request.side == 'B' ? Side.BUY : RejectCodes.isOneOf(request.side, "TE") ? Side.SELL_SHORT : Side.SELL;
         return beginRow(account, request)
                 .setField(LedgerField.ORDER_ID, request.clOrdId.clientOrderId)
                 .setField(
-                        LedgerField.ACCOUNT_ID,
-                        isKnownGroup ? ledgerAccountIds[groupIndex] : account.defaultLedgerAccountId)
+                        LedgerField.ACCOUNT_ID, accountId == UNKNOWN_GROUP ? account.defaultLedgerAccountId : accountId)
                 .setField(LedgerField.SYMBOL_ID, listings.internSymbol(request.symbol))
                 .setField(LedgerField.SIDE, side.value())
                 .setInstructions(
@@ -71,7 +71,9 @@ final class ArrivalRows {
     private LedgerRow beginRow(OuchAccount account, Request request) {
         LedgerRow row = state.beginRow(account.sessionId, NO_EPOCH)
                 .setField(LedgerField.REQUEST_NUMBER, request.userRefNum)
-                .setField(LedgerField.TRADING_DAY, schedule.getTradingDay())
+                .setField(
+                        LedgerField.TRADING_DAY,
+                        request.tradingDay == 0 ? schedule.getTradingDay() : request.tradingDay)
                 .setField(LedgerField.QUANTITY, request.type == Request.MASS_CANCEL ? 0 : request.quantity);
         if (request.type == Request.ENTER || request.type == Request.REPLACE) {
             row.setField(LedgerField.STRATEGY_ID, request.clOrdId.strategyId)

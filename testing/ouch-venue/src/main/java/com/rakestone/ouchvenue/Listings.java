@@ -23,9 +23,12 @@ final class Listings {
         this.ledger = ledger;
     }
 
+    /** The ledger has the units of the wire, so a symbol with another scale is not listed. */
     void replaceAll(List<SymbolDefinition> symbols) {
         definitions.clear();
-        symbols.forEach(symbol -> definitions.put(ledger.internSymbol(symbol.symbol()), symbol));
+        symbols.stream()
+                .filter(symbol -> symbol.getScale().isDefault())
+                .forEach(symbol -> definitions.put(ledger.internSymbol(symbol.symbol()), symbol));
     }
 
     @Nullable

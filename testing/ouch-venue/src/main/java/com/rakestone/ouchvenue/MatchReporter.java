@@ -1,5 +1,6 @@
 package com.rakestone.ouchvenue;
 
+import com.rakestone.config.OuchSwitches;
 import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.venue.book.OrderTable;
 import com.rakestone.venue.ledger.LedgerRow;

@@ -1,5 +1,6 @@
 package com.rakestone.ouchvenue;
 
+import com.rakestone.config.OuchSwitches;
 import com.rakestone.protocol.reference.SymbolDefinition;
 import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.storage.disk.Disk;
@@ -47,6 +48,7 @@ public final class OuchExchange implements AutoCloseable {
      */
     public OuchExchange(
             OuchVenueOptions options, Disk disk, NanoClock clock, RandomGenerator random, long startUnixTimeNs) {
+        options.checkSwitches();
         this.options = options;
         this.clock = clock;
         long nowNs = clock.nanoTime();
@@ -73,7 +75,7 @@ public final class OuchExchange implements AutoCloseable {
                     options.ouchSwitches(), sampler, market, state.getBook().getOrders(), sessionState, writer, editor);
             MatchReporter reporter =
                     new MatchReporter(options, sampler, state, sessionState.directory, writer, editor, events);
-            ArrivalRows arrivals = new ArrivalRows(options.ledgerAccounts(), state, listings, schedule);
+            ArrivalRows arrivals = new ArrivalRows(options.groupIdsByAccount(), state, listings, schedule);
             handler = new RequestHandler(
                     state,
                     market,
@@ -178,8 +180,10 @@ public final class OuchExchange implements AutoCloseable {
         ledger.close();
     }
 
-    void processMessage(OuchAccount account, ByteBuffer message, long arrivalTimeNs) throws MalformedInputException {
+    void processMessage(OuchAccount account, int tradingDay, ByteBuffer message, long arrivalTimeNs)
+            throws MalformedInputException {
         request.decode(message);
+        request.tradingDay = tradingDay;
         setTime(arrivalTimeNs);
         handler.processRequest(account, request, arrivalTimeNs);
     }

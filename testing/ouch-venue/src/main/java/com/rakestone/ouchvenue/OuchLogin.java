@@ -4,12 +4,16 @@ import com.rakestone.venue.ledger.Ledger;
 import com.rakestone.venue.ledger.LedgerReader;
 import java.nio.ByteBuffer;
 import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** One accepted login: the requests of one connection, and its position in the account's reports. */
 public final class OuchLogin implements AutoCloseable {
     /** Bounds the work of one read from the ledger, which also has the other accounts' reports. */
     private static final int MAX_SCAN_COUNT = 4096;
+
+    private static final Pattern DAY_ANNOUNCEMENT = Pattern.compile("trading day ([0-9]{8})");
 
     final OuchAccount account;
 
@@ -23,6 +27,7 @@ public final class OuchLogin implements AutoCloseable {
     private long readerSequence;
 
     private long nextSequence;
+    private int tradingDay;
     private boolean isClosed;
 
     OuchLogin(OuchExchange exchange, Ledger ledger, OuchAccount account, long requestedSequence, Runnable listener) {
@@ -48,7 +53,15 @@ public final class OuchLogin implements AutoCloseable {
      */
     public void processMessage(ByteBuffer message, long arrivalTimeNs) throws MalformedInputException {
         if (!isClosed && !log.isEnded()) {
-            exchange.processMessage(account, message, arrivalTimeNs);
+            exchange.processMessage(account, tradingDay, message, arrivalTimeNs);
+        }
+    }
+
+    /** The text of a Debug packet can state the trading day of the following orders, which affects only their ledger rows. */
+    public void processDebugText(CharSequence text) {
+        Matcher matcher = DAY_ANNOUNCEMENT.matcher(text);
+        if (matcher.matches()) {
+            tradingDay = Integer.parseInt(matcher.group(1));
         }
     }
 

@@ -67,6 +67,11 @@ public final class OuchVenueAgent implements TradingAgent {
         commands.add(command);
     }
 
+    /** Only the agent's thread may call this. */
+    public boolean hasLogin(int sessionId, String host) {
+        return connections.stream().anyMatch(connection -> connection.hasLogin(sessionId, host));
+    }
+
     @Override
     public void updateSymbols(List<SymbolDefinition> symbols) {
         List<SymbolDefinition> copy = List.copyOf(symbols);

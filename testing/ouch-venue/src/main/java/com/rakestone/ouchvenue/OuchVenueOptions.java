@@ -1,25 +1,31 @@
 package com.rakestone.ouchvenue;
 
+import com.rakestone.config.ClusterConfiguration;
+import com.rakestone.config.InvalidInputException;
+import com.rakestone.config.OuchSwitches;
+import com.rakestone.config.VenueConfiguration;
 import com.rakestone.config.VenueSwitches;
 import com.rakestone.protocol.Names;
 import com.rakestone.venue.VenueSizes;
 import com.rakestone.venue.ledger.LedgerHeader;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * The settings of an OUCH venue.
  *
  * @param firstTradingDay the day, as YYYYMMDD, that a venue with an empty ledger opens
- * @param ledgerAccounts the ledger's account for each Group ID, from 1
+ * @param groupIdsByAccount by which the ledger finds the account of an order
  */
 public record OuchVenueOptions(
         LedgerHeader ledgerHeader,
         int firstTradingDay,
         List<Credentials> credentials,
-        List<String> ledgerAccounts,
+        Map<String, Integer> groupIdsByAccount,
         VenueSwitches venueSwitches,
-        OuchSwitches ouchSwitches,
         VenueSizes sizes) {
 
     /** The login of one OUCH account, which is the ledger's session {@code sessionId}. */
@@ -45,8 +51,8 @@ public record OuchVenueOptions(
 
     public OuchVenueOptions {
         credentials = List.copyOf(credentials);
-        ledgerAccounts = List.copyOf(ledgerAccounts);
-        ledgerAccounts.forEach(account -> Names.requireValid("account", account));
+        groupIdsByAccount = Collections.unmodifiableMap(new TreeMap<>(groupIdsByAccount));
+        groupIdsByAccount.keySet().forEach(account -> Names.requireValid("account", account));
         requireValid(
                 credentials.stream().map(Credentials::sessionId).distinct().count() == credentials.size()
                         && credentials.stream()
@@ -55,15 +61,45 @@ public record OuchVenueOptions(
                                         .count()
                                 == credentials.size(),
                 "each of the credentials must have its own sessionId and username");
+    }
+
+    /** Takes the logins, the accounts and the switches of the venue called {@code venueName}. */
+    public static OuchVenueOptions create(
+            ClusterConfiguration configuration, String venueName, int firstTradingDay, VenueSizes sizes) {
+        VenueConfiguration venue = configuration.getVenue(venueName);
+        return new OuchVenueOptions(
+                new LedgerHeader(configuration.clusterId(), venue.id(), venueName),
+                firstTradingDay,
+                configuration.sessions().stream()
+                        .filter(session -> session.venue().equals(venueName))
+                        .map(session -> new Credentials(
+                                session.id(),
+                                session.getOuch().username(),
+                                session.getOuch().loadPassword()))
+                        .toList(),
+                venue.getOuch().getGroupIdsByAccount(),
+                venue.simulator(),
+                sizes);
+    }
+
+    public OuchVenueOptions withSwitches(VenueSwitches switches) {
+        return new OuchVenueOptions(ledgerHeader, firstTradingDay, credentials, groupIdsByAccount, switches, sizes);
+    }
+
+    void checkSwitches() {
         requireValid(venueSwitches.reportLatencyUs() == 0, "an OUCH venue needs report_latency_us = 0");
         requireValid(
                 venueSwitches.fillBeforeAcceptProbability() == 0,
                 "an OUCH venue needs fill_before_accept_probability = 0");
     }
 
+    OuchSwitches ouchSwitches() {
+        return venueSwitches.getOuch();
+    }
+
     private static void requireValid(boolean isValid, String problem) {
         if (!isValid) {
-            throw new IllegalArgumentException(problem);
+            throw new InvalidInputException(problem);
         }
     }
 }

@@ -23,6 +23,9 @@ final class Request {
     /** The order that a replace, cancel or modify names. */
     long targetUserRefNum;
 
+    /** The day that the connection has announced, or 0. */
+    int tradingDay;
+
     byte side;
     long quantity;
     long symbol;

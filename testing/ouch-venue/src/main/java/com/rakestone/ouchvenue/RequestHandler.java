@@ -104,6 +104,15 @@ final class RequestHandler {
     }
 
     private void enterOrder(OuchAccount account, Request request, int throttleCode) {
+        if (request.quantity == 0 && request.clOrdId.strategyId == 0) {
+            // It only consumes its number, and is no strategy's order.
+            arrivals.recordDiscarded(account, request, null, Reason.VENUE_REJECTED);
+            writer.writeRejected(
+                    account.sessionId,
+                    request,
+                    RejectCodes.checkEnter(request, listings.findDefinition(listings.internSymbol(request.symbol))));
+            return;
+        }
         LedgerRow row = arrivals.beginEnterRow(account, request);
         int rejectCode =
                 schedule.getPhase() == TradingSchedule.Phase.OPEN ? throttleCode : RejectCodes.DESTINATION_CLOSED;

@@ -2,6 +2,7 @@ package com.rakestone.ouchvenue;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import com.rakestone.config.OuchSwitches;
 import com.rakestone.transport.ListeningPoller;
 import com.rakestone.transport.Poller;
 import com.rakestone.transport.Socket;
@@ -149,6 +150,13 @@ final class SoupConnection {
         return isActive;
     }
 
+    boolean hasLogin(int sessionId, String host) {
+        return login != null
+                && !login.isClosed()
+                && login.account.sessionId == sessionId
+                && socket.getRemoteHost().equals(host);
+    }
+
     boolean isClosed() {
         return isClosed;
     }
@@ -195,6 +203,8 @@ final class SoupConnection {
             login.processMessage(payload, nowNs);
         } else if (login == null && type == 'L' && payload.remaining() == LOGIN_PAYLOAD_LENGTH) {
             processLogin(ISO_8859_1.decode(payload).toString());
+        } else if (login != null && type == '+') {
+            login.processDebugText(ISO_8859_1.decode(payload));
         } else if (type == 'O' && !payload.hasRemaining()) {
             close();
         } else if (type != '+' && (type != 'R' || payload.hasRemaining())) {

@@ -13,6 +13,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 
 import com.rakestone.venue.ledger.LedgerReader;
 import com.rakestone.venue.ledger.LedgerRow;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -83,6 +84,27 @@ class OrderRulesTest {
                 .containsExactly("M 3 B 500");
         assertThat(client.exchangeMessages(encodeReplace(3, 4, 100, -1), encodeCancel(4, 0)))
                 .containsExactly("U 3 4 0 D");
+    }
+
+    @Test
+    void debugPacketSetsTheTradingDayOfLaterOrdersOfItsConnection() {
+        client.exchangeMessages(encodeRestingBuy(1));
+        client.sendBytes(Requests.encodePacket('+', "trading day 20270112".getBytes(StandardCharsets.US_ASCII)));
+        client.exchangeMessages(encodeRestingBuy(2), encodeCancel(1, 0));
+        venue.logIn().exchangeMessages(encodeRestingBuy(3));
+
+        List<String> rows = new ArrayList<>();
+        venue.forEachRow(row -> rows.add(row.getType() + " " + row.getTradingDay()));
+        assertThat(rows).containsSubsequence("NEW 20270111", "NEW 20270112", "CANCELED 20270111", "NEW 20270111");
+    }
+
+    @Test
+    void orderWithoutQuantityOrStrategyConsumesItsNumberButIsNoArrival() {
+        byte[] order = encodeEnter(4, 'B', 0, 0, '0', "");
+        order[31] = ' ';
+
+        assertThat(client.exchangeMessages(order, encodeQuery())).containsExactly("J 4 0x13", "Q 5");
+        assertThat(venue.readOrderRows()).containsExactly("DISCARDED 0 4 0 0");
     }
 
     @Test

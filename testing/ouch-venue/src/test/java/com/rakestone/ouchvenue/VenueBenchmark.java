@@ -14,9 +14,7 @@ import com.rakestone.venue.VenueSizes;
 import com.sun.management.ThreadMXBean;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
@@ -96,10 +94,7 @@ final class VenueBenchmark {
     }
 
     private void startVenue(Path directory, int sessionCount, int workingCount) throws IOException {
-        InetSocketAddress address;
-        try (ServerSocket reserved = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            address = (InetSocketAddress) reserved.getLocalSocketAddress();
-        }
+        InetSocketAddress address = OuchWarmUp.findFreeAddress();
         agent = new OuchVenueAgent(
                 VenueFixture.createOptions(VenueSizes.DEFAULTS, sessionCount, "idle_timeout_ms=600000"),
                 address,

@@ -21,7 +21,6 @@ import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.agrona.concurrent.CachedNanoClock;
@@ -58,20 +57,17 @@ final class VenueFixture {
 
     /** A switch with the prefix {@code venue.} is one of {@link VenueSwitches}. Account N has the username UN. */
     static OuchVenueOptions createOptions(VenueSizes sizes, int accountCount, String... switches) {
-        Map<Boolean, List<String>> assignments = Stream.concat(
-                        Stream.of("venue.background_orders_per_second=0"), Stream.of(switches))
-                .collect(Collectors.partitioningBy(
-                        text -> text.startsWith("venue."),
-                        Collectors.mapping(text -> text.replace("venue.", ""), Collectors.toList())));
+        List<String> assignments = Stream.concat(Stream.of("venue.background_orders_per_second=0"), Stream.of(switches))
+                .map(text -> text.startsWith("venue.") ? text.replace("venue.", "") : "ouch." + text)
+                .toList();
         return new OuchVenueOptions(
                 new LedgerHeader(7, 3, "ALPHA"),
                 TRADING_DAY,
                 IntStream.rangeClosed(1, accountCount)
                         .mapToObj(id -> new OuchVenueOptions.Credentials(id, "U" + id, "secret"))
                         .toList(),
-                List.of("FUND", "DESK"),
-                VenueSwitches.DEFAULTS.withOverrides(assignments.get(true)),
-                OuchSwitches.DEFAULTS.withOverrides(assignments.get(false)),
+                Map.of("FUND", 1, "DESK", 2),
+                VenueSwitches.DEFAULTS.withOverrides(assignments),
                 sizes);
     }
 

@@ -23,6 +23,7 @@ import com.rakestone.simulation.cluster.SimulatedCluster;
 import com.rakestone.simulation.fault.Choices;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
@@ -246,7 +247,8 @@ public final class RandomOptions {
                 false,
                 false,
                 true,
-                FixAcceptorName.QUICKFIXJ);
+                FixAcceptorName.QUICKFIXJ,
+                Optional.empty());
     }
 
     private static long drawLatencyNs(RandomGenerator random) {

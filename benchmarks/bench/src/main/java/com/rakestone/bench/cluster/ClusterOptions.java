@@ -87,7 +87,7 @@ public record ClusterOptions(
                         .map(strategy -> new StrategyConfiguration(strategy.id(), strategy.accounts()))
                         .toList())
                 .addOverrides(overrides);
-        venueProtocol.withFixDefaults(sessions.listThrottleOverrides()).configureBuilder(builder);
+        venueProtocol.withDefaults(sessions.listThrottleOverrides()).configureBuilder(builder);
         Map<String, Integer> groupIdsByAccount = Map.of();
         if (layout == Layout.PER_ACCOUNT) {
             int count = groupCount == 0 ? DEFAULT_ACCOUNT_GROUP_COUNT : groupCount;

@@ -24,7 +24,7 @@ public record SessionOptions(int totalCount, int throttle) {
         Ranges.requireInRange("--session-throttle", throttle, 0, MAX_THROTTLE);
     }
 
-    /** Returns the assignment for both a venue's switches, which enforce the throttle, and its {@code fix} table. */
+    /** Returns the assignment for both a venue's switches, which enforce the throttle, and its {@code fix} or {@code ouch} table. */
     public List<String> listThrottleOverrides() {
         return throttle == 0 ? List.of() : List.of("max_requests_per_second=" + throttle);
     }

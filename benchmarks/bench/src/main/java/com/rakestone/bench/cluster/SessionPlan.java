@@ -2,6 +2,7 @@ package com.rakestone.bench.cluster;
 
 import com.rakestone.bench.spool.TraceSummary;
 import com.rakestone.bench.support.Partitions;
+import com.rakestone.config.VenueProtocolName;
 import com.rakestone.supervisor.VenueProtocolOptions;
 import java.util.List;
 import java.util.Map;
@@ -58,7 +59,10 @@ final class SessionPlan {
 
     private int countDefaultSessions(TraceSummary.Venue venue) {
         long venueRate = venue.requestCount() / trace.countSeconds();
-        return protocol.isFix() ? protocol.resolveFixSessionCount(1 + venueRate / RATE_PER_FIX_SESSION) : 1;
+        // OUCH gets as many sessions as FIX, so that the two are measured alike.
+        return protocol.protocol() == VenueProtocolName.SIMULATED
+                ? 1
+                : protocol.resolveFixSessionCount(1 + venueRate / RATE_PER_FIX_SESSION);
     }
 
     /** A trace may omit the account of a cancel, so the venue's requests are divided as its orders are. */

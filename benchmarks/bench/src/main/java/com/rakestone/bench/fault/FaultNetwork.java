@@ -145,7 +145,11 @@ final class FaultNetwork implements AutoCloseable {
 
     private static Withholding createWithholding(ClusterConfiguration configuration, VenueConfiguration venue) {
         return new Withholding(
-                venue.isFix() ? Framing.FIX : Framing.ofFrameTypes(FaultNetwork::isVenueRequest),
+                switch (venue.protocol()) {
+                    case SIMULATED -> Framing.ofFrameTypes(FaultNetwork::isVenueRequest);
+                    case FIX -> Framing.FIX;
+                    case OUCH -> Framing.OUCH;
+                },
                 createTermination(configuration, venue));
     }
 

@@ -1,6 +1,7 @@
 package com.rakestone.bench.proxy;
 
 import com.rakestone.fixvenue.FixFrames;
+import com.rakestone.ouchvenue.OuchFrames;
 import com.rakestone.protocol.Frame;
 import java.util.function.IntPredicate;
 import org.agrona.DirectBuffer;
@@ -17,6 +18,20 @@ public interface Framing {
         @Override
         public boolean isWithholdable(DirectBuffer buffer, int offset) {
             return FixFrames.isRequest(buffer, offset);
+        }
+    };
+
+    /** Withholds OUCH requests, and the Debug packets that belong to them. */
+    Framing OUCH = new Framing() {
+        @Override
+        public int getFrameLength(DirectBuffer buffer, int offset, int limit) {
+            return OuchFrames.getPacketLength(buffer, offset, limit);
+        }
+
+        @Override
+        public boolean isWithholdable(DirectBuffer buffer, int offset) {
+            int type = OuchFrames.getPacketType(buffer, offset);
+            return type == 'U' || type == '+';
         }
     };
 

@@ -5,7 +5,7 @@ import com.rakestone.checker.history.RunMetadata;
 import com.rakestone.checker.result.SessionActivity;
 import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.config.SessionConfiguration;
-import com.rakestone.config.VenueConfiguration;
+import com.rakestone.config.VenueProtocolName;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -16,8 +16,8 @@ import java.util.stream.Collectors;
  * The keys of report.json that describe the cluster and its epochs.
  *
  * @param fileSystem the type of the file system that holds the journals
- * @param epochChanges the epochs whose first venue logon was during the run, summed over the groups. A FIX logon
- *     has no epoch, so with FIX venues it is how far the gateways' own epochs rose.
+ * @param epochChanges the epochs whose first venue logon was during the run, summed over the groups. A FIX or OUCH logon
+ *     has no epoch, so with those venues it is how far the gateways' own epochs rose.
  */
 record ClusterReport(
         String durability,
@@ -40,7 +40,7 @@ record ClusterReport(
                 configuration.groups().size(),
                 Runtime.getRuntime().availableProcessors(),
                 Io.call(() -> Files.getFileStore(dataDirectory)).type(),
-                configuration.venues().stream().anyMatch(VenueConfiguration::isFix)
+                configuration.venues().stream().anyMatch(venue -> venue.protocol() != VenueProtocolName.SIMULATED)
                         ? observations.epochIncrease()
                         : configuration.groups().stream()
                                 .mapToLong(group ->

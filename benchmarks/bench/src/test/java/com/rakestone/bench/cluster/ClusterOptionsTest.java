@@ -120,7 +120,7 @@ class ClusterOptionsTest {
                         Durability.DISK,
                         List.of(),
                         List.of(),
-                        new VenueProtocolOptions(protocol, List.of(), 0, false),
+                        new VenueProtocolOptions(protocol, List.of(), List.of(), 0, false),
                         sessions,
                         List.of(),
                         List.of())

@@ -4,9 +4,12 @@ import com.rakestone.config.Address;
 import com.rakestone.config.FixAcceptorName;
 import com.rakestone.config.InvalidInputException;
 import com.rakestone.config.VenueConfiguration;
+import com.rakestone.config.VenueProtocolName;
 import com.rakestone.fixvenue.FixVenueOptions;
 import com.rakestone.fixvenue.FixVenueProcess;
 import com.rakestone.fixvenue.FixWarmUp;
+import com.rakestone.ouchvenue.OuchVenueProcess;
+import com.rakestone.ouchvenue.OuchWarmUp;
 import com.rakestone.venue.VenueProcess;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -41,13 +44,17 @@ public final class VenueCommand extends NodeCommand {
         return configuration.get().getVenue(requireVenueName()).address();
     }
 
-    /** A FIX venue's warm-up uses the real sessions' IDs, so it cannot run after the start. */
+    /** A FIX venue's warm-up uses the real sessions' IDs, so it cannot run after the start. An OUCH venue's follows the same rule. */
     @Override
     CompletableFuture<@Nullable Void> startWarmUp(Duration duration, BooleanSupplier isSuspended) {
-        if (!configuration.get().getVenue(requireVenueName()).isFix()) {
+        VenueProtocolName protocol =
+                configuration.get().getVenue(requireVenueName()).protocol();
+        if (protocol == VenueProtocolName.SIMULATED) {
             return super.startWarmUp(duration, isSuspended);
         }
-        if (isWarmUpFirst) {
+        if (isWarmUpFirst && protocol == VenueProtocolName.OUCH) {
+            OuchWarmUp.run(configuration.get(), requireVenueName(), duration);
+        } else if (isWarmUpFirst) {
             FixWarmUp.run(configuration.get(), createFixOptions(), duration);
         }
         return CompletableFuture.completedFuture(null);
@@ -62,7 +69,9 @@ public final class VenueCommand extends NodeCommand {
         if (fixAcceptor != null) {
             throw new InvalidInputException("--fix-acceptor needs a FIX venue, but " + venueName + " is not one");
         }
-        VenueProcess venue = VenueProcess.start(configuration.get(), requireVenueName());
+        VenueProcess venue = configuration.get().getVenue(requireVenueName()).isOuch()
+                ? OuchVenueProcess.start(configuration.get(), requireVenueName())
+                : VenueProcess.start(configuration.get(), requireVenueName());
         return new RunningNode(() -> {}, () -> false, venue::awaitTermination, venue::close);
     }
 

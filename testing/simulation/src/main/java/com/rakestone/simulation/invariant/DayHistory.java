@@ -54,6 +54,7 @@ record DayHistory(
             initialOverrides.addAll(versions.get(0).limits().overrides());
             limitChanges.addAll(versions.subList(1, versions.size()));
         }
+        metadata.ouchVenues(configuration.listOuchVenueNames());
         if (configuration.deriveLayout() == Layout.PER_VENUE) {
             metadata.groupByVenue(configuration.sessions().stream()
                     .collect(Collectors.toMap(

@@ -25,7 +25,7 @@ public enum LedgerRowType {
     STARTED(17),
     /** A direct cancel blocked the session's orders, until a logon confirms this report. */
     BLOCKED(18, EventType.SESSION_DOWN),
-    /** A repeated request or, with the reason TOO_LATE, another that got no answer. It had no effect, and is not an arrival. */
+    /** A repeated request or, if the row has a reason, another that had no effect on any order. It is not an arrival. */
     DISCARDED(19);
 
     private static final LedgerRowType[] TYPES_IN_CODE_ORDER = values();

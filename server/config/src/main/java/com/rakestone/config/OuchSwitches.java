@@ -1,12 +1,11 @@
-package com.rakestone.ouchvenue;
+package com.rakestone.config;
 
 import com.rakestone.config.toml.Default;
 import com.rakestone.config.toml.Range;
 import com.rakestone.config.toml.Toml;
-import java.util.List;
 
 /**
- * The behaviour of an OUCH venue, beyond its {@link VenueSwitches}. The module's README describes each key. The rare reports
+ * The behaviour of an OUCH venue, beyond its {@link VenueSwitches}. testing/ouch-venue/README.md describes each key. The rare reports
  * are off by default, because a latency measurement would attribute them to the gateway. Turn them on to test an adapter
  * (journal/ouch-venue.md).
  */
@@ -32,10 +31,5 @@ public record OuchSwitches(
         MIRROR,
         EVICT,
         REFUSE
-    }
-
-    /** Returns a copy with each {@code key=value} assignment applied. */
-    public OuchSwitches withOverrides(List<String> assignments) {
-        return Toml.applyOverrides(this, OuchSwitches.class, assignments);
     }
 }
