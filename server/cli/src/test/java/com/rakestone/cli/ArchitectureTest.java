@@ -40,7 +40,7 @@ class ArchitectureTest {
             venue, protocol transport storage config
             ouchvenue, protocol transport storage config venue
             fixvenue, protocol transport storage config venue
-            gateway, protocol transport storage replication engine eventstore config admin
+            gateway, protocol transport fix storage replication engine eventstore config admin
             warmup,      protocol transport storage replication engine eventstore client config venue gateway
             audit, protocol storage engine eventstore config venue.ledger
             checker, protocol config venue.ledger
