@@ -64,10 +64,7 @@ public final class FixOrderId {
 
     /** Writes {@value #LENGTH} bytes. {@code tradingDay} has the form YYYYMMDD. */
     public static void encode(byte[] bytes, int offset, int tradingDay, int strategyId, long clientOrderId) {
-        int dayIndex = Math.floorMod(tradingDay / 10_000 - FIRST_YEAR, YEAR_COUNT) * DAYS_PER_YEAR
-                + (tradingDay / 100 % 100 - 1) * DAYS_PER_MONTH
-                + (tradingDay % 100 - 1);
-        long prefix = (long) dayIndex << Short.SIZE | strategyId;
+        long prefix = computePrefix(tradingDay, strategyId);
         int high = (int) ((clientOrderId >>> 1) / (WORD_RADIX / 2));
         long low = clientOrderId - high * WORD_RADIX;
         // Each store overwrites the unused end of the previous one.
@@ -75,6 +72,13 @@ public final class FixOrderId {
         LittleEndian.putLong(
                 bytes, offset + PREFIX_LENGTH, formatWord(high) >>> (Byte.SIZE * (Long.BYTES - HIGH_LENGTH)));
         LittleEndian.putLong(bytes, offset + LOW_WORD_INDEX, formatWord(low));
+    }
+
+    static long computePrefix(int tradingDay, int strategyId) {
+        int dayIndex = Math.floorMod(tradingDay / 10_000 - FIRST_YEAR, YEAR_COUNT) * DAYS_PER_YEAR
+                + (tradingDay / 100 % 100 - 1) * DAYS_PER_MONTH
+                + (tradingDay % 100 - 1);
+        return (long) dayIndex << Short.SIZE | strategyId;
     }
 
     /** Returns false, and keeps the previous ID, unless {@code text} is an ID that {@link #encode} can write. */
@@ -86,11 +90,16 @@ public final class FixOrderId {
         long high = parseWord(getWord(text, PREFIX_LENGTH), HIGH_LENGTH);
         long low = parseWord(getWord(text, LOW_WORD_INDEX), Long.BYTES);
         long id = high * WORD_RADIX + low;
+        if ((prefix | high | low) < 0 || high > MAX_HIGH_WORD || (high == MAX_HIGH_WORD && id >= 0)) {
+            return false;
+        }
+        return trySetId(prefix, id);
+    }
+
+    /** Returns false, and keeps the previous ID, unless {@link #computePrefix} can return {@code prefix}. */
+    boolean trySetId(long prefix, long id) {
         int dayIndex = (int) (prefix >> Short.SIZE);
-        if ((prefix | high | low) < 0
-                || high > MAX_HIGH_WORD
-                || (high == MAX_HIGH_WORD && id >= 0)
-                || dayIndex >= YEAR_COUNT * DAYS_PER_YEAR) {
+        if (dayIndex >= YEAR_COUNT * DAYS_PER_YEAR) {
             return false;
         }
         tradingDay = (FIRST_YEAR + dayIndex / DAYS_PER_YEAR) * 10_000

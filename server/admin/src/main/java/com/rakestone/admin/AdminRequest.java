@@ -119,8 +119,17 @@ public sealed interface AdminRequest {
     /** Makes one replica refuse revoked admin keys until it restarts, even if it cannot receive the journal. */
     record AnnounceRevocations(List<Command.RevokeKeys> revocations) implements AdminRequest {}
 
-    /** Makes one replica read from its file the FIX sessions that it has started without. */
-    record LoadSessions() implements AdminRequest {}
+    /** Makes one replica read the FIX settings in its file. The reply's message lists the sessions that differ. */
+    record LoadSessions(Mode mode) implements AdminRequest {
+        public enum Mode {
+            /** Loads the sessions that the replica does not run yet. */
+            ADD,
+            /** Changes nothing, and is refused if {@link #CHANGE} would be. */
+            CHECK,
+            /** Each running session whose settings differ logs out, and logs on with the new ones. */
+            CHANGE
+        }
+    }
 
     /** Makes one replica archive its committed entries. It answers UNKNOWN until {@code index} is archived. */
     record ArchiveJournal(long index) implements AdminRequest {}

@@ -30,6 +30,8 @@ import java.util.stream.Stream;
  *     is proportional to its number (journal/fix-adapter.md)
  * @param maxResendMessages the longest range of a ResendRequest; a refusal shortens it
  * @param sendOrderId whether cancels, replaces and status requests have the venue's OrderID, which the state machine then stores
+ * @param shortClientOrderIds whether ClOrdIDs have 16 characters in both letter cases, instead of 19 in upper case
+ * @param omittedFields for a venue that rejects a field which it does not define
  * @param massCancelScopes the OrderMassCancelRequests that affect only the orders of their own session
  * @param massCancelTags constant fields of an OrderMassCancelRequest
  * @param reportTimeoutMs how long a request that the venue has received may stay unanswered before its order is canceled
@@ -64,6 +66,8 @@ public record FixVenueSettings(
         @Default("10_000") int maxGapFillNumber,
         @Default("10_000") @Range(min = 1, max = 1_000_000) int maxResendMessages,
         @Default("false") boolean sendOrderId,
+        @Default("false") boolean shortClientOrderIds,
+        @Default("[]") List<OptionalField> omittedFields,
         @Default("[]") List<MassCancelScope> massCancelScopes,
         @Default("[]") List<String> massCancelTags,
         @Default("2000") @Range(min = 200, max = 600_000) int reportTimeoutMs,
@@ -174,6 +178,13 @@ public record FixVenueSettings(
         GAP_FILL
     }
 
+    public enum OptionalField {
+        ACCOUNT,
+        HANDLING_INSTRUCTION,
+        /** OrderQty in an OrderCancelRequest. */
+        CANCEL_QUANTITY
+    }
+
     public enum MassCancelScope {
         /** MassCancelRequestType 7. */
         SESSION,
@@ -208,6 +219,11 @@ public record FixVenueSettings(
 
     public boolean hasOrderTag(int tag) {
         return hasTag(orderTags, tag);
+    }
+
+    /** Returns whether the venue gets each order's own account. Otherwise the Account of a report says nothing about it. */
+    public boolean sendsAccounts() {
+        return !hasOrderTag(1) && !omittedFields.contains(OptionalField.ACCOUNT);
     }
 
     /** Returns whether a constant field or one of an order's three tags is sent as {@code tag}. */

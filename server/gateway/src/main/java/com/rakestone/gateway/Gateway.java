@@ -1,5 +1,6 @@
 package com.rakestone.gateway;
 
+import com.rakestone.admin.AdminRequest.LoadSessions;
 import com.rakestone.config.InvalidInputException;
 import com.rakestone.config.NodeTls;
 import com.rakestone.config.ReplicaConfiguration;
@@ -307,7 +308,7 @@ public final class Gateway implements AutoCloseable {
                 identity.replicaId(),
                 identity.secret(),
                 environment.initialData(),
-                this::loadAddedSessions,
+                this::loadSessions,
                 options.state().heap(),
                 options.replica().versions().max());
         AdminAgent agent = new AdminAgent(getTransport(Stage.ADMIN), adminOptions, control, directory);
@@ -319,11 +320,13 @@ public final class Gateway implements AutoCloseable {
         return agent;
     }
 
-    /** A process without a FIX session has started no watchdog. */
-    private void loadAddedSessions() {
-        if (!fixSessionIds.isEmpty()) {
-            fixSessionIds.addAllAbsent(environment.venueProtocols().loadAddedSessions());
+    private List<Integer> loadSessions(LoadSessions.Mode mode) {
+        if (mode != LoadSessions.Mode.ADD) {
+            return environment.venueProtocols().loadChangedSessions(mode == LoadSessions.Mode.CHECK);
         }
+        List<Integer> sessionIds = environment.venueProtocols().loadAddedSessions();
+        fixSessionIds.addAllAbsent(sessionIds);
+        return sessionIds;
     }
 
     private void createStrategyStages() {

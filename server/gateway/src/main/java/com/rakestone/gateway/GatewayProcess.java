@@ -47,6 +47,7 @@ public final class GatewayProcess implements AutoCloseable {
     private final Gateway gateway;
     private final GatewayThreads threads;
     private final MonitoringServer monitoring;
+    private final GatewayIdentity identity;
     private final CommitPositionRecorder commitPositions;
     private final StallSampler stallSampler;
 
@@ -56,7 +57,9 @@ public final class GatewayProcess implements AutoCloseable {
     private @Nullable Watchdog watchdog;
     private boolean isClosed;
 
-    private GatewayProcess(Gateway gateway, GatewayThreads threads, MonitoringServer monitoring, Disk disk) {
+    private GatewayProcess(
+            GatewayIdentity identity, Gateway gateway, GatewayThreads threads, MonitoringServer monitoring, Disk disk) {
+        this.identity = identity;
         this.gateway = gateway;
         commitPositions = new CommitPositionRecorder(disk, () -> gateway.callReplica(Replica::getSyncedCommitPosition));
         stallSampler = new StallSampler(
@@ -93,15 +96,13 @@ public final class GatewayProcess implements AutoCloseable {
             gateway = Gateway.open(identity, GatewayOptions.create(identity), environment);
             monitoring =
                     MonitoringServer.bindPort(gateway.createMonitoringOptions(LIVENESS_TIMEOUT, tls, certificates));
-            GatewayProcess process = new GatewayProcess(gateway, threads, monitoring, environment.disk());
+            GatewayProcess process = new GatewayProcess(identity, gateway, threads, monitoring, environment.disk());
             process.stallSampler.start();
             threads.start(gateway.getAgents(), gateway.getChannels(), process::onStageFailure);
             // Last, so that loading its classes does not delay a restarted replica's recovery.
             monitoring.startServing();
             process.commitPositions.start();
-            if (configuration.hasWatchdog(groupId)) {
-                process.startWatchdog(identity.getTuning());
-            }
+            process.ensureWatchdog(configuration);
             return process;
         } catch (RuntimeException failure) {
             CloseHelper.closeAll(failure::addSuppressed, threads, gateway, monitoring);
@@ -168,8 +169,12 @@ public final class GatewayProcess implements AutoCloseable {
         termination.complete(Optional.empty());
     }
 
-    /** Without {@code watchdog_timeout_ms}, only a freeze is a stall. */
-    private synchronized void startWatchdog(NodeTuning tuning) {
+    /** Starts the watchdog if {@code configuration} needs one. Without {@code watchdog_timeout_ms}, only a freeze is a stall. */
+    public synchronized void ensureWatchdog(ClusterConfiguration configuration) {
+        if (watchdog != null || isClosed || !configuration.hasWatchdog(identity.groupId())) {
+            return;
+        }
+        NodeTuning tuning = identity.getTuning();
         Duration stallTimeout = Duration.ofMillis(tuning.settings().watchdogTimeoutMs());
         watchdog = new Watchdog(
                 ProcessHandle.current().pid(),

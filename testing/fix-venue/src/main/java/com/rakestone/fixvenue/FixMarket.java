@@ -1,5 +1,6 @@
 package com.rakestone.fixvenue;
 
+import com.rakestone.protocol.ShortOrderIds;
 import com.rakestone.protocol.reference.SymbolDefinition;
 import com.rakestone.venue.VenueSizes;
 import com.rakestone.venue.ledger.Ledger;
@@ -36,6 +37,7 @@ import quickfix.field.MassCancelRequestType;
 import quickfix.field.MassCancelResponse;
 import quickfix.field.MsgType;
 import quickfix.field.OrderID;
+import quickfix.field.OrigClOrdID;
 import quickfix.field.Symbol;
 
 /**
@@ -48,6 +50,8 @@ public final class FixMarket extends ApplicationAdapter {
     /** Bounds how many requests of a session share one acquisition of the lock and one ledger write. */
     private static final int MAX_BATCH_SIZE = 256;
 
+    private static final List<Integer> ID_TAGS = List.of(ClOrdID.FIELD, OrigClOrdID.FIELD);
+
     private final Map<SessionID, Integer> sessionIds = new HashMap<>();
     private final Map<Integer, ReportSender> senders = new TreeMap<>();
     private final Map<SessionID, Queue<FixRequest>> pendingRequests = new HashMap<>();
@@ -55,6 +59,7 @@ public final class FixMarket extends ApplicationAdapter {
     private final RequestParser parser;
     private final NanoClock clock;
     private final long reportLatencyNs;
+    private final boolean hasShortIds;
     private final Ledger ledger;
     private final RequestProcessor processor;
     private final Market market;
@@ -72,6 +77,7 @@ public final class FixMarket extends ApplicationAdapter {
             Function<SessionID, Session> sessionLookup) {
         this.ledger = ledger;
         this.clock = clock;
+        hasShortIds = options.fix().shortClientOrderIds();
 
         reportLatencyNs = TimeUnit.MICROSECONDS.toNanos(options.switches().reportLatencyUs());
         ReportEncoder encoder =
@@ -174,6 +180,9 @@ public final class FixMarket extends ApplicationAdapter {
     @Override
     public void fromApp(Message message, SessionID fixId)
             throws FieldNotFound, IncorrectTagValue, UnsupportedMessageType {
+        if (hasShortIds) {
+            expandIds(message);
+        }
         if (message.getHeader().getString(MsgType.FIELD).equals(MsgType.ORDER_STATUS_REQUEST)) {
             processBatch(fixId);
             Message answer;
@@ -192,6 +201,25 @@ public final class FixMarket extends ApplicationAdapter {
         requests.add(parser.parseRequest(message));
         if (isStopped || requests.size() >= MAX_BATCH_SIZE || !hasQueuedMessages.test(fixId)) {
             processBatch(fixId);
+        }
+    }
+
+    @Override
+    public void toApp(Message report, SessionID fixId) {
+        if (hasShortIds) {
+            ID_TAGS.forEach(tag ->
+                    report.getOptionalString(tag).ifPresent(id -> report.setString(tag, ShortOrderIds.shortenId(id))));
+        }
+    }
+
+    private static void expandIds(Message request) throws IncorrectTagValue {
+        for (int tag : ID_TAGS) {
+            String id = request.getOptionalString(tag).orElse("");
+            if (id.length() > ShortOrderIds.LENGTH) {
+                throw new IncorrectTagValue(tag, id);
+            } else if (!id.isEmpty()) {
+                request.setString(tag, ShortOrderIds.expandId(id));
+            }
         }
     }
 

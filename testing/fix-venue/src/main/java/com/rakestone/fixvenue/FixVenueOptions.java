@@ -3,6 +3,7 @@ package com.rakestone.fixvenue;
 import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.config.FixAcceptorName;
 import com.rakestone.config.FixVenueSettings;
+import com.rakestone.config.InvalidInputException;
 import com.rakestone.config.VenueConfiguration;
 import com.rakestone.config.VenueSwitches;
 import com.rakestone.venue.ledger.LedgerHeader;
@@ -25,6 +26,13 @@ import quickfix.SessionSettings;
  */
 public record FixVenueOptions(
         LedgerHeader ledgerHeader, FixVenueSettings fix, VenueSwitches switches, Map<Integer, SessionID> sessions) {
+
+    public FixVenueOptions {
+        if (fix.shortClientOrderIds() && switches.fixAcceptor() == FixAcceptorName.LEAN) {
+            throw new InvalidInputException("the lean acceptor does not support short_client_order_ids");
+        }
+    }
+
     public static FixVenueOptions create(ClusterConfiguration configuration, String venueName) {
         VenueConfiguration venue = configuration.getVenue(venueName);
         FixVenueSettings fix = venue.getFix();
@@ -55,7 +63,7 @@ public record FixVenueOptions(
         int sessionId = Collections.min(sessions.keySet());
         return new FixVenueOptions(
                 ledgerHeader,
-                fix,
+                fix.withOverrides(List.of("short_client_order_ids=false")),
                 VenueSwitches.DEFAULTS.withOverrides(
                         List.of("fix_memory_store=true", switches.fixAcceptor().formatSwitch())),
                 Map.of(sessionId, Objects.requireNonNull(sessions.get(sessionId))));

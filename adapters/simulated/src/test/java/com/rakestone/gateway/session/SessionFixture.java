@@ -83,7 +83,7 @@ final class SessionFixture {
         SessionJournal journal = new SessionJournal(
                 1, context, SimulatedAdapter.PROTOCOL, () -> {}, feed.channel, new AtomicLong()::incrementAndGet);
         VenueAdapter adapter = SimulatedAdapter.PROTOCOL.adapterFactory().createAdapter(context, endpoint, journal);
-        session = new VenueSession(endpoint, journal, adapter, getTimeNs());
+        session = new VenueSession(endpoint, journal, current -> adapter, getTimeNs());
         queue.lastRequestNumber = inDoubtCount;
         session.setServingEpoch(EPOCH);
         runUntilIdle();

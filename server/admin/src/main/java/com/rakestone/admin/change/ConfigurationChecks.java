@@ -145,7 +145,11 @@ record ConfigurationChecks(GroupRequests requests, GroupStates states) {
 
     private ReplicaStatus loadSessions(int groupId, int replicaId) {
         GroupResult reply = requests.client()
-                .sendToReplica(groupId, replicaId, new AdminRequest.LoadSessions(), requests.timeout());
+                .sendToReplica(
+                        groupId,
+                        replicaId,
+                        new AdminRequest.LoadSessions(AdminRequest.LoadSessions.Mode.ADD),
+                        requests.timeout());
         if (reply.outcome() != Outcome.DONE) {
             refuseChange("replica " + replicaId + " of group " + groupId + " cannot load the added FIX sessions: "
                     + reply.message());
@@ -159,8 +163,7 @@ record ConfigurationChecks(GroupRequests requests, GroupStates states) {
         }
         return status.fixSessionIds().contains(sessionId)
                 ? Optional.empty()
-                : Optional.of(
-                        "started without it; edit that gateway's file, and restart it if it has no FIX session yet");
+                : Optional.of("started without it; edit that gateway's file");
     }
 
     /** A move between groups looks like an addition to the new group, so no single group can refuse all of it. */

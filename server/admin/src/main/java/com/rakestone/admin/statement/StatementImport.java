@@ -32,7 +32,6 @@ import java.util.stream.IntStream;
 public final class StatementImport {
     public static final int MAX_LISTED_REJECTIONS = 1000;
 
-    private static final int ACCOUNT_TAG = 1;
     private static final int CHUNK_LENGTH = Command.ImportExecutions.MAX_ROW_COUNT;
 
     private record OrderKey(int groupId, int tradingDay, int strategyId, long orderId) {}
@@ -256,7 +255,7 @@ public final class StatementImport {
         } else if ((row.side() == Side.BUY) != order.isBuy()) {
             return describeDifference(row, "side", row.side().name(), order.isBuy() ? "BUY" : "SELL");
         }
-        boolean hasAccount = !row.account().isEmpty() && !venue.getFix().hasOrderTag(ACCOUNT_TAG);
+        boolean hasAccount = !row.account().isEmpty() && venue.getFix().sendsAccounts();
         return hasAccount && !row.account().equals(order.account())
                 ? describeDifference(row, "account", row.account(), order.account())
                 : Optional.empty();

@@ -4,6 +4,7 @@ import com.rakestone.audit.reconcile.VenueExecution.OrderKey;
 import com.rakestone.config.csv.StatementCsv;
 import com.rakestone.engine.api.ReferenceSnapshot.Permission;
 import com.rakestone.protocol.InboundMessage;
+import com.rakestone.protocol.ShortOrderIds;
 import com.rakestone.protocol.sbe.Side;
 import com.rakestone.venue.ledger.LedgerNames;
 import com.rakestone.venue.ledger.LedgerReader;
@@ -46,6 +47,7 @@ public final class ExecutionStatement {
     GroupSelection groupSelection;
 
     boolean hasConstantAccount;
+    private boolean hasShortIds;
 
     /** The executions from this index were written after the comparison began, so the journal may lack them. */
     int settledCount;
@@ -90,7 +92,7 @@ public final class ExecutionStatement {
                         row.isBust(),
                         InboundMessage.toExecutionId(row.executionId()),
                         0,
-                        OrderKey.parseClOrdId(row.clOrdId()),
+                        parseClOrdId(row.clOrdId()),
                         row.account(),
                         row.symbol(),
                         row.side() == Side.BUY,
@@ -98,6 +100,17 @@ public final class ExecutionStatement {
                         VenueExecution.selectIdText(row.executionId()),
                         row.venueTimeNs())));
         return this;
+    }
+
+    /** For a venue with {@code short_client_order_ids}. It must precede the files. */
+    public ExecutionStatement setShortIds(boolean hasShortIds) {
+        this.hasShortIds = hasShortIds;
+        return this;
+    }
+
+    @Nullable
+    OrderKey parseClOrdId(String text) {
+        return OrderKey.parseClOrdId(hasShortIds ? ShortOrderIds.expandId(text) : text);
     }
 
     /** With a constant Account in its orders, the venue's record does not name the gateway's accounts. */

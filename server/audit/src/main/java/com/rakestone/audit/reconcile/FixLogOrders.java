@@ -42,7 +42,7 @@ final class FixLogOrders {
 
     void readReplace(FixLogMessage message, @Nullable OrderKey namedKey) {
         OrderKey key = resolveOrder(message, namedKey);
-        OrderKey request = OrderKey.parseClOrdId(message.getText(CL_ORD_ID));
+        OrderKey request = statement.parseClOrdId(message.getText(CL_ORD_ID));
         if (key != null
                 && request != null
                 && !request.isGatewayCancel()

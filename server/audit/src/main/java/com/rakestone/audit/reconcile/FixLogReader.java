@@ -92,7 +92,7 @@ final class FixLogReader {
             return;
         }
         String originalId = message.getText(ORIG_CL_ORD_ID);
-        OrderKey original = OrderKey.parseClOrdId(originalId);
+        OrderKey original = statement.parseClOrdId(originalId);
         if (original != null
                 && !original.isGatewayCancel()
                 && !message.getText(CL_ORD_ID).isEmpty()) {
@@ -237,7 +237,7 @@ final class FixLogReader {
     }
 
     private @Nullable OrderKey findOrder(FixLogMessage message) {
-        return OrderKey.parseClOrdId(getFirstClOrdId(message));
+        return statement.parseClOrdId(getFirstClOrdId(message));
     }
 
     private Key readKey(FixLogMessage message, int executionIdTag) {

@@ -5,6 +5,7 @@ import com.rakestone.cli.ExitCodes;
 import com.rakestone.cli.Report;
 import com.rakestone.cli.Table;
 import com.rakestone.config.AdminRole;
+import com.rakestone.config.FixVenueSettings;
 import com.rakestone.config.InvalidInputException;
 import com.rakestone.config.VenueConfiguration;
 import com.rakestone.config.csv.StatementCsv;
@@ -74,7 +75,11 @@ public final class ExecutionsCommand {
                         "--as-of needs VENUE=FILE, because " + venues.size() + " venues use the protocol fix");
             }
             StatementImport statement = new StatementImport(session.createRequests(generateOrigin()), venues);
-            StatementCsv.readRows(file, statement::checkRow);
+            boolean hasShortIds = venues.stream()
+                    .anyMatch(venue -> venue.fix()
+                            .filter(FixVenueSettings::shortClientOrderIds)
+                            .isPresent());
+            StatementCsv.readRows(file, row -> statement.checkRow(hasShortIds ? row.expandClOrdId() : row));
             statement.finishCheck();
             boolean isRefused = statement.getRejectedCount() > 0 && !skipsRejectedRows;
             if (!isDryRun && !isRefused) {

@@ -4,6 +4,7 @@ import com.rakestone.admin.CommandOrigin;
 import com.rakestone.admin.GroupCommands;
 import com.rakestone.admin.Outcome;
 import com.rakestone.admin.change.ConfigurationChange;
+import com.rakestone.admin.change.SessionSettingsChange;
 import com.rakestone.cli.ExitCodes;
 import com.rakestone.cli.Report;
 import com.rakestone.cli.admin.AdminSession;
@@ -28,7 +29,8 @@ public final class ConfigCommand {
 
     @CommandLine.Command(
             name = "apply",
-            description = "Journal the file's strategies, accounts, routes, capacities and keys.")
+            description =
+                    "Journal the file's strategies, accounts, routes, capacities and keys, and reload the FIX settings.")
     static final class Apply extends ChangeCommand {
         @Option(
                 names = "--abandon-group",
@@ -51,10 +53,15 @@ public final class ConfigCommand {
         @Override
         protected int runRequests(AdminSession session, Report report) {
             CommandOrigin origin = createOrigin(report);
+            SessionSettingsChange settingsChange = new SessionSettingsChange(session.createRequests(origin));
             GroupResults results = new GroupResults(
                     new ConfigurationChange(session.createRequests(origin), abandonedGroupIds, abandonedAccounts)
                             .applyChange(origin));
             if (results.getExitCode() == ExitCodes.DONE) {
+                List<String> notes = settingsChange.applyChange();
+                if (!notes.isEmpty()) {
+                    report.addValue("fix_settings", String.join("; ", notes));
+                }
                 // The command is idempotent, so it needs no stable command ID.
                 Command applyKeys = new Command.ApplyKeys(GroupCommands.listKeys(configuration.get()));
                 GroupResults keyResults = session.execute(HaltTarget.FIRM, generateOrigin(), applyKeys);

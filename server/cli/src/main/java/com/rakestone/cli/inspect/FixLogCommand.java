@@ -11,6 +11,7 @@ import com.rakestone.gateway.adapters.fix.log.LineType;
 import com.rakestone.gateway.adapters.fix.log.LogLine;
 import com.rakestone.gateway.adapters.fix.log.LogReader;
 import com.rakestone.protocol.FixOrderId;
+import com.rakestone.protocol.ShortOrderIds;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -180,7 +181,7 @@ public final class FixLogCommand extends BaseCommand {
 
     private boolean namesRequest(LogLine line, int selectedStrategyId) {
         return IntStream.of(ID_TAGS)
-                .anyMatch(tag -> id.tryParse(line.findValue(tag))
+                .anyMatch(tag -> id.tryParse(ShortOrderIds.expandId(line.findValue(tag)))
                         && id.getStrategyId() == selectedStrategyId
                         && (clientOrderId == null || id.getClientOrderId() == clientOrderId));
     }

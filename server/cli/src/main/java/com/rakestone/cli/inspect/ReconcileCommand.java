@@ -38,7 +38,6 @@ import picocli.CommandLine.Option;
         description =
                 "Compare the journal with each venue's ledger, FIX log or executions. Exits with 1 if there is a break.")
 public final class ReconcileCommand extends ReplayCommand {
-    private static final int ACCOUNT_TAG = 1;
 
     @Option(
             names = "--ledger",
@@ -145,6 +144,7 @@ public final class ReconcileCommand extends ReplayCommand {
         return new ExecutionStatement(
                         venue, data.configuration.get().getVenue(venue).getFix().getVenueSymbols())
                 .setConstantAccount(hasConstantAccount(venue))
+                .setShortIds(data.configuration.get().getVenue(venue).getFix().shortClientOrderIds())
                 .setOtherGroupCompIds(collectOtherGroupCompIds(venue))
                 .setPermissions(listPermissions(venue, true), listPermissions(venue, false));
     }
@@ -176,7 +176,7 @@ public final class ReconcileCommand extends ReplayCommand {
         return data.configuration.get().venues().stream()
                 .filter(venue -> venue.name().equals(venueName))
                 .flatMap(venue -> venue.fix().stream())
-                .anyMatch(settings -> settings.hasOrderTag(ACCOUNT_TAG));
+                .anyMatch(settings -> !settings.sendsAccounts());
     }
 
     private List<Path> listLedgerPaths(Set<String> venuesWithStatement) {

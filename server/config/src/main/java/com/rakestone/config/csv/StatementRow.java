@@ -1,6 +1,7 @@
 package com.rakestone.config.csv;
 
 import com.rakestone.protocol.Scale;
+import com.rakestone.protocol.ShortOrderIds;
 import com.rakestone.protocol.sbe.Side;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
@@ -25,6 +26,21 @@ public record StatementRow(
         BigDecimal quantity,
         BigDecimal price,
         long venueTimeNs) {
+    /** For a venue with {@code short_client_order_ids}. */
+    public StatementRow expandClOrdId() {
+        return new StatementRow(
+                lineNumber,
+                isBust,
+                executionId,
+                ShortOrderIds.expandId(clOrdId),
+                account,
+                symbol,
+                side,
+                quantity,
+                price,
+                venueTimeNs);
+    }
+
     /** Returns the row with exactly the decimal places of {@code scale}. Throws {@link ArithmeticException} unless the quantity has them. */
     public StatementRow roundTo(Scale scale) {
         return new StatementRow(

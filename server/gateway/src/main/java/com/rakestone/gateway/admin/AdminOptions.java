@@ -1,5 +1,6 @@
 package com.rakestone.gateway.admin;
 
+import com.rakestone.admin.AdminRequest.LoadSessions;
 import com.rakestone.admin.GroupCommands;
 import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.config.ReplicaConfiguration;
@@ -7,13 +8,14 @@ import com.rakestone.gateway.state.HeapBudget;
 import com.rakestone.transport.ClusterSecret;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
  * What one replica's {@link AdminAgent} serves.
  *
  * @param initialData called on the admin thread, and only if this replica has to initialize a new group
- * @param sessionLoader serves {@link com.rakestone.admin.AdminRequest.LoadSessions}
+ * @param sessionLoader serves {@link LoadSessions}, and returns the IDs of the loaded sessions
  */
 public record AdminOptions(
         ClusterConfiguration configuration,
@@ -21,7 +23,7 @@ public record AdminOptions(
         int replicaId,
         ClusterSecret secret,
         Supplier<InitialData> initialData,
-        Runnable sessionLoader,
+        Function<LoadSessions.Mode, List<Integer>> sessionLoader,
         HeapBudget heap,
         int maxVersion) {
     InetSocketAddress getBindAddress() {

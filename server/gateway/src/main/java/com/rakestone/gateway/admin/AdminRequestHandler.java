@@ -81,8 +81,8 @@ final class AdminRequestHandler {
                     .thenApply(findings -> AdminReply.ofMessage(
                             Outcome.DONE,
                             findings.stream().map(Finding::toString).collect(Collectors.joining("\n"))));
-        } else if (request instanceof AdminRequest.LoadSessions) {
-            return completedFuture(loadSessions());
+        } else if (request instanceof AdminRequest.LoadSessions load) {
+            return completedFuture(loadSessions(load.mode()));
         } else if (request instanceof AdminRequest.ArchiveJournal archive) {
             return control.archiveJournal(archive.index())
                     .thenApply(reply ->
@@ -162,10 +162,11 @@ final class AdminRequestHandler {
                         request.origin(), Optional.of(key), includeConfiguredGeneration(command)));
     }
 
-    private AdminReply loadSessions() {
+    private AdminReply loadSessions(AdminRequest.LoadSessions.Mode mode) {
         try {
-            options.sessionLoader().run();
-            return AdminReply.ofMessage(Outcome.DONE, "");
+            List<Integer> sessionIds = options.sessionLoader().apply(mode);
+            return AdminReply.ofMessage(
+                    Outcome.DONE, sessionIds.stream().map(String::valueOf).collect(Collectors.joining(", ")));
         } catch (InvalidInputException failure) {
             return AdminReply.ofRefusal(String.valueOf(failure.getMessage()));
         }

@@ -66,6 +66,11 @@ public interface VenueAdapter extends AutoCloseable {
         return false;
     }
 
+    /** Returns whether the session's settings have changed. The adapter then logs out, and a new one replaces it. */
+    default boolean isOutdated() {
+        return false;
+    }
+
     /** Drops the logon, so that the next {@link #pollConnection} starts another. */
     void endLogon();
 

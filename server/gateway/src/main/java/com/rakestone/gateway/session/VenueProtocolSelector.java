@@ -15,4 +15,9 @@ public interface VenueProtocolSelector {
     default List<Integer> loadAddedSessions() {
         return List.of();
     }
+
+    /** As {@link #loadAddedSessions}, for the running sessions whose settings differ. Their adapters become outdated. */
+    default List<Integer> loadChangedSessions(boolean isDryRun) {
+        return List.of();
+    }
 }

@@ -4,6 +4,7 @@ import com.rakestone.admin.status.SessionStatus;
 import com.rakestone.protocol.sbe.SessionDownEntryEncoder;
 import com.rakestone.transport.IntervalTimer;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -13,19 +14,29 @@ final class VenueSession implements AutoCloseable {
     private static final long SESSION_DOWN_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(1);
     private static final int TICKS_PER_DOWN_TIMEOUT = 20;
 
+    /** An outdated adapter must not log on again. Its logout takes a fraction of this time. */
+    private static final long REPLACEMENT_PAUSE_NS = TimeUnit.MINUTES.toNanos(1);
+
     final SessionJournal journal;
-    final VenueAdapter adapter;
     final SendPacer pacer;
+    VenueAdapter adapter;
+    private final Function<SessionEndpoint, VenueAdapter> adapterFactory;
 
     private final IntervalTimer downTimer;
     private SessionEndpoint endpoint;
-    private boolean isServing;
+    private long servingEpoch;
+    private boolean isReplacingAdapter;
     private int downTickCount;
 
-    VenueSession(SessionEndpoint endpoint, SessionJournal journal, VenueAdapter adapter, long nowNs) {
+    VenueSession(
+            SessionEndpoint endpoint,
+            SessionJournal journal,
+            Function<SessionEndpoint, VenueAdapter> adapterFactory,
+            long nowNs) {
         this.endpoint = endpoint;
         this.journal = journal;
-        this.adapter = adapter;
+        this.adapterFactory = adapterFactory;
+        adapter = adapterFactory.apply(endpoint);
         pacer = new SendPacer(nowNs);
         downTimer = new IntervalTimer(SESSION_DOWN_TIMEOUT_NS / TICKS_PER_DOWN_TIMEOUT, nowNs);
     }
@@ -39,14 +50,19 @@ final class VenueSession implements AutoCloseable {
     }
 
     void setServingEpoch(long epoch) {
-        isServing = epoch != 0;
+        servingEpoch = epoch;
         downTickCount = 0;
         adapter.setServingEpoch(epoch);
     }
 
     void pollConnection(long nowNs) {
-        if (downTimer.pollTick(nowNs) && isServing) {
-            checkSessionDown();
+        if (downTimer.pollTick(nowNs)) {
+            if (servingEpoch != 0) {
+                checkSessionDown();
+            }
+            if (adapter.isOutdated()) {
+                replaceAdapter(nowNs);
+            }
         }
         adapter.pollConnection(nowNs);
     }
@@ -63,7 +79,7 @@ final class VenueSession implements AutoCloseable {
 
     /** A standby session that is logged out is as ready as it should be. */
     private boolean isReady() {
-        return adapter.getPhase() == VenueAdapter.Phase.SENDING || (isServing && journal.isStandingBy());
+        return adapter.getPhase() == VenueAdapter.Phase.SENDING || (servingEpoch != 0 && journal.isStandingBy());
     }
 
     SessionEndpoint getEndpoint() {
@@ -78,6 +94,20 @@ final class VenueSession implements AutoCloseable {
     @Override
     public void close() {
         adapter.close();
+    }
+
+    private void replaceAdapter(long nowNs) {
+        if (!isReplacingAdapter) {
+            isReplacingAdapter = true;
+            adapter.logOut(REPLACEMENT_PAUSE_NS);
+        } else if (!adapter.isLoggingOut(nowNs)) {
+            LOG.info("Session {} to venue {} has new settings", endpoint.sessionId(), endpoint.venueName());
+            isReplacingAdapter = false;
+            adapter.endLogon();
+            adapter.close();
+            adapter = adapterFactory.apply(endpoint);
+            adapter.setServingEpoch(servingEpoch);
+        }
     }
 
     private void checkSessionDown() {

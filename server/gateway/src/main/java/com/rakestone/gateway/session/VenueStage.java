@@ -259,8 +259,11 @@ public final class VenueStage implements Agent, AutoCloseable {
                     },
                     assignment.channel(),
                     () -> logonCountsBySession.merge(sessionId, 1L, Long::sum));
-            VenueAdapter adapter = protocol.adapterFactory().createAdapter(ownContext, endpoint, journal);
-            session = new VenueSession(endpoint, journal, adapter, clock.nanoTime());
+            session = new VenueSession(
+                    endpoint,
+                    journal,
+                    current -> protocol.adapterFactory().createAdapter(ownContext, current, journal),
+                    clock.nanoTime());
             session.setServingEpoch(servingEpoch);
         }
 

@@ -70,7 +70,7 @@ final class AdminFixture {
                         0,
                         secret,
                         () -> InitialData.read(configuration, clock::nanoTime),
-                        () -> {},
+                        mode -> List.of(),
                         new HeapBudget(Capacities.DEFAULTS, 1600L << 20),
                         Versions.SUPPORTED.max()),
                 gateway,

@@ -17,6 +17,7 @@ import com.rakestone.warmup.LoadDetector;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.agrona.concurrent.AgentRunner;
 import org.agrona.concurrent.SystemNanoClock;
 import picocli.CommandLine.Command;
@@ -58,6 +59,7 @@ public final class GatewayCommand extends NodeCommand {
         Optional<MessageLog> fixLog = MessageLog.create(configuration.get().gateway(), groupId, replicaId);
         SessionProfiles profiles = new SessionProfiles(configuration.get(), groupId, savedSessions);
         VenueProtocol fixProtocol = FixProtocol.create(profiles, fixLog.orElse(null));
+        CompletableFuture<GatewayProcess> startedGateway = new CompletableFuture<>();
         GatewayProcess gateway =
                 GatewayProcess.start(configuration.get(), groupId, replicaId, new VenueProtocolSelector() {
                     @Override
@@ -74,10 +76,23 @@ public final class GatewayCommand extends NodeCommand {
                     public List<Integer> loadAddedSessions() {
                         ClusterConfiguration edited = ClusterConfiguration.read(configuration.getFile());
                         List<Integer> sessionIds = profiles.loadAddedSessions(edited);
+                        // Not on the admin thread, for which a closing gateway waits while it holds its lock.
+                        startedGateway.thenAcceptAsync(process -> process.ensureWatchdog(edited));
                         new SavedSessions(edited, groupId, dataDirectory).saveSessions(sessionIds::contains);
                         return sessionIds;
                     }
+
+                    @Override
+                    public List<Integer> loadChangedSessions(boolean isDryRun) {
+                        ClusterConfiguration edited = ClusterConfiguration.read(configuration.getFile());
+                        List<Integer> sessionIds = profiles.loadChangedSessions(edited, isDryRun);
+                        if (!isDryRun) {
+                            new SavedSessions(edited, groupId, dataDirectory).saveSessions(sessionIds::contains);
+                        }
+                        return sessionIds;
+                    }
                 });
+        startedGateway.complete(gateway);
         savedSessions.saveSessions();
         Optional<AgentRunner> fixLogThread = fixLog.map(MessageLog::startThread);
         LoadDetector load = new LoadDetector(gateway::isPrimary, gateway::getAppliedIndex, SystemNanoClock.INSTANCE);

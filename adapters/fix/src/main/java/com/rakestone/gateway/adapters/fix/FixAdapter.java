@@ -16,6 +16,7 @@ import com.rakestone.protocol.OutboundMessage;
 import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.transport.Socket;
 import java.io.IOException;
+import java.util.function.BooleanSupplier;
 import org.agrona.CloseHelper;
 import org.agrona.concurrent.EpochNanoClock;
 import org.agrona.concurrent.NanoClock;
@@ -42,6 +43,7 @@ final class FixAdapter implements VenueAdapter {
     private final SilenceTimeout silence;
     private final LogonBackoff backoff;
     private final VenueSchedule schedule;
+    private final BooleanSupplier isOutdated;
     private @Nullable Socket socket;
     private boolean isServing;
     private boolean isVenueClosed;
@@ -62,7 +64,9 @@ final class FixAdapter implements VenueAdapter {
             SessionEndpoint endpoint,
             SessionJournal journal,
             SessionProfile profile,
-            @Nullable SessionRecorder recorder) {
+            @Nullable SessionRecorder recorder,
+            BooleanSupplier isOutdated) {
+        this.isOutdated = isOutdated;
         this.journal = journal;
         session = new SequencedSession(context, journal, profile.toSessionSettings());
         clock = context.transport().clock();
@@ -225,6 +229,11 @@ final class FixAdapter implements VenueAdapter {
     @Override
     public boolean isLoggingOut(long nowNs) {
         return session.isLoggingOut(nowNs);
+    }
+
+    @Override
+    public boolean isOutdated() {
+        return isOutdated.getAsBoolean();
     }
 
     @Override

@@ -24,14 +24,20 @@ public final class FixProtocol {
                 FencingModel.SEQUENCE_NUMBER,
                 false,
                 (context, endpoint, journal) -> {
-                    SessionProfile profile = profiles.findProfile(endpoint.sessionId());
+                    SessionProfile profile = profiles.startSession(endpoint.sessionId());
                     if (profile == null) {
                         return new UnconfiguredAdapter(endpoint.sessionId(), "sessions.fix");
                     }
                     SessionRecorder recorder = log == null
                             ? null
                             : log.createRecorder(endpoint.sessionId(), profile.toLogCredentials(), context.wallClock());
-                    return new FixAdapter(context, endpoint, journal, profile, recorder);
+                    return new FixAdapter(
+                            context,
+                            endpoint,
+                            journal,
+                            profile,
+                            recorder,
+                            () -> profiles.isOutdated(endpoint.sessionId(), profile));
                 },
                 (transport, endpoint) -> new UnavailableProbe());
     }

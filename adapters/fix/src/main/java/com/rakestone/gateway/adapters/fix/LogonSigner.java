@@ -69,6 +69,10 @@ final class LogonSigner {
         writer.putText(settings.tag(), text);
     }
 
+    boolean hasKeyOf(LogonSigner other) {
+        return key.equals(other.key);
+    }
+
     private void addConstant(FixField field) {
         if (field.tag() == settings.tag()
                 || (field.tag() == FIX42Tags.RawDataLength && settings.tag() == FIX42Tags.RawData)) {

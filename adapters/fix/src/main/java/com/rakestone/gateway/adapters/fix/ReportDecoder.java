@@ -12,6 +12,7 @@ import com.rakestone.protocol.FillAttributes;
 import com.rakestone.protocol.FixOrderId;
 import com.rakestone.protocol.InboundMessage;
 import com.rakestone.protocol.Names;
+import com.rakestone.protocol.ShortOrderIds;
 import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.protocol.sbe.Side;
@@ -67,6 +68,7 @@ final class ReportDecoder {
     private final VenueNames names;
     private final PassThroughTags passThroughTags;
     private final boolean hasConstantAccount;
+    private final boolean hasShortIds;
 
     /** In the order of the {@link FillAttributes}. */
     private final int[] fillAttributeTags;
@@ -95,7 +97,8 @@ final class ReportDecoder {
             FIX42Tags.CommType,
             DecodedTags.COMM_CURRENCY
         };
-        hasConstantAccount = settings.hasOrderTag(FIX42Tags.Account);
+        hasConstantAccount = !settings.sendsAccounts();
+        hasShortIds = settings.shortClientOrderIds();
     }
 
     /** Precedes {@link #decodeExecutionReport} and {@link #decodeCancelReject}. */
@@ -385,7 +388,7 @@ final class ReportDecoder {
     }
 
     private void parseId(FixOrderId id, int tag) {
-        if (!id.tryParse(fields.getText(tag))) {
+        if (!id.tryParse(fields.getText(tag)) && !(hasShortIds && ShortOrderIds.tryParse(fields.getText(tag), id))) {
             id.setId(0, 0, 0);
         }
     }

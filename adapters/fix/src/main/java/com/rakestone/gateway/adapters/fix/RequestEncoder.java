@@ -4,6 +4,7 @@ import com.paritytrading.philadelphia.fix42.FIX42Tags;
 import com.rakestone.config.FixField;
 import com.rakestone.config.FixOrderTags;
 import com.rakestone.config.FixVenueSettings;
+import com.rakestone.config.FixVenueSettings.OptionalField;
 import com.rakestone.engine.api.ReferenceSnapshot;
 import com.rakestone.fix.MessageWriter;
 import com.rakestone.fix.Timestamp;
@@ -13,6 +14,7 @@ import com.rakestone.protocol.OrderTerms;
 import com.rakestone.protocol.OutboundMessage;
 import com.rakestone.protocol.RequestRecord;
 import com.rakestone.protocol.Scale;
+import com.rakestone.protocol.ShortOrderIds;
 import com.rakestone.protocol.sbe.Side;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -42,8 +44,10 @@ final class RequestEncoder {
     private final OrderTagTemplate cancelTags;
     private final OrderTagTemplate statusTags;
     private final byte[] massCancelFields;
-    private final boolean hasConstantAccount;
-    private final boolean hasConstantHandling;
+    private final boolean sendsAccount;
+    private final boolean sendsHandling;
+    private final boolean sendsCancelQuantity;
+    private final boolean hasShortIds;
     private final boolean sendsOrderId;
     private final StringBuilder venueOrderId = new StringBuilder();
     private final byte[] instructions = new byte[OrderInstructions.LENGTH];
@@ -61,8 +65,11 @@ final class RequestEncoder {
         statusTags = new OrderTagTemplate(tags, tag -> CANCEL_TAGS.contains(tag) && !CANCEL_ONLY_TAGS.contains(tag));
         massCancelFields =
                 FixField.encodeFields(settings.massCancelTags().stream().map(FixField::parse));
-        hasConstantAccount = settings.hasOrderTag(FIX42Tags.Account);
-        hasConstantHandling = settings.hasOrderTag(FIX42Tags.HandlInst);
+        sendsAccount = settings.sendsAccounts();
+        sendsHandling = !settings.hasOrderTag(FIX42Tags.HandlInst)
+                && !settings.omittedFields().contains(OptionalField.HANDLING_INSTRUCTION);
+        sendsCancelQuantity = !settings.omittedFields().contains(OptionalField.CANCEL_QUANTITY);
+        hasShortIds = settings.shortClientOrderIds();
     }
 
     /** Returns false for an order or a mass cancel that the venue would apply to another instrument. */
@@ -85,7 +92,9 @@ final class RequestEncoder {
         putOrderKey(words, offset, referenceData);
         writer.putTimestamp(FIX42Tags.TransactTime, transactTime);
         Scale scale = referenceData.catalog().getScale(OrderTerms.getSymbolId(attributes));
-        writer.putQuantity(FIX42Tags.OrderQty, RequestRecord.getQuantity(words, offset), scale.quantityDecimals());
+        if (!isCancel || sendsCancelQuantity) {
+            writer.putQuantity(FIX42Tags.OrderQty, RequestRecord.getQuantity(words, offset), scale.quantityDecimals());
+        }
         if (!isCancel) {
             putTerms(words, offset, orderInstructions, scale);
         }
@@ -127,7 +136,7 @@ final class RequestEncoder {
 
     private void putOrderKey(long[] words, int offset, ReferenceSnapshot referenceData) {
         long attributes = RequestRecord.getAttributes(words, offset);
-        if (!hasConstantAccount) {
+        if (sendsAccount) {
             names.putAccount(writer, referenceData, RequestRecord.getAccountId(words, offset));
         }
         names.putSymbol(writer, referenceData, OrderTerms.getSymbolId(attributes));
@@ -169,12 +178,17 @@ final class RequestEncoder {
 
     private void putId(int tag, int tradingDay, int strategyId, long clientOrderId) {
         int offset = writer.startField(tag);
-        FixOrderId.encode(writer.getBytes(), offset, tradingDay, strategyId, clientOrderId);
-        writer.endField(offset + FixOrderId.LENGTH);
+        if (hasShortIds) {
+            ShortOrderIds.encode(writer.getBytes(), offset, tradingDay, strategyId, clientOrderId);
+            writer.endField(offset + ShortOrderIds.LENGTH);
+        } else {
+            FixOrderId.encode(writer.getBytes(), offset, tradingDay, strategyId, clientOrderId);
+            writer.endField(offset + FixOrderId.LENGTH);
+        }
     }
 
     private void putTerms(long[] words, int offset, byte @Nullable [] orderInstructions, Scale scale) {
-        if (!hasConstantHandling) {
+        if (sendsHandling) {
             writer.putCode(FIX42Tags.HandlInst, AUTOMATED_HANDLING);
         }
         typeEncoder.putFields(

@@ -36,13 +36,30 @@ record SessionProfile(
                 venue.getFix(),
                 settings.senderCompId(),
                 credentials,
-                settings.signingKeyFile()
-                        .map(file -> new LogonSigner(venue.getFix(), settings.senderCompId(), credentials, file))
-                        .orElse(null),
+                createSigner(venue.getFix(), settings, credentials),
                 VenueTls.loadTls(venue, configuration.getTlsFiles().getCaFile()),
                 configuration.strategies().stream()
                         .flatMap(strategy -> strategy.accounts().stream())
                         .collect(Collectors.toUnmodifiableSet()));
+    }
+
+    /** Returns whether {@link #load} would give the same messages. The TLS files are reloaded when they change. */
+    boolean hasSettings(ClusterConfiguration configuration, SessionConfiguration session) {
+        FixSessionSettings settings = session.getFix();
+        if (!venue.equals(configuration.getVenue(session.venue()).getFix())
+                || !senderCompId.equals(settings.senderCompId())
+                || !credentials.equals(settings.loadCredentials())) {
+            return false;
+        }
+        LogonSigner otherSigner = createSigner(venue, settings, credentials);
+        return logonSigner == null ? otherSigner == null : otherSigner != null && logonSigner.hasKeyOf(otherSigner);
+    }
+
+    private static @Nullable LogonSigner createSigner(
+            FixVenueSettings venue, FixSessionSettings settings, List<FixField> credentials) {
+        return settings.signingKeyFile()
+                .map(file -> new LogonSigner(venue, settings.senderCompId(), credentials, file))
+                .orElse(null);
     }
 
     SequencedSessionSettings toSessionSettings() {

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +16,9 @@ public final class SessionProfiles {
     private final long clusterId;
     private final int groupId;
     private final Map<Integer, SessionProfile> profilesBySession;
-    private final Set<Integer> initialIds;
+
+    /** The sessions that have had an adapter. */
+    private final Set<Integer> startedIds = ConcurrentHashMap.newKeySet();
 
     /** Reads the sessions' credentials and certificates, or throws an exception that names the file. */
     public SessionProfiles(ClusterConfiguration configuration, int groupId, @Nullable SavedSessions savedSessions) {
@@ -25,18 +28,14 @@ public final class SessionProfiles {
                 new ConcurrentHashMap<>(savedSessions == null ? Map.of() : savedSessions.loadRemovedSessions());
         listFixSessions(configuration)
                 .forEach(session -> profilesBySession.put(session.id(), SessionProfile.load(configuration, session)));
-        initialIds = Set.copyOf(profilesBySession.keySet());
     }
 
-    /** Loads the sessions that the gateway has started without, and returns their IDs. An exception changes nothing. */
+    /** Loads the sessions that the gateway does not run yet, and returns their IDs. An exception changes nothing. */
     public List<Integer> loadAddedSessions(ClusterConfiguration edited) {
-        if (edited.clusterId() != clusterId) {
-            throw new InvalidInputException(
-                    "the file has cluster_id " + edited.clusterId() + ", expected " + clusterId);
-        }
+        requireSameCluster(edited);
         Map<Integer, SessionProfile> addedProfiles = new HashMap<>();
         for (SessionConfiguration session : listFixSessions(edited)) {
-            if (!initialIds.contains(session.id())) {
+            if (!startedIds.contains(session.id())) {
                 SessionProfile profile = SessionProfile.load(edited, session);
                 requireUnusedCompIds(session.id(), profile);
                 addedProfiles.put(session.id(), profile);
@@ -46,9 +45,57 @@ public final class SessionProfiles {
         return addedProfiles.keySet().stream().sorted().toList();
     }
 
+    /** Returns the IDs of the running sessions whose settings, credentials or key differ. An exception changes nothing. */
+    public List<Integer> loadChangedSessions(ClusterConfiguration edited, boolean isDryRun) {
+        requireSameCluster(edited);
+        Map<Integer, SessionProfile> changedProfiles = new TreeMap<>();
+        for (SessionConfiguration session : listFixSessions(edited)) {
+            SessionProfile current = profilesBySession.get(session.id());
+            if (current != null && startedIds.contains(session.id()) && !current.hasSettings(edited, session)) {
+                SessionProfile changed = SessionProfile.load(edited, session);
+                requireSameIdentity(session.id(), current, changed);
+                changedProfiles.put(session.id(), changed);
+            }
+        }
+        if (!isDryRun) {
+            profilesBySession.putAll(changedProfiles);
+        }
+        return List.copyOf(changedProfiles.keySet());
+    }
+
+    @Nullable
+    SessionProfile startSession(int sessionId) {
+        startedIds.add(sessionId);
+        return findProfile(sessionId);
+    }
+
+    @SuppressWarnings("ReferenceEquality") // Only a change replaces a running session's profile.
+    boolean isOutdated(int sessionId, SessionProfile profile) {
+        return findProfile(sessionId) != profile;
+    }
+
     @Nullable
     SessionProfile findProfile(int sessionId) {
         return profilesBySession.get(sessionId);
+    }
+
+    private void requireSameCluster(ClusterConfiguration edited) {
+        if (edited.clusterId() != clusterId) {
+            throw new InvalidInputException(
+                    "the file has cluster_id " + edited.clusterId() + ", expected " + clusterId);
+        }
+    }
+
+    /** The sequence numbers belong to the CompIDs and the version, and a cancel must name its order as the venue knows it. */
+    private static void requireSameIdentity(int sessionId, SessionProfile current, SessionProfile changed) {
+        if (!current.senderCompId().equals(changed.senderCompId())
+                || !current.venue().targetCompId().equals(changed.venue().targetCompId())
+                || !current.venue().version().equals(changed.venue().version())
+                || current.venue().shortClientOrderIds() != changed.venue().shortClientOrderIds()) {
+            throw new InvalidInputException("session " + sessionId
+                    + " has another sender_comp_id, target_comp_id, version or short_client_order_ids, which needs a"
+                    + " restart of the gateway while the session has no order");
+        }
     }
 
     /** A session that has left the file stays logged on for its busts, and a venue permits one logon for each CompID. */

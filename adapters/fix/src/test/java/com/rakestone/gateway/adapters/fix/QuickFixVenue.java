@@ -45,7 +45,12 @@ final class QuickFixVenue extends ApplicationAdapter implements Responder, AutoC
         settings.setString(Session.SETTING_DEFAULT_APPL_VER_ID, "FIX.5.0SP2");
         session = new DefaultSessionFactory(
                         this, new MemoryStoreFactory(), new SLF4JLogFactory(settings), new DefaultMessageFactory())
-                .create(new SessionID(profile.venue().getBeginString(), "VENUE", "FIRM"), settings);
+                .create(
+                        new SessionID(
+                                profile.venue().getBeginString(),
+                                profile.venue().targetCompId(),
+                                profile.senderCompId()),
+                        settings);
         session.setResponder(this);
     }
 

@@ -23,11 +23,15 @@ public final class Credentials {
     /** A shorter value, such as a flag, would mask parts of ordinary words. */
     private static final int MIN_QUOTED_LENGTH = 4;
 
+    private final List<FixField> fields;
+    private final List<Integer> otherTags;
     private final Pattern secretField;
     private final List<String> quotableValues;
 
     /** {@code fields} are those of the credentials file. {@code otherTags} are secret too, such as a signature's. */
     public Credentials(List<FixField> fields, List<Integer> otherTags) {
+        this.fields = fields;
+        this.otherTags = otherTags;
         secretField = compileFieldPattern(Stream.of(
                         SECRET_TAGS,
                         otherTags,
@@ -38,6 +42,15 @@ public final class Credentials {
                 .filter(value -> value.length() >= MIN_QUOTED_LENGTH)
                 .sorted(Comparator.comparing(String::length).reversed())
                 .toList();
+    }
+
+    /** The queue can still have messages with a session's former credentials. */
+    Credentials merge(Credentials other) {
+        return new Credentials(
+                Stream.concat(fields.stream(), other.fields.stream()).distinct().toList(),
+                Stream.concat(otherTags.stream(), other.otherTags.stream())
+                        .distinct()
+                        .toList());
     }
 
     /** Masks the secret fields, and each credential that a venue quotes in a text. */

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.AgentRunner;
@@ -76,7 +77,7 @@ public final class MessageLog implements Agent {
 
     /** Any thread may call this. */
     public SessionRecorder createRecorder(int sessionId, Credentials credentials, EpochNanoClock wallClock) {
-        credentialsBySession.put(sessionId, credentials);
+        credentialsBySession.merge(sessionId, credentials, Credentials::merge);
         return new SessionRecorder(queue, sessionId, wallClock);
     }
 
@@ -132,7 +133,7 @@ public final class MessageLog implements Agent {
     }
 
     private Session addSession(int sessionId) {
-        Credentials credentials = Objects.requireNonNull(credentialsBySession.get(sessionId));
+        Supplier<Credentials> credentials = () -> Objects.requireNonNull(credentialsBySession.get(sessionId));
         Session session = new Session(
                 new MessageSplitter(writer, sessionId, LineType.IN, credentials),
                 new MessageSplitter(writer, sessionId, LineType.OUT, credentials));

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import com.rakestone.fix.Framing;
 import com.rakestone.protocol.AsciiWords;
 import com.rakestone.protocol.LittleEndian;
+import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 
@@ -26,14 +27,14 @@ final class MessageSplitter {
     private final LineWriter writer;
     private final int sessionId;
     private final LineType direction;
-    private final Credentials credentials;
+    private final Supplier<Credentials> credentials;
     private final ExpandableArrayBuffer pending = new ExpandableArrayBuffer();
     private int pendingLength;
 
     /** After a loss, the bytes up to the next message may start inside a credential. */
     private boolean isSkipping;
 
-    MessageSplitter(LineWriter writer, int sessionId, LineType direction, Credentials credentials) {
+    MessageSplitter(LineWriter writer, int sessionId, LineType direction, Supplier<Credentials> credentials) {
         this.writer = writer;
         this.sessionId = sessionId;
         this.direction = direction;
@@ -83,7 +84,7 @@ final class MessageSplitter {
             writer.writeLine(sessionId, direction, bytes, startOffset, endOffset);
         } else {
             String message = new String(bytes, startOffset, endOffset - startOffset, ISO_8859_1);
-            writer.writeLine(sessionId, direction, credentials.maskSecrets(message));
+            writer.writeLine(sessionId, direction, credentials.get().maskSecrets(message));
         }
     }
 

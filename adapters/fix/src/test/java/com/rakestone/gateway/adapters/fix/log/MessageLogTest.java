@@ -57,6 +57,18 @@ class MessageLogTest {
     }
 
     @Test
+    void changedCredentialsAreMaskedWithTheFormerOnes() throws IOException {
+        recordText(LineType.OUT, LOGON);
+        readLines();
+        recorder =
+                log.createRecorder(3, new Credentials(List.of(FixField.parse("9407=access")), List.of()), () -> timeNs);
+
+        recordText(LineType.OUT, frameBody("35=A|553=user7|9407=access|"));
+
+        assertThat(readLines()).endsWith("OUT 8=FIX.4.4|9=***|35=A|553=***|9407=***|10=***|");
+    }
+
+    @Test
     void credentialThatTheVenueQuotesIsMasked() throws IOException {
         recordText(LineType.IN, frameBody("35=5|58=Password hunter2 of user7 has expired|"));
 
