@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ForkJoinPool;
 import org.agrona.concurrent.AgentRunner;
 import org.agrona.concurrent.SystemNanoClock;
 import picocli.CommandLine.Command;
@@ -77,7 +78,8 @@ public final class GatewayCommand extends NodeCommand {
                         ClusterConfiguration edited = ClusterConfiguration.read(configuration.getFile());
                         List<Integer> sessionIds = profiles.loadAddedSessions(edited);
                         // Not on the admin thread, for which a closing gateway waits while it holds its lock.
-                        startedGateway.thenAcceptAsync(process -> process.ensureWatchdog(edited));
+                        ForkJoinPool.commonPool()
+                                .execute(() -> startedGateway.join().ensureWatchdog(edited));
                         new SavedSessions(edited, groupId, dataDirectory).saveSessions(sessionIds::contains);
                         return sessionIds;
                     }
