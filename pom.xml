@@ -28,6 +28,7 @@
     <module>server/cli</module>
     <module>adapters/simulated</module>
     <module>adapters/fix</module>
+    <module>adapters/ouch</module>
     <module>clients/java</module>
     <module>clients/examples</module>
     <module>testing/fakes</module>

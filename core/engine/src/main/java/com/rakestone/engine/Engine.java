@@ -222,6 +222,11 @@ public final class Engine {
         return fix.createLookupQueue();
     }
 
+    /** As {@link #getSessionLookups}, for the broken trades of OUCH sessions. */
+    public LookupQueue getBustLookups() {
+        return dispatcher.getOuchLayer().getLookupQueue();
+    }
+
     /** Returns the lookups of an import's rows. An ImportLookupEntry answers each. */
     public LookupQueue getImportLookups() {
         return dispatcher.getImportQueue();

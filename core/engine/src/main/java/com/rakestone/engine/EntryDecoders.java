@@ -31,6 +31,8 @@ import com.rakestone.protocol.sbe.MovedExecutionEntryDecoder;
 import com.rakestone.protocol.sbe.NewOrderEntryDecoder;
 import com.rakestone.protocol.sbe.OrderReportEntryDecoder;
 import com.rakestone.protocol.sbe.OrderWithheldEntryDecoder;
+import com.rakestone.protocol.sbe.OuchControlEntryDecoder;
+import com.rakestone.protocol.sbe.OuchReportRunEntryDecoder;
 import com.rakestone.protocol.sbe.OvertakenRequestEntryDecoder;
 import com.rakestone.protocol.sbe.OvertakenShedRunEntryDecoder;
 import com.rakestone.protocol.sbe.PeerGenerationEntryDecoder;
@@ -108,6 +110,7 @@ final class EntryDecoders {
     final SessionResetEntryDecoder sessionReset = registerDecoder(new SessionResetEntryDecoder());
     final OrderWithheldEntryDecoder orderWithheld = registerDecoder(new OrderWithheldEntryDecoder());
     final SessionControlEntryDecoder sessionControl = registerDecoder(new SessionControlEntryDecoder());
+    final OuchControlEntryDecoder ouchControl = registerDecoder(new OuchControlEntryDecoder());
     final ExecutionLookupEntryDecoder executionLookup = registerDecoder(new ExecutionLookupEntryDecoder());
     final ImportLookupEntryDecoder importLookup = registerDecoder(new ImportLookupEntryDecoder());
     final VenueFeaturesEntryDecoder venueFeatures = registerDecoder(new VenueFeaturesEntryDecoder());
@@ -141,6 +144,7 @@ final class EntryDecoders {
                         new OrderReportEntryDecoder(),
                         new ReportRunEntryDecoder(),
                         new AnswerRunEntryDecoder(),
+                        new OuchReportRunEntryDecoder(),
                         new InboundMessageEntryDecoder(),
                         new InboundReportEntryDecoder(),
                         new ScaledReportEntryDecoder(),
@@ -197,7 +201,9 @@ final class EntryDecoders {
     }
 
     boolean isValidLength(int type, int length) {
-        return (type == ReportRunEntryDecoder.TEMPLATE_ID || type == AnswerRunEntryDecoder.TEMPLATE_ID)
+        return (type == ReportRunEntryDecoder.TEMPLATE_ID
+                        || type == AnswerRunEntryDecoder.TEMPLATE_ID
+                        || type == OuchReportRunEntryDecoder.TEMPLATE_ID)
                 ? length >= blockLengthsByType[type]
                 : length == blockLengthsByType[type]
                         || (isNewOrder(type) && isInstructionsLength(length - blockLengthsByType[type]))

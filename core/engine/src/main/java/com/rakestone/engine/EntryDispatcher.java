@@ -15,6 +15,7 @@ import com.rakestone.engine.ledger.ImportQueue;
 import com.rakestone.engine.ledger.LedgerTables;
 import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.order.RequestScheduler;
+import com.rakestone.engine.ouch.OuchLayer;
 import com.rakestone.engine.state.Alarms;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.SessionLayer;
@@ -55,6 +56,8 @@ import com.rakestone.protocol.sbe.MovedExecutionEntryDecoder;
 import com.rakestone.protocol.sbe.NewOrderEntryDecoder;
 import com.rakestone.protocol.sbe.OrderReportEntryDecoder;
 import com.rakestone.protocol.sbe.OrderWithheldEntryDecoder;
+import com.rakestone.protocol.sbe.OuchControlEntryDecoder;
+import com.rakestone.protocol.sbe.OuchReportRunEntryDecoder;
 import com.rakestone.protocol.sbe.OvertakenRequestEntryDecoder;
 import com.rakestone.protocol.sbe.OvertakenShedRunEntryDecoder;
 import com.rakestone.protocol.sbe.PeerGenerationEntryDecoder;
@@ -104,6 +107,7 @@ final class EntryDispatcher implements RequestProcessor {
     private final ImportQueue imports;
     private final ImportBooking importBooking;
     private final FixLayer fix;
+    private final OuchLayer ouch;
     private final SequencedSessions sequencedSessions;
     private final SessionLayers layers;
     private final RequestScheduler scheduler;
@@ -135,6 +139,7 @@ final class EntryDispatcher implements RequestProcessor {
         importBooking = new ImportBooking(services, ledger);
         fix = new FixLayer(services, sessions, reports, restore, ledger);
         sequencedSessions = fix.getEntries();
+        ouch = new OuchLayer(services, sessions, reports, restore, ledger);
         layers = services.state().layers;
         scheduler = services.scheduler();
         sessionTable = services.state().sessions;
@@ -165,6 +170,10 @@ final class EntryDispatcher implements RequestProcessor {
 
     ImportQueue getImportQueue() {
         return imports;
+    }
+
+    OuchLayer getOuchLayer() {
+        return ouch;
     }
 
     FixLayer getFixLayer() {
@@ -236,6 +245,12 @@ final class EntryDispatcher implements RequestProcessor {
         }
     }
 
+    private void applyOuchRun(byte[] bytes, int bodyOffset, int bodyLength) {
+        if (!ouch.getEntries().tryApplyRun(bytes, bodyOffset, bodyLength)) {
+            refuseEntry("invalid record in an OuchReportRunEntry with body length " + bodyLength);
+        }
+    }
+
     private void refuseEntry(String problem) {
         throw new UnsupportedJournalException(group.get(GroupTable.APPLIED_INDEX), problem);
     }
@@ -297,6 +312,7 @@ final class EntryDispatcher implements RequestProcessor {
                         request.decodeCancel(bytes, offset),
                         bytes[offset + OvertakenRequestEntryDecoder.isCancelAllEncodingOffset()] != 0);
             case AnswerRunEntryDecoder.TEMPLATE_ID -> applyAnswerRun(bytes, offset, length);
+            case OuchReportRunEntryDecoder.TEMPLATE_ID -> applyOuchRun(bytes, offset, length);
             case OrderReportEntryDecoder.TEMPLATE_ID -> reports.applyOrderReport(bytes, offset);
             default -> {
                 return false;
@@ -338,8 +354,12 @@ final class EntryDispatcher implements RequestProcessor {
             }
             case ColdStartEntryDecoder.TEMPLATE_ID -> restore.applyColdStart();
             case RestoreEntryDecoder.TEMPLATE_ID -> restore.applyRestore();
-            case ExecutionLookupEntryDecoder.TEMPLATE_ID ->
-                sequencedSessions.applyExecutionLookup(decoders.executionLookup);
+            case ExecutionLookupEntryDecoder.TEMPLATE_ID -> {
+                if (!ouch.getEntries().tryApplyLookup(decoders.executionLookup)) {
+                    sequencedSessions.applyExecutionLookup(decoders.executionLookup);
+                }
+            }
+            case OuchControlEntryDecoder.TEMPLATE_ID -> ouch.getEntries().applyControl(decoders.ouchControl);
             case ImportLookupEntryDecoder.TEMPLATE_ID -> importBooking.applyLookup(decoders.importLookup);
             case UsedIdEntryDecoder.TEMPLATE_ID -> restore.applyUsedId(decoders.usedId);
             case PeerGenerationEntryDecoder.TEMPLATE_ID -> allocations.applyPeerGeneration(decoders.peerGeneration);

@@ -3,9 +3,11 @@ package com.rakestone.engine;
 import com.rakestone.protocol.AnswerRunReader;
 import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.InboundMessageCodec;
+import com.rakestone.protocol.OuchRunReader;
 import com.rakestone.protocol.ReportRunReader;
 import com.rakestone.protocol.sbe.AnswerRunEntryDecoder;
 import com.rakestone.protocol.sbe.InboundMessageEntryDecoder;
+import com.rakestone.protocol.sbe.OuchReportRunEntryDecoder;
 import com.rakestone.protocol.sbe.ReportRunEntryDecoder;
 import java.util.regex.Pattern;
 import org.agrona.DirectBuffer;
@@ -45,6 +47,9 @@ public final class EntryFormatter {
                         : "")
                 + (type == AnswerRunEntryDecoder.TEMPLATE_ID
                         ? "|reports=" + AnswerRunReader.describeMessages(buffer, frameOffset)
+                        : "")
+                + (type == OuchReportRunEntryDecoder.TEMPLATE_ID
+                        ? "|reports=" + OuchRunReader.describeReports(buffer, frameOffset)
                         : "");
         return CONTROL_CHARACTER.matcher(text).replaceAll("?").strip();
     }

@@ -27,6 +27,11 @@ public final class InvalidOrders {
     /** The requested amount is the code of the symbol's {@link Scale}. */
     public static final int WRONG_SCALE = 20;
 
+    // Terms that the venue's protocol has no encoding for.
+    public static final int INEXPRESSIBLE_SYMBOL = 30;
+    public static final int INEXPRESSIBLE_QUANTITY = 31;
+    public static final int INEXPRESSIBLE_PRICE = 32;
+
     /** The used amount of a quantity that is not a multiple of the limit amount. */
     public static final int OFF_LOT = -1;
 
@@ -59,6 +64,10 @@ public final class InvalidOrders {
                 case UNPERMITTED_TAG -> "tag " + event.requestedAmount + " is not in the venue's extra_tags";
                 case WRONG_SCALE ->
                     "the symbol has " + Scale.ofCode((int) event.requestedAmount) + ", which the request must state";
+                case INEXPRESSIBLE_SYMBOL ->
+                    "OUCH needs a symbol of at most 8 characters, with at least 4 price decimals";
+                case INEXPRESSIBLE_QUANTITY -> "OUCH needs a quantity of 1 to 999999 whole shares";
+                case INEXPRESSIBLE_PRICE -> "OUCH needs a price from 0.0001 to 199999.99, with at most 4 decimals";
                 default -> "";
             };
         }

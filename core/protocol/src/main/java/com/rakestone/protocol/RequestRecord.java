@@ -86,6 +86,19 @@ public final class RequestRecord {
         words[offset + ACCOUNT_AND_DAY] = (long) accountId << Integer.SIZE | Integer.toUnsignedLong(tradingDay);
     }
 
+    /** Replaces the order ID, for a venue that names a request and its target by 32-bit numbers instead. */
+    public static void putVenueNumbers(long[] words, int offset, long venueNumber, long targetVenueNumber) {
+        words[offset + ORDER_ID] = venueNumber << Integer.SIZE | targetVenueNumber;
+    }
+
+    public static long getVenueNumber(long[] words, int offset) {
+        return words[offset + ORDER_ID] >>> Integer.SIZE;
+    }
+
+    public static long getTargetVenueNumber(long[] words, int offset) {
+        return Integer.toUnsignedLong((int) words[offset + ORDER_ID]);
+    }
+
     public static void clearClientOrderId(long[] words, int offset) {
         words[offset + CLIENT_ORDER_ID] = 0;
     }

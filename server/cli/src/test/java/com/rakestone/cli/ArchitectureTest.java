@@ -17,6 +17,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Maven exposes transitive dependencies, so only this test keeps a module from using them. */
 class ArchitectureTest {
@@ -70,14 +71,15 @@ class ArchitectureTest {
                 .check(CLASSES);
     }
 
-    @Test
-    void onlyTheEntryPointsOfTheEngineUseItsFixLayer() {
+    @ParameterizedTest
+    @ValueSource(strings = {"com.rakestone.engine.fix", "com.rakestone.engine.ouch"})
+    void onlyTheEntryPointsOfTheEngineUseASessionLayer(String layerPackage) {
         ArchRuleDefinition.noClasses()
                 .that()
-                .resideOutsideOfPackages("com.rakestone.engine", "com.rakestone.engine.fix")
+                .resideOutsideOfPackages("com.rakestone.engine", layerPackage)
                 .should()
                 .dependOnClassesThat()
-                .resideInAPackage("com.rakestone.engine.fix")
+                .resideInAPackage(layerPackage)
                 .check(CLASSES);
     }
 
@@ -95,7 +97,7 @@ class ArchitectureTest {
                 .resideInAPackage("com.rakestone.engine.venue")
                 .orShould()
                 .dependOnClassesThat()
-                .haveNameMatching("com.rakestone..*(Fix(?!edPoint)|Inbound|OutboundMessage|Sequenced)[^.]*")
+                .haveNameMatching("com.rakestone..*(Fix(?!edPoint)|Ouch|Inbound|OutboundMessage|Sequenced)[^.]*")
                 .check(CLASSES);
     }
 

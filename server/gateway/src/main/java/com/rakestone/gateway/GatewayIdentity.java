@@ -94,7 +94,7 @@ public record GatewayIdentity(ClusterConfiguration configuration, ClusterSecret 
 
     List<Integer> listFixSessionIds() {
         return configuration.getSessionsOfGroup(groupId).stream()
-                .filter(session -> session.fix().isPresent())
+                .filter(SessionConfiguration::hasProtocolTable)
                 .map(SessionConfiguration::id)
                 .toList();
     }

@@ -9,6 +9,7 @@ import com.rakestone.engine.EntryFormatter;
 import com.rakestone.engine.api.Capacities;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.fix.FixLayer;
+import com.rakestone.engine.ouch.OuchLayer;
 import com.rakestone.engine.state.State;
 import com.rakestone.eventstore.EventReader;
 import com.rakestone.eventstore.EventStore;
@@ -175,7 +176,8 @@ class StoredFileFuzzTest {
                 return List.of();
             }
             try (InputStream state = snapshots.openState(snapshot)) {
-                FixLayer.addTables(new State(Capacities.MINIMAL)).loadSnapshot(state);
+                OuchLayer.addTables(FixLayer.addTables(new State(Capacities.MINIMAL)))
+                        .loadSnapshot(state);
                 EventStoreContext context = new EventStoreContext(
                         snapshots.attachDerivedDisk(snapshot), name -> {}, clock, EventStoreOptions.small());
                 return readEvents(EventStore.open(context, state.readAllBytes()));

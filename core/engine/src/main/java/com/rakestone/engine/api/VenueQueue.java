@@ -37,6 +37,16 @@ public interface VenueQueue {
     /** Returns the highest request number assigned so far. */
     long getLastRequestNumber();
 
+    /** Returns the highest number that {@link #copyRequest} may get now. A session's layer can keep the later requests waiting. */
+    default long getLastSendableNumber() {
+        return getLastRequestNumber();
+    }
+
+    /** Returns {@code previous} if it is current. */
+    default LoginState updateLoginState(LoginState previous) {
+        return previous;
+    }
+
     /** Returns the sequence of the last report applied. */
     long getLastReportSequence();
 

@@ -63,7 +63,7 @@ final class SequencedQueue implements OutboundQueue {
 
     @Override
     public boolean isDownDuringDay() {
-        return fix.isFixSession(sessionId)
+        return state.sessions.hasLayer(sessionId)
                 && state.sessions.isSet(sessionId, SessionTable.IS_DOWN)
                 && !state.sessions.isRetired(sessionId)
                 && !state.sessions.isSet(sessionId, SessionTable.IS_VENUE_CLOSED)

@@ -29,7 +29,7 @@ public final class RecentExecutionTable extends EvictingTable {
     public static final Column CORRECTION_ID = LAYOUT.addLong("correction_id");
 
     /** 0 if the order was unknown, and before version 4. */
-    private static final Column ORDER_ID = LAYOUT.addLong("order_id");
+    public static final Column ORDER_ID = LAYOUT.addLong("order_id");
 
     /** The bust has preceded the fill, and is not booked yet. */
     public static final Column AWAITS_FILL = LAYOUT.addFlag("awaits_fill");

@@ -70,6 +70,12 @@ public final class EventPublisher {
         record.wrapDetails(venueDetails);
     }
 
+    /** As {@link #attachVenueDetails}, with the valid encoding at {@code offset}. */
+    public void attachEncodedDetails(int typeCode, byte[] bytes, int offset) {
+        reportTypeCode = typeCode;
+        venueDetails.wrap(bytes, offset);
+    }
+
     /** Must end a message's entry: its report may have published no event, and no snapshot has the details. */
     public void discardVenueDetails() {
         reportTypeCode = 0;

@@ -77,6 +77,9 @@ public final class AdmissionChecks {
     private boolean checkSession(Candidate candidate) {
         long[] words = state.sessions.getWords();
         long session = SESSIONS.getOffset(candidate.sessionId);
+        if (SessionTable.HAS_TERM_LIMITS.isSet(words, session) && !checkProtocol(candidate)) {
+            return false;
+        }
         // In a reopened day, the venue's answer to the close would end an order that was admitted before it.
         if (!group.isSet(GroupTable.IS_DAY_OPEN) || SessionTable.IS_CLOSING.isSet(words, session)) {
             return outcome.deny(Reason.DAY_CLOSED);
@@ -95,6 +98,11 @@ public final class AdmissionChecks {
             return outcome.deny(Reason.SESSION_DOWN);
         }
         return checkQueue(candidate, words, session);
+    }
+
+    private boolean checkProtocol(Candidate candidate) {
+        int cause = state.layers.getSessionLayer(candidate.sessionId).findInexpressibleTerm(candidate);
+        return cause == 0 || outcome.deny(Reason.INVALID_ORDER, 0, cause, 0);
     }
 
     private boolean checkQueue(Candidate candidate, long[] words, long session) {

@@ -70,6 +70,11 @@ public class NamedTable extends RowTable {
         return names.getNameOrEmpty(id);
     }
 
+    /** Returns whether the name has over 8 characters. */
+    public final boolean isNameLongerThanWord(int id) {
+        return getElement(id, nameColumn, 1) != 0;
+    }
+
     public final void putName(int id, byte[] bytes, int offset) {
         getBytes(id, nameColumn, bytes, offset);
     }

@@ -1,5 +1,7 @@
 package com.rakestone.engine.state;
 
+import com.rakestone.engine.api.LoginState;
+
 /**
  * What the order, risk and command code needs from a venue protocol whose session state is replicated. A layer owns its
  * tables, applies its own entries, and books what they mean through {@code ReportEntries} and {@code OrderLifecycle}.
@@ -30,6 +32,19 @@ public interface SessionLayer {
         return true;
     }
 
+    /** Returns the cause in {@code InvalidOrders} of a term that the protocol lacks, or 0. It needs {@link SessionTable#HAS_TERM_LIMITS}. */
+    default int findInexpressibleTerm(Candidate candidate) {
+        return 0;
+    }
+
+    /** Returns the highest number that the session's stream of request records may have. */
+    default long getLastSendableNumber(int sessionId, long lastRequestNumber) {
+        return lastRequestNumber;
+    }
+
+    /** Adds the layer's own values to a record of that stream. */
+    default void completeRecord(int sessionId, int request, long[] words, int offset) {}
+
     /** Precedes the removal of a request that has {@link RequestTable#LAYER_DATA}. */
     default void forgetRequest(int request) {}
 
@@ -37,6 +52,11 @@ public interface SessionLayer {
     default void recordDeletedOrder(int order) {}
 
     // The connection.
+
+    /** Returns {@code previous} if it is current, or if the layer has no such state. */
+    default LoginState updateLoginState(int sessionId, LoginState previous) {
+        return previous;
+    }
 
     /** Returns whether the session is logged on, has recovered, and can send a request without a further entry. */
     default boolean isOpen(int sessionId) {

@@ -17,6 +17,9 @@ public final class SessionTable extends TopologyTable {
     public static final Column IS_DOWN = LAYOUT.addFlag("is_down");
     public static final Column HAS_BREAK = LAYOUT.addFlag("has_break");
 
+    /** The session's layer cannot express every valid order; see {@link SessionLayer#findInexpressibleTerm}. */
+    public static final Column HAS_TERM_LIMITS = LAYOUT.addFlag("has_term_limits");
+
     /** VenueEndOfDay is queued and unanswered. */
     public static final Column IS_CLOSING = LAYOUT.addFlag("is_closing");
 
@@ -123,7 +126,7 @@ public final class SessionTable extends TopologyTable {
 
     /** A session that has logged on with another protocol may have sent requests that have no slot. */
     public boolean mayGetLayer(int sessionId) {
-        return isConfigured(sessionId) && !isSet(sessionId, RECONCILED_EPOCH);
+        return isConfigured(sessionId) && !isSet(sessionId, RECONCILED_EPOCH) && !isSet(sessionId, LAYER_ID);
     }
 
     public IntStream streamRetiredIds() {

@@ -243,7 +243,7 @@ public class RowTable {
         suspendedCapacity = 0;
     }
 
-    final int getCapacity() {
+    protected final int getCapacity() {
         return capacity;
     }
 

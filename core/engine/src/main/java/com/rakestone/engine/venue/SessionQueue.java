@@ -4,6 +4,7 @@ import static com.rakestone.engine.state.Strides.ORDERS;
 import static com.rakestone.engine.state.Strides.REQUESTS;
 import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
+import com.rakestone.engine.api.LoginState;
 import com.rakestone.engine.api.VenueQueue;
 import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.order.OrderLifecycle;
@@ -42,7 +43,21 @@ public final class SessionQueue implements VenueQueue {
 
     @Override
     public void copyRequest(long requestNumber, long[] words, int offset) {
-        copyRow(requireRequest(requestNumber), requestNumber, words, offset);
+        int request = requireRequest(requestNumber);
+        copyRow(request, requestNumber, words, offset);
+        if (state.sessions.isSet(sessionId, SessionTable.LAYER_ID)) {
+            state.layers.getSessionLayer(sessionId).completeRecord(sessionId, request, words, offset);
+        }
+    }
+
+    @Override
+    public long getLastSendableNumber() {
+        return state.layers.getSessionLayer(sessionId).getLastSendableNumber(sessionId, getLastRequestNumber());
+    }
+
+    @Override
+    public LoginState updateLoginState(LoginState previous) {
+        return state.layers.getSessionLayer(sessionId).updateLoginState(sessionId, previous);
     }
 
     /** As {@link #copyRequest}, for a caller that has the request's row. */

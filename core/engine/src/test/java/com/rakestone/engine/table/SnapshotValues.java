@@ -2,6 +2,7 @@ package com.rakestone.engine.table;
 
 import com.rakestone.engine.api.Capacities;
 import com.rakestone.engine.fix.FixLayer;
+import com.rakestone.engine.ouch.OuchLayer;
 import com.rakestone.engine.state.State;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -27,7 +28,7 @@ public final class SnapshotValues {
     }
 
     private static Map<String, Long> readNonZeroValues(byte[] snapshot) throws IOException {
-        State state = FixLayer.addTables(new State(Capacities.MINIMAL));
+        State state = OuchLayer.addTables(FixLayer.addTables(new State(Capacities.MINIMAL)));
         state.loadSnapshot(new ByteArrayInputStream(snapshot));
         Map<String, Long> values = new LinkedHashMap<>();
         state.tables

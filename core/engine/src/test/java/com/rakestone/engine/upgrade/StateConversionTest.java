@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import com.rakestone.engine.api.Capacities;
 import com.rakestone.engine.fix.FixLayer;
+import com.rakestone.engine.ouch.OuchLayer;
 import com.rakestone.engine.state.CarriedExposureTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.table.Column;
@@ -24,7 +25,8 @@ class StateConversionTest {
                 new com.rakestone.legacy.v4.engine.state.State(com.rakestone.legacy.v4.engine.api.Capacities.MINIMAL);
 
         assertThat(new StateConversion(frozenState.tables.exportTables())
-                        .listUnconvertibleColumns(FixLayer.addTables(new State(Capacities.MINIMAL))))
+                        .listUnconvertibleColumns(
+                                OuchLayer.addTables(FixLayer.addTables(new State(Capacities.MINIMAL)))))
                 .as("columns that need a ConversionStep")
                 .isEmpty();
     }

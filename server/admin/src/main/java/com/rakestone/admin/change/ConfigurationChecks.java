@@ -120,7 +120,7 @@ record ConfigurationChecks(GroupRequests requests, GroupStates states) {
     /** Any replica can become the primary, and each reads the FIX settings from its own file. */
     private void requireFixSupport(int groupId, TopologyChange change) {
         List<Integer> addedIds = requests.configuration().getSessionsOfGroup(groupId).stream()
-                .filter(session -> session.fix().isPresent())
+                .filter(SessionConfiguration::hasProtocolTable)
                 .map(SessionConfiguration::id)
                 .filter(id -> change.current().sessions().stream().noneMatch(session -> session.sessionId() == id))
                 .toList();

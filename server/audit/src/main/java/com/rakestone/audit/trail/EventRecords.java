@@ -36,6 +36,10 @@ final class EventRecords {
             record.venueText = message.text.toString();
             record.fillAttributes = report.isExecution ? message.getFillAttributes() : FillAttributes.NONE;
             record.venueTimeNs = message.transactTimeNs;
+        } else if (event.venueDetails != null) {
+            record.venueOrderId = event.venueDetails.getOrderId();
+            record.venueText = event.venueDetails.getText();
+            record.venueTimeNs = event.venueDetails.getTransactTimeNs();
         }
         if (report.isExecution) {
             record.account = report.getAccount(referenceData.accounts());

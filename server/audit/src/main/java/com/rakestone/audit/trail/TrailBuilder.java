@@ -17,6 +17,9 @@ import com.rakestone.protocol.sbe.InboundMessageEntryDecoder;
 import com.rakestone.protocol.sbe.InboundReportEntryDecoder;
 import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.OrderReportEntryDecoder;
+import com.rakestone.protocol.sbe.OuchControlEntryDecoder;
+import com.rakestone.protocol.sbe.OuchControlType;
+import com.rakestone.protocol.sbe.OuchReportRunEntryDecoder;
 import com.rakestone.protocol.sbe.ReportRunEntryDecoder;
 import com.rakestone.protocol.sbe.ScaledReportEntryDecoder;
 import com.rakestone.protocol.sbe.SessionControlEntryDecoder;
@@ -51,6 +54,7 @@ final class TrailBuilder implements ReplayListener {
     private final EventRecords events;
     private final OrderFields orderFields;
     private final UnsafeBuffer currentEntry = new UnsafeBuffer();
+    private final OuchControlEntryDecoder ouchEntry = new OuchControlEntryDecoder();
     private final SessionControlEntryDecoder controlEntry = new SessionControlEntryDecoder();
     private final InboundMessageEntryDecoder messageEntry = new InboundMessageEntryDecoder();
     private @Nullable VenueReport currentReport;
@@ -121,6 +125,8 @@ final class TrailBuilder implements ReplayListener {
         return switch (type) {
             case SessionControlEntryDecoder.TEMPLATE_ID ->
                 Replay.decodeEntry(controlEntry, buffer, frameOffset).type() == SessionControlType.TIMER;
+            case OuchControlEntryDecoder.TEMPLATE_ID ->
+                Replay.decodeEntry(ouchEntry, buffer, frameOffset).type() == OuchControlType.TIMER;
             case InboundMessageEntryDecoder.TEMPLATE_ID,
                     InboundReportEntryDecoder.TEMPLATE_ID,
                     ScaledReportEntryDecoder.TEMPLATE_ID ->
@@ -134,6 +140,7 @@ final class TrailBuilder implements ReplayListener {
     private static boolean isRecordedByItsOutput(int entryType) {
         return entryType == ReportRunEntryDecoder.TEMPLATE_ID
                 || entryType == AnswerRunEntryDecoder.TEMPLATE_ID
+                || entryType == OuchReportRunEntryDecoder.TEMPLATE_ID
                 || entryType == OrderReportEntryDecoder.TEMPLATE_ID
                 || entryType == ExecutionReportEntryDecoder.TEMPLATE_ID
                 || CommandFrames.isCommand(entryType)

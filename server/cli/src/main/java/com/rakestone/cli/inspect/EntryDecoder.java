@@ -4,11 +4,13 @@ import com.rakestone.admin.AdminJson;
 import com.rakestone.engine.CommandFrames;
 import com.rakestone.protocol.AnswerRunReader;
 import com.rakestone.protocol.Frame;
+import com.rakestone.protocol.OuchRunReader;
 import com.rakestone.protocol.ReportRunReader;
 import com.rakestone.protocol.sbe.AnswerRunEntryDecoder;
 import com.rakestone.protocol.sbe.CommandEntryDecoder;
 import com.rakestone.protocol.sbe.InboundMessageEntryDecoder;
 import com.rakestone.protocol.sbe.InboundReportEntryDecoder;
+import com.rakestone.protocol.sbe.OuchReportRunEntryDecoder;
 import com.rakestone.protocol.sbe.ReportRunEntryDecoder;
 import java.io.IOException;
 import java.io.InputStream;
@@ -69,6 +71,8 @@ final class EntryDecoder {
         CommandFrames.decodeKey(buffer, frameOffset).ifPresent(key -> fields.put("key", key.toString()));
         if (type == ReportRunEntryDecoder.TEMPLATE_ID) {
             fields.set("reports", AdminJson.MAPPER.valueToTree(ReportRunReader.describeReports(buffer, frameOffset)));
+        } else if (type == OuchReportRunEntryDecoder.TEMPLATE_ID) {
+            fields.set("reports", AdminJson.MAPPER.valueToTree(OuchRunReader.describeReports(buffer, frameOffset)));
         } else if (type == AnswerRunEntryDecoder.TEMPLATE_ID) {
             fields.set("reports", AdminJson.MAPPER.valueToTree(AnswerRunReader.describeMessages(buffer, frameOffset)));
         }

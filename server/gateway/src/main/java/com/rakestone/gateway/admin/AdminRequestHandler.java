@@ -212,7 +212,8 @@ final class AdminRequestHandler {
 
     private static int countFixSessions(Topology topology) {
         return (int) topology.sessions().stream()
-                .filter(session -> VenueProtocolName.fromJournaledAddress(session.address()) == VenueProtocolName.FIX)
+                .filter(session ->
+                        VenueProtocolName.fromJournaledAddress(session.address()) != VenueProtocolName.SIMULATED)
                 .count();
     }
 

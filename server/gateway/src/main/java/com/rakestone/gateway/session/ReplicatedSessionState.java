@@ -1,15 +1,24 @@
 package com.rakestone.gateway.session;
 
+import com.rakestone.engine.api.LoginState;
 import com.rakestone.engine.api.VenueQueue;
 
 /** The part of a session's replicated state that rarely changes. {@link VenueQueue} describes the values. */
 public record ReplicatedSessionState(
-        boolean isDown, boolean hasBreak, boolean isResetDue, long incarnation, long directCancelCount) {
-    static final ReplicatedSessionState INITIAL = new ReplicatedSessionState(false, false, false, 0, 0);
+        boolean isDown,
+        boolean hasBreak,
+        boolean isResetDue,
+        long incarnation,
+        long directCancelCount,
+        LoginState login) {
+    static final ReplicatedSessionState INITIAL =
+            new ReplicatedSessionState(false, false, false, 0, 0, LoginState.NONE);
 
     /** Returns this instance if no value has changed. */
     ReplicatedSessionState updateFrom(VenueQueue queue) {
-        boolean isCurrent = isDown == queue.isDown()
+        LoginState newLogin = queue.updateLoginState(login);
+        boolean isCurrent = newLogin.equals(login)
+                && isDown == queue.isDown()
                 && hasBreak == queue.hasBreak()
                 && isResetDue == queue.isResetDue()
                 && incarnation == queue.getIncarnation()
@@ -21,6 +30,7 @@ public record ReplicatedSessionState(
                         queue.hasBreak(),
                         queue.isResetDue(),
                         queue.getIncarnation(),
-                        queue.getDirectCancelCount());
+                        queue.getDirectCancelCount(),
+                        newLogin);
     }
 }

@@ -75,20 +75,20 @@ public final class RequestStream {
     /** Appends the requests that fit. Returns whether the stream has advanced. */
     boolean fillFrom(VenueQueue queue) {
         long previousNumber = positions.getPlain(FILLED_NUMBER);
-        long lastNumber = queue.getLastRequestNumber();
+        long lastNumber = queue.getLastSendableNumber();
         if (previousNumber >= lastNumber) {
             return false;
         }
         long tail = positions.getPlain(TAIL);
         long endPosition = getHead() + capacity;
-        long number = queue.findNextRequestNumber(previousNumber);
+        long number = findNextNumber(queue, previousNumber, lastNumber);
         while (number != VenueQueue.NO_REQUEST && tail < endPosition) {
             long unwrappedCount = Math.min(endPosition - tail, capacity - (tail & (capacity - 1)));
             long maxCount = Math.min(MAX_RECORDS_PER_COPY, unwrappedCount);
             int recordCount = 0;
             for (; number != VenueQueue.NO_REQUEST && recordCount < maxCount; recordCount++) {
                 queue.copyRequest(number, stagedWords, recordCount * RequestRecord.WORD_COUNT);
-                number = queue.findNextRequestNumber(number);
+                number = findNextNumber(queue, number, lastNumber);
             }
             RequestRecord.copyRecords(stagedWords, recordCount, words, getOffset(tail));
             tail += recordCount;
@@ -97,6 +97,11 @@ public final class RequestStream {
         positions.setRelease(TAIL, tail);
         positions.setRelease(FILLED_NUMBER, filledNumber);
         return filledNumber != previousNumber;
+    }
+
+    private static long findNextNumber(VenueQueue queue, long previousNumber, long lastNumber) {
+        long number = queue.findNextRequestNumber(previousNumber);
+        return number > lastNumber ? VenueQueue.NO_REQUEST : number;
     }
 
     /**

@@ -155,6 +155,12 @@ public final class SessionJournal {
         return entries.claimMessage(encoder);
     }
 
+    /** As {@link #claimEntry}, for an entry whose body is already encoded. */
+    public void appendEntry(int type, byte[] body, int length) {
+        flushReports();
+        copyEntry(type, body, length);
+    }
+
     /** Until an adapter has declared its venue's features, an order with any is denied. */
     public void appendFeatures(VenueFeatures features) {
         features.encodeFields(claimEntry(new VenueFeaturesEntryEncoder())).sessionId(sessionId);
@@ -206,11 +212,11 @@ public final class SessionJournal {
     /** Ends the open run of reports. */
     void flushReports() {
         if (!run.isEmpty()) {
-            appendEntry(ReportRunEntryEncoder.TEMPLATE_ID, run.getBytes(), run.getLength());
+            copyEntry(ReportRunEntryEncoder.TEMPLATE_ID, run.getBytes(), run.getLength());
             run.clear();
         }
         if (!answerRun.isEmpty()) {
-            appendEntry(AnswerRunEntryEncoder.TEMPLATE_ID, answerRun.getBytes(), answerRun.getLength());
+            copyEntry(AnswerRunEntryEncoder.TEMPLATE_ID, answerRun.getBytes(), answerRun.getLength());
             answerRun.clear();
         }
     }
@@ -219,7 +225,7 @@ public final class SessionJournal {
         state = newState;
     }
 
-    private void appendEntry(int type, byte[] body, int length) {
+    private void copyEntry(int type, byte[] body, int length) {
         int offset = entries.claimFrame(type, length);
         System.arraycopy(body, 0, entries.getBytes(), offset, length);
     }

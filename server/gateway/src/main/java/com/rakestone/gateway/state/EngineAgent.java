@@ -34,6 +34,7 @@ public final class EngineAgent implements Agent, AutoCloseable {
     private final ColdStartGate coldStartGate;
     private final ImageProducer imageProducer;
     private final ExecutionLookups sessionLookups;
+    private final ExecutionLookups bustLookups;
     private final ExecutionLookups importLookups;
 
     /** Set while this replica is the elected primary. */
@@ -60,6 +61,8 @@ public final class EngineAgent implements Agent, AutoCloseable {
         coldStartGate = new ColdStartGate(channels.sequencer().engineEntries, outputQueue, liveEngine);
         sessionLookups =
                 new ExecutionLookups(channels, liveEngine.getSessionLookups(), ExecutionLookups::appendSessionResult);
+        bustLookups =
+                new ExecutionLookups(channels, liveEngine.getBustLookups(), ExecutionLookups::appendSessionResult);
         importLookups =
                 new ExecutionLookups(channels, liveEngine.getImportLookups(), ExecutionLookups::appendImportResult);
         localInputs = new LocalInputs(state, context.storage(), channels.sequencer().engineEntries, clock.nanoTime());
@@ -86,6 +89,7 @@ public final class EngineAgent implements Agent, AutoCloseable {
         if (servingEpoch != 0) {
             localInputs.poll(nowNs);
             sessionLookups.poll(liveEngine.getTradingDay());
+            bustLookups.poll(liveEngine.getTradingDay());
             importLookups.poll(liveEngine.getTradingDay());
             workCount += imageProducer.pollRequests();
         }
@@ -195,6 +199,7 @@ public final class EngineAgent implements Agent, AutoCloseable {
             channels.engine().servingEpoch = epoch;
             earlyPrefetch.discardHints();
             sessionLookups.cancelSearch();
+            bustLookups.cancelSearch();
             importLookups.cancelSearch();
             liveEngine.getImageSource().setEnabled(epoch != 0);
             channels.sequencer().engineEntries.setEpoch(epoch);

@@ -89,7 +89,7 @@ public record HeapBudget(Capacities preallocation, long maxHeapBytes) {
             Topology topology = new GroupCommands(configuration, group.id()).buildTopology();
             List<SessionConfiguration> sessions = configuration.getSessionsOfGroup(group.id());
             int fixSessionCount = (int) sessions.stream()
-                    .filter(session -> session.fix().isPresent())
+                    .filter(SessionConfiguration::hasProtocolTable)
                     .count();
             long groupBytes = new HeapBudget(topology.capacities(), Long.MAX_VALUE)
                     .computeRequiredBytes(

@@ -3,18 +3,19 @@ package com.rakestone.cli.node;
 import com.rakestone.cli.GroupOption;
 import com.rakestone.config.Address;
 import com.rakestone.config.ClusterConfiguration;
-import com.rakestone.config.InvalidInputException;
 import com.rakestone.config.VenueProtocolName;
 import com.rakestone.gateway.GatewayProcess;
 import com.rakestone.gateway.adapters.fix.FixProtocol;
 import com.rakestone.gateway.adapters.fix.SavedSessions;
 import com.rakestone.gateway.adapters.fix.SessionProfiles;
 import com.rakestone.gateway.adapters.fix.log.MessageLog;
+import com.rakestone.gateway.adapters.ouch.OuchProtocol;
 import com.rakestone.gateway.adapters.simulated.SimulatedAdapter;
 import com.rakestone.gateway.session.VenueProtocol;
 import com.rakestone.gateway.session.VenueProtocolSelector;
 import com.rakestone.warmup.LoadDetector;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -61,6 +62,7 @@ public final class GatewayCommand extends NodeCommand {
         SessionProfiles profiles = new SessionProfiles(configuration.get(), groupId, savedSessions);
         VenueProtocol fixProtocol = FixProtocol.create(profiles, fixLog.orElse(null));
         CompletableFuture<GatewayProcess> startedGateway = new CompletableFuture<>();
+        OuchProtocol ouchProtocol = new OuchProtocol(configuration.get(), groupId);
         GatewayProcess gateway =
                 GatewayProcess.start(configuration.get(), groupId, replicaId, new VenueProtocolSelector() {
                     @Override
@@ -68,19 +70,19 @@ public final class GatewayCommand extends NodeCommand {
                         return switch (name) {
                             case SIMULATED -> SimulatedAdapter.PROTOCOL;
                             case FIX -> fixProtocol;
-                            case OUCH ->
-                                throw new InvalidInputException("this build has no adapter for protocol = \"ouch\"");
+                            case OUCH -> ouchProtocol.toVenueProtocol();
                         };
                     }
 
                     @Override
                     public List<Integer> loadAddedSessions() {
                         ClusterConfiguration edited = ClusterConfiguration.read(configuration.getFile());
-                        List<Integer> sessionIds = profiles.loadAddedSessions(edited);
+                        List<Integer> sessionIds = new ArrayList<>(profiles.loadAddedSessions(edited));
                         // Not on the admin thread, for which a closing gateway waits while it holds its lock.
                         ForkJoinPool.commonPool()
                                 .execute(() -> startedGateway.join().ensureWatchdog(edited));
                         new SavedSessions(edited, groupId, dataDirectory).saveSessions(sessionIds::contains);
+                        sessionIds.addAll(ouchProtocol.loadAddedSessions(edited));
                         return sessionIds;
                     }
 

@@ -4,8 +4,8 @@ import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.gateway.adapters.fix.log.MessageLog;
 import com.rakestone.gateway.adapters.fix.log.SessionRecorder;
 import com.rakestone.gateway.session.FencingModel;
-import com.rakestone.gateway.session.SessionProbe;
 import com.rakestone.gateway.session.VenueProtocol;
+import com.rakestone.gateway.session.link.UnavailableProbe;
 import com.rakestone.gateway.session.link.UnconfiguredAdapter;
 import org.jspecify.annotations.Nullable;
 
@@ -39,22 +39,6 @@ public final class FixProtocol {
                             recorder,
                             () -> profiles.isOutdated(endpoint.sessionId(), profile));
                 },
-                (transport, endpoint) -> new UnavailableProbe());
-    }
-
-    /** A FIX venue states its sequence numbers only to a logon, which would change them. */
-    private static final class UnavailableProbe implements SessionProbe {
-        @Override
-        public @Nullable Counters pollCounters(long nowNs) {
-            return null;
-        }
-
-        @Override
-        public String getLastFailure() {
-            return "FIX has no query without a logon; compare the journal with the venue's own records";
-        }
-
-        @Override
-        public void close() {}
+                (transport, endpoint) -> new UnavailableProbe("FIX"));
     }
 }

@@ -1,0 +1,101 @@
+package com.rakestone.engine.ouch;
+
+import com.rakestone.engine.api.LoginState.Phase;
+import com.rakestone.engine.table.BytesColumn;
+import com.rakestone.engine.table.Column;
+import com.rakestone.engine.table.RowLayout;
+import com.rakestone.engine.table.SmallTable;
+import com.rakestone.protocol.sbe.OuchControlEntryDecoder;
+
+/** The OUCH sessions, by session ID. A number is a request number, which is its UserRefNum plus {@link #NUMBER_BASE}. */
+final class OuchSessionTable extends SmallTable {
+    private static final RowLayout LAYOUT = new RowLayout();
+    private static final Phase[] PHASES = Phase.values();
+
+    private static final Column PHASE = LAYOUT.addBits("phase", 2);
+
+    /** A report may be lost, so the lack of an answer proves nothing until the session's reset. */
+    static final Column HAS_DISCARDED_REPORTS = LAYOUT.addFlag("has_discarded_reports");
+
+    /** Whether {@link #VENUE_SESSION} is that of a login, and has not ended. */
+    static final Column HAS_VENUE_SESSION = LAYOUT.addFlag("has_venue_session");
+
+    /** The venue has ended {@link #VENUE_SESSION}, and every report of it is applied. */
+    static final Column IS_VENUE_SESSION_ENDED = LAYOUT.addFlag("is_venue_session_ended");
+
+    /** The next login asks only for the venue's current session and its latest sequence. */
+    static final Column IS_PROBE_DUE = LAYOUT.addFlag("is_probe_due");
+
+    /** Whether a probe of this epoch has set {@link #REPLAY_END_SEQUENCE}. */
+    static final Column IS_REPLAY_END_KNOWN = LAYOUT.addFlag("is_replay_end_known");
+
+    /** The logins that may still be rejected without another probe, because the venue may hold that of the last probe. */
+    static final Column REMAINING_REJECTION_COUNT = LAYOUT.addBits("remaining_rejection_count", 2);
+
+    /** The venue has had executions that a restore cannot book from its reports. */
+    static final Column NEEDS_STATEMENT = LAYOUT.addFlag("needs_statement");
+
+    static final Column HELD_BUST_COUNT = LAYOUT.addBits("held_bust_count", Integer.SIZE);
+    static final Column NUMBER_BASE = LAYOUT.addLong("number_base");
+
+    /** No primary has sent a request above it. Those up to it have their final content. */
+    static final Column LAST_ASSIGNED_NUMBER = LAYOUT.addLong("last_assigned_number");
+
+    /** The venue discards each new order and replace up to it. */
+    static final Column CONSUMED_NUMBER = LAYOUT.addLong("consumed_number");
+
+    /** The latest cancel that the venue has answered. */
+    static final Column ANSWERED_CANCEL_NUMBER = LAYOUT.addLong("answered_cancel_number");
+
+    static final Column NEXT_SEQUENCE = LAYOUT.addLong("next_sequence");
+
+    // The latest connection.
+    static final Column EPOCH = LAYOUT.addLong("epoch");
+    static final Column LOGON_NUMBER = LAYOUT.addLong("logon_number");
+    static final Column REQUESTED_SEQUENCE = LAYOUT.addLong("requested_sequence");
+
+    /** An earlier response to an Account Query does not end the replay. */
+    static final Column REPLAY_END_SEQUENCE = LAYOUT.addLong("replay_end_sequence");
+
+    /** The report that the last connection could not decode; 0 for none. */
+    static final Column GARBLED_SEQUENCE = LAYOUT.addLong("garbled_sequence");
+
+    /** The void order behind the cancels of a reset; 0 if those are due. */
+    static final Column BARRIER_NUMBER = LAYOUT.addLong("barrier_number");
+
+    /** The requests below it belong to {@link #PREVIOUS_DAY} or an earlier trading day. */
+    static final Column FIRST_NUMBER_OF_DAY = LAYOUT.addLong("first_number_of_day");
+
+    static final Column PREVIOUS_DAY = LAYOUT.addBits("previous_day", Integer.SIZE);
+    static final BytesColumn VENUE_SESSION =
+            LAYOUT.addBytes("venue_session", OuchControlEntryDecoder.venueSessionLength());
+
+    OuchSessionTable() {
+        super(LAYOUT, 0);
+    }
+
+    Phase getPhase(int sessionId) {
+        return PHASES[getInt(sessionId, PHASE)];
+    }
+
+    @SuppressWarnings("EnumOrdinal") // The order is part of the snapshot format.
+    void setPhase(int sessionId, Phase phase) {
+        set(sessionId, PHASE, phase.ordinal());
+    }
+
+    boolean isOpen(int sessionId) {
+        return getPhase(sessionId) == Phase.OPEN;
+    }
+
+    boolean isLoggedIn(int sessionId) {
+        return isOpen(sessionId) || getPhase(sessionId) == Phase.RECOVERING;
+    }
+
+    long toNumber(int sessionId, long userRefNum) {
+        return get(sessionId, NUMBER_BASE) + userRefNum;
+    }
+
+    void raiseValue(int sessionId, Column column, long value) {
+        column.set(getWords(), getOffset(sessionId), Math.max(value, get(sessionId, column)));
+    }
+}
