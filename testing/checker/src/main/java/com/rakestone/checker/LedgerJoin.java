@@ -83,11 +83,7 @@ final class LedgerJoin {
                     // The venue has chosen a limit of its own, which no event has.
                     row.price = request.price;
                 }
-                if (ouchAnswers != null
-                        && request != null
-                        && row.type == VenueRowType.REPLACED
-                        && row.origClientOrderId == row.clientOrderId) {
-                    recordReduction(ouchAnswers, request, row);
+                if (ouchAnswers != null && request != null && tryConsumeOuchRow(ouchAnswers, request, row)) {
                     continue;
                 }
                 Report report = Report.of(row);
@@ -98,10 +94,6 @@ final class LedgerJoin {
                         recordReduction(ouchAnswers, request, row);
                     }
                 }
-                if (ouchAnswers != null && request != null && row.type == VenueRowType.REPLACE_REJECTED) {
-                    ouchAnswers.recordVenueRejection(request);
-                    continue;
-                }
                 LedgerPosition position =
                         new LedgerPosition(row.sessionId, ledger.rowNumber, row.timeNs, classifyDelivery(row, request));
                 if (report.equals(expected)) {
@@ -111,6 +103,24 @@ final class LedgerJoin {
             }
         }
         return null;
+    }
+
+    /** Returns false for a report whose event is due in ledger order. */
+    private boolean tryConsumeOuchRow(OuchAnswers answers, Request request, VenueRow row) {
+        if (row.type == VenueRowType.REPLACED && row.origClientOrderId == row.clientOrderId) {
+            recordReduction(answers, request, row);
+            return true;
+        }
+        if (row.type == VenueRowType.REPLACE_REJECTED) {
+            exposure.recordReport(request, Report.of(row), row.timeNs, row.timeNs);
+            answers.recordVenueRejection(request);
+            return true;
+        }
+        // A replace to at most the executed quantity ends its order like a fill, without a CANCELED event.
+        return row.type == VenueRowType.CANCELED
+                && request.action == Action.REPLACE
+                && request.order != null
+                && !exposure.isWorking(request.order);
     }
 
     /** A better price has no event, so only the quantity of a REPLACED row can restate its order. */

@@ -116,6 +116,12 @@ final class DelayedEvents {
         }
     }
 
+    void bustFill(LedgerRow fill, long userRefNum, ClOrdId clOrdId) {
+        market.bustFill(fill, false);
+        char reason = BUST_REASONS.charAt(sampler.random().nextInt(BUST_REASONS.length()));
+        writer.writeBrokenTrade(fill.getSessionId(), userRefNum, fill.getExecutionId(), reason, clOrdId);
+    }
+
     void clear() {
         size = 0;
     }
@@ -143,10 +149,7 @@ final class DelayedEvents {
 
     private void runEvent(Event event) {
         if (event.type == Type.BUST) {
-            market.bustFill(event.fill, false);
-            char reason = BUST_REASONS.charAt(sampler.random().nextInt(BUST_REASONS.length()));
-            writer.writeBrokenTrade(
-                    event.sessionId, event.userRefNum, event.fill.getExecutionId(), reason, event.clOrdId);
+            bustFill(event.fill, event.userRefNum, event.clOrdId);
             return;
         }
         OuchOrder order = sessionState.directory.findOrder(event.sessionId, event.userRefNum);

@@ -12,7 +12,10 @@ import com.rakestone.venue.market.BernoulliSampler;
 import com.rakestone.venue.market.Market;
 import com.rakestone.venue.market.VenueState;
 import java.nio.ByteBuffer;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.agrona.concurrent.NanoClock;
@@ -173,6 +176,31 @@ public final class OuchExchange implements AutoCloseable {
         schedule.recordChange(tradingDay, TradingSchedule.Phase.OPEN);
         writeSystemEvents('S');
         sessionState.commitReports();
+    }
+
+    /**
+     * Busts {@code fill}, a FILLED row of the current session with its order's current client order ID. It reads the whole
+     * ledger, and needs {@code shared_match_numbers} off.
+     */
+    public void bustFill(LedgerRow fill) {
+        sessionState.commitReports();
+        Map<Long, ClOrdId> idsByUserRefNum = new HashMap<>();
+        LedgerReader reader = ledger.createReader();
+        for (ByteBuffer report = reader.readMessage(); report != null; report = reader.readMessage()) {
+            byte type = reader.getMessageSessionId() == fill.getSessionId() ? report.get(0) : 0;
+            if (type == 'A' || type == 'U') {
+                long userRefNum = Request.getUnsignedInt(report, type == 'A' ? 9 : 13);
+                idsByUserRefNum
+                        .computeIfAbsent(userRefNum, key -> new ClOrdId())
+                        .decode(report, type == 'A' ? 48 : 52, userRefNum);
+            } else if (type == 'E' && report.getLong(26) == fill.getExecutionId()) {
+                long userRefNum = Request.getUnsignedInt(report, 9);
+                setTime(clock.nanoTime());
+                events.bustFill(fill, userRefNum, Objects.requireNonNull(idsByUserRefNum.get(userRefNum)));
+                return;
+            }
+        }
+        throw new IllegalArgumentException("the ledger has no execution with match number " + fill.getExecutionId());
     }
 
     @Override

@@ -29,6 +29,39 @@ public final class OuchFrames {
         return buffer.getByte(offset + Short.BYTES);
     }
 
+    /** Formats the type, the numbers, the quantity and the ID of the OUCH message at {@code offset}, for a trace. */
+    public static String formatMessage(DirectBuffer buffer, int offset, int length, boolean isReport) {
+        byte[] bytes = new byte[length];
+        buffer.getBytes(offset, bytes);
+        ByteBuffer message = ByteBuffer.wrap(bytes);
+        char type = (char) bytes[0];
+        return type
+                + switch ((isReport ? "<" : ">") + type) {
+                    case ">O" ->
+                        " #%d quantity=%d %s".formatted(message.getInt(1), message.getInt(6), formatId(message, 31));
+                    case ">U" ->
+                        " #%d to #%d quantity=%d %s"
+                                .formatted(
+                                        message.getInt(1), message.getInt(5), message.getInt(9), formatId(message, 24));
+                    case ">X" -> " #" + message.getInt(1);
+                    case ">Q" -> "";
+                    case "<S" -> " " + (char) bytes[9];
+                    case "<A" ->
+                        " #%d quantity=%d state=%c".formatted(message.getInt(9), message.getInt(14), bytes[47]);
+                    case "<U" ->
+                        " #%d to #%d open=%d state=%c"
+                                .formatted(message.getInt(9), message.getInt(13), message.getInt(18), bytes[51]);
+                    case "<C", "<D", "<E" -> " #%d quantity=%d".formatted(message.getInt(9), message.getInt(13));
+                    default -> " #" + message.getInt(isReport ? 9 : 1);
+                };
+    }
+
+    private static String formatId(ByteBuffer message, int offset) {
+        ClOrdId id = new ClOrdId();
+        id.decode(message, offset, 0);
+        return "id=" + id.clientOrderId;
+    }
+
     /** Decodes the Enter Order or Replace Order in the payload of a packet. */
     public static OrderRequest decodeOrder(DirectBuffer buffer, int offset, int length) throws MalformedInputException {
         byte[] bytes = new byte[length];

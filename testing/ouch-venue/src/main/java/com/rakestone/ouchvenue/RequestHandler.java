@@ -157,7 +157,8 @@ final class RequestHandler {
         row.setField(LedgerField.QUANTITY, quantity);
         matchReporter.beginRequest(account.sessionId, request, target);
         if (quantity == filledQuantity) {
-            row.setField(LedgerField.PREVIOUS_CLIENT_ORDER_ID, orders.getClientOrderId(bookIndex));
+            row.setField(LedgerField.QUANTITY, Math.max(filledQuantity, request.quantity))
+                    .setField(LedgerField.PREVIOUS_CLIENT_ORDER_ID, orders.getClientOrderId(bookIndex));
             state.recordRow(LedgerRowType.REPLACED, Reason.NONE);
             state.recordCancel(bookIndex, 0, Reason.TOO_LATE);
         } else {

@@ -20,7 +20,9 @@ import com.rakestone.simulation.cluster.VenueNode;
 import com.rakestone.simulation.cluster.WireFrame;
 import com.rakestone.storage.journal.Batch;
 import com.rakestone.venue.ledger.LedgerRow;
+import com.rakestone.venue.ledger.LedgerRowType;
 import java.util.HashMap;
+import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import quickfix.field.PossDupFlag;
@@ -50,6 +52,11 @@ final class PathCounter implements ClusterListener {
             countPath(
                     frame.source() instanceof VenueNode ? "fix_from_venue" : "fix_to_venue",
                     (char) frame.type() + (frame.getFixField(PossDupFlag.FIELD).isEmpty() ? "" : ".RESENT"));
+        } else if (frame.schema() == WireFrame.Schema.OUCH || frame.schema() == WireFrame.Schema.SOUP) {
+            countPath(
+                    frame.schema().name().toLowerCase(Locale.ROOT)
+                            + (frame.source() instanceof VenueNode ? "_from_venue" : "_to_venue"),
+                    Character.toString(frame.type()));
         } else if (frame.schema() == WireFrame.Schema.REPLICATION) {
             String name = findReplicationPath(frame);
             if (name != null) {
@@ -74,7 +81,7 @@ final class PathCounter implements ClusterListener {
     @Override
     public void onLedgerRow(VenueNode venue, LedgerRow row) {
         if (!row.getType().isReport()) {
-            countPath("venue", row.getType().name());
+            countPath("venue", row.getType() + (row.getType() == LedgerRowType.DISCARDED ? "." + row.getReason() : ""));
         }
     }
 

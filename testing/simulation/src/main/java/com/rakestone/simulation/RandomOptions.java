@@ -22,7 +22,9 @@ import com.rakestone.simulation.cluster.Node;
 import com.rakestone.simulation.cluster.SimulatedCluster;
 import com.rakestone.simulation.fault.Choices;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
@@ -129,6 +131,36 @@ public final class RandomOptions {
                                 "trader_tag=5001",
                                 "algorithm_tag=5002",
                                 "user_tag=5003"));
+    }
+
+    /**
+     * Makes every venue an OUCH venue with random behaviour, or only one, beside FIX or the simulated protocol. Returns the
+     * name of that choice.
+     */
+    public static String drawOuchVenues(RandomGenerator random, ClusterOptions options) {
+        String mix = Choices.pickElement(random, List.of("OUCH", "OUCH", "OUCH", "OUCH", "WITH_FIX", "WITH_SIMULATED"));
+        if (mix.equals("WITH_FIX")) {
+            drawFixVenues(random, options, List.of("never"));
+        }
+        options.builder.ouchVenues(
+                name -> mix.equals("OUCH") || name.equals("BRAVO"),
+                List.of("max_requests_per_second=" + (random.nextInt(4) == 0 ? random.nextInt(64, 400) : 0)));
+        List<String> switches = new ArrayList<>(List.of(
+                "ouch.second_login=" + Choices.pickElement(random, List.of("mirror", "evict", "refuse")),
+                "ouch.shared_match_numbers=" + random.nextBoolean(),
+                "ouch.event_delay_ms=" + Choices.drawLogUniform(random, 1, 30)));
+        for (String event : List.of(
+                "dead_state",
+                "changed_terms",
+                "uncancelable",
+                "partial_cancel",
+                "aiq_cancel",
+                "priority_update",
+                "restatement")) {
+            switches.add(String.format(Locale.ROOT, "ouch.%s_probability=%.3f", event, drawProbability(random)));
+        }
+        options.ouchSwitches = switches;
+        return mix;
     }
 
     /** An idle spare fetches a bust only once a minute, which is longer than a run. */

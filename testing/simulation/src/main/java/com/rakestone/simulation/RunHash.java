@@ -1,5 +1,6 @@
 package com.rakestone.simulation;
 
+import com.rakestone.ouchvenue.OuchFrames;
 import com.rakestone.protocol.Frame;
 import com.rakestone.simulation.cluster.ClusterListener;
 import com.rakestone.simulation.cluster.GatewayNode;
@@ -26,7 +27,11 @@ final class RunHash implements ClusterListener {
 
     @Override
     public void onFrameSent(WireFrame frame) {
-        int headerLength = frame.schema() == WireFrame.Schema.FIX ? 0 : Frame.HEADER_LENGTH;
+        int headerLength = switch (frame.schema()) {
+            case FIX -> 0;
+            case OUCH, SOUP -> OuchFrames.HEADER_LENGTH;
+            default -> Frame.HEADER_LENGTH;
+        };
         addBytes(frame.source(), frame.buffer(), frame.offset() - headerLength, frame.length() + headerLength);
     }
 

@@ -62,7 +62,8 @@ public final class SeedRun implements ClusterListener {
 
     private long trafficEndTimeNs;
 
-    private SeedRun(long seed, Layout layout, boolean hasFixVenues, Variant variant) {
+    private SeedRun(long seed, Layout layout, VenueProtocolName protocol, Variant variant) {
+        boolean hasFixVenues = protocol == VenueProtocolName.FIX;
         hasScheduledResets = variant == Variant.SCHEDULED_RESETS;
         RandomGenerator optionsRandom = new SplittableRandom(seed);
         phaseCount = optionsRandom.nextInt(6) == 0 ? 2 : 1;
@@ -72,7 +73,7 @@ public final class SeedRun implements ClusterListener {
             RandomOptions.allowBulkOrders(options);
         }
         long clusterSeed = optionsRandom.nextLong();
-        hasRelaySchedule = optionsRandom.nextInt(20) == 0 && !hasBulkCancel && !hasFixVenues;
+        hasRelaySchedule = optionsRandom.nextInt(20) == 0 && !hasBulkCancel && protocol == VenueProtocolName.SIMULATED;
         hasOverload = optionsRandom.nextInt(30) == 0 && !hasBulkCancel && !hasRelaySchedule;
         if (hasOverload) {
             RandomOptions.allowOverload(options);
@@ -93,10 +94,15 @@ public final class SeedRun implements ClusterListener {
             }
             options.variesFixReports = optionsRandom.nextInt(3) == 0;
         }
+        if (protocol == VenueProtocolName.OUCH) {
+            paths.countPath("protocols", RandomOptions.drawOuchVenues(optionsRandom, options));
+            paths.countPath("second_login", options.ouchSwitches.get(0).replaceFirst(".*=", ""));
+        }
         drawMemberCounts(seed, options);
         drawPools(seed, options);
         RandomGenerator termsRandom = new SplittableRandom(seed ^ SYMBOL_TERMS_SEED_MASK);
-        if (termsRandom.nextInt(4) == 0) {
+        // An OUCH venue lists only symbols with the default scale and positive prices.
+        if (termsRandom.nextInt(4) == 0 && protocol != VenueProtocolName.OUCH) {
             RandomOptions.drawSymbolTerms(termsRandom, options);
         }
         cluster = new SimulatedCluster(clusterSeed, options);
@@ -157,13 +163,13 @@ public final class SeedRun implements ClusterListener {
 
     public static SeedResult runSeed(long seed, Layout layout, VenueProtocolName protocol) {
         boolean hasFixVenues = protocol == VenueProtocolName.FIX;
-        SeedRun run = new SeedRun(seed, layout, hasFixVenues, Variant.MAIN);
+        SeedRun run = new SeedRun(seed, layout, protocol, Variant.MAIN);
         Throwable failure = null;
         try {
             run.runPhases();
             // A generator of its own, and a cluster of its own, leave the run above independent of this one.
             RandomGenerator restoreRandom = new SplittableRandom(~seed);
-            if (restoreRandom.nextInt(SEEDS_PER_RESTORE_RUN) == 0 && !hasFixVenues) {
+            if (restoreRandom.nextInt(SEEDS_PER_RESTORE_RUN) == 0 && protocol == VenueProtocolName.SIMULATED) {
                 new RestoreRun(restoreRandom, layout, run.paths).runRestores();
             }
             if (seed % SEEDS_PER_PROCEDURE_RUN == 1) {
@@ -175,17 +181,17 @@ public final class SeedRun implements ClusterListener {
                         .runProcedures();
             }
             if (seed % SEEDS_PER_SLOW_PRIMARY_RUN == 2) {
-                new SlowPrimaryRun(new SplittableRandom(seed), layout, hasFixVenues, run.paths).runSlowdown();
+                new SlowPrimaryRun(new SplittableRandom(seed), layout, protocol, run.paths).runSlowdown();
             }
             if (hasFixVenues && seed % SEEDS_PER_SCHEDULED_RESET_RUN == 0) {
-                SeedRun scheduledRun = new SeedRun(~seed, layout, true, Variant.SCHEDULED_RESETS);
+                SeedRun scheduledRun = new SeedRun(~seed, layout, protocol, Variant.SCHEDULED_RESETS);
                 scheduledRun.runPhases();
                 scheduledRun.paths.getCounts().keySet().stream()
                         .filter(name -> name.contains("SCHEDULED_RESET"))
                         .forEach(name -> run.paths.countPath("schedule", "SCHEDULED_RESET"));
             }
             if (hasFixVenues && seed % SEEDS_PER_IMPORT_RUN == 3) {
-                SeedRun importRun = new SeedRun(~seed, layout, true, Variant.IMPORTS);
+                SeedRun importRun = new SeedRun(~seed, layout, protocol, Variant.IMPORTS);
                 importRun.runPhases();
                 importRun.paths.getCounts().keySet().stream()
                         .filter(name -> name.startsWith("admin.IMPORT"))
@@ -232,9 +238,9 @@ public final class SeedRun implements ClusterListener {
         trafficEndTimeNs = cluster.getTimeNs()
                 + delay.plus(SINGLE_FAULT_DURATION).plusMillis(200).toNanos();
         cluster.runFor(delay);
-        if (faults.injectReplicaFaults(faultCount, SINGLE_FAULT_DURATION)) {
-            invariants.getHistory().exemptFixVenues(cluster.getTimeNs());
-        }
+        invariants
+                .getHistory()
+                .exemptVenues(faults.injectReplicaFaults(faultCount, SINGLE_FAULT_DURATION), cluster.getTimeNs());
         cluster.runFor(SINGLE_FAULT_DURATION.plusMillis(200));
         settleAndCheck();
         invariants.getHistory().checkOutcomeDelays();
@@ -275,8 +281,8 @@ public final class SeedRun implements ClusterListener {
         } else if (random.nextInt(8) != 0) {
             cluster.runUntil(cluster::isSettled);
         }
-        // A FIX venue's heartbeat timeout takes about three seconds.
-        long maxDurationMs = cluster.hasFixVenue() ? 10_000 : 5000;
+        // A FIX or OUCH venue's heartbeat timeout takes about three seconds.
+        long maxDurationMs = cluster.hasOnlySimulatedProtocol() ? 5000 : 10_000;
         Duration duration = Duration.ofMillis(Choices.drawLogUniform(random, 800, maxDurationMs) / phaseCount);
         trafficEndTimeNs = cluster.getTimeNs() + duration.toNanos();
         faults.startRandomFaults(duration);

@@ -1,6 +1,7 @@
 package com.rakestone.simulation;
 
 import com.rakestone.config.Layout;
+import com.rakestone.config.VenueProtocolName;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.simulation.cluster.ClusterListener;
@@ -28,8 +29,8 @@ import java.util.random.RandomGenerator;
 final class SlowPrimaryRun implements ClusterListener {
     private static final Duration FAULT_DURATION = Duration.ofMillis(2500);
 
-    /** A new standby gets no handover until its second probe has reached each FIX venue. */
-    private static final Duration FIX_PROBE_DURATION = Duration.ofMillis(1100);
+    /** A new standby gets no handover until its second probe has reached each FIX or OUCH venue. */
+    private static final Duration PROBE_DURATION = Duration.ofMillis(1100);
 
     /** A fast primary carries about 2,000 orders a second, and one that runs once in each period about 500. */
     private static final long ORDER_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(1);
@@ -64,12 +65,15 @@ final class SlowPrimaryRun implements ClusterListener {
     private long nextOrderTimeNs = Long.MAX_VALUE;
     private int expiredOrderCount;
 
-    SlowPrimaryRun(RandomGenerator optionsRandom, Layout layout, boolean hasFixVenues, PathCounter paths) {
+    SlowPrimaryRun(RandomGenerator optionsRandom, Layout layout, VenueProtocolName protocol, PathCounter paths) {
         this.paths = paths;
         ClusterOptions options = new ClusterOptions();
         options.builder
                 .layout(layout)
-                .fixVenues(name -> hasFixVenues, List.of("trader_tag=5001", "algorithm_tag=5002", "user_tag=5003"));
+                .ouchVenues(name -> protocol == VenueProtocolName.OUCH, List.of())
+                .fixVenues(
+                        name -> protocol == VenueProtocolName.FIX,
+                        List.of("trader_tag=5001", "algorithm_tag=5002", "user_tag=5003"));
         options.busyStepNs = TimeUnit.MILLISECONDS.toNanos(2);
         cluster = new SimulatedCluster(optionsRandom.nextLong(), options);
         random = cluster.getRandom();
@@ -88,7 +92,7 @@ final class SlowPrimaryRun implements ClusterListener {
         Slowdown slowdown = Choices.pickElement(random, List.of(Slowdown.values()));
         paths.countPath("fault", slowdown.name() + "_UNDER_LOAD");
         cluster.runUntilSettled();
-        cluster.runFor(cluster.hasFixVenue() ? FIX_PROBE_DURATION : Duration.ZERO);
+        cluster.runFor(cluster.hasOnlySimulatedProtocol() ? Duration.ZERO : PROBE_DURATION);
         GatewayNode primary = group.findPrimary().orElseThrow();
         nextOrderTimeNs = cluster.getTimeNs();
         cluster.addListener(this);

@@ -29,7 +29,9 @@ public final class SimulateCommand extends ReportingCommand {
     @Option(names = "--layout", description = "shared, per-account or per-venue.")
     Layout layout = Layout.SHARED;
 
-    @Option(names = "--venue-protocol", description = "simulated, or fix for QuickFIX/J's session layer at the venues.")
+    @Option(
+            names = "--venue-protocol",
+            description = "simulated, ouch, or fix for QuickFIX/J's session layer at the venues.")
     VenueProtocolName venueProtocol = VenueProtocolName.SIMULATED;
 
     @Option(names = "--threads", paramLabel = "N", description = "The number of seeds that run at once.")

@@ -85,6 +85,9 @@ public final class ClusterOptions {
     /** Whether a FIX venue with new numbers answers a Logon with a higher number by a Logout, not a ResendRequest. */
     public boolean requiresNumberOneAfterReset;
 
+    /** Assignments to the switches of the OUCH venues, such as {@code ouch.second_login=evict}. */
+    public List<String> ouchSwitches = List.of();
+
     /** Whether the operator changes a group of five replicas between three and five voters. */
     public boolean changesVoters;
 

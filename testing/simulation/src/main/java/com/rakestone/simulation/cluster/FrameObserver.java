@@ -1,6 +1,7 @@
 package com.rakestone.simulation.cluster;
 
 import com.rakestone.fixvenue.FixFrames;
+import com.rakestone.ouchvenue.OuchFrames;
 import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.sbe.RelayNoticeDecoder;
 import com.rakestone.protocol.sbe.RelayRequestDecoder;
@@ -72,6 +73,9 @@ final class FrameObserver implements StreamObserver {
         if (schema == WireFrame.Schema.FIX) {
             return publishFixMessages(startOffset, endOffset, firstStartTimeNs, callback);
         }
+        if (schema == WireFrame.Schema.SOUP) {
+            return publishSoupPackets(startOffset, endOffset, firstStartTimeNs, callback);
+        }
         int offset = startOffset;
         while (offset + Frame.HEADER_LENGTH <= endOffset
                 && offset + Frame.getFrameLength(stream, offset) <= endOffset) {
@@ -121,6 +125,31 @@ final class FrameObserver implements StreamObserver {
         return offset;
     }
 
+    private int publishSoupPackets(
+            int startOffset, int endOffset, long firstStartTimeNs, BiConsumer<ClusterListener, WireFrame> callback) {
+        int offset = startOffset;
+        for (int length = OuchFrames.getPacketLength(stream, offset, endOffset);
+                length != OuchFrames.INCOMPLETE;
+                length = OuchFrames.getPacketLength(stream, offset, endOffset)) {
+            int packetType = OuchFrames.getPacketType(stream, offset);
+            int payloadOffset = offset + OuchFrames.HEADER_LENGTH;
+            boolean isData = packetType == 'U' || packetType == 'S';
+            WireFrame frame = new WireFrame(
+                    source,
+                    destination,
+                    isData ? WireFrame.Schema.OUCH : WireFrame.Schema.SOUP,
+                    isData ? stream.getByte(payloadOffset) : packetType,
+                    stream,
+                    payloadOffset,
+                    length - OuchFrames.HEADER_LENGTH,
+                    offset == startOffset ? firstStartTimeNs : clock.nanoTime(),
+                    false);
+            listeners.forEach(listener -> callback.accept(listener, frame));
+            offset += length;
+        }
+        return offset;
+    }
+
     /** Between two replicas, a tunnel starts at the primary for a venue, and ends at it for a strategy. */
     private void updateSchema(int frameType) {
         boolean isRequest = frameType == RelayRequestDecoder.TEMPLATE_ID;
@@ -139,6 +168,9 @@ final class FrameObserver implements StreamObserver {
                     : WireFrame.Schema.BETWEEN_GROUPS;
         }
         if ((source instanceof VenueNode ? source : destination) instanceof VenueNode venue) {
+            if (venue.isOuch()) {
+                return WireFrame.Schema.SOUP;
+            }
             return venue.isFix() ? WireFrame.Schema.FIX : WireFrame.Schema.VENUE;
         }
         return WireFrame.Schema.STRATEGY;

@@ -11,6 +11,7 @@ import com.rakestone.gateway.GatewayOptions;
 import com.rakestone.gateway.StageAgent;
 import com.rakestone.gateway.StageThreads;
 import com.rakestone.gateway.adapters.fix.FixProtocol;
+import com.rakestone.gateway.adapters.ouch.OuchProtocol;
 import com.rakestone.gateway.adapters.simulated.SimulatedAdapter;
 import com.rakestone.gateway.admin.InitialData;
 import com.rakestone.gateway.pipeline.Stage;
@@ -308,7 +309,7 @@ public final class GatewayNode extends Node {
                 syncMarker,
                 protocol -> switch (protocol) {
                     case SIMULATED -> SimulatedAdapter.PROTOCOL;
-                    case OUCH -> throw new IllegalArgumentException("the simulator has no OUCH venue");
+                    case OUCH -> OuchProtocol.create(cluster.getConfiguration(), getGroupId());
                     case FIX -> FixProtocol.create(cluster.getConfiguration(), getGroupId());
                 },
                 () -> new InitialData(

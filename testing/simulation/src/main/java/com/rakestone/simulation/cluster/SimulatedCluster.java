@@ -80,6 +80,9 @@ public final class SimulatedCluster {
         secret = ClusterSecret.generate(configuration.clusterId(), random);
         network = new MemoryNetwork(this::getTimeNs, options.getSocketCapacity());
         network.setObserverFactory(this::createObserver);
+        if (!configuration.listOuchVenueNames().isEmpty()) {
+            addListener(new OuchTrace());
+        }
         configuration.venues().forEach(this::addVenue);
         configuration.groups().forEach(group -> groups.add(createGroup(group.id())));
         configuration.strategies().forEach(strategy -> addStrategyInstance(strategy.id()));
@@ -220,24 +223,29 @@ public final class SimulatedCluster {
         return strategies.stream().allMatch(strategy -> strategy.isIdle() || !strategy.isRunning())
                 && groups.stream().allMatch(ReplicaGroup::isSettled)
                 && configuration.sessions().stream()
-                        .allMatch(session -> session.fix().isEmpty() || isFixSessionOpen(session));
+                        .allMatch(session -> !session.hasProtocolTable() || isSessionOpen(session));
+    }
+
+    public boolean hasOnlySimulatedProtocol() {
+        return venues.stream().allMatch(VenueNode::hasSimulatedProtocol);
     }
 
     public boolean hasFixVenue() {
         return venues.stream().anyMatch(VenueNode::isFix);
     }
 
-    /** An idle FIX session can be without its logon for seconds before the gateway reports it as down. */
-    private boolean isFixSessionOpen(SessionConfiguration session) {
+    /** An idle FIX or OUCH session can be without its logon for seconds before the gateway reports it as down. */
+    private boolean isSessionOpen(SessionConfiguration session) {
         GatewayNode primary = getGroup(session.group()).findPrimary().orElseThrow();
+        boolean hasLogon = venues.stream().anyMatch(venue -> venue.hasLogon(session.id(), primary.getHost()));
+        if (session.ouch().isPresent()) {
+            return hasLogon || session.isStandby();
+        }
         OutboundQueue queue = primary.getEngine().getOutboundQueue(session.id());
         if (queue.isStandingBy()) {
             return true;
         }
-        return queue.getPhase() == OutboundQueue.Phase.OPEN
-                && venues.stream()
-                        .flatMap(venue -> venue.findLoggedOnHost(session.id()).stream())
-                        .anyMatch(primary.getHost()::equals);
+        return queue.getPhase() == OutboundQueue.Phase.OPEN && hasLogon;
     }
 
     public Link getLink(Node source, Node destination) {
@@ -362,8 +370,13 @@ public final class SimulatedCluster {
     public String describeState() {
         return Stream.concat(
                         groups.stream()
-                                .flatMap(group -> group.replicas().stream())
-                                .map(GatewayNode::describeState),
+                                .flatMap(group -> Stream.concat(
+                                        group.replicas().stream().map(GatewayNode::describeState),
+                                        group.findPrimary().stream()
+                                                .map(primary ->
+                                                        primary.getEngine().getSummary())
+                                                .map(summary ->
+                                                        "primary: " + summary.sessions() + " " + summary.alarms()))),
                         strategies.stream().map(StrategyNode::describeState))
                 .collect(Collectors.joining("\n"));
     }

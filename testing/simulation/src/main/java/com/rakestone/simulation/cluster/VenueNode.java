@@ -4,11 +4,18 @@ import com.rakestone.checker.history.LedgerSource;
 import com.rakestone.checker.history.RowSource;
 import com.rakestone.checker.history.VenueRow;
 import com.rakestone.config.FixVenueSettings;
+import com.rakestone.config.OuchSwitches;
 import com.rakestone.config.VenueConfiguration;
+import com.rakestone.config.VenueProtocolName;
+import com.rakestone.config.VenueSwitches;
 import com.rakestone.fixvenue.FixMarket;
 import com.rakestone.fixvenue.FixVenueOptions;
+import com.rakestone.ouchvenue.OuchExchange;
+import com.rakestone.ouchvenue.OuchVenueAgent;
+import com.rakestone.ouchvenue.OuchVenueOptions;
 import com.rakestone.storage.memory.MemoryDisk;
 import com.rakestone.storage.memory.SimulatedCrashException;
+import com.rakestone.transport.TransportContext;
 import com.rakestone.venue.DirectCancelClient;
 import com.rakestone.venue.VenueAgent;
 import com.rakestone.venue.VenueOptions;
@@ -44,6 +51,7 @@ public final class VenueNode extends Node {
     private @Nullable VenueRun run;
     private @Nullable FixAcceptor fixAcceptor;
     private @Nullable VenueAgent agent;
+    private @Nullable OuchVenueAgent ouchAgent;
     private @Nullable LedgerNames names;
     private boolean isRestored;
 
@@ -74,6 +82,32 @@ public final class VenueNode extends Node {
 
     public boolean isFix() {
         return configuration.isFix();
+    }
+
+    public boolean isOuch() {
+        return configuration.isOuch();
+    }
+
+    /** Only the simulated protocol has epochs, a cancel port and the ledger's own sequence numbers. */
+    public boolean hasSimulatedProtocol() {
+        return configuration.protocol() == VenueProtocolName.SIMULATED;
+    }
+
+    /** Returns whether a silent primary's logon keeps its successor out until the venue's timeout. */
+    public boolean refusesSecondLogon() {
+        return isFix() || (isOuch() && createOuchSwitches().getOuch().secondLogin() == OuchSwitches.SecondLogin.REFUSE);
+    }
+
+    /** Runs {@code command} in the running OUCH venue's next step. */
+    public void submitOuchCommand(Consumer<OuchExchange> command) {
+        Objects.requireNonNull(ouchAgent).submitCommand(command);
+    }
+
+    /** Returns whether {@code host} is logged on to a FIX or OUCH session. */
+    boolean hasLogon(int sessionId, String host) {
+        return ouchAgent != null
+                ? ouchAgent.hasLogin(sessionId, host)
+                : findLoggedOnHost(sessionId).filter(host::equals).isPresent();
     }
 
     /** Sets how the running FIX venue answers each Logon. */
@@ -156,6 +190,9 @@ public final class VenueNode extends Node {
     public void bustFill(LedgerRow fill) {
         if (isFix()) {
             changeFixMarket(market -> market.reduceFill(fill, 0, false));
+        } else if (isOuch()) {
+            submitOuchCommand(exchange -> exchange.bustFill(fill));
+            runStep();
         } else {
             Objects.requireNonNull(agent).bustFill(fill);
             publishNewRows(Objects.requireNonNull(run).ledger());
@@ -229,7 +266,11 @@ public final class VenueNode extends Node {
     @Override
     void startProcess() {
         disk.cancelScheduledFaults();
-        IntSupplier dutyCycle = isFix() ? startFixAcceptor()::runStep : startAgent()::doWork;
+        IntSupplier dutyCycle = switch (configuration.protocol()) {
+            case SIMULATED -> startAgent()::doWork;
+            case FIX -> startFixAcceptor()::runStep;
+            case OUCH -> startOuchAgent();
+        };
         LedgerReader ledger = LedgerReader.open(disk);
         rows.forEach(knownRow -> ledger.readRow());
         names = ledger.getNames();
@@ -247,6 +288,37 @@ public final class VenueNode extends Node {
         return agent;
     }
 
+    private IntSupplier startOuchAgent() {
+        TransportContext transport = createTransport();
+        OuchVenueAgent started = new OuchVenueAgent(
+                OuchVenueOptions.create(
+                                cluster.getConfiguration(),
+                                getName(),
+                                ClusterOptions.FIRST_TRADING_DAY,
+                                cluster.getOptions().getVenueSizes())
+                        .withSwitches(createOuchSwitches()),
+                configuration.address().toSocketAddress(),
+                transport,
+                disk,
+                cluster.getRandom(),
+                cluster.getWallClockTimeNs());
+        started.updateSymbols(cluster.getSymbols());
+        ouchAgent = started;
+        return () -> {
+            transport.poller().poll();
+            return started.doWork();
+        };
+    }
+
+    /** The default idle timeout is longer than a run. */
+    private VenueSwitches createOuchSwitches() {
+        return configuration
+                .simulator()
+                .withOverrides(
+                        List.of("report_latency_us=0", "fill_before_accept_probability=0", "ouch.idle_timeout_ms=3000"))
+                .withOverrides(cluster.getOptions().ouchSwitches);
+    }
+
     private FixAcceptor startFixAcceptor() {
         fixAcceptor = new FixAcceptor(cluster, configuration, createTransport(), disk, fixStores);
         return fixAcceptor;
@@ -260,6 +332,7 @@ public final class VenueNode extends Node {
         }
         disk.crashProcess();
         agent = null;
+        ouchAgent = null;
         run = null;
     }
 

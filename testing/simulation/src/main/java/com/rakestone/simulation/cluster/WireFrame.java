@@ -1,7 +1,10 @@
 package com.rakestone.simulation.cluster;
 
+import com.rakestone.ouchvenue.MalformedInputException;
+import com.rakestone.ouchvenue.OuchFrames;
 import com.rakestone.protocol.FixOrderId;
 import java.util.Objects;
+import java.util.Optional;
 import org.agrona.DirectBuffer;
 import org.agrona.sbe.MessageDecoderFlyweight;
 import quickfix.MessageUtils;
@@ -28,6 +31,10 @@ public record WireFrame(
         VENUE,
         /** The body is a whole FIX message, and the type is the first character of its MsgType. */
         FIX,
+        /** The body is the OUCH message of a data packet, and the type is its first byte. */
+        OUCH,
+        /** Any other SoupBinTCP packet */
+        SOUP,
         REPLICATION,
         BETWEEN_GROUPS
     }
@@ -49,6 +56,19 @@ public record WireFrame(
             throw new AssertionError("GARBLED_MESSAGE: " + source + " sent '" + getFixField(tag) + "' in tag " + tag);
         }
         return id;
+    }
+
+    /** Returns the terms of an Enter Order or Replace Order, unless it is no strategy's request. */
+    public Optional<OuchFrames.OrderRequest> findOuchOrder() {
+        if (schema != Schema.OUCH || source instanceof VenueNode || (type != 'O' && type != 'U')) {
+            return Optional.empty();
+        }
+        try {
+            return Optional.of(OuchFrames.decodeOrder(buffer, offset, length)).filter(order -> order.strategyId() != 0);
+        } catch (MalformedInputException cause) {
+            throw new AssertionError(
+                    "GARBLED_MESSAGE: " + source + " sent a request in which " + cause.getMessage(), cause);
+        }
     }
 
     public <T extends MessageDecoderFlyweight> T decodeBody(T decoder) {

@@ -22,6 +22,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -120,9 +121,9 @@ public final class FaultInjector implements ClusterListener {
 
     /**
      * Injects {@code faultCount} faults of one replica, or of two among five voters, during which service is promised, and repairs them after
-     * {@code duration}. Returns whether a FIX venue may keep the primary's logon until its heartbeat timeout.
+     * {@code duration}. Returns the venues that may keep the primary's logon until their heartbeat timeout, or that need a relay but have none.
      */
-    public boolean injectReplicaFaults(int faultCount, Duration duration) {
+    public List<VenueNode> injectReplicaFaults(int faultCount, Duration duration) {
         FaultTarget target = pickTarget();
         List<FaultTarget> targets = listSimultaneousTargets(target);
         List<Fault> candidates =
@@ -130,7 +131,7 @@ public final class FaultInjector implements ClusterListener {
         if (faultCount > 1 || targets.size() > 1) {
             candidates.remove(NetworkFault.VENUE_PARTITION_OF_EACH_REPLICA);
         }
-        if (cluster.hasFixVenue() && model.allowsOverlappingCrashes()) {
+        if (!cluster.hasOnlySimulatedProtocol() && model.allowsOverlappingCrashes()) {
             candidates.addAll(Collections.nCopies(3, FixFault.FROZEN_PROCESS));
         }
         GatewayNode primary = target.getGroup().findPrimary().orElseThrow();
@@ -141,11 +142,21 @@ public final class FaultInjector implements ClusterListener {
             injectFault(fault, next, cluster.getTimeNs() + duration.toNanos());
             isPrimarySilent |= SILENT_FAULTS.contains(fault) && next.gateway().equals(primary);
         }
-        return isPrimarySilent
-                || cluster.getVenues().stream()
-                        .filter(VenueNode::isFix)
-                        .anyMatch(venue -> cluster.getLink(primary, venue).isBlocked()
-                                || cluster.getLink(venue, primary).isBlocked());
+        Predicate<VenueNode> isExempt = venue -> false;
+        if (target.getGroup().listVoters().stream().allMatch(voter -> isCutOff(voter, venue -> true))) {
+            isExempt = VenueNode::isOuch;
+        }
+        if (isPrimarySilent || isCutOff(primary, VenueNode::refusesSecondLogon)) {
+            isExempt = isExempt.or(VenueNode::refusesSecondLogon);
+        }
+        return cluster.getVenues().stream().filter(isExempt).toList();
+    }
+
+    private boolean isCutOff(GatewayNode gateway, Predicate<VenueNode> venueFilter) {
+        return cluster.getVenues().stream()
+                .filter(venueFilter)
+                .anyMatch(venue -> cluster.getLink(gateway, venue).isBlocked()
+                        || cluster.getLink(venue, gateway).isBlocked());
     }
 
     /** Adds as many voters as the group tolerates besides {@code first}, and every learner. */
@@ -195,7 +206,8 @@ public final class FaultInjector implements ClusterListener {
         if (repeatsLogons
                 && logonTarget == null
                 && (frame.hasType(WireFrame.Schema.VENUE, VenueLogonAcceptedDecoder.TEMPLATE_ID)
-                        || frame.hasType(WireFrame.Schema.FIX, 'A'))
+                        || frame.hasType(WireFrame.Schema.FIX, 'A')
+                        || frame.hasType(WireFrame.Schema.SOUP, 'A'))
                 && frame.destination() instanceof GatewayNode primary) {
             logonTarget = new FaultTarget(cluster, model, primary, frame.source());
             logonResetTimeNs = cluster.getTimeNs() + Choices.drawLogUniform(random, 1, 60) * MILLISECOND_NS;
@@ -230,8 +242,10 @@ public final class FaultInjector implements ClusterListener {
     private void isolateSenderOfUnreadRequest(long nowNs) {
         if (unreadRequestTarget != null && nowNs >= fencingTimeNs && nowNs + FENCING_ISOLATION_NS <= endTimeNs) {
             fencingTimeNs = NEVER;
-            // A FIX venue admits the successor only after its heartbeat timeout.
-            long repairTimeNs = cluster.hasFixVenue() ? endTimeNs : nowNs + FENCING_ISOLATION_NS;
+            // Some venues admit the successor only after their heartbeat timeout.
+            long repairTimeNs = cluster.getVenues().stream().anyMatch(VenueNode::refusesSecondLogon)
+                    ? endTimeNs
+                    : nowNs + FENCING_ISOLATION_NS;
             injectFault(NetworkFault.ISOLATION, unreadRequestTarget, repairTimeNs);
         }
         unreadRequestTarget = null;
@@ -250,7 +264,8 @@ public final class FaultInjector implements ClusterListener {
 
     private static boolean isVenueOrder(WireFrame frame) {
         return frame.hasType(WireFrame.Schema.VENUE, VenueNewOrderDecoder.TEMPLATE_ID)
-                || frame.hasType(WireFrame.Schema.FIX, 'D');
+                || frame.hasType(WireFrame.Schema.FIX, 'D')
+                || frame.findOuchOrder().isPresent();
     }
 
     private boolean injectRandomFault(FaultTarget target) {

@@ -7,7 +7,7 @@ import com.rakestone.simulation.cluster.VenueNode;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Faults that only a cluster with a FIX venue has. */
+/** Faults that only a cluster with a FIX or OUCH venue has. */
 enum FixFault implements Fault {
     /** The venue consumes the number of an order or replace and never answers, as when its Reject is lost. */
     UNANSWERED_REQUEST,

@@ -47,6 +47,8 @@ enum ProtocolPhase {
                     default -> null;
                 };
             case FIX -> frame.type() == 'A' || frame.type() == '2' ? RECONCILIATION : null;
+            case SOUP -> frame.type() == 'L' || frame.type() == 'A' ? RECONCILIATION : null;
+            case OUCH -> frame.type() == 'Q' ? RECONCILIATION : null;
             default -> null;
         };
     }

@@ -92,6 +92,10 @@ final class Executions implements Invariant {
                 .toList();
     }
 
+    boolean isEveryReportDelivered() {
+        return listDeliveredExecutions().size() == retainedReports.size() + lostReports.size();
+    }
+
     private Map<Identity, Queue<EventRow>> collectDeliveries() {
         Map<Identity, Queue<EventRow>> deliveries = new LinkedHashMap<>();
         cluster.getStrategies().stream()

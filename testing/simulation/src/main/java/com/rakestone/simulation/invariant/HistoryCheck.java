@@ -7,6 +7,7 @@ import com.rakestone.checker.history.Exemption;
 import com.rakestone.checker.history.RunMetadata;
 import com.rakestone.checker.result.CheckResult;
 import com.rakestone.checker.result.Violation;
+import com.rakestone.config.VenueProtocolName;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.engine.api.LimitValues;
@@ -80,15 +81,10 @@ public final class HistoryCheck implements Invariant {
         exemptions.add(new Exemption(startTimeNs, cluster.getTimeNs(), "", strategy.getStrategyId(), cause));
     }
 
-    /** Exempts the requests for FIX venues until their heartbeat timeout. Their acks and denials must still be timely. */
-    public void exemptFixVenues(long startTimeNs) {
-        cluster.getVenues().stream()
-                .filter(VenueNode::isFix)
-                .forEach(venue -> exemptions.add(new Exemption(
-                        startTimeNs,
-                        startTimeNs + FIX_LOGON_TIMEOUT_NS,
-                        venue.getName(),
-                        "the venue's heartbeat timeout")));
+    /** Exempts the requests for {@code venues} until their heartbeat timeout. Their acks and denials must still be timely. */
+    public void exemptVenues(List<VenueNode> venues, long startTimeNs) {
+        venues.forEach(venue -> exemptions.add(new Exemption(
+                startTimeNs, startTimeNs + FIX_LOGON_TIMEOUT_NS, venue.getName(), "the venue's heartbeat timeout")));
     }
 
     /** Applies the wait limit to the ack or denial of every request so far, whatever is exempt. */
@@ -169,6 +165,11 @@ public final class HistoryCheck implements Invariant {
     /** {@code reconciler} runs before each query of the exposures, which is repeated if a report arrives meanwhile. */
     public void setExposureReconciler(Runnable reconciler) {
         exposureReconciler = reconciler;
+    }
+
+    /** Returns whether a venue could end its session without the loss of a fill, a bust or a detached order's end. */
+    public boolean isEveryExecutionDelivered() {
+        return resets.isEmpty(ClusterOptions.FIRST_TRADING_DAY) && executions.isEveryReportDelivered();
     }
 
     UnreconciledQuantities getUnreconciledQuantities() {
@@ -291,11 +292,11 @@ public final class HistoryCheck implements Invariant {
         return rowCount == initialRowCount;
     }
 
-    /** A FIX session numbers its reports differently. Once it is settled, a report in flight soon changes the row count. */
+    /** A FIX or OUCH session numbers its reports differently. Once it is settled, a report in flight soon changes the row count. */
     private boolean hasJournaledEveryReport(ReplicaGroup group) {
         return group.findPrimary().orElseThrow().getEngine().getSummary().sessions().stream()
                 .filter(session ->
-                        !cluster.getConfiguration().getVenue(session.venue()).isFix())
+                        cluster.getConfiguration().getVenue(session.venue()).protocol() == VenueProtocolName.SIMULATED)
                 .allMatch(session -> session.lastReportSequence() == reportSequencesBySession.get(session.sessionId()));
     }
 

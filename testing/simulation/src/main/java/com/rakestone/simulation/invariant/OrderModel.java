@@ -106,7 +106,8 @@ final class OrderModel {
             }
             case REPLACE_REJECTED -> order.pendingReplaceCount--;
             case REPLACED -> {
-                order.pendingReplaceCount--;
+                // A restatement keeps the order's ID.
+                order.pendingReplaceCount -= event.clientOrderId == order.currentId ? 0 : 1;
                 order.currentId = event.clientOrderId;
                 order.quantity = event.quantity;
                 order.price = event.price;

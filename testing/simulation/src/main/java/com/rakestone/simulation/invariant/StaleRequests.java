@@ -3,7 +3,9 @@ package com.rakestone.simulation.invariant;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.rakestone.checker.history.Action;
+import com.rakestone.checker.history.TraceRow;
 import com.rakestone.config.StrategyConfiguration;
+import com.rakestone.ouchvenue.OuchFrames;
 import com.rakestone.protocol.FixOrderId;
 import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.Scale;
@@ -29,6 +31,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
@@ -119,7 +122,35 @@ final class StaleRequests implements Invariant {
                     new Version(replace.requestNumber(), replace.quantity(), replace.price()));
         } else if (frame.hasType(WireFrame.Schema.FIX, 'D') || frame.hasType(WireFrame.Schema.FIX, 'G')) {
             checkFixRequest(gateway, frame);
+        } else {
+            frame.findOuchOrder().ifPresent(order -> checkOuchRequest(gateway, frame, order));
         }
+    }
+
+    /** A replace names its order by a number of its session, so the order's ID comes from the strategy's requests. */
+    private void checkOuchRequest(GatewayNode gateway, WireFrame frame, OuchFrames.OrderRequest order) {
+        long orderId = order.clientOrderId();
+        for (Optional<TraceRow> request = findRequest(order.strategyId(), orderId);
+                request.isPresent() && request.get().action != Action.NEW;
+                request = findRequest(order.strategyId(), orderId)) {
+            orderId = request.get().origClientOrderId;
+        }
+        if (frame.type() == 'U') {
+            recordSkippedOrder(new RequestId(gateway.getGroupId(), order.strategyId(), orderId));
+        }
+        checkRequest(
+                gateway,
+                frame.startTimeNs(),
+                new RequestId(gateway.getGroupId(), order.strategyId(), order.clientOrderId()),
+                orderId,
+                new Version(order.userRefNum(), order.quantity(), order.price()));
+    }
+
+    private Optional<TraceRow> findRequest(int strategyId, long clientOrderId) {
+        return cluster.getStrategies().stream()
+                .filter(strategy -> strategy.getStrategyId() == strategyId)
+                .flatMap(strategy -> strategy.getLog().findRequest(clientOrderId).stream())
+                .findFirst();
     }
 
     /** A FIX message counts as sent at its SendingTime: up to 32 KiB of encoded messages wait behind a full socket. */
@@ -161,16 +192,13 @@ final class StaleRequests implements Invariant {
                 .orElse(venueSymbol));
     }
 
-    /** A gap fill does not prove an order unsent, so a replace that lowers its quantity may still follow it. */
+    /** A gap fill or a skipped number does not prove an order unsent, so a replace that lowers its quantity may still follow it. */
     private void recordSkippedOrder(RequestId orderId) {
         if (sentVersionsByOrderId.containsKey(orderId)) {
             return;
         }
-        cluster.getStrategies().stream()
-                .filter(strategy -> strategy.getStrategyId() == orderId.strategyId())
-                .flatMap(strategy -> strategy.getLog().findRequest(orderId.clientOrderId()).stream())
+        findRequest(orderId.strategyId(), orderId.clientOrderId())
                 .filter(request -> request.action == Action.NEW)
-                .findFirst()
                 .ifPresent(order -> sentVersionsByOrderId.put(
                         orderId,
                         new HashSet<>(Set.of(new Version(

@@ -126,6 +126,12 @@ final class TwoCopies implements Invariant {
                     && !copiedClientOrderIds.contains(id.getClientOrderId())) {
                 throw createViolation(frame, "client order ID " + id.getClientOrderId());
             }
+        } else {
+            frame.findOuchOrder()
+                    .filter(order -> !copiedClientOrderIds.contains(order.clientOrderId()))
+                    .ifPresent(order -> {
+                        throw createViolation(frame, "client order ID " + order.clientOrderId());
+                    });
         }
     }
 

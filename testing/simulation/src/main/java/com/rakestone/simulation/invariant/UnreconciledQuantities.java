@@ -36,7 +36,8 @@ final class UnreconciledQuantities {
             if (order != null
                     && resets.containsVenue(order.venue, log.getTradingDay())
                     && cluster.getVenues().stream()
-                            .anyMatch(venue -> venue.isFix() && venue.getName().equals(order.venue))) {
+                            .anyMatch(venue -> !venue.hasSimulatedProtocol()
+                                    && venue.getName().equals(order.venue))) {
                 ordersByRequestId.putIfAbsent(request.clientOrderId, order);
                 bounds.merge(
                         new PositionKey(order.account, order.symbol),

@@ -51,8 +51,8 @@ public final class VenueArrivals implements Invariant {
         }
         RequestId id =
                 new RequestId(row.getTradingDay(), row.getStrategyId(), row.getClientOrderId(), row.getSessionId());
-        // At a FIX venue the request number is the MsgSeqNum, which QuickFIX/J checks and a new day restarts.
-        boolean isRepeatedNumber = !venue.isFix()
+        // A FIX or OUCH venue checks its own numbers, which a new day can restart.
+        boolean isRepeatedNumber = venue.hasSimulatedProtocol()
                 && requestNumbersBySession.put(row.getSessionId(), row.getRequestNumber()) >= row.getRequestNumber();
         if (isRepeatedNumber || (id.clientOrderId() != 0 && !arrivedIds.add(id))) {
             throw new AssertionError("DUPLICATE_ARRIVAL: " + venue + " received " + id + " with request number "

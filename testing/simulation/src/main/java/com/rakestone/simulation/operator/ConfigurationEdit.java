@@ -71,7 +71,7 @@ public enum ConfigurationEdit {
                 || this == TOGGLE_DRAINING;
     }
 
-    /** A FIX venue reads the CompIDs of its sessions only when it starts. */
+    /** A FIX or OUCH venue reads the logons of its sessions only when it starts. */
     boolean keepsSessionIds() {
         return this == ADD_STRATEGY || this == CHANGE_VENUE_ADDRESS || this == MOVE_ACCOUNTS || this == TOGGLE_DRAINING;
     }

@@ -64,7 +64,8 @@ final class ConfigurationOperations {
         ConfigurationEdit edit = cluster.getConfiguration().deriveLayout() == Layout.PER_ACCOUNT && random.nextBoolean()
                 ? ConfigurationEdit.MOVE_ACCOUNTS
                 : Choices.pickElement(random, List.of(ConfigurationEdit.values()));
-        if ((!edit.isAllowedMidDay() && !permitsRemoval) || (cluster.hasFixVenue() && !edit.keepsSessionIds())) {
+        if ((!edit.isAllowedMidDay() && !permitsRemoval)
+                || (!cluster.hasOnlySimulatedProtocol() && !edit.keepsSessionIds())) {
             return;
         }
         LOG.info("Applying {}", edit);

@@ -9,6 +9,8 @@ import com.rakestone.simulation.cluster.ClusterOptions;
 import com.rakestone.simulation.cluster.Operator;
 import com.rakestone.simulation.cluster.ReplicaGroup;
 import com.rakestone.simulation.cluster.SimulatedCluster;
+import com.rakestone.simulation.cluster.VenueNode;
+import com.rakestone.simulation.invariant.HistoryCheck;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +24,7 @@ final class DayOperations {
     private static final int ONE_YEAR = 10_000;
 
     private final SimulatedCluster cluster;
+    private final HistoryCheck history;
     private final Operator operator;
     private final Consumer<String> counter;
     private final Map<Integer, Integer> daysByGroupId = new TreeMap<>();
@@ -30,7 +33,8 @@ final class DayOperations {
     /** The latest day that every group has opened. */
     private int commonDay = ClusterOptions.FIRST_TRADING_DAY;
 
-    DayOperations(SimulatedCluster cluster, Consumer<String> counter) {
+    DayOperations(SimulatedCluster cluster, HistoryCheck history, Consumer<String> counter) {
+        this.history = history;
         this.cluster = cluster;
         this.counter = counter;
         operator = cluster.getOperator();
@@ -70,6 +74,7 @@ final class DayOperations {
                 .allMatch(strategy -> strategy.getLog().getTradingDay() == commonDay));
         if (closedGroupIds.containsAll(daysByGroupId.keySet())) {
             ScheduledResets.restartVenues(cluster, counter);
+            startOuchSessions();
         }
         int nextDay = addDays(commonDay, 1);
         for (GroupResult result : openDay(nextDay)) {
@@ -83,6 +88,22 @@ final class DayOperations {
             }
             commonDay = nextDay;
             cluster.announceTradingDay(nextDay);
+        }
+    }
+
+    /** The other OUCH venues keep their SoupBinTCP session, and its numbers, over the day roll. */
+    private void startOuchSessions() {
+        for (VenueNode venue : cluster.getVenues()) {
+            if (venue.isOuch() && venue.isRunning() && cluster.getRandom().nextBoolean()) {
+                venue.submitOuchCommand(exchange -> {
+                    // The end of a session discards the reports that no gateway has read.
+                    if (cluster.getGroups().stream().allMatch(ReplicaGroup::isDayClosed)
+                            && history.isEveryExecutionDelivered()) {
+                        counter.accept("NEW_OUCH_SESSION");
+                        exchange.startDay(addDays(Integer.parseInt(exchange.getSessionName()), 1));
+                    }
+                });
+            }
         }
     }
 

@@ -67,7 +67,7 @@ public final class RandomOperator {
         this.invariants = invariants;
         this.counter = counter;
         random = cluster.getRandom();
-        days = new DayOperations(cluster, counter);
+        days = new DayOperations(cluster, invariants.getHistory(), counter);
         risk = new RiskOperations(cluster, invariants, days, limitsFactory);
         venues = new VenueOperations(cluster, invariants, faults, counter);
         configuration = new ConfigurationOperations(cluster, faults, risk, counter);
@@ -148,8 +148,9 @@ public final class RandomOperator {
         Operator operator = cluster.getOperator();
         ReplicaGroup group = Choices.pickElement(random, cluster.getGroups());
         VenueNode venue = Choices.pickElement(random, cluster.getVenues());
-        // A FIX venue has no cancel port, and must keep its sequence numbers.
-        if (venue.isFix() && (operation == Operation.DIRECT_CANCEL || operation == Operation.LEDGER_LOSS)) {
+        // A FIX or OUCH venue has no cancel port, and must keep its sequence numbers.
+        if (!venue.hasSimulatedProtocol()
+                && (operation == Operation.DIRECT_CANCEL || operation == Operation.LEDGER_LOSS)) {
             return;
         }
         LOG.info("Operator: {} (group={}, venue={})", operation, group.id(), venue);

@@ -87,7 +87,7 @@ final class VenueOperations {
                     .filter(primary -> primary.getEngine().getSummary().alarms().stream()
                             .anyMatch(alarm -> alarm.kind() == Alarm.Kind.RECONCILIATION_NEEDED))
                     .ifPresent(primary -> cluster.getVenues().stream()
-                            .filter(VenueNode::isFix)
+                            .filter(venue -> !venue.hasSimulatedProtocol())
                             .forEach(venue -> operator.attemptCommand(
                                     group.id(),
                                     new Command.SettleExecutions(venue.getId(), primary.getWallClockTimeNs()))));

@@ -7,13 +7,13 @@ import com.rakestone.config.Address;
 import com.rakestone.config.ClusterBuilder;
 import com.rakestone.config.FixSessionSettings;
 import com.rakestone.config.GroupConfiguration;
+import com.rakestone.config.OuchSessionSettings;
 import com.rakestone.config.SessionConfiguration;
 import com.rakestone.engine.api.Command;
 import com.rakestone.simulation.cluster.Node;
 import com.rakestone.simulation.cluster.Operator;
 import com.rakestone.simulation.cluster.ReplicaGroup;
 import com.rakestone.simulation.cluster.SimulatedCluster;
-import com.rakestone.simulation.cluster.VenueNode;
 import com.rakestone.simulation.fault.Choices;
 import com.rakestone.simulation.invariant.VenueBooks;
 import com.rakestone.simulation.operator.ConfigurationEditor;
@@ -93,7 +93,9 @@ final class GroupChanges {
         counter.accept("ACCOUNT_MOVE");
         if (addsGroup) {
             counter.accept("GROUP_ADDITION");
-            cluster.getVenues().stream().filter(VenueNode::isFix).forEach(Node::restart);
+            cluster.getVenues().stream()
+                    .filter(venue -> !venue.hasSimulatedProtocol())
+                    .forEach(Node::restart);
             cluster.addGroup(newGroupId);
         }
         applyConfiguration();
@@ -123,13 +125,13 @@ final class GroupChanges {
     }
 
     /**
-     * Gives a session a new ID, unless it is a FIX session, whose CompID is read only at a start. Returns its group if the
+     * Gives a session a new ID, unless it is a FIX or OUCH session, whose logon is read only at a start. Returns its group if the
      * old one was not an initial session: a restore would then have to repeat an earlier file.
      */
     Optional<Integer> replaceSession() {
         ConfigurationEditor editor = new ConfigurationEditor(cluster.getConfiguration());
         SessionConfiguration old = Choices.pickElement(random, editor.sessions);
-        if (old.fix().isEmpty()) {
+        if (!old.hasProtocolTable()) {
             counter.accept("SESSION_REPLACEMENT");
             editor.sessions.remove(old);
             editor.sessions.add(createSession(old.venue(), old.group(), old.accounts()));
@@ -184,9 +186,11 @@ final class GroupChanges {
         int sessionId = Collections.max(groupIdsBySessionId.keySet()) + 1;
         groupIdsBySessionId.put(sessionId, groupId);
         SessionConfiguration session = new SessionConfiguration(sessionId, venueName, groupId, accounts);
-        return cluster.getConfiguration().getVenue(venueName).isFix()
-                ? session.withFix(new FixSessionSettings("FIRM" + sessionId))
-                : session;
+        return switch (cluster.getConfiguration().getVenue(venueName).protocol()) {
+            case SIMULATED -> session;
+            case FIX -> session.withFix(new FixSessionSettings("FIRM" + sessionId));
+            case OUCH -> session.withOuch(new OuchSessionSettings("U" + sessionId, Optional.empty()));
+        };
     }
 
     private static GroupConfiguration createGroup(int groupId) {

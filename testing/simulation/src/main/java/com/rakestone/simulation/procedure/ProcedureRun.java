@@ -88,7 +88,7 @@ public final class ProcedureRun implements ClusterListener {
         hasResets = isFix && optionsRandom.nextBoolean();
         // No gateway can know of an order whose reopening a reset has discarded.
         hasContradictions = isFix && !hasResets && optionsRandom.nextInt(4) != 0;
-        cluster = new SimulatedCluster(optionsRandom.nextLong(), drawOptions(optionsRandom, layout, isFix));
+        cluster = new SimulatedCluster(optionsRandom.nextLong(), drawOptions(optionsRandom, layout, protocol));
         random = cluster.getRandom();
         operator = cluster.getOperator();
         cluster.removeStrategies();
@@ -151,7 +151,7 @@ public final class ProcedureRun implements ClusterListener {
         }
     }
 
-    private ClusterOptions drawOptions(RandomGenerator optionsRandom, Layout layout, boolean isFix) {
+    private ClusterOptions drawOptions(RandomGenerator optionsRandom, Layout layout, VenueProtocolName protocol) {
         ClusterOptions options = RandomOptions.drawOptions(optionsRandom, layout);
         options.builder
                 .durability(Durability.DISK)
@@ -159,7 +159,13 @@ public final class ProcedureRun implements ClusterListener {
         options.symbols = options.symbols.stream()
                 .map(symbol -> symbol.withValuation(new Valuation(Prices.SCALE, symbol.symbol(), Valuation.UNIT)))
                 .toList();
-        if (isFix) {
+        if (protocol == VenueProtocolName.OUCH) {
+            RandomOptions.drawOuchVenues(optionsRandom, options);
+            options.builder.fixSessionCount(1);
+            options.ouchSwitches = Stream.concat(
+                            options.ouchSwitches.stream(), Stream.of("ouch.shared_match_numbers=false"))
+                    .toList();
+        } else if (protocol == VenueProtocolName.FIX) {
             RandomOptions.drawFixVenues(optionsRandom, options, List.of(hasResets ? "logon" : "never"));
             options.builder.fixSessionCount(1).fixSpares(hasSpares);
             options.refusesDelayedResets = false;
