@@ -45,6 +45,13 @@ final class PrimaryCall implements Call {
         if (refusingCandidate.isPresent() && !wasSent) {
             return refusingCandidate.get().lastFailure;
         }
+        for (int replicaId = 0; replicaId < candidates.size(); replicaId++) {
+            String reason = candidates.get(replicaId).primaryReason;
+            if (reason != null) {
+                return AdminReply.ofUnknownOutcome(
+                        "the primary, replica " + replicaId + ", has not completed the request: " + reason);
+            }
+        }
         String details = IntStream.range(0, candidates.size())
                 .mapToObj(replicaId -> "replica " + replicaId + ": "
                         + candidates.get(replicaId).lastFailure.message())
@@ -56,6 +63,10 @@ final class PrimaryCall implements Call {
     private final class Candidate {
         private final AdminLink link;
         private AdminReply lastFailure = AdminReply.ofUnknownOutcome("no reply");
+
+        /** Why the request was incomplete at this replica, while every later probe has found it to be the primary. */
+        private @Nullable String primaryReason;
+
         private boolean isProbing;
         private long nextProbeTimeNs;
 
@@ -78,6 +89,11 @@ final class PrimaryCall implements Call {
                 return;
             }
             nextProbeTimeNs = nowNs + PROBE_INTERVAL_NS;
+            if (!isProbing) {
+                primaryReason = reply.message();
+            } else if (reply.status().filter(ReplicaStatus::isPrimary).isEmpty()) {
+                primaryReason = null;
+            }
             if (isProbing && reply.status().isPresent()) {
                 onRole(reply.status().get().role());
             } else if (isProbing || reply.outcome() == Outcome.UNKNOWN) {

@@ -104,6 +104,19 @@ class AdminClientTest {
     }
 
     @Test
+    void timeoutHasThePrimarysReasonWheneverItExpires() {
+        replicas.get(1).role = ReplicaStatus.Role.PRIMARY;
+
+        for (int timeoutMs = 100; timeoutMs < 130; timeoutMs++) {
+            GroupResult result = client.changeVoters(1, 5, Duration.ofMillis(timeoutMs));
+
+            assertThat(result.outcome()).isEqualTo(Outcome.UNKNOWN);
+            assertThat(result.message())
+                    .isEqualTo("the primary, replica 1, has not completed the request: replica 3 is not connected");
+        }
+    }
+
+    @Test
     void wrongKeyIsRefusedBeforeTimeout() {
         GroupResult result = openClient(ClusterSecret.generate(42, random)).execute(1, new Command.CloseDay(), TIMEOUT);
 

@@ -48,6 +48,8 @@ final class FakeReplica {
                             false,
                             answerFactory.apply(execute.command()))));
                 }
+            } else if (request instanceof AdminRequest.ChangeVoters) {
+                channel.send(AdminReply.ofUnknownOutcome("replica 3 is not connected"));
             } else if (request != null) {
                 channel.send(AdminReply.ofStatus(new StatusBuilder(replicaId, role).build()));
             }

@@ -5,6 +5,7 @@ import com.rakestone.engine.api.CommandResult.Status;
 import com.rakestone.engine.api.ResultData;
 import com.rakestone.engine.state.CommandTable;
 import com.rakestone.engine.state.FormerCommandTable;
+import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.StagingStatusTable;
 import com.rakestone.engine.state.StagingTable;
 import com.rakestone.engine.state.State;
@@ -25,11 +26,13 @@ final class AppliedCommands {
     private final CommandTable commands;
     private final FormerCommandTable formerCommands;
     private final StagingTable staging;
+    private final GroupTable group;
 
     AppliedCommands(State state) {
         commands = state.commands;
         formerCommands = state.formerCommands;
         staging = state.staging;
+        group = state.group;
     }
 
     /** Covers the arguments and the staged rows. The author and the reason may differ in a retry. */
@@ -99,6 +102,16 @@ final class AppliedCommands {
         long affectedCount = commands.get(row, CommandTable.AFFECTED_COUNT);
         return new CommandResult(
                 commandId, journalIndex, Status.APPLIED, "", affectedCount, true, new ResultData.None());
+    }
+
+    /** The primary continues a change of the voters at each retry, which would undo a later change. */
+    void requireLatestVoterChange(CommandResult retry) {
+        long latestIndex = group.get(GroupTable.VOTER_CHANGE_INDEX);
+        if (retry.journalIndex() != latestIndex) {
+            throw new CommandRefusal("commandId " + retry.commandId()
+                    + " is superseded by the change of the voters at journal index " + latestIndex
+                    + "; this retry changed nothing");
+        }
     }
 
     void storeTransfer(long transferId, long journalIndex) {

@@ -11,6 +11,7 @@ import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.order.PositionCutoffs;
 import com.rakestone.engine.order.RiskNotifier;
 import com.rakestone.engine.state.EntryContext;
+import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.StagingTable;
 import com.rakestone.engine.strategy.LogonHandler;
 import com.rakestone.protocol.sbe.CommandEntryDecoder;
@@ -230,6 +231,8 @@ public final class CommandHandler {
             }
             reevaluation.continueReviews();
             appliedCommands.storeResult(result, fingerprint);
+        } else if (entry.type() == CommandType.CHANGE_VOTERS) {
+            appliedCommands.requireLatestVoterChange(result);
         }
         return result;
     }
@@ -309,7 +312,11 @@ public final class CommandHandler {
                 services.output().onSnapshotRequested();
                 yield CommandEffect.ofCount(0);
             }
-            case TRANSFER_PRIMARY, FORCE_JOIN, MOVE_REPLICA, CHANGE_VOTERS -> CommandEffect.ofCount(0);
+            case CHANGE_VOTERS -> {
+                services.state().group.set(GroupTable.VOTER_CHANGE_INDEX, services.context().index);
+                yield CommandEffect.ofCount(0);
+            }
+            case TRANSFER_PRIMARY, FORCE_JOIN, MOVE_REPLICA -> CommandEffect.ofCount(0);
             default -> throw new IllegalStateException("command type " + entry.type() + " has no handler");
         };
     }

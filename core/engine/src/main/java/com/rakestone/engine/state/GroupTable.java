@@ -176,6 +176,9 @@ public final class GroupTable extends ScalarTable {
     /** The open notional exceeds that share. */
     public static final Column IS_FIRM_OVER_LIMIT = LAYOUT.addFlag("is_firm_over_limit");
 
+    /** The journal index of the latest CHANGE_VOTERS command, or 0. */
+    public static final Column VOTER_CHANGE_INDEX = LAYOUT.addLong("voter_change_index");
+
     GroupTable() {
         super(LAYOUT);
     }

@@ -40,6 +40,7 @@ final class AdminRequestHandler {
     private final GatewayControl control;
     private final CommandSubmitter submitter;
     private final GroupBootstrap bootstrap;
+    private final VoterChanges voterChanges;
     private final List<Topology.Session> configuredSessions;
     /** The admin thread polls at short intervals, and nothing here is urgent. */
     private final TaskQueue continuations = new TaskQueue(() -> {});
@@ -50,6 +51,7 @@ final class AdminRequestHandler {
         this.control = control;
         this.submitter = submitter;
         this.bootstrap = bootstrap;
+        voterChanges = new VoterChanges(control, submitter);
         configuredSessions = options.createGroupCommands().buildTopology().sessions();
     }
 
@@ -255,13 +257,7 @@ final class AdminRequestHandler {
                     "voterCount %d is neither 3 nor the %d replicas with which the primary, replica %d, has started"
                             .formatted(voterCount, listedCount, options.replicaId())));
         }
-        return submitter
-                .submitCommand(request.origin(), Optional.of(key), new Command.RecordVoterChange(voterCount))
-                .thenCompose(record -> record.outcome() == Outcome.DONE
-                        ? control.changeVoters(voterCount)
-                                .thenApply(reply ->
-                                        reply.isAccepted() ? record : AdminReply.ofUnknownOutcome(reply.message()))
-                        : completedFuture(record));
+        return voterChanges.continueChange(request, key);
     }
 
     private CompletableFuture<AdminReply> forceJoin(AdminRequest.ForceJoin request, KeyIdentity key) {

@@ -167,6 +167,37 @@ class AdminAgentTest {
     }
 
     @Test
+    void retryOfASupersededVoterChangeIsRefusedInAnyEpoch() {
+        AdminRequest request = new AdminRequest.ChangeVoters(fixture.createOrigin(), 3);
+        assertThat(operator.sendRequest(request).outcome()).isEqualTo(Outcome.DONE);
+        assertThat(operator.sendRequest(request).result().orElseThrow().isRetry())
+                .isTrue();
+        operator.sendRequest(new AdminRequest.ChangeVoters(fixture.createOrigin(), 3));
+        gateway.replicaCalls.clear();
+
+        assertRefused(operator.sendRequest(request), "superseded");
+        fixture.becomePrimary(6);
+        assertRefused(operator.sendRequest(request), "superseded");
+        assertThat(gateway.replicaCalls).isEmpty();
+    }
+
+    @Test
+    void repetitionsOfAVoterChangeAreJournaledOnceInAnEpoch() {
+        AdminRequest request = new AdminRequest.ChangeVoters(fixture.createOrigin(), 3);
+        gateway.replicaReply = new CommandReply(false, "replica 2 is not connected");
+        assertThat(operator.sendRequest(request).outcome()).isEqualTo(Outcome.UNKNOWN);
+        long recordIndex = gateway.engine.getAppliedIndex();
+
+        assertThat(operator.sendRequest(request).message()).isEqualTo("replica 2 is not connected");
+        gateway.replicaReply = new CommandReply(true, "the group has 3 voters");
+        CommandResult result = operator.sendRequest(request).result().orElseThrow();
+
+        assertThat(result.journalIndex()).isEqualTo(recordIndex);
+        assertThat(gateway.engine.getAppliedIndex()).isEqualTo(recordIndex);
+        assertThat(gateway.replicaCalls).hasSize(3);
+    }
+
+    @Test
     void viewKeyCannotWrapAChangeInAPageQuery() {
         assertRefused(fixture.connect(Role.ADMIN_VIEW).executeCommand(new Command.QueryPage(KILL, 0)), "not a query");
     }

@@ -134,6 +134,7 @@ final class FakeGateway implements GatewayControl, DecodedOutput {
 
     @Override
     public CompletableFuture<CommandReply> changeVoters(int voterCount) {
+        replicaCalls.add("changeVoters " + voterCount);
         return CompletableFuture.completedFuture(replicaReply);
     }
 
