@@ -39,15 +39,20 @@ public final class OrderKeys {
                 : ((long) accountId << ACCOUNT_SHIFT) | ((long) symbolId << SYMBOL_SHIFT) | side.value();
     }
 
+    /** As {@link #packKey(int, int, Side)}, for an admitted order with these {@link OrderTerms}. */
+    public static long packKey(int accountId, long attributes) {
+        return ((long) accountId << ACCOUNT_SHIFT)
+                | ((long) OrderTerms.getSymbolId(attributes) << SYMBOL_SHIFT)
+                | OrderTerms.getSideCode(attributes);
+    }
+
     /** Returns the key of an admitted order's ack, which also has its time in force and the scale of a protection price. */
     public static long packAckKey(int accountId, long attributes, boolean hasProtectionPrice, int scaleCode) {
         long timeInForceCode = OrderTerms.getTimeInForceCode(attributes);
-        return ((long) accountId << ACCOUNT_SHIFT)
+        return packKey(accountId, attributes)
                 | ((timeInForceCode & TIME_IN_FORCE_MASK) << TIME_IN_FORCE_SHIFT)
                 | (((timeInForceCode >>> 2) & 1) << THIRD_BIT_SHIFT)
-                | (hasProtectionPrice ? packProtectionBits(scaleCode) : 0)
-                | ((long) OrderTerms.getSymbolId(attributes) << SYMBOL_SHIFT)
-                | OrderTerms.getSideCode(attributes);
+                | (hasProtectionPrice ? packProtectionBits(scaleCode) : 0);
     }
 
     private static long packProtectionBits(long scaleCode) {

@@ -107,19 +107,17 @@ public final class OrderIdentityTable extends RingTable {
     /** Must precede the deletion of {@code order}. */
     void recordOrder(int order) {
         OrderTable orders = state.orders;
+        long[] words = orders.getWords();
+        long offset = ORDERS.getOffset(order);
+        long attributes = OrderTable.ATTRIBUTES.get(words, offset);
         int row = putOrder(
-                orders.getInt(order, OrderTable.STRATEGY_ID),
+                OrderTable.STRATEGY_ID.getInt(words, offset),
                 state.group.getTradingDay(),
-                orders.get(order, OrderTable.ORDER_ID),
-                orders.getCurrentId(order));
-        long orderKey = OrderKeys.packKey(
-                orders.getInt(order, OrderTable.ACCOUNT_ID), state.getSymbolId(order), orders.getSide(order));
-        long offset = beginWrite(row);
-        endWrite(
-                row,
-                ORDER_KEY.add(getWords(), offset, orderKey)
-                        + FILLED_QUANTITY.add(getWords(), offset, orders.getFilledQuantity(order)));
-        if (OrderTerms.hasInstructions(orders.getAttributes(order))) {
+                OrderTable.ORDER_ID.get(words, offset),
+                orders.getCurrentId(order),
+                OrderKeys.packKey(OrderTable.ACCOUNT_ID.getInt(words, offset), attributes),
+                orders.getFilledQuantity(order));
+        if (OrderTerms.hasInstructions(attributes)) {
             instructions.copyRowFrom(orders.instructions, order, row);
             setFlag(row, HAS_INSTRUCTIONS, true);
         }
@@ -127,12 +125,23 @@ public final class OrderIdentityTable extends RingTable {
 
     /** Returns the row of a deleted order, whose {@link #ORDER_KEY} the caller sets. */
     int putOrder(int strategyId, int tradingDay, long orderId, long currentId) {
+        return putOrder(strategyId, tradingDay, orderId, currentId, OrderKeys.NONE, 0);
+    }
+
+    private int putOrder(
+            int strategyId, int tradingDay, long orderId, long currentId, long orderKey, long filledQuantity) {
         if (currentId != orderId) {
             putId(strategyId, computeKey(tradingDay, currentId), strategyId, orderId, false);
         }
-        int row = putId(strategyId, computeKey(tradingDay, orderId), strategyId, orderId, false);
-        set(row, CURRENT_ID, currentId);
-        return row;
+        return putRow(
+                strategyId,
+                computeKey(tradingDay, orderId),
+                strategyId,
+                orderId,
+                false,
+                currentId,
+                orderKey,
+                filledQuantity);
     }
 
     /** Appends the order in {@code row} again, with the reference from its current ID. Returns its new row. */
@@ -166,7 +175,19 @@ public final class OrderIdentityTable extends RingTable {
         index.clear();
     }
 
-    private int putId(int owner, long key, int strategyId, long orderId, boolean isCancel) {
+    private void putId(int owner, long key, int strategyId, long orderId, boolean isCancel) {
+        putRow(owner, key, strategyId, orderId, isCancel, 0, OrderKeys.NONE, 0);
+    }
+
+    private int putRow(
+            int owner,
+            long key,
+            int strategyId,
+            long orderId,
+            boolean isCancel,
+            long currentId,
+            long orderKey,
+            long filledQuantity) {
         int row = claimRow();
         long offset = beginWrite(row);
         long[] words = getWords();
@@ -179,9 +200,9 @@ public final class OrderIdentityTable extends RingTable {
                         + IS_FROM_SEARCH.set(words, offset, 0)
                         + KEY.set(words, offset, key)
                         + ORDER_ID.set(words, offset, orderId)
-                        + CURRENT_ID.set(words, offset, 0)
-                        + ORDER_KEY.set(words, offset, 0)
-                        + FILLED_QUANTITY.set(words, offset, 0));
+                        + CURRENT_ID.set(words, offset, currentId)
+                        + ORDER_KEY.set(words, offset, orderKey)
+                        + FILLED_QUANTITY.set(words, offset, filledQuantity));
         return row;
     }
 

@@ -58,6 +58,7 @@ public class RingTable extends RowTable {
     }
 
     final int toRow(long position) {
-        return (int) (position % capacity) + 1;
+        // A division takes as long as the rest of an append.
+        return (int) (Integer.bitCount(capacity) == 1 ? position & (capacity - 1) : position % capacity) + 1;
     }
 }
