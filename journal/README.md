@@ -146,6 +146,7 @@ Each entry gives the problem, the options with their measurements, and what fail
 - [A restored group knows that it has lost history](restore.md)
 - [The FIX session layer in the state machine](fix-sessions.md)
 - [Mass cancels](mass-cancel.md)
+- [A venue's drop copy as a source of executions](venue-drop-copy.md)
 - [Session pools](session-pools.md)
 - [A session's throttle](session-throttle.md)
 - [The FIX session layer against the specification and venues' rules](fix-conformance.md)

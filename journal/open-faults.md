@@ -7,7 +7,7 @@ and [missed targets](missed-targets.md) has the speed targets.
 
 | Fault | Test |
 |---|---|
-| A FIX venue's sequence reset discards a bust or correction that it made while disconnected. The position is wrong, with an alarm, until `executions import` books the venue's statement. | `SequenceRecoveryTest.bustBetweenTheLogoutAndAScheduledResetIsBooked` |
+| A FIX venue's sequence reset discards a correction that it made while disconnected, and without a drop-copy session a bust too. The position is wrong, with an alarm, until `executions import` books the venue's statement. | `SequenceRecoveryTest.bustBetweenTheLogoutAndAScheduledResetIsBooked` |
 | A FIX bust that needs a search of the history is dropped as a repetition if another day's order had the same IDs, account, symbol and side, and its bust was stored earlier that day, before version 4 was active. | `ExecutionSearchTest.bustOfAnotherDaysOrderWithoutADayCodeIsIgnored` |
 | A FIX venue that loses both an executed order's number and its report in a crash gets that order again, with PossDupFlag, if it is back within a second or the primary fails too. | `HiddenVenueCrashTest.orderIsNotResentAfterACrashThatLeavesNoEvidence` |
 | A FIX execution without Account, of an order from before the previous trading day, is a venue break and is not booked if its strategy traded several accounts on that session and day, or before version 4 or a restore. | `EarlierOrderReportTest.fillWithoutAccountOfAnOldOrderIsBookedIfItsStrategyTradedSeveral`, `ExecutionByOrderTest.fillWithoutAccountOfAnOrderThatTheHistoryLacksIsBooked` |

@@ -143,6 +143,7 @@
       <validValue name="CLOSED_TIMER" description="Replaces TIMER while the session is disconnected outside the trading hours of its venue">12</validValue>
       <validValue name="SESSION_MASS_CANCELS" description="The connection can cancel all orders of its session with one message">13</validValue>
       <validValue name="SYMBOL_MASS_CANCELS" description="The connection can cancel the orders of its session in one symbol with one message">14</validValue>
+      <validValue name="DROP_COPY" description="The connection has copies of the reports of other sessions">15</validValue>
     </enum>
     <!-- The messages of a sequenced session, in no wire encoding. The types from PENDING on name an order. -->
     <enum name="InboundType" encodingType="uint8">

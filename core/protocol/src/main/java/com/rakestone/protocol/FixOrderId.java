@@ -57,6 +57,11 @@ public final class FixOrderId {
                 | computeGatewayCancelId(sessionId, sequenceNumber);
     }
 
+    /** Returns the session ID in a result of {@link #computeGatewayCancelId}. */
+    public static int getSessionId(long gatewayCancelId) {
+        return (char) (gatewayCancelId >>> Integer.SIZE);
+    }
+
     /** Returns the MsgSeqNum in a result of {@link #computeGatewayCancelId}. */
     public static long getSequenceNumber(long gatewayCancelId) {
         return Integer.toUnsignedLong((int) gatewayCancelId);

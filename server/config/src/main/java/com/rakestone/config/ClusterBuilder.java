@@ -42,6 +42,7 @@ public final class ClusterBuilder {
     private Predicate<String> isOuchVenue = name -> false;
     private List<String> ouchOverrides = List.of();
     private boolean hasFixSpares;
+    private boolean hasFixDropCopies;
     private ToIntBiFunction<String, Integer> poolSizes = (venue, groupId) -> 1;
     private final List<String> overrides = new ArrayList<>();
 
@@ -119,6 +120,12 @@ public final class ClusterBuilder {
     /** Gives each pool of FIX sessions a standby. */
     public ClusterBuilder fixSpares(boolean isEnabled) {
         hasFixSpares = isEnabled;
+        return this;
+    }
+
+    /** Gives each group a drop-copy session at each of its FIX venues. */
+    public ClusterBuilder fixDropCopies(boolean isEnabled) {
+        hasFixDropCopies = isEnabled;
         return this;
     }
 
@@ -257,6 +264,12 @@ public final class ClusterBuilder {
             for (String venue : layout == Layout.PER_VENUE ? venueNames.subList(groupId - 1, groupId) : venueNames) {
                 for (List<String> sessionAccounts : splitAccounts(venue, accounts)) {
                     addPool(sessions, venue, groupId, sessionAccounts);
+                }
+                if (hasFixDropCopies && isFixVenue.test(venue) && !isOuchVenue.test(venue)) {
+                    int sessionId = sessions.size() + 1;
+                    FixSessionSettings fix = new FixSessionSettings("FIRM" + sessionId)
+                            .withDropCopy(new FixDropCopySettings(venue + "COPY", Optional.empty()));
+                    sessions.add(new SessionConfiguration(sessionId, venue, groupId, List.of(), Optional.of(fix)));
                 }
             }
         }

@@ -134,6 +134,11 @@ final class ConfigurationRules {
                         keyPath + ".signing_key_file",
                         "must be set if, and only if, venue " + session.venue() + " has a logon_signature");
                 checkSpare(session, keyPath + ".spare_for", sessions);
+                require(
+                        !session.isDropCopy()
+                                || (session.accounts().isEmpty() && !session.isStandby() && !session.draining()),
+                        keyPath + ".drop_copy",
+                        "a drop copy takes no order, so it cannot have accounts, standby, draining or spare_for");
             } else {
                 require(
                         session.fix().isEmpty(),
@@ -189,6 +194,7 @@ final class ConfigurationRules {
                 sessions.stream()
                         .anyMatch(main -> main.id() == mainId
                                 && main.getMainSessionId().isEmpty()
+                                && !main.isDropCopy()
                                 && main.group() == spare.group()
                                 && main.venue().equals(spare.venue())),
                 keyPath,

@@ -12,12 +12,14 @@ import java.util.Optional;
  * @param credentialsFile has one {@code TAG=VALUE} on each line, such as {@code 554=password}, for the Logon
  * @param signingKeyFile the key for the venue's {@link FixLogonSignature}
  * @param spareFor makes the session a standby in the pool of that session
+ * @param dropCopy makes the session a drop copy, which takes no order
  */
 public record FixSessionSettings(
         String senderCompId,
         Optional<Path> credentialsFile,
         Optional<Path> signingKeyFile,
-        Optional<Integer> spareFor) {
+        Optional<Integer> spareFor,
+        Optional<FixDropCopySettings> dropCopy) {
     private static final int MAX_CREDENTIAL_COUNT = 16;
 
     public FixSessionSettings {
@@ -26,7 +28,16 @@ public record FixSessionSettings(
     }
 
     public FixSessionSettings(String senderCompId) {
-        this(senderCompId, Optional.empty(), Optional.empty(), Optional.empty());
+        this(senderCompId, Optional.empty(), Optional.empty(), Optional.empty(), Optional.empty());
+    }
+
+    public FixSessionSettings withDropCopy(FixDropCopySettings settings) {
+        return new FixSessionSettings(senderCompId, credentialsFile, signingKeyFile, spareFor, Optional.of(settings));
+    }
+
+    /** Returns {@code venue} with the keys that this session overrides. */
+    public FixVenueSettings adaptSettings(FixVenueSettings venue) {
+        return dropCopy.map(settings -> settings.adaptSettings(venue)).orElse(venue);
     }
 
     /** Reads the credentials file, or throws an {@link InvalidInputException} that names the line but not its value. */

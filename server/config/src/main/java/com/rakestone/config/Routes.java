@@ -25,11 +25,14 @@ public final class Routes {
 
     Routes(List<SessionConfiguration> sessions) {
         Map<PoolKey, List<SessionConfiguration>> pools = sessions.stream()
-                .filter(session -> session.getMainSessionId().isEmpty())
+                .filter(session -> session.getMainSessionId().isEmpty() && !session.isDropCopy())
                 .collect(Collectors.groupingBy(
                         session -> new PoolKey(session.venue(), session.group(), Set.copyOf(session.accounts())),
                         LinkedHashMap::new,
                         Collectors.toList()));
+        sessions.stream()
+                .filter(SessionConfiguration::isDropCopy)
+                .forEach(session -> poolIdsBySession.put(session.id(), session.id()));
         for (List<SessionConfiguration> members : pools.values()) {
             SessionConfiguration first = Collections.min(members, Comparator.comparingInt(SessionConfiguration::id));
             String keyPath = "sessions[" + sessions.indexOf(first) + "]";

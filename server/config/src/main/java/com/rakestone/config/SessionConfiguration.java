@@ -47,6 +47,10 @@ public record SessionConfiguration(
         return fix.flatMap(FixSessionSettings::spareFor);
     }
 
+    public boolean isDropCopy() {
+        return fix.flatMap(FixSessionSettings::dropCopy).isPresent();
+    }
+
     public boolean isStandby() {
         return standby || getMainSessionId().isPresent();
     }

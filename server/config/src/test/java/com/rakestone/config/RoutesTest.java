@@ -23,7 +23,8 @@ class RoutesTest {
     @Test
     void spareIsAStandbyInThePoolOfItsMainSession() {
         SessionConfiguration spare = createSession(1, 1)
-                .withFix(new FixSessionSettings("SPARE", Optional.empty(), Optional.empty(), Optional.of(2)));
+                .withFix(new FixSessionSettings(
+                        "SPARE", Optional.empty(), Optional.empty(), Optional.of(2), Optional.empty()));
 
         Routes routes = new Routes(List.of(spare, createSession(2, 1, "A")));
 

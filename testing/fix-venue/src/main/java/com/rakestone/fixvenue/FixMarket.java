@@ -57,6 +57,7 @@ public final class FixMarket extends ApplicationAdapter {
     private final Map<SessionID, Queue<FixRequest>> pendingRequests = new HashMap<>();
     private final List<FixReport> uncommittedReports = new ArrayList<>();
     private final RequestParser parser;
+    private final List<ReportSender> dropCopySenders;
     private final NanoClock clock;
     private final long reportLatencyNs;
     private final boolean hasShortIds;
@@ -87,6 +88,9 @@ public final class FixMarket extends ApplicationAdapter {
             senders.put(sessionId, new ReportSender(() -> sessionLookup.apply(fixId), encoder));
             pendingRequests.put(fixId, new LinkedBlockingQueue<>());
         });
+        dropCopySenders = options.dropCopyIds().stream()
+                .map(id -> Objects.requireNonNull(senders.get(id)))
+                .toList();
         processor = new RequestProcessor(
                 options, ledger, sizes, clock.nanoTime(), random, report -> uncommittedReports.add(report.copy()));
         market = processor.getMarket();
@@ -99,7 +103,9 @@ public final class FixMarket extends ApplicationAdapter {
 
     /** Adds pending states, flagged repetitions and other venues' dialects to the reports. With {@code delaysFills}, a fill can follow its order's cancel. */
     public void enableReportVariations(RandomGenerator random, boolean delaysFills) {
-        senders.values().forEach(sender -> sender.enableVariations(random, delaysFills));
+        senders.values().stream()
+                .filter(sender -> !dropCopySenders.contains(sender))
+                .forEach(sender -> sender.enableVariations(random, delaysFills));
     }
 
     /** While {@code probe} is true for a session, its requests form a batch. {@link #advanceTime} processes what remains. */
@@ -266,6 +272,10 @@ public final class FixMarket extends ApplicationAdapter {
             if (sender != null) {
                 sender.addReport(report);
                 affectedSenders.add(sender);
+            }
+            if (report.row.getType().isExecution()) {
+                dropCopySenders.forEach(copySender -> copySender.addReport(report));
+                affectedSenders.addAll(dropCopySenders);
             }
         }
         uncommittedReports.clear();

@@ -4,6 +4,7 @@ import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.config.FixAcceptorName;
 import com.rakestone.config.FixVenueSettings;
 import com.rakestone.config.InvalidInputException;
+import com.rakestone.config.SessionConfiguration;
 import com.rakestone.config.VenueConfiguration;
 import com.rakestone.config.VenueSwitches;
 import com.rakestone.venue.ledger.LedgerHeader;
@@ -11,7 +12,10 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 import quickfix.DataDictionary;
 import quickfix.FixVersions;
 import quickfix.Session;
@@ -23,13 +27,19 @@ import quickfix.SessionSettings;
  * What a FIX venue takes from the cluster's configuration.
  *
  * @param sessions QuickFIX/J's ID of each session, by the session's ID in the configuration
+ * @param dropCopyIds the sessions that get a copy of each fill and bust
  */
 public record FixVenueOptions(
-        LedgerHeader ledgerHeader, FixVenueSettings fix, VenueSwitches switches, Map<Integer, SessionID> sessions) {
+        LedgerHeader ledgerHeader,
+        FixVenueSettings fix,
+        VenueSwitches switches,
+        Map<Integer, SessionID> sessions,
+        Set<Integer> dropCopyIds) {
 
     public FixVenueOptions {
-        if (fix.shortClientOrderIds() && switches.fixAcceptor() == FixAcceptorName.LEAN) {
-            throw new InvalidInputException("the lean acceptor does not support short_client_order_ids");
+        if ((fix.shortClientOrderIds() || !dropCopyIds.isEmpty()) && switches.fixAcceptor() == FixAcceptorName.LEAN) {
+            throw new InvalidInputException(
+                    "the lean acceptor supports neither short_client_order_ids nor a drop copy");
         }
     }
 
@@ -43,10 +53,17 @@ public record FixVenueOptions(
                         session.id(),
                         new SessionID(
                                 fix.getBeginString(),
-                                fix.targetCompId(),
+                                session.getFix().adaptSettings(fix).targetCompId(),
                                 session.getFix().senderCompId())));
         return new FixVenueOptions(
-                new LedgerHeader(configuration.clusterId(), venue.id(), venueName), fix, venue.simulator(), sessions);
+                new LedgerHeader(configuration.clusterId(), venue.id(), venueName),
+                fix,
+                venue.simulator(),
+                sessions,
+                configuration.sessions().stream()
+                        .filter(session -> session.venue().equals(venueName) && session.isDropCopy())
+                        .map(SessionConfiguration::id)
+                        .collect(Collectors.toCollection(TreeSet::new)));
     }
 
     String getVenueName() {
@@ -55,7 +72,7 @@ public record FixVenueOptions(
 
     public FixVenueOptions withAcceptor(FixAcceptorName acceptor) {
         return new FixVenueOptions(
-                ledgerHeader, fix, switches.withOverrides(List.of(acceptor.formatSwitch())), sessions);
+                ledgerHeader, fix, switches.withOverrides(List.of(acceptor.formatSwitch())), sessions, dropCopyIds);
     }
 
     /** Keeps the acceptor and the first session, with default switches and a store in memory. */
@@ -66,7 +83,8 @@ public record FixVenueOptions(
                 fix.withOverrides(List.of("short_client_order_ids=false")),
                 VenueSwitches.DEFAULTS.withOverrides(
                         List.of("fix_memory_store=true", switches.fixAcceptor().formatSwitch())),
-                Map.of(sessionId, Objects.requireNonNull(sessions.get(sessionId))));
+                Map.of(sessionId, Objects.requireNonNull(sessions.get(sessionId))),
+                Set.of());
     }
 
     /** Returns QuickFIX/J's defaults, with validation by its {@link DataDictionary}, for sessions without a schedule. */

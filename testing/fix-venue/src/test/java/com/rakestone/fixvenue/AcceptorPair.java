@@ -16,6 +16,7 @@ import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -57,7 +58,8 @@ final class AcceptorPair implements SystemTimeSource, AutoCloseable {
                 oneSession.switches(),
                 new TreeMap<>(Map.of(
                         1, new SessionID(beginString, "ALPHA", "FIRM1"),
-                        2, new SessionID(beginString, "ALPHA", "FIRM2"))));
+                        2, new SessionID(beginString, "ALPHA", "FIRM2"))),
+                Set.of());
         quickFix = new ScriptedVenue(options, SYMBOLS, this::getTimeFromNanos);
         lean = new ScriptedVenue(options.withAcceptor(FixAcceptorName.LEAN), SYMBOLS, this::getTimeFromNanos);
     }

@@ -255,6 +255,7 @@ public final class RandomOptions {
 
     /** Makes the venues fill resting orders and bust fills often, so that a statement is ahead of a session that is cut off. */
     static void addUnsolicitedExecutions(RandomGenerator random, ClusterOptions options) {
+        options.builder.fixDropCopies(options.snapshotIntervalEntries % 2 == 0);
         options.builder.venueSwitches(drawSwitches(random)
                 .withOverrides(List.of(
                         "background_orders_per_second=100", "partial_fill_probability=0.7", "bust_probability=0.3")));

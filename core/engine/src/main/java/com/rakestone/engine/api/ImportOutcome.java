@@ -39,6 +39,8 @@ public record ImportOutcome(
         /** Its position has a cutoff, and the statement lacks the time of the execution or of a bust's fill. */
         TIME_UNKNOWN,
         /** A booked fill has the row's terms, and its ID but for leading zeros. */
-        CHANGED_ID
+        CHANGED_ID,
+        /** A drop copy's bust names no booked fill. */
+        UNKNOWN_FILL
     }
 }

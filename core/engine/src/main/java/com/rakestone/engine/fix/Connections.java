@@ -60,6 +60,7 @@ final class Connections {
         layers.setFlag(sessionId, SequencedSessionTable.HAS_NO_RESENDS, false);
         layers.setFlag(sessionId, SequencedSessionTable.SENDS_ORDER_IDS, false);
         layers.setFlag(sessionId, SequencedSessionTable.DELAYS_AMENDMENTS, false);
+        layers.setFlag(sessionId, SequencedSessionTable.IS_DROP_COPY, false);
         services.massCancels().clearScopes(sessionId);
         if (layers.isSet(sessionId, HAS_NUMBERING_BREAK)) {
             return;

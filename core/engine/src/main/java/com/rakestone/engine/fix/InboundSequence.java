@@ -38,6 +38,7 @@ final class InboundSequence {
     private final SequencedReports reports;
     private final MissedFills missedFills;
     private final ReportScaling scaling;
+    private final CopiedReports copiedReports;
     private final Resends resends;
     private final RecoveryCancels recoveryCancels;
     private final UnidentifiedReplays unidentifiedReplays;
@@ -63,6 +64,7 @@ final class InboundSequence {
         unidentifiedReplays = new UnidentifiedReplays(fix, message);
         heldExecutions = new HeldExecutions(fix);
         scaling = new ReportScaling(fix, message);
+        copiedReports = new CopiedReports(fix, message);
         missedFills = new MissedFills(fix, reportEntries, restore);
         resets = new NumberingResets(fix, message, connections);
         reports = new SequencedReports(fix, message, reportEntries, restore);
@@ -152,7 +154,7 @@ final class InboundSequence {
             }
             return;
         }
-        if (message.isExecution() && heldExecutions.isFull(sessionId)) {
+        if (message.isExecution() && !tryMakeRoom(sessionId)) {
             // The next connection requests this number again.
             connections.endConnection(sessionId);
             return;
@@ -163,6 +165,12 @@ final class InboundSequence {
             slots.sendTestRequest(sessionId);
         }
         applyInSequence(sessionId);
+    }
+
+    private boolean tryMakeRoom(int sessionId) {
+        return layers.isSet(sessionId, SequencedSessionTable.IS_DROP_COPY)
+                ? fix.dropCopies.tryMakeRoom(sessionId)
+                : !heldExecutions.isFull(sessionId);
     }
 
     private void applyInSequence(int sessionId) {
@@ -181,7 +189,11 @@ final class InboundSequence {
             }
             case UNEXPECTED -> applyUndecodedMessage(sessionId);
             default -> {
-                if (message.isReport() && scaling.tryConvertMessage(sessionId) && !pollRepeatedReport(sessionId)) {
+                if (layers.isSet(sessionId, SequencedSessionTable.IS_DROP_COPY)) {
+                    copiedReports.applyReport(sessionId);
+                } else if (message.isReport()
+                        && scaling.tryConvertMessage(sessionId)
+                        && !pollRepeatedReport(sessionId)) {
                     missedFills.bookMissedQuantity(sessionId, message);
                     reports.applyReport(sessionId);
                     if (!message.isPossibleDuplicate) {

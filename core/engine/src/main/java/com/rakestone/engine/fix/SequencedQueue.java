@@ -42,6 +42,7 @@ final class SequencedQueue implements OutboundQueue {
         return fix.isFixSession(sessionId)
                 ? !layers.isSet(sessionId, SequencedSessionTable.HAS_NUMBERING_BREAK)
                         && !isStandingBy()
+                        && !(layers.isSet(sessionId, SequencedSessionTable.IS_DROP_COPY) && fix.dropCopies.hasBacklog())
                         && !heldExecutions.isFull(sessionId)
                 : state.sessions.mayGetLayer(sessionId);
     }

@@ -22,6 +22,12 @@ public final class SequencedSessionTable extends SmallTable {
     /** The connection sends OrderIDs or mass cancels, for which a cancel or a replace may have to wait. */
     static final Column DELAYS_AMENDMENTS = LAYOUT.addFlag("delays_amendments");
 
+    /** The connection has copies of other sessions' reports. */
+    static final Column IS_DROP_COPY = LAYOUT.addFlag("is_drop_copy");
+
+    /** The latest or an earlier connection has had that flag, so copies may await the session's timer. */
+    static final Column HAS_COPIES = LAYOUT.addFlag("has_copies");
+
     // The numbering.
     public static final Column NEXT_SLOT = LAYOUT.addLong("next_slot");
     public static final Column CONFIRMED_SLOT = LAYOUT.addLong("confirmed_slot");

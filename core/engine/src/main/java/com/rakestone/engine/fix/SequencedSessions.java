@@ -88,6 +88,10 @@ public final class SequencedSessions {
                 layers.setFlag(sessionId, SequencedSessionTable.SENDS_ORDER_IDS, true);
                 layers.setFlag(sessionId, SequencedSessionTable.DELAYS_AMENDMENTS, true);
             }
+            case DROP_COPY -> {
+                layers.setFlag(sessionId, SequencedSessionTable.IS_DROP_COPY, true);
+                layers.setFlag(sessionId, SequencedSessionTable.HAS_COPIES, true);
+            }
             case SESSION_MASS_CANCELS -> addMassCancelScope(sessionId, MassCancels.SESSION_SCOPE);
             case SYMBOL_MASS_CANCELS -> addMassCancelScope(sessionId, MassCancels.SYMBOL_SCOPE);
             case RESEND_DUE -> connections.continueResend(sessionId);

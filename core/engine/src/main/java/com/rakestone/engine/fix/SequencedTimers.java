@@ -70,6 +70,9 @@ final class SequencedTimers {
     }
 
     void applyTimer(int sessionId, boolean isVenueSilent) {
+        if (layers.isSet(sessionId, SequencedSessionTable.HAS_COPIES)) {
+            fix.dropCopies.applyTimer(sessionId);
+        }
         slots.dropStaleRequests(sessionId);
         boolean hasBacklog = new HeldExecutions(fix).updateBacklog(sessionId);
         if (hasBacklog || isVenueSilent || isRecoveryOverdue(sessionId)) {

@@ -46,6 +46,11 @@ public final class ImportBooking {
             return;
         }
         InboundMessage message = rows.createMessage(row);
+        if (message.quantity == 0) {
+            // A drop copy's bust has no terms.
+            message.quantity = result.quantity();
+            message.price = result.price();
+        }
         if (!tryPrepareReport(message, result)) {
             rows.completeRow(row, Status.UNKNOWN_ORDER);
             return;
@@ -106,6 +111,8 @@ public final class ImportBooking {
             return Status.ACCOUNT_MOVED;
         } else if (!isFillBooked && findWorkingSession() != 0 && !isPlainFill(message, result)) {
             return Status.ORDER_WORKING;
+        } else if (message.quantity == 0) {
+            return Status.UNKNOWN_FILL;
         } else if (cutoffs.needsVenueTime(report) && lacksTime(message, isFillBooked)) {
             return Status.TIME_UNKNOWN;
         }

@@ -80,8 +80,27 @@ final class ImportRowTable extends ListTable {
         message.quantity = get(row, QUANTITY);
         message.price = get(row, PRICE);
         message.transactTimeNs = get(row, VENUE_TIME_NS);
-        message.text = "imported from a statement";
+        boolean isCopy = status.get(ImportStatusTable.COPY_BATCH_INDEX) == status.get(ImportStatusTable.COMMAND_INDEX);
+        message.text = isCopy ? "imported from the drop copy" : "imported from a statement";
         return message;
+    }
+
+    /** Returns the row of an execution of {@link DropCopies}. A bust has no terms, and takes those of its fill. */
+    int appendCopiedRow(InboundMessage execution, long journalIndex) {
+        int row = appendRow();
+        set(row, EXECUTION_ID, execution.executionId);
+        setText(row, VENUE_EXECUTION_ID, execution.venueExecutionId.toString());
+        set(row, QUANTITY, execution.quantity);
+        set(row, PRICE, execution.price);
+        set(row, VENUE_TIME_NS, execution.transactTimeNs);
+        set(row, TRADING_DAY, execution.tradingDay);
+        set(row, STRATEGY_ID, execution.strategyId);
+        setFlag(row, IS_BUST, execution.type == InboundType.BUSTED);
+        set(row, CLIENT_ORDER_ID, execution.clientOrderId);
+        set(row, ORDER_ID, execution.clientOrderId);
+        repeatLookup(row, journalIndex);
+        status.add(ImportStatusTable.PENDING_COUNT, 1);
+        return row;
     }
 
     ImportOutcome.Status getStatus(int row) {

@@ -15,6 +15,12 @@ final class ImportStatusTable extends ScalarTable {
     /** A row of the {@link ImportedExecutionTable}. */
     static final Column LAST_EVICTED_EXECUTION = LAYOUT.addRowNumber("last_evicted_execution");
 
+    /** The COMMAND_INDEX of the latest batch of {@link DropCopies}. */
+    static final Column COPY_BATCH_INDEX = LAYOUT.addLong("copy_batch_index");
+
+    /** The executions that drop copies have delivered. */
+    static final Column COPY_COUNT = LAYOUT.addLong("copy_count");
+
     ImportStatusTable() {
         super(LAYOUT);
     }

@@ -1,6 +1,7 @@
 package com.rakestone.engine.ledger;
 
 import com.rakestone.engine.state.State;
+import com.rakestone.engine.table.KeyedTable;
 
 /** The tables of the ledger. */
 public final class LedgerTables {
@@ -8,6 +9,10 @@ public final class LedgerTables {
     final ImportStatusTable importStatus = new ImportStatusTable();
     final ImportRowTable importRows = new ImportRowTable(importStatus);
     final ImportedExecutionTable importedExecutions = new ImportedExecutionTable(importStatus);
+    final CopiedExecutionTable copiedExecutions = new CopiedExecutionTable();
+
+    /** Keyed by (session ID, 0): the drop copies that have had an ExecID of an order session. */
+    final KeyedTable matchedDropCopies = new KeyedTable(KeyedTable.createKeyedLayout(), 0);
 
     /** Adds the tables to the state's digest and snapshots. */
     public LedgerTables(State state) {
@@ -15,6 +20,8 @@ public final class LedgerTables {
         state.tables
                 .addTable("recent_executions", recentExecutions)
                 .addTable("import_status", importStatus)
+                .addTable("copied_executions", copiedExecutions)
+                .addTable("matched_drop_copies", matchedDropCopies)
                 .addTable("import_rows", importRows)
                 .addTable("imported_executions", importedExecutions);
     }

@@ -153,6 +153,9 @@ public final class SequencedSession {
         if (settings.sendsOrderIds()) {
             appendControl(SessionControlType.ORDER_IDS, 0);
         }
+        if (settings.isDropCopy()) {
+            appendControl(SessionControlType.DROP_COPY, 0);
+        }
         if (settings.hasSessionMassCancel()) {
             appendControl(SessionControlType.SESSION_MASS_CANCELS, 0);
         }

@@ -22,4 +22,5 @@ public record SequencedSessionSettings(
         boolean sendsOrderIds,
         boolean hasSessionMassCancel,
         boolean hasSymbolMassCancel,
+        boolean isDropCopy,
         VenueFeatures features) {}

@@ -148,6 +148,13 @@ public final class VenueNode extends Node {
         }
     }
 
+    /** Restarts the numbers of a stopped FIX venue's session, and discards its unread reports. */
+    public void resetNumbers(int sessionId) {
+        if (!tryResetNumbers(sessionId, Integer.MAX_VALUE)) {
+            throw new IllegalStateException(this + " is running, or has no session " + sessionId);
+        }
+    }
+
     /** Returns the host that holds the logon of a FIX session. */
     public Optional<String> findLoggedOnHost(int sessionId) {
         return Optional.ofNullable(fixAcceptor).flatMap(acceptor -> acceptor.findLoggedOnHost(sessionId));

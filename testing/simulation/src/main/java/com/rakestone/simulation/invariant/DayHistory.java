@@ -85,7 +85,7 @@ record DayHistory(
                 .filter(log -> log.getTradingDay() == tradingDay)
                 .flatMap(log -> log.getEvents().stream())
                 .filter(row -> row.event.venueDetails != null
-                        && row.event.venueDetails.getText().equals("imported from a statement"))
+                        && row.event.venueDetails.getText().startsWith("imported from "))
                 .map(row -> ImportedEvent.fromEvent(row.strategyId, row.event))
                 .collect(Collectors.toSet());
     }

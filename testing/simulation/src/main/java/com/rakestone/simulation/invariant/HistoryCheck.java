@@ -7,6 +7,7 @@ import com.rakestone.checker.history.Exemption;
 import com.rakestone.checker.history.RunMetadata;
 import com.rakestone.checker.result.CheckResult;
 import com.rakestone.checker.result.Violation;
+import com.rakestone.config.SessionConfiguration;
 import com.rakestone.config.VenueProtocolName;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.HaltTarget;
@@ -269,7 +270,11 @@ public final class HistoryCheck implements Invariant {
         CheckResult result = new HistoryChecker()
                 .checkHistory(
                         day.buildHistory(metadata, scopeLimits.listFirmWideChanges()),
-                        hasEarlyImport ? day.findImportedEvents() : Set.of());
+                        hasEarlyImport
+                                        || cluster.getConfiguration().sessions().stream()
+                                                .anyMatch(SessionConfiguration::isDropCopy)
+                                ? day.findImportedEvents()
+                                : Set.of());
         if (!result.isPassed()) {
             throw new AssertionError(result.violations().get(0).check() + ": on " + tradingDay + ", "
                     + result.violations().stream().map(Violation::toString).collect(Collectors.joining("\n")));

@@ -43,6 +43,7 @@ final class FixAdapter implements VenueAdapter {
     private final SilenceTimeout silence;
     private final LogonBackoff backoff;
     private final VenueSchedule schedule;
+    private final SessionProfile profile;
     private final BooleanSupplier isOutdated;
     private @Nullable Socket socket;
     private boolean isServing;
@@ -68,14 +69,19 @@ final class FixAdapter implements VenueAdapter {
             BooleanSupplier isOutdated) {
         this.isOutdated = isOutdated;
         this.journal = journal;
+        this.profile = profile;
         session = new SequencedSession(context, journal, profile.toSessionSettings());
         clock = context.transport().clock();
         wallClock = context.wallClock();
         int heartbeatIntervalSeconds = profile.venue().heartbeatIntervalSeconds();
         backoff =
                 new LogonBackoff(heartbeatIntervalSeconds, profile.venue().maxLogonRetryIntervalMs(), clock.nanoTime());
-        connector =
-                new VenueConnector(context.transport(), profile.venue(), profile.tls(), endpoint.address(), backoff);
+        connector = new VenueConnector(
+                context.transport(),
+                profile.venue(),
+                profile.tls(),
+                profile.selectAddress(endpoint.address()),
+                backoff);
         logonFailures = new LogonFailures(profile.venue().heartbeatIntervalSeconds(), clock.nanoTime());
         schedule = new VenueSchedule(profile.venue().parseTradingHours(), wallClock);
         loggedFailure = connector.getLastFailure();
@@ -109,7 +115,7 @@ final class FixAdapter implements VenueAdapter {
     @Override
     public void setEndpoint(SessionEndpoint endpoint) {
         disconnect("the venue's address changed");
-        connector.setAddress(endpoint.address());
+        connector.setAddress(profile.selectAddress(endpoint.address()));
     }
 
     @Override

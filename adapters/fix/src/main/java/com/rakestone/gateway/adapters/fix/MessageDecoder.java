@@ -39,6 +39,7 @@ final class MessageDecoder {
     private final BodyFilter filter;
     private final InboundMessage message = new InboundMessage();
     private final ReportDecoder reportDecoder;
+    private final boolean isDropCopy;
     private long sequenceNumber;
     private boolean isSkipping;
     private int logonHeartbeatSeconds;
@@ -48,6 +49,7 @@ final class MessageDecoder {
         venueCompId = TextView.copyOf(profile.venue().targetCompId());
         ownCompId = TextView.copyOf(profile.senderCompId());
         this.answerTexts = answerTexts;
+        isDropCopy = profile.dropCopy().isPresent();
         framing = new Framing(profile.venue().getBeginString());
         fields = new ReceivedFields(DecodedTags.getTags(profile.venue().liquidityTag()));
         filter = new BodyFilter(fields);
@@ -214,8 +216,14 @@ final class MessageDecoder {
         }
         try {
             message.type = decodeFields(messageType, referenceData);
+            if (isDropCopy && message.isReport() && !message.isExecution()) {
+                message.reset(InboundType.IGNORED, sequenceNumber, isPossibleDuplicate);
+            }
         } catch (InvalidFieldException cause) {
-            if (isUnsupportedField(cause.getTag())) {
+            if (isDropCopy && isUnsupportedField(cause.getTag())) {
+                // A drop copy may have the orders of the firm's other systems.
+                message.reset(InboundType.IGNORED, sequenceNumber, isPossibleDuplicate);
+            } else if (isUnsupportedField(cause.getTag())) {
                 markUnexpected(String.valueOf(cause.getMessage()));
             } else {
                 markInvalid(String.valueOf(cause.getMessage()));

@@ -1,6 +1,8 @@
 package com.rakestone.gateway.adapters.fix;
 
+import com.rakestone.config.Address;
 import com.rakestone.config.ClusterConfiguration;
+import com.rakestone.config.FixDropCopySettings;
 import com.rakestone.config.FixField;
 import com.rakestone.config.FixLogonSignature;
 import com.rakestone.config.FixSessionSettings;
@@ -13,7 +15,9 @@ import com.rakestone.gateway.session.link.VenueTls;
 import com.rakestone.protocol.VenueFeatures;
 import com.rakestone.protocol.sbe.SequenceResetPolicy;
 import com.rakestone.transport.tls.TlsClient;
+import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
@@ -26,27 +30,32 @@ record SessionProfile(
         List<FixField> credentials,
         @Nullable LogonSigner logonSigner,
         TlsClient tls,
-        Set<String> accounts) {
+        Set<String> accounts,
+        Optional<FixDropCopySettings> dropCopy) {
 
     static SessionProfile load(ClusterConfiguration configuration, SessionConfiguration session) {
         VenueConfiguration venue = configuration.getVenue(session.venue());
         FixSessionSettings settings = session.getFix();
         List<FixField> credentials = settings.loadCredentials();
+        FixVenueSettings venueSettings = settings.adaptSettings(venue.getFix());
         return new SessionProfile(
-                venue.getFix(),
+                venueSettings,
                 settings.senderCompId(),
                 credentials,
-                createSigner(venue.getFix(), settings, credentials),
+                createSigner(venueSettings, settings, credentials),
                 VenueTls.loadTls(venue, configuration.getTlsFiles().getCaFile()),
                 configuration.strategies().stream()
                         .flatMap(strategy -> strategy.accounts().stream())
-                        .collect(Collectors.toUnmodifiableSet()));
+                        .collect(Collectors.toUnmodifiableSet()),
+                settings.dropCopy());
     }
 
     /** Returns whether {@link #load} would give the same messages. The TLS files are reloaded when they change. */
     boolean hasSettings(ClusterConfiguration configuration, SessionConfiguration session) {
         FixSessionSettings settings = session.getFix();
-        if (!venue.equals(configuration.getVenue(session.venue()).getFix())
+        if (!venue.equals(settings.adaptSettings(
+                        configuration.getVenue(session.venue()).getFix()))
+                || !dropCopy.equals(settings.dropCopy())
                 || !senderCompId.equals(settings.senderCompId())
                 || !credentials.equals(settings.loadCredentials())) {
             return false;
@@ -60,6 +69,14 @@ record SessionProfile(
         return settings.signingKeyFile()
                 .map(file -> new LogonSigner(venue, settings.senderCompId(), credentials, file))
                 .orElse(null);
+    }
+
+    /** {@code venueAddress} is that of the journal. */
+    @Nullable
+    InetSocketAddress selectAddress(@Nullable InetSocketAddress venueAddress) {
+        return dropCopy.flatMap(FixDropCopySettings::address)
+                .map(Address::toSocketAddress)
+                .orElse(venueAddress);
     }
 
     SequencedSessionSettings toSessionSettings() {
@@ -77,6 +94,7 @@ record SessionProfile(
                 venue.sendOrderId(),
                 venue.massCancelScopes().contains(FixVenueSettings.MassCancelScope.SESSION),
                 venue.massCancelScopes().contains(FixVenueSettings.MassCancelScope.SYMBOL),
+                dropCopy.isPresent(),
                 new VenueFeatures(
                         OrderTypeEncoder.computeFeatureMask(venue),
                         venue.extraTags(),

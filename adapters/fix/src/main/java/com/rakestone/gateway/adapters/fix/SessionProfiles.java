@@ -91,9 +91,10 @@ public final class SessionProfiles {
         if (!current.senderCompId().equals(changed.senderCompId())
                 || !current.venue().targetCompId().equals(changed.venue().targetCompId())
                 || !current.venue().version().equals(changed.venue().version())
+                || current.dropCopy().isPresent() != changed.dropCopy().isPresent()
                 || current.venue().shortClientOrderIds() != changed.venue().shortClientOrderIds()) {
             throw new InvalidInputException("session " + sessionId
-                    + " has another sender_comp_id, target_comp_id, version or short_client_order_ids, which needs a"
+                    + " has another sender_comp_id, target_comp_id, version, drop_copy or short_client_order_ids, which needs a"
                     + " restart of the gateway while the session has no order");
         }
     }

@@ -15,6 +15,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
@@ -54,7 +55,8 @@ public final class CodecFixture {
                 credentials,
                 signingKeyFile == null ? null : new LogonSigner(venue, "FIRM", credentials, signingKeyFile),
                 TlsClient.PLAINTEXT,
-                Set.of("ADDED"));
+                Set.of("ADDED"),
+                Optional.empty());
     }
 
     /** Replaces each {@code #N} by the ClOrdID of client order ID N. */
