@@ -230,7 +230,7 @@ public final class ClusterBuilder {
                 .mapToObj(index -> "'" + accounts.get(index) + "=" + (index + 1) + "'")
                 .collect(Collectors.joining(",", "group_ids=[", "]"));
         return OuchVenueSettings.create()
-                .withOverrides(List.of("time_zone=UTC", groupIds))
+                .withOverrides(List.of("time_zone=UTC", "announce_trading_day=true", groupIds))
                 .withOverrides(ouchOverrides);
     }
 

@@ -20,6 +20,8 @@ import java.util.Optional;
  * @param firm the Firm option of every order; by default the venue uses that of the session
  * @param groupIds {@code ACCOUNT=NUMBER} for each account whose orders have the Group ID option
  * @param silenceTimeoutMs the gateway reconnects after this time without a packet; the venue sends one each second
+ * @param announceTradingDay whether a debug packet names the trading day of the orders that follow, for which a ClOrdID has no
+ *     room. The project's venue needs it for its ledger; a real one ignores it, so it is off (journal/ouch-adapter.md).
  * @param timeZone of the venue's timestamps, which count from midnight, and of {@code tradingHours}
  */
 public record OuchVenueSettings(
@@ -39,6 +41,7 @@ public record OuchVenueSettings(
         @Default("'America/New_York'") String timeZone,
         @Default("[]") List<String> holidays,
         @Default("[]") List<OrderFeature> unsupportedFeatures,
+        @Default("false") boolean announceTradingDay,
         @Default("'auto'") TlsMode tls,
         Optional<Path> tlsCaFile,
         Optional<Path> tlsCertificateFile,

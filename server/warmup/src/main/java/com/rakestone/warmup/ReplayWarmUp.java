@@ -43,9 +43,11 @@ final class ReplayWarmUp {
         for (String venue : WarmUpMarket.VENUES) {
             int sessionId = venues.size() + 1;
             venues.add(
-                    WarmUpMarket.isFixVenue(venue, protocols)
-                            ? new FixReplayVenue(target, sessionId)
-                            : new SimulatedReplayVenue(target, sessionId));
+                    switch (WarmUpMarket.selectProtocol(venue, protocols)) {
+                        case SIMULATED -> new SimulatedReplayVenue(target, sessionId);
+                        case FIX -> new FixReplayVenue(target, sessionId);
+                        case OUCH -> new OuchReplayVenue(target, sessionId);
+                    });
         }
     }
 

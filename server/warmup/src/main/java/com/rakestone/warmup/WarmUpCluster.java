@@ -44,6 +44,7 @@ final class WarmUpCluster implements StageThreads, AutoCloseable {
     private final List<WarmUpGateway> gateways = new ArrayList<>();
     private final List<VenueAgent> venues = new ArrayList<>();
     private final List<WarmUpFixVenue> fixVenues = new ArrayList<>();
+    private final List<WarmUpOuchVenue> ouchVenues = new ArrayList<>();
     private final List<WarmUpStrategy> strategies = new ArrayList<>();
     private int faultCount;
 
@@ -56,6 +57,8 @@ final class WarmUpCluster implements StageThreads, AutoCloseable {
             VenueConfiguration venue = configuration.getVenue(session.venue());
             if (venue.isFix()) {
                 fixVenues.add(new WarmUpFixVenue(venue, session, transport));
+            } else if (venue.isOuch()) {
+                ouchVenues.add(new WarmUpOuchVenue(venue, transport));
             } else {
                 venues.add(createVenue(venue, secret));
             }
@@ -90,6 +93,7 @@ final class WarmUpCluster implements StageThreads, AutoCloseable {
         gateways.forEach(WarmUpGateway::runDutyCycle);
         venues.forEach(VenueAgent::doWork);
         fixVenues.forEach(WarmUpFixVenue::runDutyCycle);
+        ouchVenues.forEach(WarmUpOuchVenue::runDutyCycle);
     }
 
     /** Ends the primary's epoch in each of the three ways in turn. */
@@ -118,6 +122,7 @@ final class WarmUpCluster implements StageThreads, AutoCloseable {
         CloseHelper.closeAll(gateways);
         venues.forEach(VenueAgent::onClose);
         CloseHelper.closeAll(fixVenues);
+        CloseHelper.closeAll(ouchVenues);
         transport.poller().close();
     }
 
@@ -128,8 +133,11 @@ final class WarmUpCluster implements StageThreads, AutoCloseable {
                 .groupCount(1)
                 .venueNames(WarmUpMarket.VENUES)
                 .fixVenues(
-                        name -> WarmUpMarket.isFixVenue(name, protocols),
+                        name -> WarmUpMarket.selectProtocol(name, protocols) == VenueProtocolName.FIX,
                         List.of("sequence_reset=never", "probe_interval_ms=0"))
+                .ouchVenues(
+                        name -> WarmUpMarket.selectProtocol(name, protocols) == VenueProtocolName.OUCH,
+                        List.of("probe_interval_ms=0"))
                 .strategies(IntStream.rangeClosed(1, STRATEGY_COUNT)
                         .mapToObj(id -> new StrategyConfiguration(id, WarmUpMarket.ACCOUNTS, 1))
                         .toList())

@@ -1,6 +1,5 @@
 package com.rakestone.warmup;
 
-import com.rakestone.config.VenueProtocolName;
 import com.rakestone.eventstore.EventStoreOptions;
 import com.rakestone.gateway.Gateway;
 import com.rakestone.gateway.GatewayEnvironment;
@@ -9,6 +8,7 @@ import com.rakestone.gateway.GatewayOptions;
 import com.rakestone.gateway.StageAgent;
 import com.rakestone.gateway.StageThreads;
 import com.rakestone.gateway.adapters.fix.FixProtocol;
+import com.rakestone.gateway.adapters.ouch.OuchProtocol;
 import com.rakestone.gateway.adapters.simulated.SimulatedAdapter;
 import com.rakestone.gateway.session.VenueProtocol;
 import com.rakestone.gateway.state.HeapBudget;
@@ -55,7 +55,11 @@ final class WarmUpGateway implements AutoCloseable {
                 disk,
                 disk,
                 SyncMarker.inMemory(identity.toReplicaIdentity()),
-                protocol -> protocol == VenueProtocolName.FIX ? fixProtocol : SimulatedAdapter.PROTOCOL,
+                protocol -> switch (protocol) {
+                    case SIMULATED -> SimulatedAdapter.PROTOCOL;
+                    case FIX -> fixProtocol;
+                    case OUCH -> OuchProtocol.create(identity.configuration(), identity.groupId());
+                },
                 WarmUpMarket::createInitialData,
                 List::of,
                 () -> false);

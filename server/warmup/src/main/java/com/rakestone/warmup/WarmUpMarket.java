@@ -11,6 +11,7 @@ import com.rakestone.protocol.reference.LimitTable;
 import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.reference.ScopeLimitType;
 import com.rakestone.protocol.reference.SymbolDefinition;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -23,7 +24,7 @@ final class WarmUpMarket {
     static final List<String> VENUES = List.of("WARM_UP_1", "WARM_UP_2");
     static final List<SymbolDefinition> SYMBOLS = IntStream.range(0, 64)
             .mapToObj(index -> new SymbolDefinition(
-                    "SYMBOL_" + index, REFERENCE_PRICE, TICK_SIZE, 1, SymbolDefinition.DEFAULT_PRICE_BAND_BASIS_POINTS))
+                    "SYM_" + index, REFERENCE_PRICE, TICK_SIZE, 1, SymbolDefinition.DEFAULT_PRICE_BAND_BASIS_POINTS))
             .toList();
 
     private static final long HIGH_AMOUNT = 1L << 56;
@@ -49,9 +50,11 @@ final class WarmUpMarket {
 
     private WarmUpMarket() {}
 
-    /** The venues together have the {@code protocols} of the real cluster. */
-    static boolean isFixVenue(String venue, Set<VenueProtocolName> protocols) {
-        return protocols.contains(VenueProtocolName.FIX) && (protocols.size() == 1 || venue.equals(VENUES.get(0)));
+    /** The venues together have the {@code protocols} of the real cluster. Of all three, the simulated one is omitted. */
+    static VenueProtocolName selectProtocol(String venue, Set<VenueProtocolName> protocols) {
+        List<VenueProtocolName> names =
+                protocols.stream().sorted(Comparator.reverseOrder()).toList();
+        return names.isEmpty() ? VenueProtocolName.SIMULATED : names.get(VENUES.indexOf(venue) % names.size());
     }
 
     /** Returns the commands that enable every optional limit for the first account and {@code strategyId}. */

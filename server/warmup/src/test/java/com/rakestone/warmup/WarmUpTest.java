@@ -39,7 +39,7 @@ class WarmUpTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"SHARED, SIMULATED", "PER_VENUE, SIMULATED", "PER_ACCOUNT, SIMULATED", "SHARED, FIX"})
+    @CsvSource({"SHARED, SIMULATED", "PER_VENUE, SIMULATED", "PER_ACCOUNT, SIMULATED", "SHARED, FIX", "SHARED, OUCH"})
     @Timeout(value = 2, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
     void clusterStillTradesAfterEachKindOfTakeover(Layout layout, VenueProtocolName protocol) {
         try (WarmUpCluster cluster = new WarmUpCluster(layout, Set.of(protocol))) {

@@ -129,7 +129,7 @@ final class OuchConnection {
                     resources.encoder(),
                     pacer,
                     buffers,
-                    resources.profile().venue().maxRequestsPerSecond());
+                    resources.profile().venue());
         }
         if (tickTimer.pollTick(nowNs) && hasSentLogin) {
             checkTimeouts();

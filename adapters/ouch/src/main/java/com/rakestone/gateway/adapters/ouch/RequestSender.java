@@ -1,5 +1,6 @@
 package com.rakestone.gateway.adapters.ouch;
 
+import com.rakestone.config.OuchVenueSettings;
 import com.rakestone.gateway.session.RequestStream;
 import com.rakestone.gateway.session.SessionJournal;
 import com.rakestone.protocol.RequestRecord;
@@ -19,18 +20,22 @@ final class RequestSender {
     private final RequestEncoder encoder;
     private final MessagePacer pacer;
     private final PacketBuffers buffers;
+    private final boolean announcesDay;
 
     /** The last skipped number, if no later order has been written; otherwise 0. */
     private long skippedUserRefNum;
 
     private long lastOrderUserRefNum;
+    private int announcedDay;
 
     RequestSender(
             SessionJournal journal,
             RequestEncoder encoder,
             MessagePacer pacer,
             PacketBuffers buffers,
-            int maxRequestsPerSecond) {
+            OuchVenueSettings settings) {
+        int maxRequestsPerSecond = settings.maxRequestsPerSecond();
+        announcesDay = settings.announceTradingDay();
         this.journal = journal;
         this.encoder = encoder;
         this.pacer = pacer;
@@ -81,6 +86,7 @@ final class RequestSender {
             encodeCancel(userRefNum, RequestRecord.getTargetVenueNumber(words, record));
             return true;
         }
+        announceDay(RequestRecord.getTradingDay(words, record));
         int endOffset = encoder.putOrder(words, record, buffers.output, buffers.outputLength);
         if (endOffset == buffers.outputLength) {
             skippedUserRefNum = userRefNum;
@@ -88,6 +94,14 @@ final class RequestSender {
             recordMessage(endOffset, kind == RequestRecord.NEW ? userRefNum : 0);
         }
         return true;
+    }
+
+    private void announceDay(int tradingDay) {
+        if (announcesDay && tradingDay != announcedDay) {
+            announcedDay = tradingDay;
+            buffers.outputLength =
+                    SoupBinTcp.putDebugText(buffers.output, buffers.outputLength, "trading day " + tradingDay);
+        }
     }
 
     /** A cancel without a target is the barrier of a reset. */

@@ -49,13 +49,24 @@ final class SoupBinTcp {
         return putHeader(bytes, offset, type, offset + HEADER_LENGTH);
     }
 
+    /** A server ignores this packet. Returns the offset after it. */
+    static int putDebugText(byte[] bytes, int offset, String text) {
+        return putTextPacket(bytes, offset, DEBUG, text);
+    }
+
     /** Returns the offset after the packet. An empty {@code session} is the server's current one. */
     static int putLoginRequest(
             byte[] bytes, int offset, String username, String password, String session, long sequence) {
-        byte[] payload = String.format(Locale.ROOT, "%-6s%-10s%10s%20d", username, password, session, sequence)
-                .getBytes(US_ASCII);
-        System.arraycopy(payload, 0, bytes, offset + HEADER_LENGTH, payload.length);
-        return putHeader(bytes, offset, LOGIN_REQUEST, offset + HEADER_LENGTH + payload.length);
+        return putTextPacket(
+                bytes,
+                offset,
+                LOGIN_REQUEST,
+                String.format(Locale.ROOT, "%-6s%-10s%10s%20d", username, password, session, sequence));
+    }
+
+    private static int putTextPacket(byte[] bytes, int offset, int type, String text) {
+        System.arraycopy(text.getBytes(US_ASCII), 0, bytes, offset + HEADER_LENGTH, text.length());
+        return putHeader(bytes, offset, type, offset + HEADER_LENGTH + text.length());
     }
 
     /** Returns null if the payload of a Login Accepted is invalid. */
