@@ -19,6 +19,7 @@
     <module>core/engine</module>
     <module>core/eventstore</module>
     <module>legacy/engine-v4</module>
+    <module>server/fix-acceptor</module>
     <module>server/gateway</module>
     <module>server/admin</module>
     <module>server/config</module>

@@ -152,3 +152,4 @@ Each entry gives the problem, the options with their measurements, and what fail
 - [The FIX session layer against the specification and venues' rules](fix-conformance.md)
 - [The ranges and the timing of ResendRequests](fix-resend-requests.md)
 - [The raw FIX message log](fix-message-log.md)
+- [FIX from strategies](inbound-fix.md)

@@ -39,6 +39,7 @@ class EventType(IntEnum):
     SESSION_DOWN = 12
     SESSION_UP = 13
     DAY_CLOSED = 14
+    NOTE = 15
     # Only with a cache. The client creates these events, with sequence 0 and a `notice`.
     HALTED = -1
     RESUMED = -2

@@ -335,6 +335,15 @@
     <field name="firstClientOrderId" id="4" type="int64"/>
   </sbe:message>
 
+  <!-- From version 5. It ends with the body of a strategy's Note, from its clientOrderId on. -->
+  <sbe:message name="NoteEntry" id="120">
+    <field name="strategyId" id="1" type="uint16"/>
+    <field name="logonNumber" id="2" type="uint16"/>
+    <field name="clientOrderId" id="3" type="int64"/>
+    <field name="quantity" id="4" type="int64"/>
+    <field name="price" id="5" type="int64"/>
+  </sbe:message>
+
   <!-- Counts the requests with a used ID that the primary has answered since the logon's previous such entry. -->
   <sbe:message name="RetryCountsEntry" id="9">
     <field name="strategyId" id="1" type="uint16"/>

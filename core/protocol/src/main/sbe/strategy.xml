@@ -70,6 +70,13 @@
     <field name="endsWithOrder" id="3" type="uint8" description="0 if clientOrderId is a cancel or replace of a shed order"/>
   </sbe:message>
 
+  <!-- From protocol version 5. The bytes of VenueDetails follow. Its answer is a NOTE event with the same values. -->
+  <sbe:message name="Note" id="9">
+    <field name="clientOrderId" id="1" type="int64"/>
+    <field name="quantity" id="2" type="int64"/>
+    <field name="price" id="3" type="int64"/>
+  </sbe:message>
+
   <!-- Primary to an overloaded strategy, from protocol version 3. -->
   <sbe:message name="SendWindow" id="41">
     <field name="requestCount" id="1" type="int32" description="With this many unanswered requests, new orders may be shed; 0 for no limit"/>

@@ -65,6 +65,7 @@
     <validValue name="SESSION_DOWN">12</validValue>
     <validValue name="SESSION_UP">13</validValue>
     <validValue name="DAY_CLOSED">14</validValue>
+    <validValue name="NOTE" description="From version 5: what the strategy has stored with a Note">15</validValue>
   </enum>
   <enum name="Reason" encodingType="uint8">
     <validValue name="NONE">0</validValue>

@@ -6,11 +6,13 @@ import com.rakestone.protocol.Event;
 import com.rakestone.protocol.Names;
 import com.rakestone.protocol.Scale;
 import com.rakestone.protocol.ScaleSuffix;
+import com.rakestone.protocol.VenueDetails;
 import com.rakestone.protocol.reference.TradingRules;
 import com.rakestone.protocol.sbe.CancelAllEncoder;
 import com.rakestone.protocol.sbe.CancelOrderEncoder;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.NewOrderEncoder;
+import com.rakestone.protocol.sbe.NoteEncoder;
 import com.rakestone.protocol.sbe.ReplaceOrderEncoder;
 import com.rakestone.transport.TransportContext;
 import java.time.Duration;
@@ -213,6 +215,36 @@ public final class GatewayClient implements AutoCloseable {
             addRequest(session, clientOrderId, CancelAllEncoder.TEMPLATE_ID, CancelAllEncoder.BLOCK_LENGTH);
         }
         return SendResult.QUEUED;
+    }
+
+    /**
+     * Queues a note, which the group stores among the strategy's events. Its answer is a NOTE event with the same values. It
+     * is journaled after every earlier note and before every later request. It needs version 5.
+     *
+     * @param texts printable ASCII only
+     */
+    public SendResult submitNote(int groupId, long clientOrderId, long quantity, long price, VenueDetails texts) {
+        GroupSession session = getSession(groupId);
+        SendResult result = checkCapacity(session, clientOrderId, true);
+        if (result == SendResult.QUEUED) {
+            PendingRequests pending = session.getPendingRequests();
+            int offset = pending.addRequest(
+                    clientOrderId, NoteEncoder.TEMPLATE_ID, NoteEncoder.BLOCK_LENGTH + texts.getEncodedLength());
+            putLong(pending.getFrameBytes(), offset + NoteEncoder.quantityEncodingOffset(), quantity);
+            putLong(pending.getFrameBytes(), offset + NoteEncoder.priceEncodingOffset(), price);
+            texts.copyTo(pending.getFrameBytes(), offset + NoteEncoder.BLOCK_LENGTH);
+        }
+        return result;
+    }
+
+    /** Returns whether the group's window has room for an order, and therefore for several cancels and notes. */
+    public boolean hasCapacity(int groupId) {
+        return !getSession(groupId).isFull(false);
+    }
+
+    /** Returns whether every replica of the group has been responsive for the last second. */
+    public boolean hearsEveryReplica(int groupId) {
+        return getSession(groupId).hearsEveryReplica();
     }
 
     /**

@@ -159,6 +159,10 @@ final class GroupSession implements AutoCloseable {
         return state == State.READY;
     }
 
+    boolean hearsEveryReplica() {
+        return replicas.hearsEveryReplica();
+    }
+
     boolean isCatchingUp() {
         return state == State.CATCHING_UP;
     }
@@ -473,7 +477,7 @@ final class GroupSession implements AutoCloseable {
     }
 
     private static boolean isAnswer(Event event) {
-        return event.isOutcome() || event.type == EventType.ID_CONFLICT;
+        return event.isOutcome() || event.type == EventType.ID_CONFLICT || event.type == EventType.NOTE;
     }
 
     private void advanceSequence(long sequence) {

@@ -39,6 +39,15 @@ final class ReplicaSet implements AutoCloseable {
         pathSelector.onPrimaryEpoch(link, primaryEpoch);
     }
 
+    boolean hearsEveryReplica() {
+        for (ReplicaLink link : directLinks) {
+            if (!link.isStable() || link.isSilent()) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     void onAnswer() {
         pathSelector.onAnswer();
     }

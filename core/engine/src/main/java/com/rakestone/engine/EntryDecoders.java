@@ -7,6 +7,7 @@ import com.rakestone.protocol.ExtraFields;
 import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.InboundMessageCodec;
 import com.rakestone.protocol.OrderInstructions;
+import com.rakestone.protocol.VenueDetails;
 import com.rakestone.protocol.sbe.AllocationConfirmationEntryDecoder;
 import com.rakestone.protocol.sbe.AllocationEntryDecoder;
 import com.rakestone.protocol.sbe.AnswerRunEntryDecoder;
@@ -29,6 +30,7 @@ import com.rakestone.protocol.sbe.InboundReportEntryDecoder;
 import com.rakestone.protocol.sbe.LogonEntryDecoder;
 import com.rakestone.protocol.sbe.MovedExecutionEntryDecoder;
 import com.rakestone.protocol.sbe.NewOrderEntryDecoder;
+import com.rakestone.protocol.sbe.NoteEntryDecoder;
 import com.rakestone.protocol.sbe.OrderReportEntryDecoder;
 import com.rakestone.protocol.sbe.OrderWithheldEntryDecoder;
 import com.rakestone.protocol.sbe.OuchControlEntryDecoder;
@@ -139,6 +141,7 @@ final class EntryDecoders {
                         new ReplaceEntryDecoder(),
                         new CancelAllEntryDecoder(),
                         new ShedRunEntryDecoder(),
+                        new NoteEntryDecoder(),
                         new OvertakenRequestEntryDecoder(),
                         new OvertakenShedRunEntryDecoder(),
                         new OrderReportEntryDecoder(),
@@ -211,6 +214,10 @@ final class EntryDecoders {
     }
 
     private boolean isValidBody(int type, DirectBuffer buffer, int offset, int length) {
+        if (type == NoteEntryDecoder.TEMPLATE_ID) {
+            return VenueDetails.isPrintableEncoding(
+                    buffer, offset + NoteEntryDecoder.BLOCK_LENGTH, length - NoteEntryDecoder.BLOCK_LENGTH);
+        }
         if (InboundMessageCodec.isMessageEntry(type)) {
             return InboundMessageCodec.isValidBody(type, buffer, offset, length);
         }

@@ -24,6 +24,7 @@ import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.strategy.DisconnectTimers;
 import com.rakestone.engine.strategy.HeldRequests;
 import com.rakestone.engine.strategy.LogonHandler;
+import com.rakestone.engine.strategy.NoteHandler;
 import com.rakestone.engine.strategy.RequestEntry;
 import com.rakestone.engine.strategy.RequestHandler;
 import com.rakestone.engine.venue.JournalRestore;
@@ -54,6 +55,7 @@ import com.rakestone.protocol.sbe.InboundReportEntryDecoder;
 import com.rakestone.protocol.sbe.LogonEntryDecoder;
 import com.rakestone.protocol.sbe.MovedExecutionEntryDecoder;
 import com.rakestone.protocol.sbe.NewOrderEntryDecoder;
+import com.rakestone.protocol.sbe.NoteEntryDecoder;
 import com.rakestone.protocol.sbe.OrderReportEntryDecoder;
 import com.rakestone.protocol.sbe.OrderWithheldEntryDecoder;
 import com.rakestone.protocol.sbe.OuchControlEntryDecoder;
@@ -99,6 +101,7 @@ final class EntryDispatcher implements RequestProcessor {
     private final Alarms alarms;
     private final DisconnectTimers timers;
     private final RequestHandler requests;
+    private final NoteHandler notes;
     private final LogonHandler logons;
     private final SessionHandler sessions;
     private final SessionResets sessionResets;
@@ -127,6 +130,7 @@ final class EntryDispatcher implements RequestProcessor {
         timers = new DisconnectTimers(
                 services.state().group, services.state().strategies, services.context(), services.bulkCancels());
         requests = new RequestHandler(services);
+        notes = new NoteHandler(services);
         logons = new LogonHandler(services, timers);
         sessions = new SessionHandler(services);
         sessionResets = new SessionResets(services);
@@ -347,6 +351,7 @@ final class EntryDispatcher implements RequestProcessor {
                                         Frame.getBodyLength(buffer, frameOffset),
                                         UnknownNameOrderEntryDecoder.BLOCK_LENGTH),
                         false);
+            case NoteEntryDecoder.TEMPLATE_ID -> notes.applyNote(body.byteArray());
             case RetryCountsEntryDecoder.TEMPLATE_ID -> requests.applyRetryCounts(decoders.retryCounts);
             case SessionReconciledEntryDecoder.TEMPLATE_ID -> {
                 restore.checkSession(decoders.reconciled.sessionId(), decoders.reconciled.lastRequestNumber());

@@ -131,6 +131,8 @@ public final class EventCodec {
     /** Returns whether a client before protocol version 5 must get another form of the event frame at {@code frameOffset}. */
     public static boolean needsVersion5(DirectBuffer buffer, int frameOffset) {
         return hasScale(buffer, frameOffset)
+                || buffer.getByte(frameOffset + Frame.HEADER_LENGTH + EventFieldsEncoder.typeEncodingOffset())
+                        == EventType.NOTE.value()
                 || hasProtectionPrice(buffer, frameOffset)
                 || hasFillAttributes(buffer, frameOffset);
     }

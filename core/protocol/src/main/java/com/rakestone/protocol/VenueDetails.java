@@ -104,8 +104,9 @@ public final class VenueDetails {
 
     private int getPlainTextLength() {
         int textOffset = getStringOffset(TEXT_INDEX);
+        int maxLength = getStringLength(TEXT_INDEX);
         int length = 0;
-        while (length < getStringLength(TEXT_INDEX) && bytes[textOffset + length] != FillAttributes.TEXT_SEPARATOR) {
+        while (length < maxLength && bytes[textOffset + length] != FillAttributes.TEXT_SEPARATOR) {
             length++;
         }
         return length;
@@ -153,6 +154,42 @@ public final class VenueDetails {
                 && getStringLength(bytes, offset, TEXT_INDEX) <= MAX_TEXT_LENGTH;
     }
 
+    /** Returns whether the {@code length} bytes at {@code offset} are exactly one encoding, all in printable ASCII. */
+    public static boolean isPrintableEncoding(DirectBuffer buffer, int offset, int length) {
+        if (length < HEADER_LENGTH) {
+            return false;
+        }
+        int encodedLength = HEADER_LENGTH;
+        for (int index = 0; index < STRING_COUNT; index++) {
+            int stringLength = Byte.toUnsignedInt(buffer.getByte(offset + LENGTHS_OFFSET + index));
+            if (stringLength > (index == TEXT_INDEX ? MAX_TEXT_LENGTH : MAX_ID_LENGTH)) {
+                return false;
+            }
+            encodedLength += stringLength;
+        }
+        boolean isValid = encodedLength == length;
+        for (int index = HEADER_LENGTH; isValid && index < length; index++) {
+            byte character = buffer.getByte(offset + index);
+            isValid = character >= ' ' && character <= '~';
+        }
+        return isValid;
+    }
+
+    /** Replaces the contents of the three builders, without allocating. */
+    public void copyStrings(StringBuilder orderId, StringBuilder executionId, StringBuilder text) {
+        copyString(ORDER_ID_INDEX, getStringLength(ORDER_ID_INDEX), orderId);
+        copyString(EXECUTION_ID_INDEX, getStringLength(EXECUTION_ID_INDEX), executionId);
+        copyString(TEXT_INDEX, getPlainTextLength(), text);
+    }
+
+    private void copyString(int stringIndex, int length, StringBuilder target) {
+        int stringOffset = getStringOffset(stringIndex);
+        target.setLength(0);
+        for (int index = 0; index < length; index++) {
+            target.append((char) bytes[stringOffset + index]);
+        }
+    }
+
     /** Makes this a view of other bytes. */
     @SuppressWarnings("ReferenceEquality") // G1's write barrier puts a memory fence after each store of a reference.
     public VenueDetails wrap(byte[] newBytes, int newOffset) {
@@ -163,7 +200,7 @@ public final class VenueDetails {
     }
 
     /** Events and the audit trail have only printable ASCII. */
-    void replaceUnprintableCharacters() {
+    public void replaceUnprintableCharacters() {
         int endOffset = offset + getEncodedLength();
         for (int index = offset + HEADER_LENGTH; index < endOffset; index++) {
             if (bytes[index] < ' ' || bytes[index] > '~') {

@@ -38,10 +38,11 @@ class ArchitectureTest {
             client, protocol transport
             config, protocol transport client
             admin, protocol transport engine.api config
+            acceptor, protocol transport fix client engine.api config
             venue, protocol transport storage config
             ouchvenue, protocol transport storage config venue
             fixvenue, protocol transport storage config venue
-            gateway, protocol transport fix storage replication engine eventstore config admin
+            gateway, protocol transport fix storage replication engine eventstore config admin acceptor
             warmup,      protocol transport storage replication engine eventstore client config venue gateway
             audit, protocol storage engine eventstore config venue.ledger
             checker, protocol config venue.ledger
@@ -144,7 +145,7 @@ class ArchitectureTest {
         assertThat(artifactIds)
                 .filteredOn(artifactId -> artifactId.startsWith("rakestone-"))
                 .allMatch(artifactId -> artifactId.matches(
-                        "rakestone-(protocol|transport|boringssl|fix|storage|replication|engine|engine-v4"
+                        "rakestone-(protocol|transport|boringssl|fix|fix-acceptor|storage|replication|engine|engine-v4"
                                 + "|eventstore|client|config|admin|gateway|node|warmup|venue|\\w+-adapter)"));
     }
 

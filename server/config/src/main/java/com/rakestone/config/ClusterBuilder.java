@@ -252,6 +252,10 @@ public final class ClusterBuilder {
                         Optional.empty(),
                         directory.resolve("data/gateway-" + groupId + "-" + replicaId),
                         primaryPriorities.applyAsInt(replicaId)))
+                .map(replica ->
+                        strategies.stream().anyMatch(strategy -> strategy.fix().isPresent())
+                                ? replica.withFixAddress(addresses.get())
+                                : replica)
                 .toList();
         return new GroupConfiguration(
                 groupId, members.subList(0, voterCount), members.subList(voterCount, members.size()), List.of());

@@ -57,6 +57,7 @@ public record ClusterConfiguration(
         ConfigurationRules.checkWatchdog(gateway, durability);
         ConfigurationRules.checkAdminKeys(adminKeys);
         ConfigurationRules.checkStrategies(strategies, new Routes(sessions));
+        ConfigurationRules.checkFixClients(strategies, groups, new Routes(sessions));
     }
 
     /** Reads {@code file}, or throws an {@link InvalidInputException} that names the line, key and value. */
@@ -152,7 +153,14 @@ public record ClusterConfiguration(
         return gateway.watchdogTimeoutMs() > 0
                 || (gateway.killFrozenPrimary()
                         && durability == Durability.DISK
-                        && getSessionsOfGroup(groupId).stream().anyMatch(SessionConfiguration::hasProtocolTable));
+                        && (hasFixAddress(groupId)
+                                || getSessionsOfGroup(groupId).stream()
+                                        .anyMatch(SessionConfiguration::hasProtocolTable)));
+    }
+
+    private boolean hasFixAddress(int groupId) {
+        return getGroup(groupId).listMembers().stream()
+                .anyMatch(replica -> replica.fixAddress().isPresent());
     }
 
     public List<String> listOuchVenueNames() {

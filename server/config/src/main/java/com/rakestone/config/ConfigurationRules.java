@@ -31,7 +31,7 @@ final class ConfigurationRules {
                 reserveResources(
                         resources,
                         "groups[" + index + "]." + groups.get(index).formatKeyPath(replicaId),
-                        replica.getAddresses(),
+                        replica.listBoundAddresses(),
                         Optional.of(replica.dataDirectory()));
             }
         }
@@ -60,7 +60,7 @@ final class ConfigurationRules {
             for (int replicaId = 0; replicaId < groups.get(index).countMembers(); replicaId++) {
                 checkTlsHosts(
                         "groups[" + index + "]." + groups.get(index).formatKeyPath(replicaId),
-                        groups.get(index).getReplica(replicaId).getAddresses(),
+                        groups.get(index).getReplica(replicaId).listBoundAddresses(),
                         tls);
             }
         }
@@ -218,6 +218,40 @@ final class ConfigurationRules {
             String keyPath = "strategies[" + index + "].accounts";
             requireNames(keyPath, strategies.get(index).accounts());
             requireOneGroupPerVenue(keyPath, strategies.get(index), routes);
+        }
+    }
+
+    static void checkFixClients(
+            List<StrategyConfiguration> strategies, List<GroupConfiguration> groups, Routes routes) {
+        Set<String> compIds = new HashSet<>();
+        for (int index = 0; index < strategies.size(); index++) {
+            StrategyConfiguration strategy = strategies.get(index);
+            if (strategy.fix().isEmpty()) {
+                continue;
+            }
+            String keyPath = "strategies[" + index + "].fix";
+            FixClientSettings settings = strategy.fix().orElseThrow();
+            List<SessionConfiguration> sessions = strategy.accounts().stream()
+                    .flatMap(account -> routes.getSessions(account).stream())
+                    .toList();
+            require(
+                    compIds.add(settings.clientCompId()),
+                    keyPath + ".client_comp_id",
+                    settings.clientCompId() + " is used twice");
+            settings.defaultVenue()
+                    .ifPresent(venue -> require(
+                            sessions.stream()
+                                    .anyMatch(session -> session.venue().equals(venue)),
+                            keyPath + ".default_venue",
+                            "no account of strategy " + strategy.id() + " reaches a venue with the name '" + venue
+                                    + "'"));
+            require(
+                    groups.stream()
+                            .filter(group -> sessions.stream().anyMatch(session -> session.group() == group.id()))
+                            .flatMap(group -> group.listMembers().stream())
+                            .anyMatch(replica -> replica.fixAddress().isPresent()),
+                    keyPath,
+                    "no replica of a group of strategy " + strategy.id() + " has a fix_address");
         }
     }
 

@@ -22,7 +22,8 @@ public final class NodeTls {
     public record Node(String name, List<Address> addresses, Optional<String> bindHost) {
         public static Node ofGateway(ClusterConfiguration configuration, int groupId, int replicaId) {
             ReplicaConfiguration replica = configuration.getGroup(groupId).getReplica(replicaId);
-            return new Node(TlsFiles.getGatewayName(groupId, replicaId), replica.getAddresses(), replica.bindHost());
+            return new Node(
+                    TlsFiles.getGatewayName(groupId, replicaId), replica.listBoundAddresses(), replica.bindHost());
         }
 
         public static Node ofVenue(VenueConfiguration venue) {
@@ -96,6 +97,10 @@ public final class NodeTls {
     /** Returns a context whose listeners and connections use TLS where the configuration says so. */
     public TransportContext wrapContext(TransportContext context) {
         return server.map(loaded -> loaded.wrapContext(context, client)).orElseGet(() -> client.wrapContext(context));
+    }
+
+    public TlsClient getClient() {
+        return client;
     }
 
     /** Returns the node's certificate, if any of its ports accepts TLS. */

@@ -1,5 +1,7 @@
 package com.rakestone.gateway;
 
+import com.rakestone.acceptor.AcceptorContext;
+import com.rakestone.acceptor.FixPortAgent;
 import com.rakestone.admin.AdminRequest.LoadSessions;
 import com.rakestone.config.InvalidInputException;
 import com.rakestone.config.NodeTls;
@@ -40,6 +42,7 @@ import com.rakestone.storage.StorageContext;
 import com.rakestone.storage.Wakeups;
 import com.rakestone.transport.Relay;
 import com.rakestone.transport.TransportContext;
+import com.rakestone.transport.tls.TlsClient;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -50,6 +53,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
 import org.agrona.CloseHelper;
+import org.agrona.ErrorHandler;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.NanoClock;
 
@@ -163,6 +167,18 @@ public final class Gateway implements AutoCloseable {
 
     public List<StageAgent> getAgents() {
         return List.copyOf(agents);
+    }
+
+    /** Requires {@link FixPortAgent#isConfigured}. The caller runs the result on the thread of {@code transport}. */
+    public FixPortAgent createFixAcceptor(TransportContext transport, TlsClient tls, ErrorHandler errorHandler) {
+        AcceptorContext context = new AcceptorContext(
+                transport,
+                tls,
+                environment.wallClock(),
+                identity.secret(),
+                () -> channels.events().referenceData,
+                errorHandler);
+        return FixPortAgent.create(identity.configuration(), identity.groupId(), identity.replicaId(), context);
     }
 
     /** Runs {@code call} on the sequencer's thread. */

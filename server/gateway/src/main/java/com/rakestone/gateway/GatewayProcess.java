@@ -1,5 +1,6 @@
 package com.rakestone.gateway;
 
+import com.rakestone.acceptor.FixPortAgent;
 import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.config.FixVenueSettings;
 import com.rakestone.config.GatewaySettings;
@@ -17,6 +18,8 @@ import com.rakestone.storage.Storage;
 import com.rakestone.storage.disk.Disk;
 import com.rakestone.storage.disk.FileSystemDisk;
 import com.rakestone.storage.metadata.SyncMarker;
+import com.rakestone.transport.AgentThread;
+import com.rakestone.transport.TransportContext;
 import com.rakestone.transport.boringssl.BoringSsl;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -26,6 +29,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.agrona.CloseHelper;
 import org.agrona.concurrent.EpochNanoClock;
@@ -55,6 +59,8 @@ public final class GatewayProcess implements AutoCloseable {
     private final CompletableFuture<Optional<Throwable>> termination = new CompletableFuture<>();
 
     private @Nullable Watchdog watchdog;
+    private @Nullable AgentThread fixThread;
+    private BooleanSupplier isReplaceableAcceptor = () -> false;
     private boolean isClosed;
 
     private GatewayProcess(
@@ -102,6 +108,9 @@ public final class GatewayProcess implements AutoCloseable {
             // Last, so that loading its classes does not delay a restarted replica's recovery.
             monitoring.startServing();
             process.commitPositions.start();
+            if (FixPortAgent.isConfigured(configuration, groupId, replicaId)) {
+                process.startFixAcceptor(tls, identity.getTuning());
+            }
             process.ensureWatchdog(configuration);
             return process;
         } catch (RuntimeException failure) {
@@ -155,6 +164,8 @@ public final class GatewayProcess implements AutoCloseable {
             return;
         }
         isClosed = true;
+        // First, so that its clients move to another replica during the handover.
+        CloseHelper.close(fixThread);
         if (!termination.isDone()) {
             leaveGroup();
         }
@@ -169,6 +180,21 @@ public final class GatewayProcess implements AutoCloseable {
         termination.complete(Optional.empty());
     }
 
+    private synchronized void startFixAcceptor(NodeTls tls, NodeTuning tuning) {
+        TransportContext transport = tls.wrapContext(TransportContext.createTcp());
+        FixPortAgent acceptor = gateway.createFixAcceptor(
+                transport,
+                tls.getClient(),
+                failure -> LOG.error("A FIX client's session failed, so it replays the day", failure));
+        isReplaceableAcceptor = acceptor::isReplaceable;
+        fixThread = new AgentThread(
+                acceptor.roleName(),
+                transport.poller(),
+                tuning.getSpinDuration().toNanos(),
+                GatewayThreads.BLOCK_TIMEOUT_MS);
+        fixThread.start(List.of(acceptor), this::onStageFailure);
+    }
+
     /** Starts the watchdog if {@code configuration} needs one. Without {@code watchdog_timeout_ms}, only a freeze is a stall. */
     public synchronized void ensureWatchdog(ClusterConfiguration configuration) {
         if (watchdog != null || isClosed || !configuration.hasWatchdog(identity.groupId())) {
@@ -176,13 +202,15 @@ public final class GatewayProcess implements AutoCloseable {
         }
         NodeTuning tuning = identity.getTuning();
         Duration stallTimeout = Duration.ofMillis(tuning.settings().watchdogTimeoutMs());
+        BooleanSupplier isReplaceablePrimary = new ReplaceablePrimary(
+                this::isPrimary, () -> gateway.callReplica(Replica::getStatus), System::nanoTime);
+        BooleanSupplier holdsFixPort = isReplaceableAcceptor;
         watchdog = new Watchdog(
                 ProcessHandle.current().pid(),
                 stallTimeout.isZero() ? tuning.getFreezeTimeout() : stallTimeout,
                 !stallTimeout.isZero(),
                 gateway.getChannels().venues().watchdogProgress(),
-                new ReplaceablePrimary(
-                        this::isPrimary, () -> gateway.callReplica(Replica::getStatus), System::nanoTime));
+                () -> isReplaceablePrimary.getAsBoolean() || (!isPrimary() && holdsFixPort.getAsBoolean()));
     }
 
     private void onStageFailure(Throwable failure) {

@@ -29,7 +29,7 @@ import org.agrona.concurrent.SystemNanoClock;
 
 /** Assigns a gateway's stages to threads. */
 final class GatewayThreads implements StageThreads, AutoCloseable {
-    private static final long BLOCK_TIMEOUT_MS = 5;
+    static final long BLOCK_TIMEOUT_MS = 5;
 
     /** Paced background I/O is not woken when its next chunk is due. */
     private static final long PACED_BLOCK_TIMEOUT_MS = 2;

@@ -14,7 +14,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A child process that kills this gateway when it stalls as the primary. A FIX venue permits one logon, and keeps a frozen
- * primary's for about three heartbeat intervals unless its socket closes. See journal/fix-adapter.md.
+ * primary's for about three heartbeat intervals unless its socket closes. See journal/fix-adapter.md. A standby with an open FIX port
+ * counts as a primary here, because its kernel would accept the connections that should move to another replica.
  */
 final class Watchdog implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Watchdog.class);

@@ -131,7 +131,7 @@ final class EventStream {
         return hasDayEnded && !diskRead.isPending() && isExhausted;
     }
 
-    /** Returns whether the next event has a scale that the connection's protocol version cannot express. */
+    /** Returns whether the next event is a note, or has a scale, that the connection's protocol version cannot express. */
     boolean isBlockedByScale() {
         return !diskRead.isPending() && hasReadScaledEvent && readCount == 0;
     }
@@ -220,7 +220,7 @@ final class EventStream {
         if (event.type == EventType.ACKED) {
             event.scaleCode = namesEveryAck ? getAckScaleCode(event) : Scale.DEFAULT_CODE;
         }
-        if (event.scaleCode != Scale.DEFAULT_CODE && !supportsVersion5) {
+        if (!supportsVersion5 && (event.scaleCode != Scale.DEFAULT_CODE || event.type == EventType.NOTE)) {
             hasReadScaledEvent = true;
             return;
         }

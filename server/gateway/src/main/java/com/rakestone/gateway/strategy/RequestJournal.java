@@ -24,6 +24,7 @@ import com.rakestone.protocol.sbe.LogonDecoder;
 import com.rakestone.protocol.sbe.LogonEntryEncoder;
 import com.rakestone.protocol.sbe.NewOrderDecoder;
 import com.rakestone.protocol.sbe.NewOrderEntryEncoder;
+import com.rakestone.protocol.sbe.NoteEntryEncoder;
 import com.rakestone.protocol.sbe.OvertakenRequestEntryEncoder;
 import com.rakestone.protocol.sbe.OvertakenShedRunEntryEncoder;
 import com.rakestone.protocol.sbe.ReplaceEntryEncoder;
@@ -34,6 +35,7 @@ import com.rakestone.protocol.sbe.ShedRunEntryEncoder;
 import com.rakestone.protocol.sbe.UnknownNameOrderEntryEncoder;
 import com.rakestone.transport.Principal;
 import java.util.function.Supplier;
+import org.agrona.DirectBuffer;
 
 /**
  * Turns strategy messages into journal entries. The strategy ID comes from the connection's key, never from a message.
@@ -102,6 +104,15 @@ final class RequestJournal {
                     .origClientOrderId(request.isReplace() ? request.getTargetId() : 0)
                     .isCancelAll((short) (request.type == CancelAllDecoder.TEMPLATE_ID ? 1 : 0));
         }
+    }
+
+    /** Copies the body of a Note. */
+    void appendNote(LogonScope scope, DirectBuffer buffer, int noteOffset, int noteLength) {
+        int prefixLength = NoteEntryEncoder.clientOrderIdEncodingOffset();
+        int offset = entries.claimFrame(NoteEntryEncoder.TEMPLATE_ID, prefixLength + noteLength);
+        putShort(entries.getBytes(), offset + NoteEntryEncoder.strategyIdEncodingOffset(), scope.strategyId());
+        putShort(entries.getBytes(), offset + NoteEntryEncoder.logonNumberEncodingOffset(), scope.logonNumber());
+        buffer.getBytes(noteOffset, entries.getBytes(), offset + prefixLength, noteLength);
     }
 
     void appendDisconnect(LogonScope scope) {

@@ -16,7 +16,8 @@ import org.agrona.DirectBuffer;
 /** The frames that state a symbol's scale. */
 final class ScaledFrames {
     static final String UPGRADE_ADVICE =
-            "the strategy has orders in a symbol with its own price_decimals or quantity_decimals; upgrade the client";
+            "the strategy has orders in a symbol with its own price_decimals or quantity_decimals, or trades through FIX;"
+                    + " upgrade the client";
 
     private ScaledFrames() {}
 

@@ -3,6 +3,7 @@ package com.rakestone.gateway.strategy;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.sbe.EventFieldsDecoder;
+import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.LogonAcceptedDecoder;
 import com.rakestone.transport.WritePacer;
 import java.util.Objects;
@@ -13,6 +14,8 @@ import org.agrona.DirectBuffer;
 final class StrategyLogon implements RetryFilter.Journal {
     /** 100 ms. */
     private static final int TICKS_PER_RETRY_COUNTS_ENTRY = 4;
+
+    private static final int MAX_UNANSWERED_NOTES = 4096;
 
     private final StageState stage;
     private final LogonScope scope;
@@ -29,6 +32,7 @@ final class StrategyLogon implements RetryFilter.Journal {
     private final Predicate<Request> cancelConsumer;
     private long tickCount;
     private int sendWindow;
+    private int unansweredNoteCount;
     private boolean mayShed = true;
 
     /** A local high-water mark. Reading the event store's own would take its cache line from the event stage. */
@@ -99,6 +103,16 @@ final class StrategyLogon implements RetryFilter.Journal {
             window.onShedRunRead();
         }
         highestId = Math.max(highestId, request.getClientOrderId());
+        return true;
+    }
+
+    /** A note passes the backlog, so it precedes every request that was sent after it. Returns false if it must wait. */
+    boolean offerNote(DirectBuffer buffer, int offset, int length) {
+        if (unansweredNoteCount == MAX_UNANSWERED_NOTES) {
+            return false;
+        }
+        unansweredNoteCount++;
+        stage.journal.appendNote(scope, buffer, offset, length);
         return true;
     }
 
@@ -191,6 +205,8 @@ final class StrategyLogon implements RetryFilter.Journal {
             writePacer.onAnswer();
             window.onAnswer();
             stage.inFlightLimit.onAnswer(writePacer.getLastLatencyNs(), writePacer.getExcessLatencyNs());
+        } else if (unansweredNoteCount > 0 && eventFields.type() == EventType.NOTE) {
+            unansweredNoteCount--;
         }
     }
 

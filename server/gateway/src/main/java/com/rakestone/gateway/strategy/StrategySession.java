@@ -4,6 +4,7 @@ import com.rakestone.engine.api.ReferenceSnapshot;
 import com.rakestone.gateway.pipeline.LogoutFrames;
 import com.rakestone.gateway.pipeline.Notification;
 import com.rakestone.protocol.Frame;
+import com.rakestone.protocol.VenueDetails;
 import com.rakestone.protocol.sbe.ClockProbeEncoder;
 import com.rakestone.protocol.sbe.CurrentTradingDayEncoder;
 import com.rakestone.protocol.sbe.HaltNoticeDecoder;
@@ -17,6 +18,7 @@ import com.rakestone.protocol.sbe.LogonAcceptedDecoder;
 import com.rakestone.protocol.sbe.LogonDecoder;
 import com.rakestone.protocol.sbe.LogoutDecoder;
 import com.rakestone.protocol.sbe.LogoutReason;
+import com.rakestone.protocol.sbe.NoteDecoder;
 import com.rakestone.protocol.sbe.RefusalReason;
 import com.rakestone.protocol.sbe.RemovedGroupNoticeDecoder;
 import com.rakestone.protocol.sbe.RiskStatusEndDecoder;
@@ -31,6 +33,7 @@ import com.rakestone.transport.FrameHandler;
 import com.rakestone.transport.Poller;
 import com.rakestone.transport.Principal;
 import com.rakestone.transport.ReadyQueue;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import org.agrona.CloseHelper;
@@ -57,6 +60,7 @@ final class StrategySession implements FrameHandler, AutoCloseable {
     private static final long FULL_SOCKET_RETRY_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(1);
 
     private static final long NO_TOKEN = 0;
+    private static final int NOTE_VERSION = 5;
 
     private final StageState stage;
     private final Principal principal;
@@ -160,12 +164,17 @@ final class StrategySession implements FrameHandler, AutoCloseable {
     }
 
     boolean isResponsive() {
-        return connection.isOpen() && silenceTimer.isResponsive();
+        return connection.isOpen() && silenceTimer.isResponsive() && !isGatewayObserver();
+    }
+
+    /** Each gateway's FIX acceptor observes all day, which does not show that a strategy is present. */
+    private boolean isGatewayObserver() {
+        return principal.keyGeneration() == Principal.SECRET_HOLDER_GENERATION;
     }
 
     /** Excludes a relayed connection, so that a primary that hears no strategy directly hands over. */
     boolean hasRecentFrame() {
-        return connection.isOpen() && !connection.isRelayed() && silenceTimer.hasRecentFrame();
+        return connection.isOpen() && !connection.isRelayed() && silenceTimer.hasRecentFrame() && !isGatewayObserver();
     }
 
     /** Returns a value that changes with each frame that {@link #receive} consumes. */
@@ -245,6 +254,8 @@ final class StrategySession implements FrameHandler, AutoCloseable {
         boolean isConsumed = true;
         if (Request.isRequest(type, length)) {
             isConsumed = offerRequest(type, buffer, offset, length);
+        } else if (type == NoteDecoder.TEMPLATE_ID && isValidNote(buffer, offset, length)) {
+            isConsumed = !acceptsRequests() || Objects.requireNonNull(logon).offerNote(buffer, offset, length);
         } else if (type == LogonDecoder.TEMPLATE_ID && length == LogonDecoder.BLOCK_LENGTH) {
             handleLogon(new LogonDecoder().wrap(buffer, offset, length, 0));
         } else if (type == JournalGenerationDecoder.TEMPLATE_ID && length == JournalGenerationDecoder.BLOCK_LENGTH) {
@@ -384,14 +395,28 @@ final class StrategySession implements FrameHandler, AutoCloseable {
         return outbox.hasBacklog() || (logon != null && logon.isBlockedByUnreadEvents());
     }
 
-    /** Returns false if the request must wait in the socket. */
-    private boolean offerRequest(int type, DirectBuffer buffer, int offset, int length) {
+    private boolean isValidNote(DirectBuffer buffer, int offset, int length) {
+        return stage.context.referenceData().get().activeVersion() >= NOTE_VERSION
+                && VenueDetails.isPrintableEncoding(
+                        buffer, offset + NoteDecoder.BLOCK_LENGTH, length - NoteDecoder.BLOCK_LENGTH);
+    }
+
+    /** Returns false if a request is dropped. That ends the logon of an observer. */
+    private boolean acceptsRequests() {
         if (logon == null || logon.hasDayEnded()) {
             // The request was sent before the client learned that its logon had ended.
-            return true;
+            return false;
         }
         if (logon.isObserver()) {
             logOut(LogoutReason.PROTOCOL_ERROR, "an observer cannot send requests");
+            return false;
+        }
+        return true;
+    }
+
+    /** Returns false if the request must wait in the socket. */
+    private boolean offerRequest(int type, DirectBuffer buffer, int offset, int length) {
+        if (!acceptsRequests()) {
             return true;
         }
         Request request = stage.request;
@@ -402,7 +427,7 @@ final class StrategySession implements FrameHandler, AutoCloseable {
         }
         request.creationTimeNs = creationTimes.computeLocalTime(clientTimeNs, stage.cycleTimeNs);
         request.readTimeNs = stage.cycleTimeNs;
-        return logon.offerRequest(request, !isReadingAhead);
+        return Objects.requireNonNull(logon).offerRequest(request, !isReadingAhead);
     }
 
     private void handleLogon(LogonDecoder request) {

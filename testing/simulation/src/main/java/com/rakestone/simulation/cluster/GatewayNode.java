@@ -1,5 +1,6 @@
 package com.rakestone.simulation.cluster;
 
+import com.rakestone.acceptor.FixPortAgent;
 import com.rakestone.config.InvalidInputException;
 import com.rakestone.engine.Engine;
 import com.rakestone.engine.api.UnsupportedJournalException;
@@ -25,6 +26,7 @@ import com.rakestone.storage.metadata.SyncMarker;
 import com.rakestone.storage.snapshot.Snapshot;
 import com.rakestone.transport.Poller;
 import com.rakestone.transport.TransportContext;
+import com.rakestone.transport.tls.TlsClient;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
@@ -34,6 +36,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.agrona.CloseHelper;
+import org.agrona.LangUtil;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -53,6 +56,7 @@ public final class GatewayNode extends Node {
     private boolean isReplaced;
     private @Nullable Gateway gateway;
     private @Nullable Poller poller;
+    private @Nullable FixPortAgent fixAcceptor;
     private List<StageAgent> agents = List.of();
     private VersionRange versions;
     private boolean isBuildReplaced;
@@ -206,7 +210,14 @@ public final class GatewayNode extends Node {
         try {
             GatewayOptions options = cluster.getOptions().createGatewayOptions(identity);
             options.replica().versions(versions);
-            gateway = Gateway.open(identity, options, createEnvironment());
+            GatewayEnvironment environment = createEnvironment();
+            gateway = Gateway.open(identity, options, environment);
+            if (FixPortAgent.isConfigured(identity.configuration(), identity.groupId(), identity.replicaId())) {
+                fixAcceptor = gateway.createFixAcceptor(
+                        environment.threads().getTransport(Stage.ACCEPTOR, 0),
+                        TlsClient.PLAINTEXT,
+                        LangUtil::rethrowUnchecked);
+            }
             agents = gateway.getAgents().stream()
                     .sorted(Comparator.comparing(StageAgent::stage))
                     .toList();
@@ -219,6 +230,7 @@ public final class GatewayNode extends Node {
     void discardProcess() {
         disk.getFiles().crashProcess();
         gateway = null;
+        fixAcceptor = null;
         agents = List.of();
         restartTimeNs = NO_RESTART;
     }
@@ -258,7 +270,7 @@ public final class GatewayNode extends Node {
                 workCount += agent.agent().doWork();
             }
         }
-        return workCount;
+        return workCount + (fixAcceptor == null ? 0 : fixAcceptor.doWork());
     }
 
     private void handleFailure(Exception failure) {

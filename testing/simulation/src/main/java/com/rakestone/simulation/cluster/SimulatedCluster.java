@@ -85,7 +85,9 @@ public final class SimulatedCluster {
         }
         configuration.venues().forEach(this::addVenue);
         configuration.groups().forEach(group -> groups.add(createGroup(group.id())));
-        configuration.strategies().forEach(strategy -> addStrategyInstance(strategy.id()));
+        configuration.strategies().stream()
+                .filter(strategy -> strategy.fix().isEmpty())
+                .forEach(strategy -> addStrategyInstance(strategy.id()));
         operator = new Operator(this);
     }
 

@@ -1,0 +1,50 @@
+package com.rakestone.config;
+
+import com.rakestone.config.toml.Default;
+import com.rakestone.config.toml.InvalidSettingException;
+import com.rakestone.config.toml.Range;
+import com.rakestone.config.toml.Toml;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The {@code [strategies.fix]} table: the FIX session through which a strategy trades.
+ *
+ * @param clientCompId the SenderCompID of the client's messages
+ * @param defaultVenue for an order without ExDestination; needed only if the strategy has several venues in a group
+ * @param allowSequenceReset accepts ResetSeqNumFlag after the day's first order. Off by default, because a reset discards the
+ *     reports that the client has not received; turn it on for a client that stores no numbers (journal/inbound-fix.md)
+ * @param cancelOnDisconnectMs cancels the strategy's orders after this long without a session
+ * @param maxMemoryMib the direct memory of each gateway for the day's messages, above which new orders are rejected
+ */
+public record FixClientSettings(
+        String clientCompId,
+        @Default("'RAKESTONE'") String gatewayCompId,
+        @Default("'FIX.4.4'") String beginString,
+        Optional<String> defaultVenue,
+        @Default("false") boolean allowSequenceReset,
+        @Range(max = 3_600_000) Optional<Integer> cancelOnDisconnectMs,
+        @Default("256") @Range(min = 1, max = 12_288) int maxMemoryMib) {
+    public static final String FIX_42 = "FIX.4.2";
+    public static final String FIX_44 = "FIX.4.4";
+
+    public FixClientSettings {
+        InvalidSettingException.checkKey(
+                "client_comp_id", () -> FixField.requireValidValue("'" + clientCompId + "'", clientCompId));
+        InvalidSettingException.checkKey(
+                "gateway_comp_id", () -> FixField.requireValidValue("'" + gatewayCompId + "'", gatewayCompId));
+        if (!beginString.equals(FIX_42) && !beginString.equals(FIX_44)) {
+            throw new InvalidSettingException(
+                    "begin_string", "'" + beginString + "' must be " + FIX_42 + " or " + FIX_44);
+        }
+    }
+
+    public static FixClientSettings create(String clientCompId) {
+        return new FixClientSettings(clientCompId, "RAKESTONE", FIX_44, Optional.empty(), false, Optional.empty(), 256);
+    }
+
+    /** Returns a copy with assignments such as {@code begin_string=FIX.4.2} applied. */
+    public FixClientSettings withOverrides(List<String> assignments) {
+        return Toml.applyOverrides(this, FixClientSettings.class, assignments);
+    }
+}

@@ -1,0 +1,181 @@
+package com.rakestone.acceptor;
+
+import com.rakestone.client.ClientTerminatedException;
+import com.rakestone.client.TerminationReason;
+import com.rakestone.fix.SocketBuffers;
+import com.rakestone.transport.Credential;
+import com.rakestone.transport.Socket;
+import java.nio.ByteBuffer;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One configured FIX session on this replica: its link to the group, and at most one connection. */
+final class ClientSession implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(ClientSession.class);
+
+    /** It outlasts a takeover. After it, another replica may serve the client better. */
+    private static final long UNAVAILABLE_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(1500);
+
+    private static final long DRAIN_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(1);
+    private static final long RESTART_DELAY_NS = TimeUnit.SECONDS.toNanos(1);
+
+    /** Fewer events leave none in the client's buffer, so an observer's thread may block. */
+    private static final int BACKLOG_EVENT_COUNT = 256;
+
+    private final SessionOptions options;
+    private final AcceptorContext context;
+    private final IdHasher hasher;
+    private final GroupLink link;
+    private ClientConnection.@Nullable Resources resources;
+    private @Nullable ClientConnection connection;
+    private boolean isAvailable;
+    private long readyTimeNs;
+
+    /** When a link without a connection starts to observe at the latest. */
+    private long observeTimeNs;
+
+    private @Nullable TerminationReason loggedReason;
+
+    ClientSession(SessionOptions options, AcceptorContext context, IdHasher hasher) {
+        this.options = options;
+        this.context = context;
+        this.hasher = hasher;
+        link = new GroupLink(options, context, hasher);
+        observeTimeNs = context.transport().clock().nanoTime();
+    }
+
+    /** Above max_memory_mib, a quarter more remains for cancels and reports. */
+    static boolean isOverfull(GroupLink link, SessionOptions options) {
+        return link.getUsedBytes() > options.getMaxBytes() + options.getMaxBytes() / 4;
+    }
+
+    SessionOptions getOptions() {
+        return options;
+    }
+
+    /** Returns whether its state was current a moment ago. */
+    boolean isAvailable() {
+        return isAvailable;
+    }
+
+    boolean hearsEveryReplica() {
+        return link.isReady() && link.getClient().hearsEveryReplica(link.getGroupId());
+    }
+
+    /** Returns why no connection can be accepted now, or null. */
+    @Nullable
+    String findRefusal() {
+        if (!isAvailable || link.getTermination() != null) {
+            return "this replica lacks the session's current state";
+        } else if (isOverfull(link, options)) {
+            return "the session's messages have exceeded max_memory_mib";
+        }
+        return connection == null || connection.isLoggingOut() ? null : "the session has another connection";
+    }
+
+    /** {@code input} has the bytes that followed the Logon. */
+    void acceptConnection(Socket socket, LogonRequest logon, Credential credential, ByteBuffer input) {
+        closeConnection("the client has connected again");
+        if (resources == null) {
+            InboundMessage message = new InboundMessage();
+            resources = new ClientConnection.Resources(
+                    new SocketBuffers(context.transport().network(), MessageEncoder.MAX_MESSAGE_LENGTH, null),
+                    message,
+                    new MessageEncoder(options.settings()),
+                    new RequestSubmitter(message, options, link, context, hasher));
+        }
+        resources.submitter().clear();
+        resources.buffers().clear();
+        resources.buffers().getInput().clear().put(input).flip();
+        link.startTrading(credential);
+        connection = new ClientConnection(socket, logon, options, context, link, resources);
+        LOG.info(
+                "FIX client {} has connected from {} with MsgSeqNum {}",
+                getName(),
+                socket.getRemoteHost(),
+                logon.number());
+    }
+
+    /** An exception costs only this session its state, so that it cannot stop every replica at the same event. */
+    int poll(long nowNs) {
+        try {
+            return pollConnection(nowNs);
+        } catch (RuntimeException | OutOfMemoryError failure) {
+            context.errorHandler().onError(failure);
+            closeConnection("an internal error");
+            link.discardState();
+            isAvailable = false;
+            observeTimeNs = nowNs + RESTART_DELAY_NS;
+            return 0;
+        }
+    }
+
+    @Override
+    public void close() {
+        closeConnection("the gateway stops");
+        link.close();
+    }
+
+    private int pollConnection(long nowNs) {
+        int workCount = connection == null ? 0 : connection.receive(nowNs);
+        int eventCount = link.poll(nowNs);
+        if (link.isReady()) {
+            readyTimeNs = nowNs;
+        }
+        isAvailable = link.isReady() || (isAvailable && nowNs - readyTimeNs < UNAVAILABLE_TIMEOUT_NS);
+        if (connection == null) {
+            maintainLink(nowNs);
+            return eventCount / BACKLOG_EVENT_COUNT;
+        }
+        workCount += connection.send(nowNs);
+        ClientTerminatedException termination = link.getTermination();
+        if (connection.getCloseReason() != null) {
+            closeConnection(connection.getCloseReason());
+        } else if (termination != null && !link.hasDayEnded()) {
+            closeConnection(String.valueOf(termination.getMessage()));
+        } else if (termination == null && !isAvailable) {
+            closeConnection("this replica reaches no primary");
+        }
+        observeTimeNs = nowNs + DRAIN_TIMEOUT_NS;
+        return workCount + eventCount;
+    }
+
+    private void maintainLink(long nowNs) {
+        ClientTerminatedException termination = link.getTermination();
+        if (termination != null) {
+            onTermination(termination, nowNs);
+        }
+        boolean isDue = nowNs - observeTimeNs >= 0;
+        if (link.isTrading() ? isDue || link.getClient().getPendingRequestCount() == 0 : isDue && !link.isStarted()) {
+            link.startObserving();
+        }
+    }
+
+    private void onTermination(ClientTerminatedException termination, long nowNs) {
+        TerminationReason reason = termination.getReason();
+        boolean isExpected = link.isTrading() || link.hasDayEnded();
+        if (!isExpected && reason != loggedReason) {
+            LOG.warn("This replica cannot follow the events of FIX client {}: {}", getName(), termination.getMessage());
+        }
+        loggedReason = reason;
+        if (link.hasDayEnded() || reason == TerminationReason.INVALID_SEQUENCE) {
+            link.discardState();
+        }
+        link.close();
+        observeTimeNs = isExpected ? nowNs : nowNs + RESTART_DELAY_NS;
+    }
+
+    private void closeConnection(@Nullable String reason) {
+        if (connection != null) {
+            LOG.info("FIX client {} is disconnected: {}", getName(), reason);
+            connection.close();
+            connection = null;
+        }
+    }
+
+    private String getName() {
+        return options.settings().clientCompId();
+    }
+}

@@ -1,0 +1,291 @@
+package com.rakestone.acceptor;
+
+import static com.rakestone.acceptor.RequestRows.ACKED;
+import static com.rakestone.acceptor.RequestRows.CONFIRMED;
+import static com.rakestone.acceptor.RequestRows.CURRENT_NOTE;
+import static com.rakestone.acceptor.RequestRows.END_STATUS;
+import static com.rakestone.acceptor.RequestRows.FILLED_QUANTITY;
+import static com.rakestone.acceptor.RequestRows.ID;
+import static com.rakestone.acceptor.RequestRows.KIND;
+import static com.rakestone.acceptor.RequestRows.NET_QUANTITY;
+import static com.rakestone.acceptor.RequestRows.NET_VALUE;
+import static com.rakestone.acceptor.RequestRows.NEXT_PENDING;
+import static com.rakestone.acceptor.RequestRows.NOTE;
+import static com.rakestone.acceptor.RequestRows.ORDER;
+import static com.rakestone.acceptor.RequestRows.PRICE;
+import static com.rakestone.acceptor.RequestRows.QUANTITY;
+import static com.rakestone.acceptor.RequestRows.REJECTION;
+import static com.rakestone.acceptor.RequestRows.STATE;
+import static com.rakestone.acceptor.RequestRows.UNANSWERED;
+
+import com.rakestone.protocol.Event;
+import com.rakestone.protocol.sbe.EventType;
+import com.rakestone.protocol.sbe.Reason;
+
+/** Applies an order's events to its row, and appends the reports that they cause. */
+final class OrderReports {
+    private final RequestRows rows;
+    private final NoteStore notes;
+    private final MessageStore messages;
+    private final Message message = new Message();
+    private final Note note = new Note();
+
+    OrderReports(RequestRows rows, NoteStore notes, MessageStore messages) {
+        this.rows = rows;
+        this.notes = notes;
+        this.messages = messages;
+    }
+
+    /** Ignores the requests of native clients with the strategy's key. */
+    void applyEvent(Event event) {
+        if (event.clientOrderId < 0) {
+            applyLateEvent(event);
+            return;
+        }
+        int row = rows.findById(event.clientOrderId);
+        if (row == Arena.NONE) {
+            return;
+        }
+        int order = rows.getInt(row, ORDER);
+        if (event.isOutcome() && rows.getInt(row, STATE) == UNANSWERED) {
+            applyOutcome(row, order, event);
+        } else if (order != Arena.NONE) {
+            applyVenueEvent(row, order, event);
+        }
+    }
+
+    /** Gives the request of {@code row} its final answer. */
+    void rejectRequest(int row, Reason reason, CharSequence text) {
+        prepareRejection(row, reason);
+        message.details.setValues("", "", 0, text);
+        rows.putInt(row, REJECTION, messages.appendMessage(message));
+    }
+
+    /** Returns the answer to a request that has no row, or whose order is unknown. {@code order} has its state, if any. */
+    Message prepareRefusal(int requestNote, char kind, int order, int reasonCode) {
+        if (kind == Fix.NEW_ORDER || kind == Fix.STATUS_REQUEST) {
+            notes.loadNote(requestNote, note);
+            message.reset(Fix.EXECUTION_REPORT, requestNote);
+            message.executionType = kind == Fix.NEW_ORDER ? Fix.REJECTED : Fix.ORDER_STATUS;
+            message.orderNote = requestNote;
+            message.quantity = note.quantity;
+            message.price = note.price;
+            message.executionId = messages.allocateReportId();
+        } else {
+            message.reset(kind == Fix.MASS_CANCEL ? Fix.MASS_CANCEL_REPORT : Fix.CANCEL_REJECT, requestNote);
+        }
+        message.orderStatus = Fix.REJECTED;
+        if (order != Arena.NONE && kind != Fix.MASS_CANCEL) {
+            copyOrderState(order);
+        }
+        message.reasonCode = reasonCode;
+        return message;
+    }
+
+    /** Returns a report with the order's present state. */
+    Message prepareReport(int order, char executionType, int requestNote) {
+        message.reset(Fix.EXECUTION_REPORT, requestNote);
+        message.executionType = executionType;
+        message.executionId = messages.allocateReportId();
+        copyOrderState(order);
+        return message;
+    }
+
+    Message prepareMassCancelReport(int row) {
+        message.reset(Fix.MASS_CANCEL_REPORT, rows.getInt(row, NOTE));
+        message.orderId = rows.getLong(row, ID);
+        return message;
+    }
+
+    private void applyOutcome(int row, int order, Event event) {
+        int kind = rows.getInt(row, KIND);
+        if (event.type == EventType.DENIED) {
+            rejectRequest(row, event.reason, describeDenial(event));
+            return;
+        }
+        rows.putInt(row, STATE, ACKED);
+        if (kind == Fix.MASS_CANCEL) {
+            messages.appendMessage(prepareMassCancelReport(row));
+        } else if (kind == Fix.NEW_ORDER) {
+            messages.appendMessage(prepareReport(row, Fix.PENDING_NEW, rows.getInt(row, NOTE)));
+        } else if (order != Arena.NONE) {
+            int last = order;
+            while (rows.getInt(last, NEXT_PENDING) != Arena.NONE) {
+                last = rows.getInt(last, NEXT_PENDING);
+            }
+            rows.putInt(last, NEXT_PENDING, row);
+            prepareReport(order, kind == Fix.CANCEL ? Fix.PENDING_CANCEL : Fix.PENDING_REPLACE, rows.getInt(row, NOTE));
+            message.originalNote = rows.getInt(order, CURRENT_NOTE);
+            messages.appendMessage(message);
+        }
+    }
+
+    private void applyVenueEvent(int row, int order, Event event) {
+        switch (event.type) {
+            case ACCEPTED -> {
+                rows.putInt(order, STATE, CONFIRMED);
+                appendReport(prepareReport(order, Fix.NEW, rows.getInt(order, CURRENT_NOTE)), event);
+            }
+            case FILLED, BUSTED -> {
+                if (event.type == EventType.FILLED) {
+                    rows.putLong(order, FILLED_QUANTITY, rows.getLong(order, FILLED_QUANTITY) + event.quantity);
+                }
+                applyExecution(order, event);
+            }
+            case REJECTED, CANCELED -> applyEnd(order, event);
+            case REPLACED -> applyReplace(row, order, event);
+            case REPLACE_REJECTED, CANCEL_REJECTED -> {
+                if (row != order && rows.getInt(row, STATE) == ACKED) {
+                    prepareRejection(row, event.reason);
+                    rows.putInt(row, REJECTION, appendReport(message, event));
+                }
+            }
+            default -> {}
+        }
+        // The gateway gives no event to a cancel or replace that its order's end has made moot, but FIX needs an
+        // answer.
+        while (rows.getInt(order, NEXT_PENDING) != Arena.NONE && hasEnded(order)) {
+            rejectRequest(rows.getInt(order, NEXT_PENDING), Reason.TOO_LATE, "");
+        }
+    }
+
+    private void applyEnd(int order, Event event) {
+        int cancel = event.type == EventType.CANCELED ? findPending(order, Fix.CANCEL) : Arena.NONE;
+        char status = event.type == EventType.REJECTED
+                ? Fix.REJECTED
+                : event.reason == Reason.DAY_EXPIRED && cancel == Arena.NONE ? Fix.EXPIRED : Fix.CANCELED;
+        rows.putInt(order, END_STATUS, status);
+        prepareReport(order, status, rows.getInt(order, CURRENT_NOTE));
+        if (cancel != Arena.NONE) {
+            settleAmendment(cancel, order);
+            message.originalNote = message.requestNote;
+            message.requestNote = rows.getInt(cancel, NOTE);
+        }
+        appendReport(message, event);
+    }
+
+    private void applyReplace(int row, int order, Event event) {
+        int originalNote = rows.getInt(order, CURRENT_NOTE);
+        settleAmendment(row, order);
+        rows.putInt(order, STATE, CONFIRMED);
+        rows.putInt(order, CURRENT_NOTE, rows.getInt(row, NOTE));
+        rows.putLong(order, QUANTITY, event.quantity);
+        rows.putLong(order, PRICE, event.price);
+        prepareReport(order, Fix.REPLACED, rows.getInt(row, NOTE)).originalNote = originalNote;
+        appendReport(message, event);
+    }
+
+    private void applyExecution(int order, Event event) {
+        long quantity = event.type == EventType.FILLED ? event.quantity : -event.quantity;
+        double value = Double.longBitsToDouble(rows.getLong(order, NET_VALUE)) + (double) quantity * event.price;
+        rows.putLong(order, NET_QUANTITY, rows.getLong(order, NET_QUANTITY) + quantity);
+        rows.putLong(order, NET_VALUE, Double.doubleToRawLongBits(value));
+        appendExecution(prepareReport(order, Fix.TRADE, rows.getInt(order, CURRENT_NOTE)), event);
+    }
+
+    /** A correction, or an event of an order of an earlier day, whose ClOrdID is no longer known. */
+    private void applyLateEvent(Event event) {
+        if (event.type != EventType.FILLED && event.type != EventType.BUSTED) {
+            return;
+        }
+        int order = event.reason == Reason.CORRECTION ? rows.findOrder(-event.clientOrderId) : Arena.NONE;
+        if (order != Arena.NONE) {
+            applyExecution(order, event);
+            return;
+        }
+        message.reset(Fix.EXECUTION_REPORT, notes.storeNote(ExecutionNotes.describeOrder(event, note)));
+        message.orderNote = message.requestNote;
+        message.orderId = -event.clientOrderId;
+        message.orderStatus = Fix.DONE_FOR_DAY;
+        appendExecution(message, event);
+    }
+
+    private void appendExecution(Message report, Event event) {
+        report.executionType = event.type == EventType.FILLED ? Fix.TRADE : Fix.TRADE_CANCEL;
+        report.lastQuantity = event.quantity;
+        report.lastPrice = event.price;
+        report.executionId = event.executionId;
+        appendReport(report, event);
+    }
+
+    private int appendReport(Message report, Event event) {
+        report.reasonCode = event.reason.value();
+        if (event.venueDetails != null) {
+            report.setDetails(event.venueDetails);
+        }
+        return messages.appendMessage(report);
+    }
+
+    private void prepareRejection(int row, Reason reason) {
+        int order = rows.getInt(row, ORDER);
+        if (order == row) {
+            rows.putInt(order, END_STATUS, Fix.REJECTED);
+        }
+        settleAmendment(row, order);
+        prepareRefusal(rows.getInt(row, NOTE), (char) rows.getInt(row, KIND), order, reason.value());
+    }
+
+    private void settleAmendment(int row, int order) {
+        rows.putInt(row, STATE, CONFIRMED);
+        for (int previous = order; previous != Arena.NONE; previous = rows.getInt(previous, NEXT_PENDING)) {
+            if (rows.getInt(previous, NEXT_PENDING) == row) {
+                rows.putInt(previous, NEXT_PENDING, rows.getInt(row, NEXT_PENDING));
+            }
+        }
+    }
+
+    private int findPending(int order, char kind) {
+        int row = rows.getInt(order, NEXT_PENDING);
+        while (row != Arena.NONE && rows.getInt(row, KIND) != kind) {
+            row = rows.getInt(row, NEXT_PENDING);
+        }
+        return row;
+    }
+
+    /** A pending replace can raise the quantity of a filled order. */
+    private boolean hasEnded(int order) {
+        long maxQuantity = 0;
+        for (int row = order; row != Arena.NONE; row = rows.getInt(row, NEXT_PENDING)) {
+            maxQuantity = Math.max(maxQuantity, rows.getLong(row, QUANTITY));
+        }
+        return rows.getInt(order, END_STATUS) != 0 || rows.getLong(order, FILLED_QUANTITY) >= maxQuantity;
+    }
+
+    private void copyOrderState(int order) {
+        message.orderNote = rows.getInt(order, NOTE);
+        message.orderId = rows.getLong(order, ID);
+        message.orderStatus = getStatus(order);
+        message.quantity = rows.getLong(order, QUANTITY);
+        message.price = rows.getLong(order, PRICE);
+        message.netQuantity = rows.getLong(order, NET_QUANTITY);
+        message.openQuantity = rows.getInt(order, END_STATUS) != 0
+                ? 0
+                : Math.max(0, message.quantity - rows.getLong(order, FILLED_QUANTITY));
+        message.averagePrice = message.netQuantity == 0
+                ? 0
+                : Double.longBitsToDouble(rows.getLong(order, NET_VALUE)) / message.netQuantity;
+    }
+
+    /** In the specification's order of precedence. */
+    private char getStatus(int order) {
+        if (hasEnded(order)) {
+            return rows.getInt(order, END_STATUS) != 0 ? (char) rows.getInt(order, END_STATUS) : Fix.FILLED;
+        } else if (findPending(order, Fix.CANCEL) != Arena.NONE) {
+            return Fix.PENDING_CANCEL;
+        } else if (rows.getInt(order, NEXT_PENDING) != Arena.NONE) {
+            return Fix.PENDING_REPLACE;
+        } else if (rows.getLong(order, FILLED_QUANTITY) > 0) {
+            return Fix.PARTIALLY_FILLED;
+        }
+        return rows.getInt(order, STATE) == CONFIRMED ? Fix.NEW : Fix.PENDING_NEW;
+    }
+
+    private static String describeDenial(Event denial) {
+        String cause = denial.describeCause();
+        if (!cause.isEmpty() || denial.limitAmount == 0) {
+            return cause;
+        }
+        return "limit " + denial.formatAmount(denial.limitAmount) + ", used " + denial.formatAmount(denial.usedAmount)
+                + ", requested " + denial.formatAmount(denial.requestedAmount);
+    }
+}

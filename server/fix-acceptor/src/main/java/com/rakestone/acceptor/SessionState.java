@@ -1,0 +1,187 @@
+package com.rakestone.acceptor;
+
+import static com.rakestone.acceptor.RequestRows.NEXT_SUBMITTED;
+import static com.rakestone.acceptor.RequestRows.NOTE;
+import static com.rakestone.acceptor.RequestRows.ORDER;
+import static com.rakestone.acceptor.RequestRows.REJECTION;
+import static com.rakestone.acceptor.RequestRows.STATE;
+import static com.rakestone.acceptor.RequestRows.UNANSWERED;
+
+import com.rakestone.protocol.Event;
+import com.rakestone.protocol.VenueDetails;
+import com.rakestone.protocol.sbe.EventType;
+import com.rakestone.protocol.sbe.Reason;
+import java.util.stream.LongStream;
+
+/**
+ * One trading day of a FIX session: both sequence numbers and every outbound message. It is a function of the strategy's
+ * committed events alone, so it is equal on every replica. It reads no clock and no setting.
+ */
+final class SessionState {
+    /** The reason code of a ClOrdID that is in use. No Reason has it. */
+    static final int DUPLICATE_ID = -1;
+
+    final RequestRows rows;
+    final NoteStore notes;
+    final MessageStore messages;
+
+    private final OrderReports reports;
+    private final Note note = new Note();
+    private final Note firstUse = new Note();
+    private final Message message = new Message();
+
+    private long nextInboundNumber = 1;
+    private long lastNoteId;
+    private long logonNumber;
+    private long logoutNumber;
+    private long logonGeneration;
+    private long wallClockOffsetNs;
+
+    // The submitted requests from the oldest that may lack its outcome.
+    private int oldestSubmitted = Arena.NONE;
+    private int newestSubmitted = Arena.NONE;
+
+    /** Clears {@code arena}. {@code maxBytes} sizes the indexes. */
+    SessionState(Arena arena, IdHasher hasher, long maxBytes) {
+        arena.clear();
+        notes = new NoteStore(arena);
+        rows = new RequestRows(arena, notes, hasher, maxBytes);
+        messages = new MessageStore(arena);
+        reports = new OrderReports(rows, notes, messages);
+    }
+
+    /** {@code event} must be the strategy's next sequenced one. */
+    void applyEvent(Event event) {
+        VenueDetails texts = event.venueDetails;
+        if (event.type != EventType.NOTE) {
+            messages.setTime(lastNoteId == 0 ? 0 : event.journalTimeNs + wallClockOffsetNs);
+            reports.applyEvent(event);
+        } else if (texts != null && event.clientOrderId > lastNoteId) {
+            note.decode(event.quantity, event.price, texts);
+            lastNoteId = event.clientOrderId;
+            nextInboundNumber = note.nextInboundNumber;
+            wallClockOffsetNs = note.timeNs - event.journalTimeNs;
+            messages.setTime(note.timeNs);
+            applyNote(notes.storeNote(event.quantity, event.price, texts));
+        }
+    }
+
+    /** Follows the day's last event, so every replica gives this Logout the same number without a note. */
+    void endDay() {
+        note.reset(Fix.LOGOUT).text.append("the trading day has ended; both sequence numbers restart at 1");
+        appendLogout(notes.storeNote(note));
+    }
+
+    long getNextInboundNumber() {
+        return nextInboundNumber;
+    }
+
+    long getLastNoteId() {
+        return lastNoteId;
+    }
+
+    /** Returns the MsgSeqNum of the last Logon, or 0 before the day's first. */
+    long getLogonNumber() {
+        return logonNumber;
+    }
+
+    long getLogoutNumber() {
+        return logoutNumber;
+    }
+
+    /** Returns the group's journal generation at the last Logon. */
+    long getLogonGeneration() {
+        return logonGeneration;
+    }
+
+    private void applyNote(int address) {
+        switch (note.kind) {
+            case Fix.NEW_ORDER, Fix.CANCEL, Fix.REPLACE, Fix.MASS_CANCEL -> applyRequest(address);
+            case Fix.STATUS_REQUEST -> applyStatusRequest(address);
+            case Fix.LOGON -> applyLogon(address);
+            case Fix.LOGOUT -> appendLogout(address);
+            case Fix.HEARTBEAT, Fix.TEST_REQUEST, Fix.RESEND_REQUEST, Fix.REJECT, Fix.BUSINESS_REJECT ->
+                messages.appendMessage(message.reset(note.kind, address));
+            default -> {}
+        }
+    }
+
+    private void appendLogout(int address) {
+        messages.appendMessage(message.reset(Fix.LOGOUT, address));
+        logoutNumber = messages.getLastNumber();
+    }
+
+    private void applyLogon(int address) {
+        int[] unsentAddresses = {};
+        if (note.hasFlag(Note.RESET)) {
+            // The executions of earlier days can precede the day's first Logon.
+            unsentAddresses = LongStream.rangeClosed(1, logonNumber == 0 ? messages.getLastNumber() : 0)
+                    .mapToInt(messages::getAddress)
+                    .toArray();
+            messages.resetNumbers();
+        }
+        messages.appendMessage(message.reset(Fix.LOGON, address));
+        logonNumber = messages.getLastNumber();
+        logonGeneration = note.price;
+        for (int unsentAddress : unsentAddresses) {
+            if (messages.loadMessage(unsentAddress, message).isResent()) {
+                messages.appendMessage(message);
+            }
+        }
+        // Each Logon has a new native instance, whose logon has fenced the requests that followed these notes.
+        for (; oldestSubmitted != Arena.NONE; oldestSubmitted = rows.getInt(oldestSubmitted, NEXT_SUBMITTED)) {
+            if (rows.getInt(oldestSubmitted, STATE) == UNANSWERED) {
+                reports.rejectRequest(
+                        oldestSubmitted, Reason.UNSENT, "the connection ended before the request was decided");
+            }
+        }
+    }
+
+    private void applyRequest(int address) {
+        int usedRow = rows.findByText(note.clientId);
+        if (usedRow != Arena.NONE) {
+            answerUsedId(address, usedRow);
+            return;
+        }
+        int row = rows.addRow(lastNoteId - 1, note, address);
+        if (!note.hasFlag(Note.SUBMITTED)) {
+            reports.rejectRequest(row, Reason.get((short) note.reasonCode), note.text);
+            return;
+        }
+        while (oldestSubmitted != Arena.NONE && rows.getInt(oldestSubmitted, STATE) != UNANSWERED) {
+            oldestSubmitted = rows.getInt(oldestSubmitted, NEXT_SUBMITTED);
+        }
+        if (oldestSubmitted == Arena.NONE) {
+            oldestSubmitted = row;
+        } else {
+            rows.putInt(newestSubmitted, NEXT_SUBMITTED, row);
+        }
+        newestSubmitted = row;
+    }
+
+    /** A retry of a request without an outcome needs no answer of its own, because that outcome follows. */
+    private void answerUsedId(int address, int row) {
+        int order = rows.getInt(row, ORDER);
+        if (!note.hasFlag(Note.RESENT) || !note.hasSameTerms(notes.loadNote(rows.getInt(row, NOTE), firstUse))) {
+            int namedOrder = note.kind == Fix.NEW_ORDER ? order : rows.findOrder(note.orderId);
+            messages.appendMessage(reports.prepareRefusal(address, note.kind, namedOrder, DUPLICATE_ID));
+        } else if (rows.getInt(row, REJECTION) != Arena.NONE) {
+            messages.loadMessage(rows.getInt(row, REJECTION), message).isPossibleResend = true;
+            messages.appendMessage(message);
+        } else if (rows.getInt(row, STATE) != UNANSWERED) {
+            messages.appendMessage(
+                    order == Arena.NONE
+                            ? reports.prepareMassCancelReport(row)
+                            : reports.prepareReport(order, Fix.ORDER_STATUS, address));
+        }
+    }
+
+    private void applyStatusRequest(int address) {
+        int row = rows.findByText(note.clientId);
+        int order = row == Arena.NONE ? Arena.NONE : rows.getInt(row, ORDER);
+        messages.appendMessage(
+                order == Arena.NONE
+                        ? reports.prepareRefusal(address, note.kind, order, Reason.UNKNOWN_ORDER.value())
+                        : reports.prepareReport(order, Fix.ORDER_STATUS, address));
+    }
+}
