@@ -1,5 +1,7 @@
 package com.rakestone.engine;
 
+import com.rakestone.engine.api.OrderRisk;
+
 import com.rakestone.engine.admin.AccountPage;
 import com.rakestone.engine.admin.ExposureScan;
 import com.rakestone.engine.admin.ListQueries;
@@ -353,6 +355,15 @@ public final class Engine {
 
     public List<ResultData.ScopeLimits> listScopeLimits() {
         return queries.listScopeLimits();
+    }
+
+    public List<ResultData.ActiveHalt> listHalts() {
+        return queries.listHalts();
+    }
+
+    /** {@code account} and {@code symbol} must be known. */
+    public OrderRisk getOrderRisk(int strategyId, String account, String symbol) {
+        return queries.getOrderRisk(strategyId, account, symbol);
     }
 
     public ExposureScan startExposureScan() {

@@ -69,7 +69,7 @@ class HeldExecutionAuditTest {
                 .asString()
                 .startsWith("1," + lookupIndex + ",")
                 .contains(",1,1,ALPHA,'=ACCOUNT,XYZ,BUY,,4,20,77,", ",E-77,");
-        assertThat(OrderHistory.findAll(journal.writeJournal(), JournalScript.createOptions(FIRST_DAY, null), 1, 1))
+        assertThat(journal.findHistories(FIRST_DAY, null, 1))
                 .flatMap(OrderHistory::records)
                 .filteredOn(record -> record.type.equals("FILLED"))
                 .hasSize(1);

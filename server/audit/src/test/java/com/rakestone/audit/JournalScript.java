@@ -1,5 +1,10 @@
 package com.rakestone.audit;
 
+import com.rakestone.audit.trail.OrderHistory;
+import com.rakestone.audit.trail.ReplayedTrail;
+import com.rakestone.audit.trail.Trail;
+import com.rakestone.audit.trail.TrailFilter;
+
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import com.rakestone.audit.replay.GroupJournal;
@@ -227,9 +232,17 @@ final class JournalScript {
     }
 
     static String exportDay(List<GroupJournal> journals, int day, @Nullable Disk checkpointDisk) {
+        return exportTrails(ReplayedTrail.ofJournals(journals, createOptions(day, checkpointDisk)), TrailFilter.ALL);
+    }
+
+    List<OrderHistory> findHistories(int day, @Nullable Disk checkpointDisk, long clientOrderId) {
+        return new ReplayedTrail(writeJournal().get(0), createOptions(day, checkpointDisk)).findHistories(1, clientOrderId);
+    }
+
+    static String exportTrails(List<Trail> trails, TrailFilter filter) {
         StringWriter text = new StringWriter();
         try (CsvWriter csv = new CsvWriter(text, TrailExport.COLUMNS)) {
-            TrailExport.writeRows(journals, createOptions(day, checkpointDisk), TrailExport.ALL_STRATEGIES, csv);
+            TrailExport.writeRows(trails, filter, csv);
         }
         return text.toString();
     }

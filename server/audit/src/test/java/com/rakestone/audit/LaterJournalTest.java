@@ -1,5 +1,8 @@
 package com.rakestone.audit;
 
+import com.rakestone.audit.trail.ReplayedTrail;
+import com.rakestone.audit.trail.TrailFilter;
+
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -31,7 +34,7 @@ class LaterJournalTest implements ReplayOptions.ProgressListener {
         try (CsvWriter csv = new CsvWriter(new StringWriter(), TrailExport.COLUMNS)) {
             ReplayOptions options =
                     new ReplayOptions(tradingDay, new MemoryDisk(), null, EventStoreOptions.small(), this);
-            TrailExport.writeRows(new JournalScript().writeJournal(), options, TrailExport.ALL_STRATEGIES, csv);
+            TrailExport.writeRows(ReplayedTrail.ofJournals(new JournalScript().writeJournal(), options), TrailFilter.ALL, csv);
         }
     }
 }

@@ -104,7 +104,6 @@ class OrderHistoryTest {
     }
 
     private List<OrderHistory> findHistories(long clientOrderId) {
-        return OrderHistory.findAll(
-                journal.writeJournal(), JournalScript.createOptions(TradingDays.ALL, null), 1, clientOrderId);
+        return journal.findHistories(TradingDays.ALL, null, clientOrderId);
     }
 }

@@ -48,7 +48,7 @@ class SelectedDayTest {
         assertThat(journal.exportDay(TODAY, checkpoints).lines())
                 .filteredOn(row -> row.contains(",EVENT,FILLED,"))
                 .hasSize(1);
-        assertThat(OrderHistory.findAll(journal.writeJournal(), JournalScript.createOptions(TODAY, checkpoints), 1, 1))
+        assertThat(journal.findHistories(TODAY, checkpoints, 1))
                 .hasSize(1);
         Reconciliation result = reconcileDay(TODAY);
         assertThat(result.getBreaks()).isEmpty();

@@ -1,5 +1,8 @@
 package com.rakestone.engine.admin;
 
+import com.rakestone.engine.api.OrderRisk;
+import com.rakestone.engine.state.ScopeLimitTable;
+
 import com.rakestone.engine.allocation.AllocationQueries;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.EngineSummary;
@@ -62,7 +65,7 @@ public final class Queries {
                 group.get(GroupTable.OPEN_ORDER_COUNT),
                 state.counters.getCounters(),
                 state.sessions.streamIds().mapToObj(this::describeSession).toList(),
-                state.halts.streamRows().mapToObj(this::describeHalt).toList(),
+                listHalts(),
                 isEveryOrderHalted(),
                 Stream.concat(alarms.listActiveAlarms().stream(), CapacityAlarms.streamAlarms(state))
                         .toList(),
@@ -122,7 +125,7 @@ public final class Queries {
                 state.group.getTradingDay(),
                 state.getDayState(),
                 getTopology(),
-                state.halts.streamRows().mapToObj(this::describeHalt).toList(),
+                listHalts(),
                 state.revocations.listRevocations(),
                 IntStream.range(0, accounts.size())
                         .filter(accountId -> !routedAccountIds.get(accountId))
@@ -186,6 +189,33 @@ public final class Queries {
                 .streamRows()
                 .mapToObj(row -> ScopeLimitCommands.describeLimits(state, row))
                 .toList();
+    }
+
+    public List<ResultData.ActiveHalt> listHalts() {
+        return state.halts.streamRows().mapToObj(this::describeHalt).toList();
+    }
+
+    /** Its cost does not depend on the other accounts, symbols and strategies. */
+    public OrderRisk getOrderRisk(int strategyId, String account, String symbol) {
+        int accountId = state.accounts.findId(account);
+        int symbolId = state.symbols.findId(symbol);
+        int position = state.positions.findRow(accountId, symbolId);
+        IntArrayList positions = new IntArrayList();
+        if (position != SlotTable.NO_ROW) {
+            positions.addInt(position);
+        }
+        ScopeLimitTable scopes = state.scopeLimits;
+        return new OrderRisk(
+                describeAccount(new AccountPage.Segment(accountId, true, positions)),
+                LimitValues.of(account, symbol, type -> limits.getPositionLimit(accountId, symbolId, position, type)),
+                allocations.listOrderAllocations(accountId, symbolId),
+                scopes.size() == 0
+                        ? List.of()
+                        : IntStream.of(scopes.findFirmRow(), scopes.findStrategyRow(strategyId))
+                                .filter(row -> row != SlotTable.NO_ROW)
+                                .sorted()
+                                .mapToObj(row -> ScopeLimitCommands.describeLimits(state, row))
+                                .toList());
     }
 
     ResultData.BookedPositions getBookedPositions(AccountPage page) {

@@ -58,6 +58,23 @@ public final class AllocationQueries {
         return new ResultData.Allocations(rows, getSummary());
     }
 
+    /** Returns the rows of {@link #getAllocations} that apply to an order. */
+    public List<ResultData.Allocation> listOrderAllocations(int accountId, int symbolId) {
+        if (!state.accounts.isSet(accountId, AccountTable.IS_SHARED)) {
+            return List.of();
+        }
+        AllocationTable table = state.shared.allocations;
+        boolean hasPosition = state.positions.findRow(accountId, symbolId) != SlotTable.NO_ROW;
+        List<ResultData.Allocation> rows = new ArrayList<>();
+        for (LimitType type : AllocationTable.TYPES) {
+            boolean hasSymbolRow = type.isPerSymbol()
+                    && table.findAllocation(accountId, type, NO_SYMBOL) != SlotTable.NO_ROW
+                    && (hasPosition || table.findAllocation(accountId, type, symbolId) != SlotTable.NO_ROW);
+            rows.add(describeAllocation(accountId, type, hasSymbolRow ? symbolId : NO_SYMBOL));
+        }
+        return rows;
+    }
+
     private IntStream selectShared(IntStream accountIds) {
         return accountIds.filter(accountId -> state.accounts.isSet(accountId, AccountTable.IS_SHARED));
     }

@@ -1,5 +1,7 @@
 package com.rakestone.engine.upgrade;
 
+import com.rakestone.engine.api.OrderRisk;
+
 import com.rakestone.engine.Engine;
 import com.rakestone.engine.api.Capacities;
 import com.rakestone.engine.api.EngineOutput;
@@ -195,6 +197,17 @@ public final class VersionedEngine {
                 ? live.findOrder(strategyId, clientOrderId)
                 : frozen.findOrder(strategyId, clientOrderId)
                         .map(order -> FrozenValues.convert(order, ResultData.OrderRow.class));
+    }
+
+    public List<ResultData.ActiveHalt> listHalts() {
+        return frozen == null ? live.listHalts() : getSummary().halts();
+    }
+
+    public OrderRisk getOrderRisk(int strategyId, String account, String symbol) {
+        return frozen == null
+                ? live.getOrderRisk(strategyId, account, symbol)
+                : new OrderRisk(
+                        getExposure(account), getEffectiveLimits(account, symbol), getAllocations(), listScopeLimits());
     }
 
     public List<ResultData.ScopeLimits> listScopeLimits() {

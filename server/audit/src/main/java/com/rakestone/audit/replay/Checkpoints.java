@@ -29,20 +29,20 @@ record Checkpoints(Disk disk, GroupJournal journal, Supplier<VersionedEngine> id
 
     void saveIfAbsent(VersionedEngine engine, long wallClockNs) {
         String name = getFileName(engine.getTradingDay(), engine.getJournalGeneration());
-        if (disk.exists(name)) {
-            return;
+        if (!disk.exists(name)) {
+            ByteBuffer header = ByteBuffer.allocate(HEADER_LENGTH).putInt(VERSION).putLong(wallClockNs);
+            writeState(disk, name, header.flip(), engine);
         }
+    }
+
+    /** Durably writes {@code header} and a snapshot. The file gets its name only when it is complete. */
+    static void writeState(Disk disk, String name, ByteBuffer header, VersionedEngine engine) {
         String temporaryName = name + ".tmp";
         disk.delete(temporaryName);
         UnsafeBuffer chunk = new UnsafeBuffer(new byte[disk.getChunkLength()]);
         try (DiskFile file = disk.open(temporaryName, OpenMode.WRITE)) {
-            file.write(
-                    0,
-                    ByteBuffer.allocate(HEADER_LENGTH)
-                            .putInt(VERSION)
-                            .putLong(wallClockNs)
-                            .flip());
-            MutableLong fileOffset = new MutableLong(HEADER_LENGTH);
+            MutableLong fileOffset = new MutableLong(header.remaining());
+            file.write(0, header);
             engine.writeSnapshot(
                     chunk,
                     length -> file.write(fileOffset.getAndAdd(length), ByteBuffer.wrap(chunk.byteArray(), 0, length)));

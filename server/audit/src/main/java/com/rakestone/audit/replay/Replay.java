@@ -1,5 +1,10 @@
 package com.rakestone.audit.replay;
 
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
 import com.rakestone.config.InvalidInputException;
 import com.rakestone.engine.CommandFrames;
 import com.rakestone.engine.api.Capacities;
@@ -34,6 +39,7 @@ public final class Replay implements AutoCloseable {
     private final @Nullable Checkpoints checkpoints;
     private final EventStore eventStore;
     private final VersionedEngine engine;
+    private final Set<Integer> registeredGroupIds = new TreeSet<>();
     private long index;
     private final ExpandableArrayBuffer entry = new ExpandableArrayBuffer();
     private long wallClockNs;
@@ -84,6 +90,41 @@ public final class Replay implements AutoCloseable {
         if (firstDay != TradingDays.ALL) {
             new AuditBases(journal, this::createIdleEngine).loadLatest(engine, firstDay);
         }
+        replayEntries(listener, false);
+    }
+
+    /** Continues an earlier replay with the same options, whose {@link #saveState state} the engine has loaded. */
+    public void resume(ReplayEnd end, ReplayListener listener) {
+        hasSelectedDay = end.hasSelectedDay();
+        hasEarlierDay = end.hasEarlierDay();
+        wallClockNs = end.wallClockNs();
+        reportGroups(end.registeredGroupIds());
+        replayEntries(listener, end.hasOutcome());
+    }
+
+    /** Version 1 needs the day's event history too. */
+    public boolean isResumable() {
+        return !isStopped && engine.getActiveVersion() != Versions.V1;
+    }
+
+    public void saveState(Disk disk, String name) {
+        Checkpoints.writeState(disk, name, ByteBuffer.allocate(0), engine);
+    }
+
+    public ReplayEnd getEnd() {
+        return new ReplayEnd(
+                index,
+                wallClockNs,
+                tradingDay,
+                engine.getSummary().dayState() == EngineSummary.DayState.CLOSED,
+                output.hasOutcome,
+                hasSelectedDay,
+                hasEarlierDay,
+                isStopped,
+                List.copyOf(registeredGroupIds));
+    }
+
+    private void replayEntries(ReplayListener listener, boolean hasOutcome) {
         runListener = listener;
         index = engine.getAppliedIndex();
         engine.setReportObserver(report -> {
@@ -92,18 +133,9 @@ public final class Replay implements AutoCloseable {
             }
         });
         beginDay(listener);
+        output.hasOutcome = hasOutcome;
         journal.readBatches(index + 1, batch -> applyBatch(batch, listener));
-        boolean isDayClosed = engine.getSummary().dayState() == EngineSummary.DayState.CLOSED;
-        // The handover during a group's shutdown can leave an uncommitted epoch start, which changes no order of a
-        // closed day.
-        if (!isStopped && !journal.isCommitted() && !(isDayClosed && journal.omitsOnlyEpochStarts())) {
-            options.progress().onOmittedEntries(journal);
-        }
-        if (!hasSelectedDay && (hasEarlierDay || !options.progress().acceptLaterJournal(journal))) {
-            throw new InvalidInputException(journal.describeJournal() + " has no trading day " + options.tradingDay()
-                    + "; it reached trading day " + tradingDay);
-        }
-        options.progress().onEnd(journal, isDayClosed || !isCurrentDaySelected());
+        getEnd().reportCompleteness(journal, options);
     }
 
     /** Returns the engine, for queries only. */
@@ -193,8 +225,13 @@ public final class Replay implements AutoCloseable {
     private void reportGroupsOfOpenDay() {
         EngineSummary summary = engine.getSummary();
         if (summary.dayState() == EngineSummary.DayState.OPEN) {
-            options.progress().onRegisteredGroups(journal, summary.registeredGroupIds());
+            reportGroups(summary.registeredGroupIds());
         }
+    }
+
+    private void reportGroups(List<Integer> groupIds) {
+        registeredGroupIds.addAll(groupIds);
+        options.progress().onRegisteredGroups(journal, groupIds);
     }
 
     /** After a restore, a venue's report opens the day on which it was made, and belongs to that day. */
@@ -220,7 +257,7 @@ public final class Replay implements AutoCloseable {
         output.hasOutcome = false;
         output.listener = isCurrentDaySelected() || (listener.receivesOtherDays() && !isStopped) ? listener : null;
         if (isCurrentDaySelected()) {
-            options.progress().onRegisteredGroups(journal, engine.getSummary().registeredGroupIds());
+            reportGroups(engine.getSummary().registeredGroupIds());
         }
         hasSelectedDay |= isCurrentDaySelected();
         hasEarlierDay |= tradingDay != 0 && tradingDay < options.tradingDay();

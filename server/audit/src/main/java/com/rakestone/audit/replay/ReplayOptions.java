@@ -29,6 +29,9 @@ public record ReplayOptions(
         /** Called if the entries that are not known to be committed, and so are omitted, may belong to the result. */
         default void onOmittedEntries(GroupJournal journal) {}
 
+        /** Called instead of {@link #onEnd} if the result is from an index that ends at {@code lastIndex}, before the journal does. */
+        default void onUnindexedEntries(GroupJournal journal, long lastIndex) {}
+
         /** Receives the groups that {@code journal} has registered, whenever a selected day opens or may have gained one. */
         default void onRegisteredGroups(GroupJournal journal, List<Integer> groupIds) {}
 

@@ -1,5 +1,7 @@
 package com.rakestone.audit.trail;
 
+import java.util.List;
+
 import com.rakestone.audit.replay.Replay;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.sbe.EventType;
@@ -26,17 +28,26 @@ final class OrderFields {
 
     TrailRecord completeRequest(TrailRecord request) {
         copyFromOrder(request, request.origClientOrderId);
+        addUnansweredRequest(request);
+        return request;
+    }
+
+    void addUnansweredRequest(TrailRecord request) {
         unansweredRequests.put(RequestKey.of(request), request);
         if (unansweredRequests.size() > MAX_UNANSWERED_COUNT) {
             unansweredRequests.remove(unansweredRequests.keySet().iterator().next());
         }
-        return request;
+    }
+
+    List<TrailRecord> listUnansweredRequests() {
+        return List.copyOf(unansweredRequests.values());
     }
 
     TrailRecord completeEvent(TrailRecord record, Event event) {
         if (event.isOutcome() || event.type == EventType.ID_CONFLICT) {
             TrailRecord request = unansweredRequests.remove(RequestKey.of(record));
             if (request != null) {
+                record.answersAdmission = request.isAdmission();
                 record.venue = request.venue;
                 record.account = request.account;
                 record.symbol = request.symbol;

@@ -18,14 +18,4 @@ public record OrderHistory(List<TrailRecord> records, List<RiskDecision> decisio
      * @param after at the outcome, with the reservation of an acked request
      */
     public record RiskDecision(TrailRecord outcome, List<LimitUsage> before, List<LimitUsage> after) {}
-
-    /** Returns the history of each order, one per group and trading day at most, that has {@code clientOrderId} in its chain. */
-    public static List<OrderHistory> findAll(
-            List<GroupJournal> journals, ReplayOptions options, int strategyId, long clientOrderId) {
-        List<OrderHistory> histories = new ArrayList<>();
-        for (GroupJournal journal : journals) {
-            histories.addAll(new OrderSearch(journal, options, strategyId, clientOrderId).findHistories());
-        }
-        return histories;
-    }
 }

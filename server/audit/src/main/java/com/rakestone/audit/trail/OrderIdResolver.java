@@ -47,7 +47,7 @@ final class OrderIdResolver implements AutoCloseable {
         if (record.clientOrderId == clientOrderId) {
             orderIdsByDay.put(
                     tradingDay, record.origClientOrderId == 0 ? clientOrderId : findOrderId(record.origClientOrderId));
-        } else if (record.type.equals(RequestRecords.NEW) || record.type.equals(RequestRecords.REPLACE)) {
+        } else if (record.isAdmission()) {
             appendLink(record);
         }
     }

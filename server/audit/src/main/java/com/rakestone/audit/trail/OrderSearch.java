@@ -1,5 +1,8 @@
 package com.rakestone.audit.trail;
 
+import com.rakestone.storage.disk.Disk;
+import java.util.function.BiConsumer;
+
 import com.rakestone.audit.replay.GroupJournal;
 import com.rakestone.audit.replay.Replay;
 import com.rakestone.audit.replay.ReplayOptions;
@@ -10,14 +13,19 @@ import java.util.Map;
 import java.util.function.Consumer;
 
 /**
- * Finds an ID's orders in one group. The ID of a new order takes one replay. That of a cancel or replace takes a second
+ * Finds an ID's orders in one group. The ID of a new order takes one pass. That of a cancel or replace takes a second
  * one, because its order is known only after the earlier records have passed.
  */
-record OrderSearch(GroupJournal journal, ReplayOptions options, int strategyId, long clientOrderId) {
+record OrderSearch(Pass pass, Disk scratchDisk, long clientOrderId) {
+    interface Pass {
+        /** Delivers the takeovers and the strategy's records in journal order. It may omit those of unrelated IDs. */
+        void readRecords(BiConsumer<TrailRecord, RiskSource> consumer);
+    }
+
     List<OrderHistory> findHistories() {
         Map<Integer, Long> orderIdsByDay = new HashMap<>();
         List<OrderHistory> histories;
-        try (OrderIdResolver resolver = new OrderIdResolver(options.scratchDisk(), clientOrderId, orderIdsByDay)) {
+        try (OrderIdResolver resolver = new OrderIdResolver(scratchDisk, clientOrderId, orderIdsByDay)) {
             histories = collectHistories(Map.of(), resolver::addRecord);
         }
         boolean isAmendment = orderIdsByDay.values().stream().anyMatch(orderId -> orderId != clientOrderId);
@@ -26,17 +34,16 @@ record OrderSearch(GroupJournal journal, ReplayOptions options, int strategyId, 
 
     private List<OrderHistory> collectHistories(Map<Integer, Long> orderIdsByDay, Consumer<TrailRecord> observer) {
         List<OrderTracker> trackers = new ArrayList<>();
-        try (Replay replay = new Replay(journal, options)) {
-            replay.run(new TrailBuilder(replay, strategyId, observer.andThen(record -> {
+        pass.readRecords((record, risk) -> {
+            observer.accept(record);
                 if (record.category == TrailRecord.Category.REQUEST
                         && (record.clientOrderId == clientOrderId
                                 || record.clientOrderId == orderIdsByDay.getOrDefault(record.tradingDay, clientOrderId))
                         && trackers.stream().noneMatch(tracker -> tracker.getTradingDay() == record.tradingDay)) {
-                    trackers.add(new OrderTracker(replay, record));
+                    trackers.add(new OrderTracker(risk, record));
                 }
                 trackers.forEach(tracker -> tracker.addRecord(record));
-            })));
-        }
+        });
         return trackers.stream().map(OrderTracker::getHistory).toList();
     }
 }

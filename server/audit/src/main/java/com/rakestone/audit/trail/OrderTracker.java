@@ -16,9 +16,7 @@ import org.agrona.collections.LongHashSet;
 
 /** Selects one order's records from those of its strategy, and measures the risk figures around its outcomes. */
 final class OrderTracker {
-    private static final Set<String> HALT_REASONS = Set.of(Reason.HALTED.name(), Reason.KILL_SWITCH.name());
-
-    private final Replay replay;
+    private final RiskSource risk;
     private final TrailRecord firstRequest;
     private final OrderHistory history = new OrderHistory(new ArrayList<>(), new ArrayList<>());
     private final LongHashSet requestIds = new LongHashSet();
@@ -28,8 +26,8 @@ final class OrderTracker {
     /** The takeovers since the order's last record. They become part of the history if another record follows. */
     private final List<TrailRecord> takeovers = new ArrayList<>();
 
-    OrderTracker(Replay replay, TrailRecord firstRequest) {
-        this.replay = replay;
+    OrderTracker(RiskSource risk, TrailRecord firstRequest) {
+        this.risk = risk;
         this.firstRequest = firstRequest;
         requestIds.add(firstRequest.clientOrderId);
     }
@@ -52,7 +50,7 @@ final class OrderTracker {
             if (requestIds.contains(record.clientOrderId) && record.orderDay == getTradingDay()) {
                 addEvent(record);
             }
-        } else if (record.type.equals("EpochStarted")) {
+        } else if (record.isTakeover()) {
             takeovers.add(record);
         }
     }
@@ -60,8 +58,8 @@ final class OrderTracker {
     private void addRequest(TrailRecord request) {
         appendToHistory(request);
         requestIds.add(request.clientOrderId);
-        if (request.type.equals(RequestRecords.NEW) || request.type.equals(RequestRecords.REPLACE)) {
-            usagesByUndecidedId.put(request.clientOrderId, measureUsages());
+        if (request.isAdmission()) {
+            usagesByUndecidedId.put(request.clientOrderId, listUsages(request));
         }
     }
 
@@ -71,15 +69,15 @@ final class OrderTracker {
             decidedIds.add(event.clientOrderId);
             List<LimitUsage> usagesBefore = usagesByUndecidedId.remove(event.clientOrderId);
             if (usagesBefore != null) {
-                history.decisions().add(new OrderHistory.RiskDecision(event, usagesBefore, measureUsages()));
+                history.decisions().add(new OrderHistory.RiskDecision(event, usagesBefore, listUsages(event)));
                 event.detail = describeDenial(event);
             }
         } else if (event.sequence == 0 && !decidedIds.contains(event.clientOrderId)) {
             // The request reused the ID of another order, whose events do not belong here.
             requestIds.remove(event.clientOrderId);
         }
-        if (HALT_REASONS.contains(event.reason)) {
-            event.detail = describeHalts();
+        if (event.hasHaltReason()) {
+            event.detail = risk.describeHalts(event, firstRequest);
         }
     }
 
@@ -89,13 +87,8 @@ final class OrderTracker {
         history.records().add(record);
     }
 
-    private List<LimitUsage> measureUsages() {
-        return LimitUsage.measureAll(
-                replay.getEngine(),
-                firstRequest.strategyId,
-                firstRequest.account,
-                firstRequest.symbol,
-                replay.getReferenceData().getScale(firstRequest.symbol));
+    private List<LimitUsage> listUsages(TrailRecord current) {
+        return risk.getUsages(current, firstRequest).listUsages();
     }
 
     private static String describeDenial(TrailRecord denial) {
@@ -106,29 +99,5 @@ final class OrderTracker {
                 .formatted(LongStream.of(denial.limitAmount, denial.usedAmount, denial.requestedAmount)
                         .mapToObj(amount -> FixedPoint.formatDecimal(amount, denial.amountDecimals))
                         .toArray());
-    }
-
-    private String describeHalts() {
-        return replay.getEngine().getSummary().halts().stream()
-                .filter(halt -> coversOrder(halt.target()))
-                .map(halt -> "%s %s at index %d by %s: %s"
-                        .formatted(
-                                halt.target().scope(),
-                                halt.isKill() ? "killed" : "halted",
-                                halt.attribution().journalIndex(),
-                                halt.attribution().describeAuthor(),
-                                halt.attribution().reason()))
-                .collect(Collectors.joining("; "));
-    }
-
-    private boolean coversOrder(HaltTarget target) {
-        return switch (target.scope()) {
-            case ACCOUNT -> target.name().equals(firstRequest.account);
-            case SYMBOL -> target.name().equals(firstRequest.symbol);
-            case STRATEGY -> target.id() == firstRequest.strategyId;
-            case VENUE ->
-                VenueNames.findByVenueId(replay.getReferenceData(), target.id()).equals(firstRequest.venue);
-            default -> true;
-        };
     }
 }

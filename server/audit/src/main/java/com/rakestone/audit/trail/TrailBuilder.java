@@ -35,8 +35,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns a replay into records, in journal order. */
 final class TrailBuilder implements ReplayListener {
-    static final int ALL_STRATEGIES = 0;
-
     private static final Set<InboundType> RECORDED_MESSAGE_TYPES = EnumSet.of(
             InboundType.LOGON,
             InboundType.LOGOUT,
@@ -47,12 +45,13 @@ final class TrailBuilder implements ReplayListener {
             InboundType.UNEXPECTED,
             InboundType.GARBLED);
 
+    final OrderFields orderFields;
+
     private final Replay replay;
     private final int selectedStrategyId;
     private final Consumer<TrailRecord> consumer;
     private final RequestRecords requests;
     private final EventRecords events;
-    private final OrderFields orderFields;
     private final UnsafeBuffer currentEntry = new UnsafeBuffer();
     private final OuchControlEntryDecoder ouchEntry = new OuchControlEntryDecoder();
     private final SessionControlEntryDecoder controlEntry = new SessionControlEntryDecoder();
@@ -116,7 +115,7 @@ final class TrailBuilder implements ReplayListener {
     }
 
     private boolean isSelected(int strategyId) {
-        return selectedStrategyId == ALL_STRATEGIES || selectedStrategyId == strategyId;
+        return selectedStrategyId == TrailFilter.ALL_STRATEGIES || selectedStrategyId == strategyId;
     }
 
     /** A FIX session's timers and keep-alive messages are omitted, and its reports are recorded by their events. */

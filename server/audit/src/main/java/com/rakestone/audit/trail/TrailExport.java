@@ -15,7 +15,6 @@ import java.util.stream.Stream;
 
 /** Writes the audit trail as CSV, one group after another. */
 public final class TrailExport {
-    public static final int ALL_STRATEGIES = TrailBuilder.ALL_STRATEGIES;
     public static final CsvColumns COLUMNS = CsvColumns.of(
                     "group",
                     "journal_index",
@@ -65,15 +64,11 @@ public final class TrailExport {
     }
 
     /** Writes to {@code csv}, which has the {@link #COLUMNS}, and returns the row count. */
-    public static long writeRows(List<GroupJournal> journals, ReplayOptions options, int strategyId, CsvWriter csv) {
+    public static long writeRows(List<Trail> trails, TrailFilter filter, CsvWriter csv) {
         TrailExport export = new TrailExport(csv);
-        for (GroupJournal journal : journals) {
-            try (Replay replay = new Replay(journal, options)) {
-                replay.run(new TrailBuilder(replay, strategyId, export::writeRow));
-            }
-        }
-        if (strategyId != ALL_STRATEGIES && !export.hasStrategyRow) {
-            throw new InvalidInputException("the selected entries have no request or event of strategy " + strategyId);
+        trails.forEach(trail -> trail.readRecords(filter, export::writeRow));
+        if (!filter.selectsEveryOrder() && !export.hasStrategyRow) {
+            throw new InvalidInputException("the selected entries have no request or event of " + filter.describeOrders());
         }
         return export.rowCount;
     }
@@ -114,8 +109,7 @@ public final class TrailExport {
         record.fillAttributes.listValues().forEach(csv::addTextOrNumber);
         csv.endRow();
         rowCount++;
-        hasStrategyRow |=
-                record.category == TrailRecord.Category.REQUEST || record.category == TrailRecord.Category.EVENT;
+        hasStrategyRow |= record.isOfStrategy();
     }
 
     private void addIntegers(long... values) {

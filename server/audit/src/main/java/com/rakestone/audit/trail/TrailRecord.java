@@ -1,5 +1,8 @@
 package com.rakestone.audit.trail;
 
+import com.rakestone.protocol.sbe.Reason;
+import org.jspecify.annotations.Nullable;
+
 import com.rakestone.audit.replay.Replay;
 import com.rakestone.protocol.FillAttributes;
 import com.rakestone.protocol.OrderInstructions;
@@ -7,7 +10,7 @@ import com.rakestone.protocol.Scale;
 import com.rakestone.protocol.sbe.EventType;
 import java.time.Instant;
 
-/** One line of the audit trail. A field that does not apply is 0 or empty.  */
+/** One line of the audit trail. A field that does not apply is 0 or empty. {@link RecordCodec} stores each field. */
 public final class TrailRecord {
     public enum Category {
         /** A strategy's request, as journaled. */
@@ -74,15 +77,63 @@ public final class TrailRecord {
     public long venueTimeNs;
     public FillAttributes fillAttributes = FillAttributes.NONE;
 
+    /** Whether this answers a new order or a replace. An index does not store it. */
+    boolean answersAdmission;
+
+    // Only a record of an index has these: its position in its part, and the figures of StoredRisk.
+    int ordinal;
+    @Nullable UsageSample usages;
+    @Nullable String halts;
+
     TrailRecord(Replay replay, Category category, String type) {
+        this(
+                replay.getGroupId(),
+                replay.getEngine().getJournalGeneration(),
+                replay.getIndex(),
+                replay.getWallClockNs(),
+                replay.getTradingDay(),
+                category,
+                type);
+    }
+
+    TrailRecord(
+            int groupId,
+            long journalGeneration,
+            long journalIndex,
+            long wallClockNs,
+            int tradingDay,
+            Category category,
+            String type) {
+        this.groupId = groupId;
+        this.journalGeneration = journalGeneration;
+        this.journalIndex = journalIndex;
+        this.wallClockNs = wallClockNs;
+        this.tradingDay = tradingDay;
         this.category = category;
         this.type = type;
-        groupId = replay.getGroupId();
-        journalGeneration = replay.getEngine().getJournalGeneration();
-        journalIndex = replay.getIndex();
-        wallClockNs = replay.getWallClockNs();
-        tradingDay = replay.getTradingDay();
         orderDay = tradingDay;
+    }
+
+    boolean isOfStrategy() {
+        return category == Category.REQUEST || category == Category.EVENT;
+    }
+
+    boolean isTakeover() {
+        return !isOfStrategy() && type.equals("EpochStarted");
+    }
+
+    /** Returns whether this is a request that the limits apply to. */
+    boolean isAdmission() {
+        return category == Category.REQUEST && (type.equals(RequestRecords.NEW) || type.equals(RequestRecords.REPLACE));
+    }
+
+    boolean hasAccountAndSymbol() {
+        return !account.isEmpty() && !symbol.isEmpty();
+    }
+
+    boolean hasHaltReason() {
+        return category == Category.EVENT
+                && (reason.equals(Reason.HALTED.name()) || reason.equals(Reason.KILL_SWITCH.name()));
     }
 
     public Instant getTime() {

@@ -1,5 +1,11 @@
 package com.rakestone.cli.inspect;
 
+import com.rakestone.audit.trail.TrailFilter;
+import com.rakestone.cli.TimeRangeOptions;
+import com.rakestone.config.InvalidInputException;
+import java.util.HashSet;
+import java.util.Set;
+
 import com.rakestone.audit.replay.GroupJournal;
 import com.rakestone.audit.replay.ReplayOptions;
 import com.rakestone.audit.trail.TrailExport;
@@ -10,13 +16,14 @@ import com.rakestone.config.csv.CsvWriter;
 import java.nio.file.Path;
 import java.util.List;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code rakestone audit}. */
-@Command(name = "audit", description = "Export the audit trail.", subcommands = AuditCommand.Export.class)
+@Command(name = "audit", description = "Export or index the audit trail.", subcommands = {AuditCommand.Export.class, AuditCommand.Index.class})
 public final class AuditCommand {
     @Command(name = "export", description = "Write every request, event and admin command in the journal as CSV.")
-    static final class Export extends ReplayCommand {
+    static final class Export extends TrailCommand {
         @Option(
                 names = "--output",
                 required = true,
@@ -28,17 +35,42 @@ public final class AuditCommand {
                 names = "--strategy",
                 paramLabel = "ID",
                 description = "Omit the other strategies' requests and events.")
-        int strategyId = TrailExport.ALL_STRATEGIES;
+        int strategyId = TrailFilter.ALL_STRATEGIES;
+
+        @Option(names = "--account", split = ",", paramLabel = "NAME", description = "The same for accounts. May be repeated.")
+        Set<String> accounts = new HashSet<>();
+
+        @Option(names = "--symbol", split = ",", paramLabel = "NAME", description = "The same for symbols. May be repeated.")
+        Set<String> symbols = new HashSet<>();
+
+        @Mixin
+        final TimeRangeOptions timeRange = new TimeRangeOptions();
 
         @Override
         int runReplay(ReplayOptions options, Report report) {
+            TrailFilter filter =
+                    new TrailFilter(strategyId, accounts, symbols, timeRange.getFromNs(), timeRange.getToNs());
             List<GroupJournal> journals = data.openJournals();
             OutputFiles.replaceFile(outputFile, partialFile -> {
                 try (CsvWriter csv = CsvWriter.create(partialFile, TrailExport.COLUMNS)) {
-                    report.addValue("rows", TrailExport.writeRows(journals, options, strategyId, csv));
+                    report.addValue("rows", TrailExport.writeRows(openTrails(journals, options), filter, csv));
                 }
             });
             report.addValue("file", outputFile.toString());
+            addJournalTable(report, journals);
+            return ExitCodes.DONE;
+        }
+    }
+
+    @Command(name = "index", description = "Build or update the index that makes 'order explain' and 'audit export' fast.")
+    static final class Index extends TrailCommand {
+        @Override
+        int runReplay(ReplayOptions options, Report report) {
+            if (indexDirectory == null) {
+                throw new InvalidInputException("--index-dir or RAKESTONE_INDEX_DIR is required");
+            }
+            List<GroupJournal> journals = data.openJournals();
+            openTrails(journals, options);
             addJournalTable(report, journals);
             return ExitCodes.DONE;
         }

@@ -22,7 +22,7 @@ import picocli.CommandLine.Option;
 @Command(
         name = "explain",
         description = "Print an order's history and the risk figures behind its outcomes, from the journal.")
-public final class OrderExplainCommand extends ReplayCommand {
+public final class OrderExplainCommand extends TrailCommand {
     @Option(names = "--strategy", required = true, paramLabel = "ID")
     int strategyId;
 
@@ -40,7 +40,9 @@ public final class OrderExplainCommand extends ReplayCommand {
                     "--strategy " + strategyId + " and --id " + clientOrderId + " must be positive");
         }
         List<GroupJournal> journals = data.openJournals();
-        List<OrderHistory> histories = OrderHistory.findAll(journals, options, strategyId, clientOrderId);
+        List<OrderHistory> histories = openTrails(journals, options).stream()
+                .flatMap(trail -> trail.findHistories(strategyId, clientOrderId).stream())
+                .toList();
         if (histories.isEmpty()) {
             throw new AdminException(
                     Outcome.REFUSED,

@@ -56,6 +56,7 @@ abstract class ReplayCommand extends ReportingCommand implements ReplayOptions.P
     Path temporaryDirectory = Path.of(System.getProperty("java.io.tmpdir"));
 
     private final Map<GroupJournal, Boolean> dayCompletions = new HashMap<>();
+    private final Map<GroupJournal, Long> lastIndexedEntries = new HashMap<>();
     private final Set<GroupJournal> laterJournals = new HashSet<>();
     private final Set<GroupJournal> incompleteJournals = new HashSet<>();
     private final Set<Integer> removedGroupIds = new HashSet<>();
@@ -83,7 +84,7 @@ abstract class ReplayCommand extends ReportingCommand implements ReplayOptions.P
         Table table = report.addTable("journals", "group", "last_index", "known_committed", "day_complete");
         journals.forEach(journal -> table.addRow(
                 toCell(journal.getGroupId()),
-                journal.getLastIndex(),
+                lastIndexedEntries.getOrDefault(journal, journal.getLastIndex()),
                 journal.isCommitted(),
                 dayCompletions.getOrDefault(journal, false)));
     }
@@ -130,6 +131,14 @@ abstract class ReplayCommand extends ReportingCommand implements ReplayOptions.P
         if (incompleteJournals.add(journal)) {
             getErrorOutput().println("error: the result is incomplete: " + journal.describeOmission());
         }
+    }
+
+    @Override
+    public final void onUnindexedEntries(GroupJournal journal, long lastIndex) {
+        lastIndexedEntries.put(journal, lastIndex);
+        getErrorOutput()
+                .println("warning: the index lacks the last " + (journal.getLastIndex() - lastIndex) + " entries of "
+                        + journal.describeJournal());
     }
 
     @Override

@@ -1,5 +1,8 @@
 package com.rakestone.cli.strategy;
 
+import com.rakestone.audit.trail.ReplayedTrail;
+import com.rakestone.audit.trail.TrailFilter;
+
 import static com.rakestone.cli.strategy.DropCopyFixture.ACCOUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -266,7 +269,7 @@ class ExecutionComparisonTest implements ClusterListener, ClientListener {
                     null,
                     new EventStoreOptions(4096, 16, 1, 4, 4, 32),
                     (journal, index) -> {});
-            TrailExport.writeRows(journals, options, 1, csv);
+            TrailExport.writeRows(ReplayedTrail.ofJournals(journals, options), TrailFilter.ofStrategy(1), csv);
         }
         List<List<String>> rows = text.toString()
                 .lines()
