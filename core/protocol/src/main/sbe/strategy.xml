@@ -273,4 +273,14 @@
       <field name="tickSize" id="7" type="int64"/>
     </group>
   </sbe:message>
+
+  <!-- From protocol version 5. The observer's Logon that follows gets only the stored events of one order. -->
+  <sbe:message name="OrderSelection" id="212">
+    <field name="clientOrderId" id="1" type="int64" description="Of the order, or of an acked cancel or replace of it"/>
+  </sbe:message>
+
+  <!-- The progress of the search for an OrderSelection. -->
+  <sbe:message name="OrderSearchStatus" id="213">
+    <field name="remainingCount" id="1" type="int64" description="The events left to scan; 0 after the order's last event"/>
+  </sbe:message>
 </sbe:messageSchema>

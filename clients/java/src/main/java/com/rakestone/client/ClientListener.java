@@ -26,6 +26,9 @@ public interface ClientListener {
     /** At a manual observer's logon, from version 4: the cluster has lost a group, and with it that group's used IDs. */
     default void onRemovedGroup() {}
 
+    /** With {@link ClientOptions.Builder#selectOrder}, during a long search: the gateway has yet to scan {@code eventCount} events. */
+    default void onSearchProgress(int groupId, long eventCount) {}
+
     /** Called once if the client stops for good. By default it throws, so that the end cannot go unnoticed. */
     default void onTerminated(ClientTerminatedException termination) {
         throw termination;

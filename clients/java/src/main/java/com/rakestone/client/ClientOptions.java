@@ -33,7 +33,8 @@ public record ClientOptions(
         Optional<OrderCache> cache,
         TlsClient tls,
         boolean observesOrders,
-        boolean isYielding) {
+        boolean isYielding,
+        long selectedOrderId) {
     private static final int PENDING_REQUESTS_LIMIT = 1 << 22;
     private static final int MIN_BUFFER_CAPACITY = 512;
 
@@ -51,11 +52,32 @@ public record ClientOptions(
             throw new IllegalArgumentException(
                     "cache cannot be set with isObserver or resumePoints, because the events of other instances lack the terms of their orders");
         }
+        if (selectedOrderId != 0 && (!isObserver || resumePoints.size() < routes.size())) {
+            throw new IllegalArgumentException("selectedOrderId needs isObserver, and a resume point for each group");
+        }
         requireValidRoutes(routes, resumePoints.keySet());
         requireRange("maxPendingRequests", maxPendingRequests, 1, PENDING_REQUESTS_LIMIT);
         requireRange("bufferCapacity", bufferCapacity, MIN_BUFFER_CAPACITY, Frame.MAX_BODY_LENGTH);
         cancelOnDisconnectGracePeriod.ifPresent(
                 period -> requireRange("gracePeriod in milliseconds", period.toMillis(), 0, Integer.MAX_VALUE));
+    }
+
+    /** Creates options that select no order. */
+    public ClientOptions(
+            Credential credential,
+            List<GroupRoute> routes,
+            Map<Integer, ResumePoint> resumePoints,
+            boolean isObserver,
+            boolean isManual,
+            Optional<Duration> cancelOnDisconnectGracePeriod,
+            int maxPendingRequests,
+            int bufferCapacity,
+            Optional<OrderCache> cache,
+            TlsClient tls,
+            boolean observesOrders,
+            boolean isYielding) {
+        this(credential, routes, resumePoints, isObserver, isManual, cancelOnDisconnectGracePeriod, maxPendingRequests,
+                bufferCapacity, cache, tls, observesOrders, isYielding, 0);
     }
 
     /** Creates options whose key alone decides whether an observer's events have their orders. */
@@ -147,6 +169,7 @@ public record ClientOptions(
         private boolean observesOrders;
         private boolean isManual;
         private boolean isYielding;
+        private long selectedOrderId;
         private Optional<Duration> gracePeriod = Optional.empty();
         private int maxPendingRequests = 131_072;
         private int bufferCapacity = 64 * 1024;
@@ -174,6 +197,16 @@ public record ClientOptions(
         public Builder observer(boolean isObserver) {
             this.isObserver = isObserver;
             return this;
+        }
+
+        /**
+         * Makes the client an observer that gets only the day's stored events of one order, and of its acked cancels and
+         * replaces. It is ready after the last one. A gateway before release 0.5.0 ends it with UNSUPPORTED_VERSION.
+         */
+        public Builder selectOrder(long clientOrderId) {
+            requireRange("clientOrderId", clientOrderId, 1, Long.MAX_VALUE);
+            selectedOrderId = clientOrderId;
+            return observer(true).replayFromStartOfDay();
         }
 
         /** Gives an observer's events their order and time with a trading key too. It needs version 3. */
@@ -251,7 +284,8 @@ public record ClientOptions(
                     cache,
                     tls,
                     observesOrders,
-                    isYielding);
+                    isYielding,
+ selectedOrderId);
         }
     }
 }

@@ -24,6 +24,7 @@ final class GroupSession implements AutoCloseable {
     private static final long MAX_POLL_DURATION_NS = TimeUnit.MILLISECONDS.toNanos(20);
 
     private static final int FRAMES_PER_CLOCK_READ = 16;
+    private static final int ORDER_SELECTION_VERSION = 5;
 
     /** A logon advances through these in order. Its end, at any step, returns to AWAITING_PRIMARY. */
     private enum State {
@@ -286,6 +287,8 @@ final class GroupSession implements AutoCloseable {
                     && cache != null
                     && primary.getConnection().getProtocolVersion() < EventCodec.NAMED_EXECUTION_VERSION) {
                 terminateSession(TerminationReason.UNSUPPORTED_VERSION, "a cache needs a gateway of release 0.3.0");
+            } else if (primary != null && identity.hasSelectedOrder() && primary.getConnection().getProtocolVersion() < ORDER_SELECTION_VERSION) {
+                terminateSession(TerminationReason.UNSUPPORTED_VERSION, "selectOrder needs a gateway of release 0.5.0");
             } else if (primary != null && identity.offerLogon(primary.getConnection(), primary.getPrimaryEpoch())) {
                 state = State.LOGGING_ON;
                 logonLink = primary;
@@ -349,6 +352,8 @@ final class GroupSession implements AutoCloseable {
             onEvent(frame.event);
         } else if (frame.getKind() == InboundFrame.Kind.SEND_WINDOW) {
             shedder.setSendWindow(frame.sendWindow.requestCount());
+        } else if (frame.getKind() == InboundFrame.Kind.ORDER_SEARCH_STATUS && identity.hasSelectedOrder()) {
+            onSearchStatus(frame.searchStatus.remainingCount());
         } else {
             onUnexpectedFrame();
         }
@@ -381,6 +386,14 @@ final class GroupSession implements AutoCloseable {
             imageBuilder = new StateImageBuilder(route);
         } else {
             advanceSequence(identity.getLastSequence());
+        }
+    }
+
+    private void onSearchStatus(long remainingCount) {
+        if (remainingCount == 0) {
+            state = State.READY;
+        } else {
+            listener.onSearchProgress(route.groupId(), remainingCount);
         }
     }
 
@@ -451,7 +464,7 @@ final class GroupSession implements AutoCloseable {
 
     private void deliverEvent(Event event) {
         long expectedSequence = identity.getLastSequence() + 1;
-        if (event.sequence == expectedSequence) {
+        if (event.sequence == expectedSequence || (identity.hasSelectedOrder() && event.sequence > expectedSequence)) {
             advanceSequence(event.sequence);
         } else if (event.sequence != 0) {
             terminateSession(
@@ -482,7 +495,7 @@ final class GroupSession implements AutoCloseable {
 
     private void advanceSequence(long sequence) {
         identity.advanceSequence(sequence);
-        state = sequence >= logonSequence ? State.READY : State.CATCHING_UP;
+        state = sequence >= logonSequence && !identity.hasSelectedOrder() ? State.READY : State.CATCHING_UP;
     }
 
     private void onUnexpectedFrame() {

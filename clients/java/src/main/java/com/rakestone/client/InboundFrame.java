@@ -14,6 +14,7 @@ import com.rakestone.protocol.sbe.JournalGenerationDecoder;
 import com.rakestone.protocol.sbe.LimitsNoticeDecoder;
 import com.rakestone.protocol.sbe.LogonAcceptedDecoder;
 import com.rakestone.protocol.sbe.LogoutDecoder;
+import com.rakestone.protocol.sbe.OrderSearchStatusDecoder;
 import com.rakestone.protocol.sbe.NamedAckEventDecoder;
 import com.rakestone.protocol.sbe.PermissionNoticeDecoder;
 import com.rakestone.protocol.sbe.RemovedGroupNoticeDecoder;
@@ -46,6 +47,7 @@ final class InboundFrame implements FrameHandler {
         LOGOUT,
         SEND_WINDOW,
         SYMBOL_RULES,
+        ORDER_SEARCH_STATUS,
         HALT_NOTICE,
         LIMITS_NOTICE,
         SCOPE_LIMIT_NOTICE,
@@ -78,6 +80,7 @@ final class InboundFrame implements FrameHandler {
     final WallClockOffsetDecoder wallClockOffset = new WallClockOffsetDecoder();
     final NamedAckEventDecoder namedAck = new NamedAckEventDecoder();
     final SymbolRulesDecoder symbolRules = new SymbolRulesDecoder();
+    final OrderSearchStatusDecoder searchStatus = new OrderSearchStatusDecoder();
     final Event event = new Event();
 
     private final EventCodec eventCodec = new EventCodec();
@@ -119,6 +122,7 @@ final class InboundFrame implements FrameHandler {
             case ImagePositionDecoder.TEMPLATE_ID -> wrapBody(imagePosition, buffer, offset, Kind.IMAGE_POSITION);
             case HaltNoticeDecoder.TEMPLATE_ID -> wrapBody(haltNotice, buffer, offset, Kind.HALT_NOTICE);
             case SymbolRulesDecoder.TEMPLATE_ID -> wrapSymbolRules(buffer, offset);
+            case OrderSearchStatusDecoder.TEMPLATE_ID -> wrapBody(searchStatus, buffer, offset, Kind.ORDER_SEARCH_STATUS);
             case LimitsNoticeDecoder.TEMPLATE_ID -> wrapLimitsNotice(buffer, offset);
             case ScopeLimitNoticeDecoder.TEMPLATE_ID ->
                 wrapBody(scopeLimitNotice, buffer, offset, Kind.SCOPE_LIMIT_NOTICE);

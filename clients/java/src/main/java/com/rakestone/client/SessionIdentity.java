@@ -4,6 +4,7 @@ import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.sbe.JournalGenerationEncoder;
 import com.rakestone.protocol.sbe.LogonAcceptedDecoder;
 import com.rakestone.protocol.sbe.LogonEncoder;
+import com.rakestone.protocol.sbe.OrderSelectionEncoder;
 import com.rakestone.transport.Connection;
 import java.time.Duration;
 import java.util.Optional;
@@ -65,6 +66,12 @@ final class SessionIdentity {
             }
             connection.claimMessage(new JournalGenerationEncoder()).journalGeneration(journalGeneration);
         }
+        if (hasSelectedOrder()) {
+            if (connection.getSendSpace() < Frame.HEADER_LENGTH + OrderSelectionEncoder.BLOCK_LENGTH) {
+                return false;
+            }
+            connection.claimMessage(new OrderSelectionEncoder()).clientOrderId(options.selectedOrderId());
+        }
         int offset = connection.claim(LogonEncoder.TEMPLATE_ID, LogonEncoder.BLOCK_LENGTH);
         if (offset == Connection.BACK_PRESSURED) {
             return false;
@@ -113,6 +120,10 @@ final class SessionIdentity {
     /** Records that the cache has the executions up to {@code sequence}. */
     void advanceHistory(long sequence) {
         lastSequence = sequence;
+    }
+
+    boolean hasSelectedOrder() {
+        return options.selectedOrderId() != 0;
     }
 
     boolean needsExecutionHistory() {

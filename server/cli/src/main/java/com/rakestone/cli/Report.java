@@ -53,6 +53,8 @@ public final class Report {
                 lines.add(name + ": " + Table.toSingleLine(value));
             }
         });
-        lines.forEach(output::println);
+        // println would write each line separately.
+        lines.forEach(line -> output.append(line).append('\n'));
+        output.flush();
     }
 }

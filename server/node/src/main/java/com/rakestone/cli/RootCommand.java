@@ -47,6 +47,8 @@ final class RootCommand {
                         (failure, command, parseResult) -> ErrorReporter.reportFailure(failure, command.getErr()));
         commandLine.getCommandSpec().version("rakestone " + BuildInfo.DESCRIPTION);
         Converters.registerAll(commandLine);
-        return commandLine.execute(arguments);
+        int exitCode = commandLine.execute(arguments);
+        output.flush();
+        return exitCode;
     }
 }

@@ -1,5 +1,7 @@
 package com.rakestone.cli;
 
+import java.util.Arrays;
+
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -13,7 +15,7 @@ import java.util.stream.IntStream;
 
 /** Rows with named columns, part of a {@link Report}. */
 public final class Table {
-    private static final Pattern CONTROL_CHARACTER = Pattern.compile("\\p{Cc}");
+    private static final int COLUMN_GAP = 2;
 
     private final List<String> columns;
     private final List<List<?>> rows = new ArrayList<>();
@@ -46,24 +48,28 @@ public final class Table {
         lines.add(
                 columns.stream().map(column -> column.toUpperCase(Locale.ROOT)).toList());
         rows.forEach(row -> lines.add(row.stream().map(Table::toSingleLine).toList()));
-        String lineFormat = IntStream.range(0, columns.size())
-                .mapToObj(index -> "%-"
-                        + lines.stream()
-                                .mapToInt(line -> line.get(index).length())
-                                .max()
-                                .orElseThrow() + "s")
-                .collect(Collectors.joining("  "));
-        return lines.stream()
-                .map(line -> lineFormat.formatted(line.toArray()).stripTrailing())
-                .toList();
+        int[] widths = new int[columns.size()];
+        lines.forEach(line -> Arrays.setAll(widths, index -> Math.max(widths[index], line.get(index).length())));
+        return lines.stream().map(line -> alignCells(line, widths)).toList();
+    }
+
+    private static String alignCells(List<String> cells, int[] widths) {
+        StringBuilder line = new StringBuilder();
+        for (int index = 0; index < widths.length; index++) {
+            line.append(cells.get(index)).append(" ".repeat(widths[index] - cells.get(index).length() + COLUMN_GAP));
+        }
+        return line.toString().stripTrailing();
     }
 
     /** Formats a value without control characters, which a terminal would interpret. */
     static String toSingleLine(Object value) {
-        return value instanceof Optional<?> optional
-                ? optional.map(Table::toSingleLine).orElse("-")
-                : CONTROL_CHARACTER
-                        .matcher(value instanceof BigDecimal number ? number.toPlainString() : value.toString())
-                        .replaceAll(" ");
+        if (value instanceof Optional<?> optional) {
+            return optional.map(Table::toSingleLine).orElse("-");
+        }
+        char[] text = (value instanceof BigDecimal number ? number.toPlainString() : value.toString()).toCharArray();
+        for (int index = 0; index < text.length; index++) {
+            text[index] = Character.isISOControl(text[index]) ? ' ' : text[index];
+        }
+        return new String(text);
     }
 }

@@ -1,5 +1,7 @@
 package com.rakestone.cli.inspect;
 
+import com.rakestone.cli.ProgressPrinter;
+
 import com.rakestone.audit.replay.GroupJournal;
 import com.rakestone.audit.replay.ReplayOptions;
 import com.rakestone.bench.support.Cleanup;
@@ -30,8 +32,6 @@ import picocli.CommandLine.Option;
 
 /** A command that replays journals. It reports progress, and which part of each journal it could read. */
 abstract class ReplayCommand extends ReportingCommand implements ReplayOptions.ProgressListener {
-    private static final long PROGRESS_INTERVAL_NS = TimeUnit.SECONDS.toNanos(2);
-
     @Mixin
     final DataOptions data = new DataOptions();
 
@@ -60,7 +60,7 @@ abstract class ReplayCommand extends ReportingCommand implements ReplayOptions.P
     private final Set<GroupJournal> laterJournals = new HashSet<>();
     private final Set<GroupJournal> incompleteJournals = new HashSet<>();
     private final Set<Integer> removedGroupIds = new HashSet<>();
-    private long lastProgressNs = System.nanoTime();
+    private final ProgressPrinter progress = new ProgressPrinter(this::getErrorOutput);
 
     /** Adds the results to {@code report} and returns the exit code. */
     abstract int runReplay(ReplayOptions options, Report report);
@@ -148,12 +148,7 @@ abstract class ReplayCommand extends ReportingCommand implements ReplayOptions.P
 
     @Override
     public final void onProgress(GroupJournal journal, long index) {
-        long nowNs = System.nanoTime();
-        if (nowNs - lastProgressNs >= PROGRESS_INTERVAL_NS) {
-            lastProgressNs = nowNs;
-            getErrorOutput()
-                    .println("replayed index " + index + " of " + journal.getLastIndex() + " in "
-                            + journal.describeJournal());
-        }
+        progress.printIfDue(
+                () -> "replayed index " + index + " of " + journal.getLastIndex() + " in " + journal.describeJournal());
     }
 }

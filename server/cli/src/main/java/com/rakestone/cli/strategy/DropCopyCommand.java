@@ -1,5 +1,9 @@
 package com.rakestone.cli.strategy;
 
+import com.rakestone.cli.ProgressPrinter;
+import com.rakestone.cli.TimeRangeOptions;
+import java.util.HashSet;
+
 import com.rakestone.admin.AdminException;
 import com.rakestone.admin.Outcome;
 import com.rakestone.cli.BaseCommand;
@@ -37,6 +41,12 @@ public final class DropCopyCommand extends BaseCommand {
     @Option(names = "--account", required = true, split = ",", paramLabel = "NAME", description = "May be repeated.")
     Set<String> accounts = new TreeSet<>();
 
+    @Option(names = "--symbol", split = ",", paramLabel = "NAME", description = "Only the events of orders in this symbol. May be repeated.")
+    Set<String> symbols = new HashSet<>();
+
+    @Mixin
+    final TimeRangeOptions timeRange = new TimeRangeOptions();
+
     @Option(names = "--follow", description = "Keep printing new events, also in later trading days.")
     boolean isFollowing;
 
@@ -47,6 +57,7 @@ public final class DropCopyCommand extends BaseCommand {
                     "How long a group may be unreachable before the command fails or, with --follow, warns (default: 10).")
     Duration timeout = Duration.ofSeconds(10);
 
+    private final ProgressPrinter progress = new ProgressPrinter(this::getErrorOutput);
     private long progressTimeNs = System.nanoTime();
     private long lastEventCount;
     private long fileCheckTimeNs = System.nanoTime();
@@ -55,7 +66,7 @@ public final class DropCopyCommand extends BaseCommand {
     @Override
     public Integer call() {
         requireTradedAccounts();
-        DropCopyPrinter printer = new DropCopyPrinter(accounts, getOutput(), getErrorOutput());
+        DropCopyPrinter printer = new DropCopyPrinter(accounts, new DropCopyPrinter.Filter(symbols, timeRange.getFromNs(), timeRange.getToNs()), getOutput(), getErrorOutput());
         TransportContext context = TransportContext.createTcp();
         try (DropCopy dropCopy = new DropCopy(accounts, this::buildOptions, printer, context)) {
             dropCopy.addStrategies(configuration.get());
@@ -114,6 +125,9 @@ public final class DropCopyCommand extends BaseCommand {
     private boolean isFinished(DropCopy dropCopy, DropCopyPrinter printer) {
         boolean continues = isFollowing && !printer.hasGap();
         Optional<String> pendingSource = dropCopy.findPendingSource();
+        if (dropCopy.getReplayedEventCount() > lastEventCount && !isFollowing) {
+            progress.printIfDue(() -> "read " + dropCopy.getReplayedEventCount() + " events");
+        }
         if (pendingSource.isEmpty() || dropCopy.getReplayedEventCount() > lastEventCount) {
             lastEventCount = dropCopy.getReplayedEventCount();
             progressTimeNs = System.nanoTime();

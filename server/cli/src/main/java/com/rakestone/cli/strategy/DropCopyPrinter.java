@@ -14,19 +14,34 @@ final class DropCopyPrinter {
     /** Exceeds the events of any day, so the lines of a date that is opened again follow those of its earlier opening. */
     private static final long SEQUENCES_PER_OPENING = 1_000_000_000_000L;
 
+    /** With {@code symbols}, an event without an order is omitted. One without a time is in every range. */
+    record Filter(Set<String> symbols, long fromNs, long toNs) {
+        static final Filter ALL = new Filter(Set.of(), Long.MIN_VALUE, Long.MAX_VALUE);
+
+        boolean matchesEvent(Event event) {
+            String symbol = event.executedOrder != null
+                    ? event.executedOrder.symbol()
+                    : event.order == null ? "" : event.order.symbol();
+            return (symbols.isEmpty() || symbols.contains(symbol))
+                    && (event.wallClockNs == 0 || (event.wallClockNs >= fromNs && event.wallClockNs < toNs));
+        }
+    }
+
     private final Set<String> accounts;
+    private final Filter filter;
     private final PrintWriter output;
     private final PrintWriter errors;
     private final Map<Integer, Long> unattributedCountsByStrategy = new TreeMap<>();
     private final Set<String> gaps = new LinkedHashSet<>();
 
-    DropCopyPrinter(Set<String> accounts, PrintWriter output, PrintWriter errors) {
+    DropCopyPrinter(Set<String> accounts, Filter filter, PrintWriter output, PrintWriter errors) {
+        this.filter = filter;
         this.accounts = accounts;
         this.output = output;
         this.errors = errors;
     }
 
-    /** Returns whether {@code event} was printed. {@code strategyAccounts} are those that its strategy may trade. */
+    /** Returns whether {@code event} is of the accounts. {@code strategyAccounts} are those that its strategy may trade. */
     boolean printEvent(
             int strategyId,
             Set<String> strategyAccounts,
@@ -46,11 +61,11 @@ final class DropCopyPrinter {
                 countUnattributedEvent(strategyId, groupId, event);
             }
         }
-        if (isSelected) {
-            output.println(StrategyCommand.convertToJson(groupId, event)
-                    .put("sequence", formerOpeningCount * SEQUENCES_PER_OPENING + event.sequence)
-                    .put("strategy", strategyId)
-                    .put("trading_day", tradingDay));
+        if (isSelected && filter.matchesEvent(event)) {
+            long sequence = formerOpeningCount * SEQUENCES_PER_OPENING + event.sequence;
+            // The command flushes after each poll.
+            output.append(EventJson.formatEvent(groupId, event, sequence, json -> json.writeNumberProperty("strategy", strategyId)
+                    .writeNumberProperty("trading_day", tradingDay))).append('\n');
         }
         return isSelected;
     }

@@ -119,7 +119,7 @@ public final class EventsCommand extends StrategyCommand {
 
     private void printFormerGroup(GroupRoute route) {
         if (tradingDay == resolveTradingDay(route, TradingDays.PREVIOUS)) {
-            replayDay(route, new ResumePoint(tradingDay, lastSequence, journalGeneration), this::printEvent);
+            replayDay(route, new ResumePoint(tradingDay, lastSequence, journalGeneration), this::bufferEvent);
         }
     }
 
@@ -127,7 +127,7 @@ public final class EventsCommand extends StrategyCommand {
         ClientOptions.Builder options = buildOptions(routes);
         routes.forEach(route ->
                 options.resumeFrom(route.groupId(), new ResumePoint(tradingDay, lastSequence, journalGeneration)));
-        replayEvents(options, this::printEvent, client -> {
+        replayEvents(options, this::bufferEvent, client -> {
             while (isFollowing && !getOutput().checkError()) {
                 client.poll(timeout);
             }
@@ -146,7 +146,7 @@ public final class EventsCommand extends StrategyCommand {
     private void printEndedDay(GroupRoute route, int currentDay) {
         int retainedDay = resolveTradingDay(route, TradingDays.PREVIOUS);
         if (tradingDay == retainedDay) {
-            replayDay(route, new ResumePoint(tradingDay, lastSequence, journalGeneration), this::printEvent);
+            replayDay(route, new ResumePoint(tradingDay, lastSequence, journalGeneration), this::bufferEvent);
         } else if (retainedDay == 0 || tradingDay < retainedDay || tradingDay > currentDay) {
             unavailableGroupIds.add(route.groupId());
         }

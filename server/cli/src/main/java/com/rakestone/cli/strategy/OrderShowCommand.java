@@ -1,5 +1,11 @@
 package com.rakestone.cli.strategy;
 
+import com.rakestone.client.ClientListener;
+import com.rakestone.config.InvalidInputException;
+import com.rakestone.gateway.lookup.OrderEventSearch;
+import java.util.ArrayDeque;
+import java.util.Deque;
+
 import com.rakestone.admin.AdminException;
 import com.rakestone.admin.AdminJson;
 import com.rakestone.admin.Outcome;
@@ -40,6 +46,9 @@ final class OrderShowCommand extends StrategyCommand {
 
     @Override
     int runClient() {
+        if (clientOrderId < 1) {
+            throw new InvalidInputException("--id " + clientOrderId + " must be positive");
+        }
         buildRoutes().forEach(this::printOrder);
         if (!hasEvent) {
             throw new AdminException(
@@ -51,6 +60,32 @@ final class OrderShowCommand extends StrategyCommand {
 
     /** IDs are unique only within a group, so each group is searched separately. */
     private void printOrder(GroupRoute route) {
+        long orderId;
+        try {
+            orderId = printSelectedEvents(route);
+        } catch (ClientTerminatedException termination) {
+            if (termination.getReason() != TerminationReason.UNSUPPORTED_VERSION) {
+                throw termination;
+            }
+            orderId = printReplayedEvents(route);
+        }
+        findOpenOrder(route, orderId).ifPresent(this::printOpenOrder);
+    }
+
+    /** Returns the order's first ID, which its first event has. */
+    private long printSelectedEvents(GroupRoute route) {
+        Deque<Long> ids = new ArrayDeque<>();
+        ClientListener printer = (groupId, event) -> {
+            ids.add(event.orderId == 0 ? OrderEventSearch.getRequestId(event) : event.orderId);
+            hasEvent = true;
+            printEvent(groupId, event);
+        };
+        replayEvents(buildOptions(List.of(route)).selectOrder(clientOrderId), printer, client -> {});
+        return ids.isEmpty() ? clientOrderId : ids.getFirst();
+    }
+
+    /** A gateway before release 0.5.0 cannot select an order. Returns the order's first ID. */
+    private long printReplayedEvents(GroupRoute route) {
         long orderId = findAmendments(route, event -> event.clientOrderId == clientOrderId).stream()
                 .map(event -> event.orderId)
                 .findFirst()
@@ -58,17 +93,12 @@ final class OrderShowCommand extends StrategyCommand {
         Set<Long> ids = new HashSet<>(Set.of(orderId));
         findAmendments(route, event -> event.orderId == orderId).forEach(event -> ids.add(event.clientOrderId));
         replayDay(buildOptions(List.of(route)), event -> {
-            if (ids.contains(getRequestId(event))) {
+            if (ids.contains(OrderEventSearch.getRequestId(event))) {
                 hasEvent = true;
                 printEvent(route.groupId(), event);
             }
         });
-        findOpenOrder(route, orderId).ifPresent(this::printOpenOrder);
-    }
-
-    /** The fill of a correction has the negated ID. So has another day's execution, which belongs to no order of this one. */
-    static long getRequestId(Event event) {
-        return event.reason == Reason.CORRECTION ? Math.abs(event.clientOrderId) : event.clientOrderId;
+        return orderId;
     }
 
     /**

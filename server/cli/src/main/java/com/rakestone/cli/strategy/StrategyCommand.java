@@ -1,5 +1,7 @@
 package com.rakestone.cli.strategy;
 
+import com.rakestone.cli.ProgressPrinter;
+
 import com.rakestone.admin.AdminException;
 import com.rakestone.admin.AdminJson;
 import com.rakestone.admin.Outcome;
@@ -115,9 +117,19 @@ abstract class StrategyCommand extends BaseCommand {
     final void replayEvents(
             ClientOptions.Builder options, ClientListener listener, Consumer<GatewayClient> afterReplay) {
         AtomicLong eventCount = new AtomicLong();
-        ClientListener countingListener = (groupId, event) -> {
-            eventCount.incrementAndGet();
-            listener.onEvent(groupId, event);
+        ProgressPrinter progress = new ProgressPrinter(this::getErrorOutput);
+        ClientListener countingListener = new ClientListener() {
+            @Override
+            public void onEvent(int groupId, Event event) {
+                eventCount.incrementAndGet();
+                listener.onEvent(groupId, event);
+            }
+
+            @Override
+            public void onSearchProgress(int groupId, long remainingCount) {
+                eventCount.incrementAndGet();
+                progress.printIfDue(() -> "group " + groupId + " has " + remainingCount + " events left to search");
+            }
         };
         try (GatewayClient client = GatewayClient.connect(options.observer(true).build(), countingListener)) {
             while (!client.isReady() && !getOutput().checkError()) {
@@ -173,63 +185,12 @@ abstract class StrategyCommand extends BaseCommand {
     }
 
     final void printEvent(int groupId, Event event) {
-        getOutput().println(isJson ? convertToJson(groupId, event) : event + " group=" + groupId);
+        bufferEvent(groupId, event);
+        getOutput().flush();
     }
 
-    static ObjectNode convertToJson(int groupId, Event event) {
-        ObjectNode object = AdminJson.MAPPER.valueToTree(event);
-        object.remove(List.of("order_key", "order_day_code", "order", "wall_clock_ns", "venue_details", "scale_code"));
-        Scale scale = event.getScale();
-        if (event.executedOrder == null) {
-            object.remove("executed_order");
-        }
-        object.put("quantity", scale.toQuantityDecimal(event.quantity))
-                .put("replace_quantity", scale.toQuantityDecimal(event.replaceQuantity))
-                .put("limit_amount", new BigDecimal(event.formatAmount(event.limitAmount)))
-                .put("used_amount", new BigDecimal(event.formatAmount(event.usedAmount)))
-                .put("requested_amount", new BigDecimal(event.formatAmount(event.requestedAmount)));
-        if (!event.describeCause().isEmpty()) {
-            object.put("cause", event.describeCause());
-        }
-        if (event.venueDetails != null) {
-            addVenueDetails(event.venueDetails, object);
-        }
-        if (event.wallClockNs != 0) {
-            object.put("time", Instant.EPOCH.plusNanos(event.wallClockNs).toString());
-        }
-        if (event.order != null) {
-            addOrder(event.order, object.putObject("order"));
-        }
-        return object.put("price", scale.toPriceDecimal(event.price)).put("group", groupId);
-    }
-
-    private static void addOrder(OrderState order, ObjectNode object) {
-        Scale scale = order.getScale();
-        object.put("order_id", order.orderId())
-                .put("venue", order.venue())
-                .put("account", order.account())
-                .put("symbol", order.symbol())
-                .put("side", order.side().name())
-                .put("time_in_force", order.timeInForce().name())
-                .put("quantity", scale.toQuantityDecimal(order.quantity()))
-                .put("price", scale.toPriceDecimal(order.price()))
-                .put("filled_quantity", scale.toQuantityDecimal(order.filledQuantity()))
-                .put("remaining_quantity", scale.toQuantityDecimal(order.getRemainingQuantity()))
-                .put("status", order.status().name());
-    }
-
-    /** The keys are the column names of the audit export. */
-    private static void addVenueDetails(VenueDetails details, ObjectNode object) {
-        object.put("venue_order_id", details.getOrderId()).put("venue_execution_id", details.getExecutionId());
-        if (details.getTransactTimeNs() != 0) {
-            object.put(
-                    "venue_time",
-                    Instant.EPOCH.plusNanos(details.getTransactTimeNs()).toString());
-        }
-        object.put("venue_text", details.getText());
-        List<String> values = details.getFillAttributes().listValues();
-        for (int index = 0; index < values.size() && details.hasFillAttributes(); index++) {
-            object.put(FillAttributes.COLUMN_NAMES.get(index), values.get(index));
-        }
+    /** The line leaves with the next {@link PrintWriter#checkError}, which a replay calls after each poll. */
+    final void bufferEvent(int groupId, Event event) {
+        getOutput().append(isJson ? EventJson.formatEvent(groupId, event) : event + " group=" + groupId).append('\n');
     }
 }

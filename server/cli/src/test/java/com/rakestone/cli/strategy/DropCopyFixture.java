@@ -83,7 +83,7 @@ final class DropCopyFixture implements ClusterListener {
 
     void startDropCopy() {
         stopDropCopy();
-        printer = new DropCopyPrinter(Set.of(ACCOUNT), new PrintWriter(output), new PrintWriter(errors));
+        printer = new DropCopyPrinter(Set.of(ACCOUNT), DropCopyPrinter.Filter.ALL, new PrintWriter(output), new PrintWriter(errors));
         dropCopy = new DropCopy(
                 Set.of(ACCOUNT),
                 (strategyId, route) -> createClientOptions(Role.OBSERVER, strategyId, List.of(route)),

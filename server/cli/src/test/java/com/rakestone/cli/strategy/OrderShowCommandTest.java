@@ -1,5 +1,7 @@
 package com.rakestone.cli.strategy;
 
+import com.rakestone.gateway.lookup.OrderEventSearch;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.protocol.Event;
@@ -12,7 +14,7 @@ class OrderShowCommandTest {
     @ParameterizedTest
     @CsvSource({"CORRECTION, 7", "PREVIOUS_DAY, -7"})
     void onlyACorrectedFillWithANegatedIdBelongsToTheOrder(Reason reason, long expectedId) {
-        assertThat(OrderShowCommand.getRequestId(new Event().reset(EventType.FILLED, -7, reason)))
+        assertThat(OrderEventSearch.getRequestId(new Event().reset(EventType.FILLED, -7, reason)))
                 .isEqualTo(expectedId);
     }
 }

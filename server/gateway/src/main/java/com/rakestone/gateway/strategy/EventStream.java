@@ -1,5 +1,8 @@
 package com.rakestone.gateway.strategy;
 
+import com.rakestone.gateway.lookup.OrderEventSearch;
+import org.jspecify.annotations.Nullable;
+
 import com.rakestone.engine.api.ReferenceSnapshot;
 import com.rakestone.eventstore.EventReader;
 import com.rakestone.protocol.Event;
@@ -34,9 +37,10 @@ final class EventStream {
      *
      * @param hasCache every execution is sent with its account, symbol and side
      * @param isHistoryFiltered of the events before the logon, only the executions and the last one are sent
+     * @param selectedOrderId unless it is 0, only this order's events before the logon are sent
      */
-    record Format(boolean hasCache, boolean isHistoryFiltered, boolean isObserver) {
-        static final Format DEFAULT = new Format(false, false, false);
+    record Format(boolean hasCache, boolean isHistoryFiltered, boolean isObserver, long selectedOrderId) {
+        static final Format DEFAULT = new Format(false, false, false, 0);
     }
 
     private final HistoryAccess history;
@@ -54,6 +58,7 @@ final class EventStream {
     private boolean namesEveryAck;
     private long firstUnfilteredSequence;
     private boolean isLastReadFromDisk;
+    private @Nullable SelectedOrder selectedOrder;
 
     // The history thread owns these fields while a disk read is pending.
 
@@ -93,11 +98,21 @@ final class EventStream {
         namesEveryAck =
                 supportsNamedExecutions && format.hasCache() && format.isObserver() && !format.isHistoryFiltered();
         firstUnfilteredSequence = format.isHistoryFiltered() ? lastKnownSequence : 0;
+        if (format.selectedOrderId() != 0) {
+            OrderEventSearch search = new OrderEventSearch(
+                    history.eventStore,
+                    scope.tradingDay(),
+                    scope.strategyId(),
+                    format.selectedOrderId(),
+                    lastKnownSequence,
+                    referenceData.get().journalGeneration() != 0);
+            selectedOrder = new SelectedOrder(history, search, outbox);
+        }
     }
 
     void onLiveEvent(long sequence, DirectBuffer buffer, int frameOffset) {
-        if (hasDayEnded) {
-            // The event may belong to the next day.
+        if (hasDayEnded || selectedOrder != null) {
+            // After the day's end, the event may belong to the next day.
             return;
         }
         boolean isNext = lastSentSequence == lastKnownSequence && sequence == lastSentSequence + 1;
@@ -128,7 +143,7 @@ final class EventStream {
 
     /** Returns whether the day has ended, and the history has no further event of it. */
     boolean isComplete() {
-        return hasDayEnded && !diskRead.isPending() && isExhausted;
+        return hasDayEnded && !diskRead.isPending() && (isExhausted || !isBehind());
     }
 
     /** Returns whether the next event is a note, or has a scale, that the connection's protocol version cannot express. */
@@ -141,7 +156,7 @@ final class EventStream {
     }
 
     boolean isBehind() {
-        return lastSentSequence < lastKnownSequence;
+        return selectedOrder == null ? lastSentSequence < lastKnownSequence : !selectedOrder.isFinished();
     }
 
     boolean isReplayingFromDisk() {
@@ -154,10 +169,13 @@ final class EventStream {
             return false;
         }
         if (readCount == 0) {
+            if (selectedOrder != null && !skipToSelectedEvent(selectedOrder)) {
+                return false;
+            }
             maxReadLength = outbox.getSendSpace();
             long sendableCount =
                     Math.min(lastKnownSequence - lastSentSequence, maxReadLength / EventCodec.MAX_FRAME_LENGTH);
-            maxReadCount = (int) Math.min(sendableCount, MAX_EVENTS_PER_READ);
+            maxReadCount = (int) Math.min(sendableCount, selectedOrder == null ? MAX_EVENTS_PER_READ : 1);
             isLastReadFromDisk = maxReadCount > 0 && readEvents(history.memoryReader) == EventReader.NOT_IN_MEMORY;
             if (isLastReadFromDisk) {
                 diskRead.start();
@@ -171,6 +189,12 @@ final class EventStream {
             readLength = 0;
         }
         return isDropped && readCount == 0;
+    }
+
+    private boolean skipToSelectedEvent(SelectedOrder order) {
+        long sequence = order.pollNextSequence(lastSentSequence);
+        lastSentSequence = Math.max(lastSentSequence, sequence - 1);
+        return sequence != 0;
     }
 
     /** One page can fill only a small part of the send space, and each read costs a round trip between two threads. */

@@ -7,6 +7,7 @@ import java.util.concurrent.Executor;
 
 /** One strategy stage's readers of the event store: {@code diskReader} is for the history thread. */
 final class HistoryAccess {
+    final EventStore eventStore;
     final EventReader memoryReader;
     final EventReader diskReader;
     final OutcomeLookup outcomes;
@@ -14,6 +15,7 @@ final class HistoryAccess {
     final Runnable stageWakeup;
 
     HistoryAccess(EventStore eventStore, Executor diskExecutor, Runnable stageWakeup) {
+        this.eventStore = eventStore;
         this.diskExecutor = diskExecutor;
         this.stageWakeup = stageWakeup;
         memoryReader = eventStore.createNonBlockingReader();

@@ -25,6 +25,7 @@ import com.rakestone.protocol.sbe.RiskStatusEndDecoder;
 import com.rakestone.protocol.sbe.Role;
 import com.rakestone.protocol.sbe.ScopeLimitNoticeDecoder;
 import com.rakestone.protocol.sbe.SendWindowDecoder;
+import com.rakestone.protocol.sbe.OrderSelectionDecoder;
 import com.rakestone.protocol.sbe.SymbolQueryDecoder;
 import com.rakestone.protocol.sbe.WallClockOffsetDecoder;
 import com.rakestone.transport.Connection;
@@ -87,6 +88,9 @@ final class StrategySession implements FrameHandler, AutoCloseable {
     private @Nullable StrategyLogon logon;
     /** The journal generation that the client has stated for its next Logon, or 0. */
     private long statedGeneration;
+
+    /** The ID of the OrderSelection that precedes the next Logon, or 0. */
+    private long selectedOrderId;
 
     private boolean isObserving;
     private int receivedCount;
@@ -258,10 +262,13 @@ final class StrategySession implements FrameHandler, AutoCloseable {
             isConsumed = !acceptsRequests() || Objects.requireNonNull(logon).offerNote(buffer, offset, length);
         } else if (type == LogonDecoder.TEMPLATE_ID && length == LogonDecoder.BLOCK_LENGTH) {
             handleLogon(new LogonDecoder().wrap(buffer, offset, length, 0));
+            selectedOrderId = 0;
         } else if (type == JournalGenerationDecoder.TEMPLATE_ID && length == JournalGenerationDecoder.BLOCK_LENGTH) {
             statedGeneration = new JournalGenerationDecoder()
                     .wrap(buffer, offset, length, 0)
                     .journalGeneration();
+        } else if (type == OrderSelectionDecoder.TEMPLATE_ID && length == OrderSelectionDecoder.BLOCK_LENGTH) {
+            selectedOrderId = new OrderSelectionDecoder().wrap(buffer, offset, length, 0).clientOrderId();
         } else if (type == SymbolQueryDecoder.TEMPLATE_ID && length == SymbolQueryDecoder.BLOCK_LENGTH) {
             ScaledFrames.sendRules(outbox, stage.context.referenceData().get(), buffer, offset);
         } else {
@@ -437,6 +444,8 @@ final class StrategySession implements FrameHandler, AutoCloseable {
             connection.refuse(RefusalReason.MALFORMED_FRAME, "a second Logon in epoch " + request.epoch());
         } else if (principal.role() == Role.OBSERVER && !request.flags().observer()) {
             sendLogout(request.epoch(), LogoutReason.PROTOCOL_ERROR, "the key of " + principal + " can only observe");
+        } else if (selectedOrderId != 0 && (!request.flags().observer() || request.flags().stateImage() || request.flags().executionHistory())) {
+            sendLogout(request.epoch(), LogoutReason.PROTOCOL_ERROR, "an OrderSelection needs an observer's replay");
         } else if (needsObserverPermit(request)
                 && !stage.observerPermits.tryAcquirePermit(this, request.instanceId())) {
             sendLogout(
@@ -460,7 +469,8 @@ final class StrategySession implements FrameHandler, AutoCloseable {
             eventFormat = new EventStream.Format(
                     request.flags().cache(),
                     request.flags().executionHistory(),
-                    request.flags().observer());
+                    request.flags().observer(),
+ selectedOrderId);
             resumeSequence = outbox.isImagePending() && !eventFormat.isHistoryFiltered()
                     ? OptionalLong.empty()
                     : OptionalLong.of(request.lastSequence());
