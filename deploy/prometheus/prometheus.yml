@@ -10,5 +10,7 @@ scrape_configs:
     # Remove these two keys for plaintext: loopback addresses, or tls = "off".
     scheme: https
     tls_config: { ca_file: ca.crt } # A copy of the key directory's file, beside this one.
+    # With a copy of the view key, a scrape also has the series of each account.
+    # authorization: { credentials_file: admin-view.key }
     static_configs:
       - targets: ["gateway-a:7003", "gateway-b:7003", "gateway-c:7003"]

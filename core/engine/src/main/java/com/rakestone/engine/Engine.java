@@ -1,5 +1,7 @@
 package com.rakestone.engine;
 
+import com.rakestone.engine.api.StrategyStatus;
+
 import com.rakestone.engine.api.OrderRisk;
 
 import com.rakestone.engine.admin.AccountPage;
@@ -355,6 +357,10 @@ public final class Engine {
 
     public List<ResultData.ScopeLimits> listScopeLimits() {
         return queries.listScopeLimits();
+    }
+
+    public List<StrategyStatus> listStrategies() {
+        return queries.listStrategies();
     }
 
     public List<ResultData.ActiveHalt> listHalts() {

@@ -247,6 +247,27 @@ class PositionCutoffTest {
     }
 
     @Test
+    void alarmHasTheQuantityInTheSymbolsDecimals() {
+        IntStream.rangeClosed(71, 74).forEach(executionId -> bustFill(executionId, 30));
+        openDay(FIRST_DAY + 1);
+        Scale scale = new Scale(4, 3);
+        fixture.applyCommand(new Command.ApplySymbols(List.of(
+                new SymbolDefinition("XYZ", 20, 1, 1, 5000).withTerms(new SymbolTerms(scale, false, 0, List.of())))));
+        closeDay();
+        loadPosition(0, 40, true);
+
+        venue.link.receive(InboundType.FILLED, 1, venue.setTerms(75, 0, 1500).andThen(message -> {
+            message.tradingDay = FIRST_DAY;
+            message.scaleCode = scale.getCode();
+            message.transactTimeNs = toTimeNs(35);
+        }));
+
+        assertThat(fixture.engine.getSummary().alarms())
+                .extracting(Alarm::detail)
+                .anyMatch(text -> text.contains("precedes the cutoff") && text.endsWith("in XYZ by 1.5"));
+    }
+
+    @Test
     void cutoffInTheFutureIsRefused() {
         assertRefusal(createLoad(200), "is not in the past");
     }

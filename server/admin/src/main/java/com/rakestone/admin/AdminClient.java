@@ -170,39 +170,34 @@ public final class AdminClient implements AutoCloseable {
      * further page of an answer is a request with its own timeout.
      */
     public List<GroupResult> sendToPrimaries(Map<Integer, AdminRequest> requestsByGroupId, Duration timeout) {
-        return callPrimaries(requestsByGroupId, timeout).stream()
-                .map(result -> fetchRemainingPages(
-                        result, Objects.requireNonNull(requestsByGroupId.get(result.groupId())), timeout))
+        Map<Integer, PrimaryCall> calls = new TreeMap<>();
+        requestsByGroupId.forEach((groupId, request) -> calls.put(
+                groupId,
+                new PrimaryCall(getLinks(groupId), request, context.clock().nanoTime())));
+        awaitCalls(List.copyOf(calls.values()), timeout);
+        return calls.entrySet().stream()
+                .map(call -> fetchRemainingPages(
+                        call.getKey(), call.getValue(), Objects.requireNonNull(requestsByGroupId.get(call.getKey())), timeout))
                 .toList();
     }
 
-    private GroupResult fetchRemainingPages(GroupResult first, AdminRequest request, Duration timeout) {
+    private GroupResult fetchRemainingPages(int groupId, PrimaryCall firstCall, AdminRequest request, Duration timeout) {
         List<ResultData> pages = new ArrayList<>();
-        GroupResult result = first;
+        PrimaryCall call = firstCall;
+        GroupResult result = GroupResult.fromReply(groupId, call.getReply());
         while (result.data() instanceof ResultData.Page page && request instanceof AdminRequest.Execute query) {
             pages.add(page.rows());
             Command nextPage = new Command.QueryPage(query.command(), page.nextCursor());
-            result = callPrimaries(Map.of(first.groupId(), new AdminRequest.Execute(createOrigin(), nextPage)), timeout)
-                    .get(0);
+            call = new PrimaryCall(call, new AdminRequest.Execute(createOrigin(), nextPage), context.clock().nanoTime());
+            awaitCalls(List.of(call), timeout);
+            result = GroupResult.fromReply(groupId, call.getReply());
         }
         if (pages.isEmpty() || result.outcome() != Outcome.DONE) {
             return result;
         }
         pages.add(result.data());
         return new GroupResult(
-                first.groupId(), Outcome.DONE, "", result.journalIndex(), 0, false, ResultPages.joinPages(pages));
-    }
-
-    private List<GroupResult> callPrimaries(Map<Integer, AdminRequest> requestsByGroupId, Duration timeout) {
-        Map<Integer, Call> calls = new TreeMap<>();
-        requestsByGroupId.forEach((groupId, request) -> calls.put(
-                groupId,
-                new PrimaryCall(getLinks(groupId), request, context.clock().nanoTime())));
-        awaitCalls(calls.values(), timeout);
-        return calls.entrySet().stream()
-                .map(call ->
-                        GroupResult.fromReply(call.getKey(), call.getValue().getReply()))
-                .toList();
+                groupId, Outcome.DONE, "", result.journalIndex(), 0, false, ResultPages.joinPages(pages));
     }
 
     @Override

@@ -14,15 +14,26 @@ import org.jspecify.annotations.Nullable;
  */
 final class PrimaryCall implements Call {
     private static final long PROBE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(20);
+    private static final long NEXT_PAGE_PROBE_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private final AdminRequest request;
     private final List<Candidate> candidates;
     private @Nullable AdminReply finalReply;
+    private @Nullable AdminLink answeringLink;
     private boolean wasSent;
 
     PrimaryCall(List<AdminLink> links, AdminRequest request, long nowNs) {
         this.request = request;
         candidates = links.stream().map(link -> new Candidate(link, nowNs)).toList();
+    }
+
+    /**
+     * Sends {@code request} without a probe to the replica that has just answered {@code previous}. The others are probed only
+     * if it is slow, because a status of hundreds of sessions costs more than a page of a query.
+     */
+    PrimaryCall(PrimaryCall previous, AdminRequest request, long nowNs) {
+        this(previous.candidates.stream().map(candidate -> candidate.link).toList(), request, nowNs + NEXT_PAGE_PROBE_DELAY_NS);
+        candidates.stream().filter(candidate -> candidate.link == previous.answeringLink).forEach(Candidate::sendRequest);
     }
 
     @Override
@@ -100,16 +111,21 @@ final class PrimaryCall implements Call {
                 lastFailure = reply;
             } else {
                 finalReply = reply;
+                answeringLink = link;
             }
         }
 
         private void onRole(ReplicaStatus.Role role) {
             lastFailure = AdminReply.ofUnknownOutcome("role is " + role);
             if (role == ReplicaStatus.Role.PRIMARY) {
-                link.send(request);
-                isProbing = false;
-                wasSent = true;
+                sendRequest();
             }
+        }
+
+        private void sendRequest() {
+            link.send(request);
+            isProbing = false;
+            wasSent = true;
         }
     }
 }

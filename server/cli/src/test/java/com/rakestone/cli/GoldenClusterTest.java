@@ -109,11 +109,18 @@ class GoldenClusterTest {
 
     private void assertAnswers(JsonNode answersByCommand) {
         answersByCommand.forEachEntry((command, expected) -> {
+            assertAnswer(command, expected);
+            if (command.startsWith("order explain")) {
+                assertAnswer(command + " --index-dir {directory}/index", expected);
+            }
+        });
+    }
+
+    private void assertAnswer(String command, JsonNode expected) {
             CommandRun run = runCommand(command + " --json");
             assertThat(run.output()).as("output of %s", run).isNotEmpty();
             String objects = run.output().replace("}\n{", "},{");
             assertFields(AdminJson.MAPPER.readTree("[" + objects + "]"), expected, command + " ");
-        });
     }
 
     private CommandRun runCommand(String command) {

@@ -1,5 +1,8 @@
 package com.rakestone.cli;
 
+import com.rakestone.admin.AdminJson;
+import java.util.stream.Stream;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -25,6 +28,9 @@ class MonitoringTest extends ClusterTestBase {
     /** A scrape of a trading primary. After a takeover, a scrape can return a sample cached from before it. */
     private String metrics;
 
+    /** A later scrape of it, with the view key. */
+    private String accountMetrics;
+
     @Override
     ClusterBuilder configureCluster(ClusterBuilder builder) {
         return builder.layout(Layout.PER_ACCOUNT).groupCount(2).venueNames(List.of("ALPHA"));
@@ -48,6 +54,12 @@ class MonitoringTest extends ClusterTestBase {
                                 && body.contains("scope_limit_use_max_ratio{")
                                 && !findMatches("rakestone_session_trading\\S+ 1", body)
                                         .isEmpty());
+        accountMetrics = await().atMost(TIMEOUT)
+                .until(
+                        () -> sendGet(getPrimaryUrl() + "/metrics", "Authorization", "Bearer " + readKey("view"))
+                                .body(),
+                        body -> Stream.of("account_notional{", "strategy_open_orders{", "type=\"DENIED\"} 1.0", "capacity_margin_ratio{")
+                                .allMatch(body::contains));
     }
 
     @BeforeEach
@@ -64,7 +76,7 @@ class MonitoringTest extends ClusterTestBase {
     @Test
     void metricsShowOrdersControlsAndTakeover() {
         // .ci/check-deploy passes this file to promtool.
-        TextFiles.write(Path.of("target/metrics.txt"), metrics);
+        TextFiles.write(Path.of("target/metrics.txt"), accountMetrics);
 
         assertThat(metrics.replaceAll(",replica=\"\\d\"", "").replace('"', '\''))
                 .contains(
@@ -92,6 +104,65 @@ class MonitoringTest extends ClusterTestBase {
                 .containsAll(findMatches("rakestone_(?!shared_limit|certificate_expiry)\\w+", rules));
         assertThat(findMatches("(?<=# )Rakestone\\w+", TextFiles.read(Path.of("../../docs/operating/runbooks.md"))))
                 .containsExactlyInAnyOrderElementsOf(findMatches("(?<=alert: )\\w+", rules));
+    }
+
+    @Test
+    void dashboardUsesExportedMetrics() {
+        Path dashboard = Path.of("../../deploy/grafana/dashboard.json");
+        List<String> names = findMatches("rakestone_\\w+", AdminJson.MAPPER.readTree(dashboard).toString());
+
+        assertThat(names).hasSizeGreaterThan(20);
+        assertThat(findMatches("(?m)^rakestone_\\w+", metrics + accountMetrics)).containsAll(names);
+    }
+
+    @Test
+    void metricsNameStrategiesAndWithTheViewKeyAccounts() {
+        assertThat(metrics).doesNotContain("rakestone_account_");
+        assertThat(accountMetrics.replaceAll(",replica=\"\\d\"", "").replace('"', '\''))
+                .contains(
+                        "rakestone_account_limit_use_ratio{account='ACCOUNT1',group='1',limit='gross_notional'} 2.0",
+                        "rakestone_account_notional{account='ACCOUNT1',group='1',kind='working'} 950.0",
+                        "rakestone_strategy_open_orders{group='1',strategy='1'} 1.0",
+                        "rakestone_strategy_events_total{group='1',strategy='3',type='DENIED'} 1.0");
+        assertThat(sendGet(getUrl(0) + "/metrics", "Authorization", "Bearer text").statusCode()).isEqualTo(401);
+    }
+
+    @Test
+    void pageSumsManySessionsByVenueAndListsThoseThatAreDownFirst() {
+        try (Browser browser = new Browser()) {
+            browser.openPage(getUrl(0));
+            browser.awaitText(".group-1 .sessions", "ALPHA");
+            browser.evaluateScript("""
+                    (() => {
+                      const parseBody = Response.prototype.json;
+                      Response.prototype.json = async function () {
+                        const view = await parseBody.call(this);
+                        const { trading } = view.groups[0];
+                        if (trading) {
+                          trading.sessions = Array.from({ length: 512 }, (_, index) => ({
+                            ...trading.sessions[0],
+                            session_id: index + 1,
+                            venue: index % 16 ? `VENUE${index % 16}` : "<img src=x>",
+                            state: index === 400 ? "DOWN" : "UP",
+                          }));
+                        }
+                        return view;
+                      };
+                      return true;
+                    })()""");
+
+            browser.awaitText(".group-1 .sessions", "<img src=x>\\s+1 DOWN 31 UP");
+            await().atMost(TIMEOUT)
+                    .until(() -> browser.evaluateScript("document.querySelectorAll('.group-1 .sessions tr').length")
+                            .equals("17"));
+            await().atMost(TIMEOUT)
+                    .until(() -> browser.evaluateScript(
+                                    "(document.querySelector('.group-1 .sessions details') ?? {}).open = true;"
+                                            + "document.querySelectorAll('.group-1 .sessions details tr').length")
+                            .equals("513"));
+            browser.awaitText(".group-1 .sessions details tr:nth-child(2)", "^401\\s.*DOWN");
+            assertThat(browser.evaluateScript("document.images.length")).isEqualTo("0");
+        }
     }
 
     @Test

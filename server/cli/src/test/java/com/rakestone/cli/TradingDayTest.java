@@ -120,7 +120,17 @@ class TradingDayTest extends ClusterTestBase {
                 .expectOutput("KILL_SWITCH", "by risk-desk (key risk:ADMIN_RISK:2:1): runaway");
         run("order explain --strategy 1 --id 99").expectErrorLine(ExitCodes.REFUSED, "no request of strategy 1");
 
+        String index = "--index-dir=" + directory.resolve("index");
+        run("order explain --strategy 2 --id 1 --no-update", day, index).expectErrorLine(ExitCodes.BAD_INPUT, "index");
+        run("audit index", day, index).expectDone();
+        run("order explain --strategy 2 --id 1 --no-update", day, index)
+                .expectOutput("KILL_SWITCH", "by risk-desk (key risk:ADMIN_RISK:2:1): runaway");
+
         Path export = directory.resolve("audit.csv");
+        run("audit export --account ACCOUNT2 --from 2000-01-01T00:00:00Z", day, index, "--output=" + export).expectDone();
+        assertThat(TextFiles.read(export)).contains("KILL_SWITCH").doesNotContain("POSITION_LIMIT");
+        run("audit export --from 2000-01-01T00:00:00Z --to 2000-01-01T00:00:00Z", "--output=" + export)
+                .expectErrorLine(ExitCodes.BAD_INPUT, "must be before --to");
         run("audit export", day, "--output=" + export).expectDone();
         run("audit export --day 2000-01-01", "--output=" + export)
                 .expectErrorLine(ExitCodes.BAD_INPUT, "no trading day");

@@ -218,6 +218,7 @@ public final class Gateway implements AutoCloseable {
                 identity.replicaId(),
                 () -> statusCollector.collectSample(commitLatency, adminAgent::findBootstrapFailure),
                 statusCollector::collectExposures,
+                statusCollector::collectActivity,
                 adminAgent.getAuthorizer()::isViewKey,
                 identity.secret()::derivePseudonym,
                 sampleTimeout,

@@ -1,5 +1,7 @@
 package com.rakestone.gateway;
 
+import com.rakestone.bench.activity.Activity;
+
 import com.rakestone.admin.status.BuildInfo;
 import com.rakestone.admin.status.JournalStatus;
 import com.rakestone.admin.status.ReplicaStatus;
@@ -70,6 +72,13 @@ record StatusCollector(
                                 storage.getFreeDiskBytes(),
                                 storage.isDiskSpaceLow()),
                         channels.engine().tasks);
+    }
+
+    CompletableFuture<Activity> collectActivity() {
+        return CompletableFuture.supplyAsync(() -> engine.getLiveEngine().listStrategies(), channels.engine().tasks)
+                .thenCombine(
+                        venueStages.collectTraffic(),
+                        (strategies, sessions) -> new Activity(strategies, channels.events().eventCounts, sessions));
     }
 
     /** Each step of the scan is a task of its own. */

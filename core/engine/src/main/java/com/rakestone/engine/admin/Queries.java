@@ -1,5 +1,7 @@
 package com.rakestone.engine.admin;
 
+import com.rakestone.engine.api.StrategyStatus;
+
 import com.rakestone.engine.api.OrderRisk;
 import com.rakestone.engine.state.ScopeLimitTable;
 
@@ -188,6 +190,15 @@ public final class Queries {
         return state.scopeLimits
                 .streamRows()
                 .mapToObj(row -> ScopeLimitCommands.describeLimits(state, row))
+                .toList();
+    }
+
+    public List<StrategyStatus> listStrategies() {
+        StrategyTable strategies = state.strategies;
+        return strategies
+                .streamIds()
+                .mapToObj(id -> new StrategyStatus(
+                        id, strategies.isSet(id, StrategyTable.IS_LOGGED_ON), strategies.get(id, StrategyTable.OPEN_ORDER_COUNT)))
                 .toList();
     }
 

@@ -16,8 +16,6 @@ final class DropCopyPrinter {
 
     /** With {@code symbols}, an event without an order is omitted. One without a time is in every range. */
     record Filter(Set<String> symbols, long fromNs, long toNs) {
-        static final Filter ALL = new Filter(Set.of(), Long.MIN_VALUE, Long.MAX_VALUE);
-
         boolean matchesEvent(Event event) {
             String symbol = event.executedOrder != null
                     ? event.executedOrder.symbol()

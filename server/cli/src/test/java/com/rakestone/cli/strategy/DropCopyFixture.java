@@ -43,6 +43,7 @@ final class DropCopyFixture implements ClusterListener {
     final SimulatedCluster cluster;
     int tradingDay = ClusterOptions.FIRST_TRADING_DAY;
     boolean isPaused;
+    DropCopyPrinter.Filter filter = new DropCopyPrinter.Filter(Set.of(), Long.MIN_VALUE, Long.MAX_VALUE);
     DropCopyPrinter printer;
     final StringWriter errors = new StringWriter();
     final Map<Integer, Integer> keyGenerationsByStrategy = new HashMap<>();
@@ -83,7 +84,7 @@ final class DropCopyFixture implements ClusterListener {
 
     void startDropCopy() {
         stopDropCopy();
-        printer = new DropCopyPrinter(Set.of(ACCOUNT), DropCopyPrinter.Filter.ALL, new PrintWriter(output), new PrintWriter(errors));
+        printer = new DropCopyPrinter(Set.of(ACCOUNT), filter, new PrintWriter(output), new PrintWriter(errors));
         dropCopy = new DropCopy(
                 Set.of(ACCOUNT),
                 (strategyId, route) -> createClientOptions(Role.OBSERVER, strategyId, List.of(route)),

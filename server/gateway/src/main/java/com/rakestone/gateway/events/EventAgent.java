@@ -34,7 +34,7 @@ public final class EventAgent implements Agent {
 
     public EventAgent(StageChannels channels, int recordCapacity, StageWakeups wakeups) {
         queue = new OutputQueue(recordCapacity, wakeups.getWakeup(Stage.EVENTS, 0));
-        notifier = new StrategyNotifier(channels.strategies().list());
+        notifier = new StrategyNotifier(channels.strategies().list(), channels.events().eventCounts);
         dispatcher = new OutputDispatcher(channels.events(), channels.admin(), notifier);
         reader = queue.createReader(dispatcher);
         progress = channels.events().progress;

@@ -1,5 +1,7 @@
 package com.rakestone.gateway.events;
 
+import com.rakestone.gateway.metrics.StrategyEventCounts;
+
 import com.rakestone.engine.api.AcceptedLogon;
 import com.rakestone.eventstore.EventStore;
 import com.rakestone.gateway.pipeline.ChunkQueue;
@@ -23,10 +25,12 @@ import org.jspecify.annotations.Nullable;
 final class StrategyNotifier {
     private final List<StrategyChannel> channels;
     private final ChunkQueue[] queues;
+    private final StrategyEventCounts eventCounts;
     private final LogonAcceptedEncoder logonAcceptedEncoder = new LogonAcceptedEncoder();
     private long servingEpoch;
 
-    StrategyNotifier(List<StrategyChannel> channels) {
+    StrategyNotifier(List<StrategyChannel> channels, StrategyEventCounts eventCounts) {
+        this.eventCounts = eventCounts;
         this.channels = channels;
         queues = channels.stream().map(channel -> channel.notifications).toArray(ChunkQueue[]::new);
     }
@@ -60,6 +64,7 @@ final class StrategyNotifier {
     private void encodeEvent(long[] words, int offset, @Nullable VenueDetails details) {
         long header = words[offset + EventRecord.HEADER];
         int strategyId = EventRecord.getStrategyId(header);
+        eventCounts.countEvent(strategyId, EventRecord.getTypeCode(header));
         ChunkQueue queue = getQueue(strategyId);
         int frameLength = EventCodec.getFrameLength(EventRecord.getTypeCode(header))
                 + (details == null ? 0 : details.getEncodedLength());

@@ -61,6 +61,10 @@ record LimitUse(Kind kind, String symbol, long limit, double ratio) {
 
     /** Returns the accounts that are over a limit, then those that are closest to one. */
     static List<AccountExposure> selectHighest(Collection<AccountExposure> accounts) {
+        return selectHighest(accounts, MAX_LISTED_ACCOUNTS);
+    }
+
+    static List<AccountExposure> selectHighest(Collection<AccountExposure> accounts, int maxCount) {
         return accounts.stream()
                 .map(account -> new RankedAccount(
                         account,
@@ -69,7 +73,7 @@ record LimitUse(Kind kind, String symbol, long limit, double ratio) {
                 .sorted(Comparator.comparing(RankedAccount::isOverLimit)
                         .thenComparingDouble(RankedAccount::ratio)
                         .reversed())
-                .limit(MAX_LISTED_ACCOUNTS)
+                .limit(maxCount)
                 .map(RankedAccount::account)
                 .toList();
     }

@@ -1,5 +1,8 @@
 package com.rakestone.gateway.monitoring;
 
+import com.rakestone.bench.activity.Activity;
+import com.rakestone.gateway.metrics.ActivityMetrics;
+
 import com.rakestone.gateway.metrics.MetricSet;
 import com.rakestone.gateway.metrics.ProbeCollector;
 import com.rakestone.gateway.metrics.ReplicationMetrics;
@@ -38,10 +41,14 @@ final class MetricsExporter {
         ProcessMetrics.builder().register(jvmRegistry);
     }
 
-    Response exportMetrics(ReplicaView view) {
+    Response exportMetrics(ReplicaView view, Activity activity, boolean hasViewKey) {
         MetricSet metrics = new MetricSet(commonLabels);
         ReplicationMetrics.addMetrics(metrics, view.sample());
         TradingMetrics.addMetrics(metrics, view.getStatus(), options.groupId());
+        ActivityMetrics.addMetrics(metrics, activity, view.getStatus().findCurrentEngine().isPresent());
+        if (hasViewKey) {
+            view.exposures().ifPresent(report -> AccountMetrics.addMetrics(metrics, report.accounts()));
+        }
         probes.addMetrics(metrics);
         options.certificates().addMetrics(metrics);
         LimitMetrics.addMetrics(metrics, view, options.pseudonymizer());

@@ -1,5 +1,7 @@
 package com.rakestone.gateway.monitoring;
 
+import com.rakestone.bench.activity.Activity;
+
 import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.config.NodeTls;
 import com.rakestone.config.ReplicaConfiguration;
@@ -27,6 +29,7 @@ public record MonitoringOptions(
         int replicaId,
         Supplier<CompletableFuture<Sample>> sampleCollector,
         Supplier<CompletableFuture<ExposureReport>> exposureCollector,
+        Supplier<CompletableFuture<Activity>> activityCollector,
         Predicate<String> isViewKey,
         UnaryOperator<String> pseudonymizer,
         Duration sampleTimeout,

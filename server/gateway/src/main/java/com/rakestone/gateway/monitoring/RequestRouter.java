@@ -43,7 +43,8 @@ final class RequestRouter {
     /** Makes the stages load the classes of a sample and a scan before they carry orders. The executor must be running. */
     void warmUpStages() {
         var unused = sampler.requestSample()
-                .thenCompose(sample -> options.exposureCollector().get());
+                .thenCompose(sample -> options.exposureCollector().get())
+                .thenComposeAsync(report -> options.activityCollector().get(), formatter);
     }
 
     /** {@code authorization} is empty if the request has no such header. */
@@ -52,9 +53,7 @@ final class RequestRouter {
             case "/livez" -> sampler.requestSample().thenApply(sample -> Response.ofText(HTTP_OK, "live"));
             case "/readyz" -> sampler.requestSample().thenApply(sample -> describeReadiness(sample.status()));
             case "/metrics" ->
-                replicaResponses.getResult(
-                        path,
-                        () -> sampler.requestView(true).thenApplyAsync(metricsExporter::exportMetrics, formatter));
+                isAuthorized(authorization) ? exportMetrics(!authorization.isEmpty()) : completedFuture(Response.UNAUTHORIZED);
             case "/api/replica" ->
                 isAuthorized(authorization) ? describeReplica(authorization) : completedFuture(Response.UNAUTHORIZED);
             case "/api/status" ->
@@ -91,6 +90,15 @@ final class RequestRouter {
         return authorization.isEmpty()
                 || (authorization.startsWith(BEARER_PREFIX)
                         && options.isViewKey().test(authorization.substring(BEARER_PREFIX.length())));
+    }
+
+    private CompletableFuture<Response> exportMetrics(boolean hasViewKey) {
+        return replicaResponses.getResult(
+                hasViewKey ? "restricted metrics" : "public metrics",
+                () -> sampler.requestView(true)
+                        .thenCompose(view -> options.activityCollector()
+                                .get()
+                                .thenApplyAsync(activity -> metricsExporter.exportMetrics(view, activity, hasViewKey), formatter)));
     }
 
     private CompletableFuture<Response> describeReplica(String authorization) {

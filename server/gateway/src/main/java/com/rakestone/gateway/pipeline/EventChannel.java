@@ -1,10 +1,13 @@
 package com.rakestone.gateway.pipeline;
 
+import com.rakestone.gateway.metrics.StrategyEventCounts;
+
 import com.rakestone.engine.api.ReferenceSnapshot;
 
 /** The state that the event stage publishes. */
 public final class EventChannel {
     public final ProgressFlag progress = new ProgressFlag();
+    public final StrategyEventCounts eventCounts = new StrategyEventCounts();
 
     /**
      * As {@link EngineChannel#servingEpoch}, but set after the {@link #referenceData} of every earlier entry. With older

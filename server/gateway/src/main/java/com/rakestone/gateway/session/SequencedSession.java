@@ -70,6 +70,7 @@ public final class SequencedSession {
     public void poll(boolean isVenueClosed, long nowNs) {
         if (isServing() && journal.hasCapacity() && timer.pollTick(nowNs)) {
             updateReadMonitor();
+            journal.traffic.requestSample(nowNs);
             // A paused input already has the messages of the latest request.
             if (stream != null && hasCapacity() && resendRequests.pollTimeout()) {
                 reportRefusal();
@@ -246,6 +247,11 @@ public final class SequencedSession {
         } else if (message.hasRequest()) {
             journal.appendWithheldRequest(RequestRecord.getNumber(message.getWords(), message.getOffset()));
         }
+        if (journal.traffic.isSampleDue() && message.getType() == OutboundMessage.Type.NEW_ORDER && !message.isPossibleDuplicate()) {
+            journal.traffic.startSample(
+                    RequestRecord.getStrategyId(message.getWords(), message.getOffset()),
+                    RequestRecord.getClientOrderId(message.getWords(), message.getOffset()));
+        }
         resendRequests.observeOutput(message);
         stream.consumeMessage();
     }
@@ -263,6 +269,7 @@ public final class SequencedSession {
     /** Takes every message of the connection in arrival order, whatever its number. */
     public void appendMessage(InboundMessage message) {
         readMonitor.observeMessage(message);
+        journal.traffic.recordMessage(message);
         if (stream != null) {
             if (message.type == InboundType.LOGON && !message.isPossibleDuplicate) {
                 // A later Logon restarts the numbers. Unless it has number 1, only the state machine knows the next.

@@ -1,5 +1,7 @@
 package com.rakestone.gateway.session;
 
+import com.rakestone.gateway.metrics.SessionTraffic;
+
 import com.rakestone.engine.api.ReferenceSnapshot;
 import com.rakestone.gateway.pipeline.ChunkQueue;
 import com.rakestone.protocol.AnswerRunWriter;
@@ -21,6 +23,8 @@ import org.agrona.sbe.MessageEncoderFlyweight;
  * that state only by appending entries, which are journaled in the order of the calls.
  */
 public final class SessionJournal {
+    final SessionTraffic traffic;
+
     private final int sessionId;
     private final ChunkQueue entries;
     private final long maxUnappliedReports;
@@ -45,6 +49,7 @@ public final class SessionJournal {
         this.engineWakeup = engineWakeup;
         this.channel = channel;
         this.logonNumbers = logonNumbers;
+        traffic = new SessionTraffic(context.transport().clock());
         entries = context.entries();
         maxUnappliedReports = context.maxUnappliedReports();
         fencingModel = protocol.fencingModel();
@@ -112,6 +117,7 @@ public final class SessionJournal {
 
     /** Appends a report that is not an execution. */
     public void appendOrderReport(VenueReport report) {
+        traffic.recordReport(report.getType());
         appendToRun(report);
     }
 
@@ -206,6 +212,7 @@ public final class SessionJournal {
     }
 
     void closeOutboundStream() {
+        traffic.discardSample();
         channel.outboundStream = null;
     }
 

@@ -1,5 +1,7 @@
 package com.rakestone.gateway.session;
 
+import com.rakestone.gateway.metrics.SessionTraffic;
+
 import com.rakestone.admin.status.SessionStatus;
 import com.rakestone.protocol.sbe.SessionDownEntryEncoder;
 import com.rakestone.transport.IntervalTimer;
@@ -89,6 +91,10 @@ final class VenueSession implements AutoCloseable {
     SessionStatus getStatus() {
         boolean isSending = adapter.isReachable() && isReady();
         return new SessionStatus(endpoint.sessionId(), endpoint.venueName(), adapter.isReachable(), isSending);
+    }
+
+    SessionTraffic.Totals copyTraffic() {
+        return journal.traffic.copyTotals(endpoint.sessionId(), endpoint.venueName());
     }
 
     @Override

@@ -1,5 +1,7 @@
 package com.rakestone.gateway.session;
 
+import com.rakestone.gateway.metrics.SessionTraffic;
+
 import com.rakestone.admin.status.SessionStatus;
 import com.rakestone.gateway.pipeline.SignalSet;
 import com.rakestone.gateway.pipeline.StageChannels;
@@ -127,6 +129,10 @@ public final class VenueStage implements Agent, AutoCloseable {
         // An earlier task of this duty cycle may have reconciled the last session.
         pollTakeover();
         return listSessions().stream().map(VenueSession::getStatus).toList();
+    }
+
+    List<SessionTraffic.Totals> copyTraffic() {
+        return listSessions().stream().map(VenueSession::copyTraffic).toList();
     }
 
     /** {@code epoch} is 0, and {@code measurement} null, on a standby. */

@@ -1,5 +1,9 @@
 package com.rakestone.gateway.session;
 
+import com.rakestone.gateway.metrics.SessionTraffic;
+import java.util.function.Function;
+import java.util.function.ToIntFunction;
+
 import com.rakestone.admin.status.SessionStatus;
 import com.rakestone.admin.status.TakeoverReport;
 import com.rakestone.gateway.pipeline.SignalSet;
@@ -51,13 +55,22 @@ public final class VenueStages implements AutoCloseable {
 
     /** Returns the sessions in the order of their IDs, once every stage has answered. */
     public CompletableFuture<List<SessionStatus>> collectStatuses() {
-        List<CompletableFuture<List<SessionStatus>>> parts = stages.stream()
-                .map(stage -> CompletableFuture.supplyAsync(stage::pollStatuses, stage.channel.tasks))
+        return collectRows(VenueStage::pollStatuses, SessionStatus::sessionId);
+    }
+
+    /** As {@link #collectStatuses}. */
+    public CompletableFuture<List<SessionTraffic.Totals>> collectTraffic() {
+        return collectRows(VenueStage::copyTraffic, SessionTraffic.Totals::sessionId);
+    }
+
+    private <T> CompletableFuture<List<T>> collectRows(Function<VenueStage, List<T>> reader, ToIntFunction<T> sessionId) {
+        List<CompletableFuture<List<T>>> parts = stages.stream()
+                .map(stage -> CompletableFuture.supplyAsync(() -> reader.apply(stage), stage.channel.tasks))
                 .toList();
         return CompletableFuture.allOf(parts.toArray(CompletableFuture<?>[]::new))
                 .thenApply(unused -> parts.stream()
                         .flatMap(part -> part.join().stream())
-                        .sorted(Comparator.comparingInt(SessionStatus::sessionId))
+                        .sorted(Comparator.comparingInt(sessionId))
                         .toList());
     }
 

@@ -75,5 +75,7 @@ getElement("cluster-description").textContent =
   `${cluster.layout.replace("_", "-")} layout · ${cluster.durability} durability`.toLowerCase();
 getElement("key-form").addEventListener("submit", submitKeyForm);
 getElement("lock-button").addEventListener("click", () => setViewKey("", ""));
+// The event does not bubble. A list of sessions has rows only while it is open.
+getElement("groups").addEventListener("toggle", renderPage, { capture: true });
 poller.startPolling();
 setInterval(renderPage, RENDER_INTERVAL_MS);

@@ -22,6 +22,7 @@ const NOTIONAL_SCALE = 10_000;
 const NO_LIMIT = 2 ** 63;
 const WARNING_RATIO = 0.8;
 const MAX_EXPANDED_PROBLEM_COUNT = 6;
+const MAX_EXPANDED_SESSION_COUNT = 8;
 const UNKNOWN_STATE_TEXT = "Unknown: no replica that answers has the group's current state.";
 const LIMIT_HEADINGS = {
   OPEN_NOTIONAL: "Open notional",
@@ -78,11 +79,8 @@ function createReplicaTable(group, cluster) {
   return createTable(["ID", "Address", "Role", "#Epoch", "#Applied index", "#Lag", "#Free disk"], rows);
 }
 
-function createSessionTable(group) {
-  if (!group.trading) {
-    return createNote(UNKNOWN_STATE_TEXT);
-  }
-  const rows = group.trading.sessions.map((session) => ({
+function createSessionTable(group, sessions) {
+  const rows = sessions.map((session) => ({
     key: session.session_id,
     cells: [
       session.session_id,
@@ -94,6 +92,32 @@ function createSessionTable(group) {
     ],
   }));
   return createTable(["ID", "Venue", "State", "#Connected", "#Unanswered", "#Reports"], rows);
+}
+
+function createVenueTable(sessions) {
+  const rows = [...new Set(sessions.map((session) => session.venue))].map((venue) => {
+    const members = sessions.filter((session) => session.venue === venue);
+    const states = [...new Set(members.map((session) => session.state))].sort().map((state) => {
+      const count = members.filter((session) => session.state === state).length;
+      return setKey(createElement("span", "", `${count} `, createBadge(state), " "), state);
+    });
+    const sumField = (name) => formatInteger(members.reduce((sum, session) => sum + session[name], 0));
+    return { key: venue, cells: [venue, createElement("div", "", ...states), sumField("unanswered_count"), sumField("report_count")] };
+  });
+  return createTable(["Venue", "Sessions", "#Unanswered", "#Reports"], rows);
+}
+
+/** Many sessions are summed by venue. Their rows are built only while the list is open, and those that are not up come first. */
+function createSessionViews(group) {
+  const sessions = group.trading?.sessions;
+  if (!sessions || sessions.length <= MAX_EXPANDED_SESSION_COUNT) {
+    return [sessions ? createSessionTable(group, sessions) : createNote(UNKNOWN_STATE_TEXT)];
+  }
+  const id = `group-${group.group_id}-sessions`;
+  const ranked = [...sessions].sort((first, second) => (first.state === "UP") - (second.state === "UP"));
+  const list = document.getElementById(id)?.open ? [createElement("div", "scrolling", createSessionTable(group, ranked))] : [];
+  const details = createElement("details", "", createElement("summary", "", `All ${sessions.length} sessions`), ...list);
+  return [createVenueTable(sessions), Object.assign(details, { id })];
 }
 
 function createMeter({ ratio, symbol }) {
@@ -211,7 +235,7 @@ export function renderGroup(group, history, { cluster, hasViewKey }) {
     createPanel("rates", "Rate per second", createChartContainer(`${id}-rates`)),
     createPanel("latency", "Commit latency", createChartContainer(`${id}-latency`)),
     createPanel("replicas", "Replicas", createReplicaTable(group, cluster)),
-    createPanel("sessions", "Venue sessions", createSessionTable(group)),
+    createPanel("sessions", "Venue sessions", ...createSessionViews(group)),
     createPanel("limits", "Limit use", ...createLimitTable(group, hasViewKey)),
     createPanel("halts", "Halts", createHaltTable(group.trading, hasViewKey)),
     createPanel("takeovers", "Recent takeovers", createTakeoverTable(history.takeovers)),

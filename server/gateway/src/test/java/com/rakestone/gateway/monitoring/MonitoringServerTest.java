@@ -72,6 +72,7 @@ class MonitoringServerTest {
                 0,
                 () -> sample,
                 CompletableFuture::new,
+                CompletableFuture::new,
                 "key"::equals,
                 name -> name,
                 Duration.ofSeconds(1),
