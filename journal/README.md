@@ -125,6 +125,7 @@ Each entry gives the problem, the options with their measurements, and what fail
 - [An HTTP server that clients cannot block](http-server.md)
 - [Large commands in bounded steps](bulk-commands.md)
 - [Audit by replay](audit-replay.md)
+- [Commands at 50 million requests](command-speed.md)
 - [Revoking keys](key-revocation.md)
 - [Issuing and rotating certificates](certificates.md)
 - [TLS on every link](tls.md)

@@ -76,8 +76,20 @@ public record ClientOptions(
             TlsClient tls,
             boolean observesOrders,
             boolean isYielding) {
-        this(credential, routes, resumePoints, isObserver, isManual, cancelOnDisconnectGracePeriod, maxPendingRequests,
-                bufferCapacity, cache, tls, observesOrders, isYielding, 0);
+        this(
+                credential,
+                routes,
+                resumePoints,
+                isObserver,
+                isManual,
+                cancelOnDisconnectGracePeriod,
+                maxPendingRequests,
+                bufferCapacity,
+                cache,
+                tls,
+                observesOrders,
+                isYielding,
+                0);
     }
 
     /** Creates options whose key alone decides whether an observer's events have their orders. */
@@ -285,7 +297,7 @@ public record ClientOptions(
                     tls,
                     observesOrders,
                     isYielding,
- selectedOrderId);
+                    selectedOrderId);
         }
     }
 }

@@ -287,7 +287,9 @@ final class GroupSession implements AutoCloseable {
                     && cache != null
                     && primary.getConnection().getProtocolVersion() < EventCodec.NAMED_EXECUTION_VERSION) {
                 terminateSession(TerminationReason.UNSUPPORTED_VERSION, "a cache needs a gateway of release 0.3.0");
-            } else if (primary != null && identity.hasSelectedOrder() && primary.getConnection().getProtocolVersion() < ORDER_SELECTION_VERSION) {
+            } else if (primary != null
+                    && identity.hasSelectedOrder()
+                    && primary.getConnection().getProtocolVersion() < ORDER_SELECTION_VERSION) {
                 terminateSession(TerminationReason.UNSUPPORTED_VERSION, "selectOrder needs a gateway of release 0.5.0");
             } else if (primary != null && identity.offerLogon(primary.getConnection(), primary.getPrimaryEpoch())) {
                 state = State.LOGGING_ON;

@@ -14,8 +14,8 @@ import com.rakestone.protocol.sbe.JournalGenerationDecoder;
 import com.rakestone.protocol.sbe.LimitsNoticeDecoder;
 import com.rakestone.protocol.sbe.LogonAcceptedDecoder;
 import com.rakestone.protocol.sbe.LogoutDecoder;
-import com.rakestone.protocol.sbe.OrderSearchStatusDecoder;
 import com.rakestone.protocol.sbe.NamedAckEventDecoder;
+import com.rakestone.protocol.sbe.OrderSearchStatusDecoder;
 import com.rakestone.protocol.sbe.PermissionNoticeDecoder;
 import com.rakestone.protocol.sbe.RemovedGroupNoticeDecoder;
 import com.rakestone.protocol.sbe.RiskStatusEndDecoder;
@@ -122,7 +122,8 @@ final class InboundFrame implements FrameHandler {
             case ImagePositionDecoder.TEMPLATE_ID -> wrapBody(imagePosition, buffer, offset, Kind.IMAGE_POSITION);
             case HaltNoticeDecoder.TEMPLATE_ID -> wrapBody(haltNotice, buffer, offset, Kind.HALT_NOTICE);
             case SymbolRulesDecoder.TEMPLATE_ID -> wrapSymbolRules(buffer, offset);
-            case OrderSearchStatusDecoder.TEMPLATE_ID -> wrapBody(searchStatus, buffer, offset, Kind.ORDER_SEARCH_STATUS);
+            case OrderSearchStatusDecoder.TEMPLATE_ID ->
+                wrapBody(searchStatus, buffer, offset, Kind.ORDER_SEARCH_STATUS);
             case LimitsNoticeDecoder.TEMPLATE_ID -> wrapLimitsNotice(buffer, offset);
             case ScopeLimitNoticeDecoder.TEMPLATE_ID ->
                 wrapBody(scopeLimitNotice, buffer, offset, Kind.SCOPE_LIMIT_NOTICE);

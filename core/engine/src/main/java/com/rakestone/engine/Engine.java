@@ -1,9 +1,5 @@
 package com.rakestone.engine;
 
-import com.rakestone.engine.api.StrategyStatus;
-
-import com.rakestone.engine.api.OrderRisk;
-
 import com.rakestone.engine.admin.AccountPage;
 import com.rakestone.engine.admin.ExposureScan;
 import com.rakestone.engine.admin.ListQueries;
@@ -19,9 +15,11 @@ import com.rakestone.engine.api.EngineSummary;
 import com.rakestone.engine.api.ImageSource;
 import com.rakestone.engine.api.LimitValues;
 import com.rakestone.engine.api.LookupQueue;
+import com.rakestone.engine.api.OrderRisk;
 import com.rakestone.engine.api.OutboundQueue;
 import com.rakestone.engine.api.ReferenceSnapshot;
 import com.rakestone.engine.api.ResultData;
+import com.rakestone.engine.api.StrategyStatus;
 import com.rakestone.engine.api.Topology;
 import com.rakestone.engine.api.VenueQueue;
 import com.rakestone.engine.fix.FixLayer;

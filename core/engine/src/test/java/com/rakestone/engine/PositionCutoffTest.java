@@ -12,6 +12,7 @@ import com.rakestone.engine.api.ImportOutcome.Status;
 import com.rakestone.engine.api.ResultData;
 import com.rakestone.engine.state.CutoffTable;
 import com.rakestone.engine.state.LateExecutionTable;
+import com.rakestone.protocol.OrderInstructions;
 import com.rakestone.protocol.Scale;
 import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.reference.OpeningPosition;
@@ -251,20 +252,23 @@ class PositionCutoffTest {
         IntStream.rangeClosed(71, 74).forEach(executionId -> bustFill(executionId, 30));
         openDay(FIRST_DAY + 1);
         Scale scale = new Scale(4, 3);
-        fixture.applyCommand(new Command.ApplySymbols(List.of(
-                new SymbolDefinition("XYZ", 20, 1, 1, 5000).withTerms(new SymbolTerms(scale, false, 0, List.of())))));
+        fixture.applyCommand(new Command.ApplySymbols(
+                List.of(new SymbolDefinition("XYZ", 20, 1, 1, 5000).withTerms(SymbolTerms.ofScale(scale)))));
+        fixture.applyFrame(EngineFixture.encodeOrder(
+                fixture.prepareOrder(TestOrder.buy(2, 150, 20)), OrderInstructions.NONE.withScale(scale)));
+        venue.takeRequests();
+        venue.link.receive(InboundType.ACCEPTED, 2);
         closeDay();
         loadPosition(0, 40, true);
 
-        venue.link.receive(InboundType.FILLED, 1, venue.setTerms(75, 0, 1500).andThen(message -> {
-            message.tradingDay = FIRST_DAY;
+        venue.link.receive(InboundType.FILLED, 2, venue.setTerms(75, 0, 150).andThen(message -> {
             message.scaleCode = scale.getCode();
             message.transactTimeNs = toTimeNs(35);
         }));
 
         assertThat(fixture.engine.getSummary().alarms())
                 .extracting(Alarm::detail)
-                .anyMatch(text -> text.contains("precedes the cutoff") && text.endsWith("in XYZ by 1.5"));
+                .anyMatch(text -> text.contains("precedes the cutoff") && text.endsWith("in XYZ by 0.15"));
     }
 
     @Test

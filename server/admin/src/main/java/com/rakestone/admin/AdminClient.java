@@ -177,18 +177,25 @@ public final class AdminClient implements AutoCloseable {
         awaitCalls(List.copyOf(calls.values()), timeout);
         return calls.entrySet().stream()
                 .map(call -> fetchRemainingPages(
-                        call.getKey(), call.getValue(), Objects.requireNonNull(requestsByGroupId.get(call.getKey())), timeout))
+                        call.getKey(),
+                        call.getValue(),
+                        Objects.requireNonNull(requestsByGroupId.get(call.getKey())),
+                        timeout))
                 .toList();
     }
 
-    private GroupResult fetchRemainingPages(int groupId, PrimaryCall firstCall, AdminRequest request, Duration timeout) {
+    private GroupResult fetchRemainingPages(
+            int groupId, PrimaryCall firstCall, AdminRequest request, Duration timeout) {
         List<ResultData> pages = new ArrayList<>();
         PrimaryCall call = firstCall;
         GroupResult result = GroupResult.fromReply(groupId, call.getReply());
         while (result.data() instanceof ResultData.Page page && request instanceof AdminRequest.Execute query) {
             pages.add(page.rows());
             Command nextPage = new Command.QueryPage(query.command(), page.nextCursor());
-            call = new PrimaryCall(call, new AdminRequest.Execute(createOrigin(), nextPage), context.clock().nanoTime());
+            call = new PrimaryCall(
+                    call,
+                    new AdminRequest.Execute(createOrigin(), nextPage),
+                    context.clock().nanoTime());
             awaitCalls(List.of(call), timeout);
             result = GroupResult.fromReply(groupId, call.getReply());
         }

@@ -32,8 +32,13 @@ final class PrimaryCall implements Call {
      * if it is slow, because a status of hundreds of sessions costs more than a page of a query.
      */
     PrimaryCall(PrimaryCall previous, AdminRequest request, long nowNs) {
-        this(previous.candidates.stream().map(candidate -> candidate.link).toList(), request, nowNs + NEXT_PAGE_PROBE_DELAY_NS);
-        candidates.stream().filter(candidate -> candidate.link == previous.answeringLink).forEach(Candidate::sendRequest);
+        this(
+                previous.candidates.stream().map(candidate -> candidate.link).toList(),
+                request,
+                nowNs + NEXT_PAGE_PROBE_DELAY_NS);
+        candidates.stream()
+                .filter(candidate -> candidate.link == previous.answeringLink)
+                .forEach(Candidate::sendRequest);
     }
 
     @Override

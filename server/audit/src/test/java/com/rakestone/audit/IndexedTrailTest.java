@@ -1,5 +1,9 @@
 package com.rakestone.audit;
 
+import static com.rakestone.audit.JournalScript.FIRST_DAY;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import com.rakestone.audit.replay.GroupJournal;
 import com.rakestone.audit.replay.ReplayOptions;
 import com.rakestone.audit.replay.ReplicaJournal;
@@ -29,10 +33,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-import static com.rakestone.audit.JournalScript.FIRST_DAY;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
 /** An index must give the answers of a replay. */
 class IndexedTrailTest {
     private static final int PART_RECORD_COUNT = 200;
@@ -47,7 +47,8 @@ class IndexedTrailTest {
         journal.activateVersion(Versions.V5);
         venue.tradeOrderChain();
         assertEqualExports(TradingDays.ALL, TrailFilter.ALL);
-        tradeFurtherOrders();
+        LongStream.range(10, 110).forEach(id -> journal.addNewOrder(id, 201));
+        venue.submitAcceptedOrder(200, 1);
         assertEqualExports(TradingDays.ALL, TrailFilter.ALL);
         assertEqualExports(FIRST_DAY, TrailFilter.ALL);
         venue.startNextDay();
@@ -175,7 +176,8 @@ class IndexedTrailTest {
     private String assertEqualExports(int day, TrailFilter filter) {
         String expected = JournalScript.exportTrails(
                 ReplayedTrail.ofJournals(journal.writeJournal(), JournalScript.createOptions(day, null)), filter);
-        assertThat(JournalScript.exportTrails(List.of(openIndex(day, true)), filter)).isEqualTo(expected);
+        assertThat(JournalScript.exportTrails(List.of(openIndex(day, true)), filter))
+                .isEqualTo(expected);
         return expected;
     }
 

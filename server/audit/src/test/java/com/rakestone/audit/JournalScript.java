@@ -1,16 +1,15 @@
 package com.rakestone.audit;
 
-import com.rakestone.audit.trail.OrderHistory;
-import com.rakestone.audit.trail.ReplayedTrail;
-import com.rakestone.audit.trail.Trail;
-import com.rakestone.audit.trail.TrailFilter;
-
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import com.rakestone.audit.replay.GroupJournal;
 import com.rakestone.audit.replay.ReplayOptions;
 import com.rakestone.audit.replay.ReplicaJournal;
+import com.rakestone.audit.trail.OrderHistory;
+import com.rakestone.audit.trail.ReplayedTrail;
+import com.rakestone.audit.trail.Trail;
 import com.rakestone.audit.trail.TrailExport;
+import com.rakestone.audit.trail.TrailFilter;
 import com.rakestone.config.csv.CsvWriter;
 import com.rakestone.engine.CommandEncoder;
 import com.rakestone.engine.api.Capacities;
@@ -236,7 +235,8 @@ final class JournalScript {
     }
 
     List<OrderHistory> findHistories(int day, @Nullable Disk checkpointDisk, long clientOrderId) {
-        return new ReplayedTrail(writeJournal().get(0), createOptions(day, checkpointDisk)).findHistories(1, clientOrderId);
+        return new ReplayedTrail(writeJournal().get(0), createOptions(day, checkpointDisk))
+                .findHistories(1, clientOrderId);
     }
 
     static String exportTrails(List<Trail> trails, TrailFilter filter) {

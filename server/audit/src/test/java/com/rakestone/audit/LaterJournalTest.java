@@ -1,14 +1,13 @@
 package com.rakestone.audit;
 
-import com.rakestone.audit.trail.ReplayedTrail;
-import com.rakestone.audit.trail.TrailFilter;
-
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.rakestone.audit.replay.GroupJournal;
 import com.rakestone.audit.replay.ReplayOptions;
+import com.rakestone.audit.trail.ReplayedTrail;
 import com.rakestone.audit.trail.TrailExport;
+import com.rakestone.audit.trail.TrailFilter;
 import com.rakestone.config.csv.CsvWriter;
 import com.rakestone.eventstore.EventStoreOptions;
 import com.rakestone.storage.memory.MemoryDisk;
@@ -34,7 +33,8 @@ class LaterJournalTest implements ReplayOptions.ProgressListener {
         try (CsvWriter csv = new CsvWriter(new StringWriter(), TrailExport.COLUMNS)) {
             ReplayOptions options =
                     new ReplayOptions(tradingDay, new MemoryDisk(), null, EventStoreOptions.small(), this);
-            TrailExport.writeRows(ReplayedTrail.ofJournals(new JournalScript().writeJournal(), options), TrailFilter.ALL, csv);
+            TrailExport.writeRows(
+                    ReplayedTrail.ofJournals(new JournalScript().writeJournal(), options), TrailFilter.ALL, csv);
         }
     }
 }

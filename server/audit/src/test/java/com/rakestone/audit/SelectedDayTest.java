@@ -6,7 +6,6 @@ import com.rakestone.audit.reconcile.Break;
 import com.rakestone.audit.reconcile.Break.Kind;
 import com.rakestone.audit.reconcile.Reconciliation;
 import com.rakestone.audit.reconcile.SessionSummary;
-import com.rakestone.audit.trail.OrderHistory;
 import com.rakestone.engine.api.Command;
 import com.rakestone.protocol.Versions;
 import com.rakestone.storage.disk.Disk;
@@ -48,8 +47,7 @@ class SelectedDayTest {
         assertThat(journal.exportDay(TODAY, checkpoints).lines())
                 .filteredOn(row -> row.contains(",EVENT,FILLED,"))
                 .hasSize(1);
-        assertThat(journal.findHistories(TODAY, checkpoints, 1))
-                .hasSize(1);
+        assertThat(journal.findHistories(TODAY, checkpoints, 1)).hasSize(1);
         Reconciliation result = reconcileDay(TODAY);
         assertThat(result.getBreaks()).isEmpty();
         assertThat(result.getSessions()).containsExactly(new SessionSummary(1, 1, "ALPHA", 5, 6, 1, 0));

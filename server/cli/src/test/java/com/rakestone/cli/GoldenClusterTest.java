@@ -117,10 +117,10 @@ class GoldenClusterTest {
     }
 
     private void assertAnswer(String command, JsonNode expected) {
-            CommandRun run = runCommand(command + " --json");
-            assertThat(run.output()).as("output of %s", run).isNotEmpty();
-            String objects = run.output().replace("}\n{", "},{");
-            assertFields(AdminJson.MAPPER.readTree("[" + objects + "]"), expected, command + " ");
+        CommandRun run = runCommand(command + " --json");
+        assertThat(run.output()).as("output of %s", run).isNotEmpty();
+        String objects = run.output().replace("}\n{", "},{");
+        assertFields(AdminJson.MAPPER.readTree("[" + objects + "]"), expected, command + " ");
     }
 
     private CommandRun runCommand(String command) {

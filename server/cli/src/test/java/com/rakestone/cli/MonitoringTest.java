@@ -1,11 +1,9 @@
 package com.rakestone.cli;
 
-import com.rakestone.admin.AdminJson;
-import java.util.stream.Stream;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.rakestone.admin.AdminJson;
 import com.rakestone.config.ClusterBuilder;
 import com.rakestone.config.Layout;
 import com.rakestone.config.TextFiles;
@@ -16,6 +14,7 @@ import java.util.List;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -58,7 +57,11 @@ class MonitoringTest extends ClusterTestBase {
                 .until(
                         () -> sendGet(getPrimaryUrl() + "/metrics", "Authorization", "Bearer " + readKey("view"))
                                 .body(),
-                        body -> Stream.of("account_notional{", "strategy_open_orders{", "type=\"DENIED\"} 1.0", "capacity_margin_ratio{")
+                        body -> Stream.of(
+                                        "account_notional{",
+                                        "strategy_open_orders{",
+                                        "type=\"DENIED\"} 1.0",
+                                        "capacity_margin_ratio{")
                                 .allMatch(body::contains));
     }
 
@@ -109,7 +112,8 @@ class MonitoringTest extends ClusterTestBase {
     @Test
     void dashboardUsesExportedMetrics() {
         Path dashboard = Path.of("../../deploy/grafana/dashboard.json");
-        List<String> names = findMatches("rakestone_\\w+", AdminJson.MAPPER.readTree(dashboard).toString());
+        List<String> names = findMatches(
+                "rakestone_\\w+", AdminJson.MAPPER.readTree(dashboard).toString());
 
         assertThat(names).hasSizeGreaterThan(20);
         assertThat(findMatches("(?m)^rakestone_\\w+", metrics + accountMetrics)).containsAll(names);
@@ -124,7 +128,9 @@ class MonitoringTest extends ClusterTestBase {
                         "rakestone_account_notional{account='ACCOUNT1',group='1',kind='working'} 950.0",
                         "rakestone_strategy_open_orders{group='1',strategy='1'} 1.0",
                         "rakestone_strategy_events_total{group='1',strategy='3',type='DENIED'} 1.0");
-        assertThat(sendGet(getUrl(0) + "/metrics", "Authorization", "Bearer text").statusCode()).isEqualTo(401);
+        assertThat(sendGet(getUrl(0) + "/metrics", "Authorization", "Bearer text")
+                        .statusCode())
+                .isEqualTo(401);
     }
 
     @Test
@@ -152,14 +158,9 @@ class MonitoringTest extends ClusterTestBase {
                     })()""");
 
             browser.awaitText(".group-1 .sessions", "<img src=x>\\s+1 DOWN 31 UP");
-            await().atMost(TIMEOUT)
-                    .until(() -> browser.evaluateScript("document.querySelectorAll('.group-1 .sessions tr').length")
-                            .equals("17"));
-            await().atMost(TIMEOUT)
-                    .until(() -> browser.evaluateScript(
-                                    "(document.querySelector('.group-1 .sessions details') ?? {}).open = true;"
-                                            + "document.querySelectorAll('.group-1 .sessions details tr').length")
-                            .equals("513"));
+            awaitSessionRows(browser, 1 + 16);
+            browser.evaluateScript("document.querySelector('.group-1 .sessions summary').click()");
+            awaitSessionRows(browser, 1 + 16 + 1 + 512);
             browser.awaitText(".group-1 .sessions details tr:nth-child(2)", "^401\\s.*DOWN");
             assertThat(browser.evaluateScript("document.images.length")).isEqualTo("0");
         }
@@ -320,6 +321,12 @@ class MonitoringTest extends ClusterTestBase {
         browser.awaitText(".group-2 .problems", "^OUTAGE.*rakestone resume --venue ALPHA");
         assertThat(sendGet(getPrimaryUrl() + "/api/status").body()).contains("\"state\":\"HALTED\"");
         run("resume --venue ALPHA --reason test").expectDone();
+    }
+
+    private static void awaitSessionRows(Browser browser, int rowCount) {
+        await().atMost(TIMEOUT)
+                .until(() -> browser.evaluateScript("document.querySelectorAll('.group-1 .sessions tr').length")
+                        .equals(Integer.toString(rowCount)));
     }
 
     private static void checkPageFitsNarrowScreen(Browser browser) {

@@ -127,8 +127,9 @@ class TradingDayTest extends ClusterTestBase {
                 .expectOutput("KILL_SWITCH", "by risk-desk (key risk:ADMIN_RISK:2:1): runaway");
 
         Path export = directory.resolve("audit.csv");
-        run("audit export --account ACCOUNT2 --from 2000-01-01T00:00:00Z", day, index, "--output=" + export).expectDone();
-        assertThat(TextFiles.read(export)).contains("KILL_SWITCH").doesNotContain("POSITION_LIMIT");
+        run("audit export --account ACCOUNT2 --from 2000-01-01T00:00:00Z", day, index, "--output=" + export)
+                .expectDone();
+        assertThat(TextFiles.read(export)).contains("KILL_SWITCH").doesNotContain(",EVENT,ACKED,1,");
         run("audit export --from 2000-01-01T00:00:00Z --to 2000-01-01T00:00:00Z", "--output=" + export)
                 .expectErrorLine(ExitCodes.BAD_INPUT, "must be before --to");
         run("audit export", day, "--output=" + export).expectDone();

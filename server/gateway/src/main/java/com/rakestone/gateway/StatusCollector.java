@@ -1,7 +1,5 @@
 package com.rakestone.gateway;
 
-import com.rakestone.bench.activity.Activity;
-
 import com.rakestone.admin.status.BuildInfo;
 import com.rakestone.admin.status.JournalStatus;
 import com.rakestone.admin.status.ReplicaStatus;
@@ -14,6 +12,7 @@ import com.rakestone.engine.api.Capacities;
 import com.rakestone.engine.api.EngineSummary;
 import com.rakestone.engine.api.ExposureReport;
 import com.rakestone.engine.upgrade.VersionedEngine;
+import com.rakestone.gateway.metrics.Activity;
 import com.rakestone.gateway.metrics.CommitLatencyRecorder;
 import com.rakestone.gateway.metrics.Sample;
 import com.rakestone.gateway.pipeline.StageChannels;

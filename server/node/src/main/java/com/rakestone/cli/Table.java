@@ -1,17 +1,13 @@
 package com.rakestone.cli;
 
-import java.util.Arrays;
-
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
-import java.util.regex.Pattern;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /** Rows with named columns, part of a {@link Report}. */
 public final class Table {
@@ -49,14 +45,16 @@ public final class Table {
                 columns.stream().map(column -> column.toUpperCase(Locale.ROOT)).toList());
         rows.forEach(row -> lines.add(row.stream().map(Table::toSingleLine).toList()));
         int[] widths = new int[columns.size()];
-        lines.forEach(line -> Arrays.setAll(widths, index -> Math.max(widths[index], line.get(index).length())));
+        lines.forEach(line -> Arrays.setAll(
+                widths, index -> Math.max(widths[index], line.get(index).length())));
         return lines.stream().map(line -> alignCells(line, widths)).toList();
     }
 
     private static String alignCells(List<String> cells, int[] widths) {
         StringBuilder line = new StringBuilder();
         for (int index = 0; index < widths.length; index++) {
-            line.append(cells.get(index)).append(" ".repeat(widths[index] - cells.get(index).length() + COLUMN_GAP));
+            line.append(cells.get(index))
+                    .append(" ".repeat(widths[index] - cells.get(index).length() + COLUMN_GAP));
         }
         return line.toString().stripTrailing();
     }

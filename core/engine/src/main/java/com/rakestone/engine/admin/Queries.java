@@ -1,16 +1,13 @@
 package com.rakestone.engine.admin;
 
-import com.rakestone.engine.api.StrategyStatus;
-
-import com.rakestone.engine.api.OrderRisk;
-import com.rakestone.engine.state.ScopeLimitTable;
-
 import com.rakestone.engine.allocation.AllocationQueries;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.EngineSummary;
 import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.engine.api.LimitValues;
+import com.rakestone.engine.api.OrderRisk;
 import com.rakestone.engine.api.ResultData;
+import com.rakestone.engine.api.StrategyStatus;
 import com.rakestone.engine.api.Topology;
 import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.risk.CapacityAlarms;
@@ -23,6 +20,7 @@ import com.rakestone.engine.state.MovedExecutionTable;
 import com.rakestone.engine.state.PermissionTable;
 import com.rakestone.engine.state.PositionTable;
 import com.rakestone.engine.state.RouteTable;
+import com.rakestone.engine.state.ScopeLimitTable;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.state.StrategyTable;
@@ -198,7 +196,9 @@ public final class Queries {
         return strategies
                 .streamIds()
                 .mapToObj(id -> new StrategyStatus(
-                        id, strategies.isSet(id, StrategyTable.IS_LOGGED_ON), strategies.get(id, StrategyTable.OPEN_ORDER_COUNT)))
+                        id,
+                        strategies.isSet(id, StrategyTable.IS_LOGGED_ON),
+                        strategies.get(id, StrategyTable.OPEN_ORDER_COUNT)))
                 .toList();
     }
 

@@ -156,7 +156,8 @@ public final class PositionCutoffs {
                         Alarm.Kind.PREVIOUS_DAY_EXECUTION,
                         report.getType() + " with executionId " + report.executionId + " " + effect
                                 + " the position of account " + state.accounts.getName(report.accountId) + " in "
-                                + state.symbols.getName(report.symbolId) + " by " + state.symbols.getScale(report.symbolId).formatQuantity(positionChange));
+                                + state.symbols.getName(report.symbolId) + " by "
+                                + state.symbols.getScale(report.symbolId).formatQuantity(positionChange));
     }
 
     private boolean isDayOpen() {

@@ -1,12 +1,11 @@
 package com.rakestone.engine.upgrade;
 
-import com.rakestone.engine.api.OrderRisk;
-
 import com.rakestone.engine.Engine;
 import com.rakestone.engine.api.Capacities;
 import com.rakestone.engine.api.EngineOutput;
 import com.rakestone.engine.api.EngineSummary;
 import com.rakestone.engine.api.LimitValues;
+import com.rakestone.engine.api.OrderRisk;
 import com.rakestone.engine.api.ReferenceSnapshot;
 import com.rakestone.engine.api.ResultData;
 import com.rakestone.engine.api.VenueQueue;

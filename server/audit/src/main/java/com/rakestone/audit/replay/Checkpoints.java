@@ -30,7 +30,8 @@ record Checkpoints(Disk disk, GroupJournal journal, Supplier<VersionedEngine> id
     void saveIfAbsent(VersionedEngine engine, long wallClockNs) {
         String name = getFileName(engine.getTradingDay(), engine.getJournalGeneration());
         if (!disk.exists(name)) {
-            ByteBuffer header = ByteBuffer.allocate(HEADER_LENGTH).putInt(VERSION).putLong(wallClockNs);
+            ByteBuffer header =
+                    ByteBuffer.allocate(HEADER_LENGTH).putInt(VERSION).putLong(wallClockNs);
             writeState(disk, name, header.flip(), engine);
         }
     }

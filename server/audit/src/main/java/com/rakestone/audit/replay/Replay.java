@@ -1,11 +1,5 @@
 package com.rakestone.audit.replay;
 
-import java.nio.ByteBuffer;
-import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
-
-import com.rakestone.config.InvalidInputException;
 import com.rakestone.engine.CommandFrames;
 import com.rakestone.engine.api.Capacities;
 import com.rakestone.engine.api.EngineSummary;
@@ -18,7 +12,11 @@ import com.rakestone.protocol.TradingDays;
 import com.rakestone.protocol.Versions;
 import com.rakestone.storage.disk.Disk;
 import com.rakestone.storage.journal.Batch;
+import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.concurrent.SystemNanoClock;

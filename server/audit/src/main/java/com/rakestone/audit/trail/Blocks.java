@@ -83,8 +83,8 @@ final class Blocks {
         }
 
         private InvalidInputException createDamageError(int fileOffset) {
-            return new InvalidInputException(
-                    path + " is damaged at offset " + fileOffset + "; delete the index's directory, and build it again");
+            return new InvalidInputException(path + " is damaged at offset " + fileOffset
+                    + "; delete the index's directory, and build it again");
         }
     }
 }

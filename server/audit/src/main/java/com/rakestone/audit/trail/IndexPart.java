@@ -86,7 +86,8 @@ record IndexPart(long minTimeNs, long maxTimeNs, List<Integer> bucketOffsets) {
     /** Returns the offsets of the blocks that may have a record with any of {@code keys}. */
     Set<Integer> findBlocks(Blocks.Reader file, Set<Integer> keys) {
         Set<Integer> blockOffsets = new TreeSet<>();
-        for (int bucket : keys.stream().mapToInt(IndexPart::getBucket).distinct().toArray()) {
+        for (int bucket :
+                keys.stream().mapToInt(IndexPart::getBucket).distinct().toArray()) {
             ByteBuffer words = ByteBuffer.wrap(file.readBlock(bucketOffsets.get(bucket)));
             while (words.hasRemaining()) {
                 int key = words.getInt();

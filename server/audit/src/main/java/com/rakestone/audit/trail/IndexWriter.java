@@ -40,7 +40,9 @@ final class IndexWriter {
                 StoredRisk.addFigures(record, risk);
                 addRecord(record);
             });
-            if (previous.isPresent() && files.disk().exists(files.getStateName(previous.get().end().index()))) {
+            if (previous.isPresent()
+                    && files.disk()
+                            .exists(files.getStateName(previous.get().end().index()))) {
                 parts.addAll(previous.get().parts());
                 previous.get().unansweredRequests().forEach(builder.orderFields::addUnansweredRequest);
                 resumeReplay(replay, previous.get().end(), builder);

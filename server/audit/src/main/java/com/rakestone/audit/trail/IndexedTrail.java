@@ -24,6 +24,8 @@ import java.util.stream.Stream;
 /** A trail that is stored, so that a question costs in proportion to its answer. See journal/command-speed.md. */
 public final class IndexedTrail implements Trail {
     /**
+     * Where an index is, and whether it is brought up to date.
+     *
      * @param disk holds the indexes of any groups and selections of days
      * @param partRecordCount the records in one file
      */
@@ -46,7 +48,8 @@ public final class IndexedTrail implements Trail {
         IndexFiles files = new IndexFiles(indexOptions.disk(), journal.getGroupId(), options.tradingDay());
         ReplayedTrail replayedTrail = new ReplayedTrail(journal, options);
         Optional<IndexManifest> manifest = readMatchingManifest(files, journal);
-        if (indexOptions.isUpdated() && manifest.map(stored -> stored.end().isBehind(journal)).orElse(true)) {
+        if (indexOptions.isUpdated()
+                && manifest.map(stored -> stored.end().isBehind(journal)).orElse(true)) {
             try (Disk.Lock unused = files.disk().lock()) {
                 // Another process may have updated the index before the lock was acquired.
                 IndexManifest updated = new IndexWriter(files, indexOptions.partRecordCount())
@@ -54,8 +57,8 @@ public final class IndexedTrail implements Trail {
                 return new IndexedTrail(files, updated, replayedTrail);
             }
         }
-        ReplayEnd end = manifest.orElseThrow(() -> new InvalidInputException(
-                        files.disk() + " has no " + files.getManifestName() + "; run 'audit index' with the same options"))
+        ReplayEnd end = manifest.orElseThrow(() -> new InvalidInputException(files.disk() + " has no "
+                        + files.getManifestName() + "; run 'audit index' with the same options"))
                 .end();
         options.progress().onRegisteredGroups(journal, end.registeredGroupIds());
         if (end.isBehind(journal)) {
@@ -110,7 +113,8 @@ public final class IndexedTrail implements Trail {
                 ? record.strategyId == strategyId
                         && (ids.contains(record.clientOrderId) || ids.contains(record.origClientOrderId))
                 : record.isTakeover();
-        Set<Integer> keys = new HashSet<>(List.of(IndexKeys.TAKEOVERS, IndexKeys.hashOrderId(strategyId, clientOrderId)));
+        Set<Integer> keys =
+                new HashSet<>(List.of(IndexKeys.TAKEOVERS, IndexKeys.hashOrderId(strategyId, clientOrderId)));
         List<Set<Integer>> blocksByPart = Stream.<Set<Integer>>generate(TreeSet::new)
                 .limit(manifest.parts().size())
                 .toList();
@@ -162,7 +166,9 @@ public final class IndexedTrail implements Trail {
 
     /** Returns the matching records of the selected blocks, or of all, in journal order. */
     private List<TrailRecord> readPart(
-            int partIndex, Function<Blocks.Reader, Optional<Set<Integer>>> blockSelector, Predicate<TrailRecord> filter) {
+            int partIndex,
+            Function<Blocks.Reader, Optional<Set<Integer>>> blockSelector,
+            Predicate<TrailRecord> filter) {
         List<TrailRecord> records = new ArrayList<>();
         Consumer<byte[]> decoder = block -> RecordCodec.decodeRecords(block, files.groupId(), record -> {
             if (filter.test(record)) {

@@ -1,11 +1,10 @@
 package com.rakestone.audit.trail;
 
-import java.util.List;
-
 import com.rakestone.audit.replay.Replay;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.sbe.EventType;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 
 /** Adds an order's venue, account, symbol and side to the records whose entry or event has only an ID. */

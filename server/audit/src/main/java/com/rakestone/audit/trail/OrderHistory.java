@@ -1,8 +1,5 @@
 package com.rakestone.audit.trail;
 
-import com.rakestone.audit.replay.GroupJournal;
-import com.rakestone.audit.replay.ReplayOptions;
-import java.util.ArrayList;
 import java.util.List;
 
 /**

@@ -1,15 +1,11 @@
 package com.rakestone.audit.trail;
 
 import com.rakestone.storage.disk.Disk;
-import java.util.function.BiConsumer;
-
-import com.rakestone.audit.replay.GroupJournal;
-import com.rakestone.audit.replay.Replay;
-import com.rakestone.audit.replay.ReplayOptions;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /**
@@ -36,13 +32,13 @@ record OrderSearch(Pass pass, Disk scratchDisk, long clientOrderId) {
         List<OrderTracker> trackers = new ArrayList<>();
         pass.readRecords((record, risk) -> {
             observer.accept(record);
-                if (record.category == TrailRecord.Category.REQUEST
-                        && (record.clientOrderId == clientOrderId
-                                || record.clientOrderId == orderIdsByDay.getOrDefault(record.tradingDay, clientOrderId))
-                        && trackers.stream().noneMatch(tracker -> tracker.getTradingDay() == record.tradingDay)) {
-                    trackers.add(new OrderTracker(risk, record));
-                }
-                trackers.forEach(tracker -> tracker.addRecord(record));
+            if (record.category == TrailRecord.Category.REQUEST
+                    && (record.clientOrderId == clientOrderId
+                            || record.clientOrderId == orderIdsByDay.getOrDefault(record.tradingDay, clientOrderId))
+                    && trackers.stream().noneMatch(tracker -> tracker.getTradingDay() == record.tradingDay)) {
+                trackers.add(new OrderTracker(risk, record));
+            }
+            trackers.forEach(tracker -> tracker.addRecord(record));
         });
         return trackers.stream().map(OrderTracker::getHistory).toList();
     }

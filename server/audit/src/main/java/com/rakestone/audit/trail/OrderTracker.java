@@ -1,16 +1,11 @@
 package com.rakestone.audit.trail;
 
-import com.rakestone.audit.replay.Replay;
 import com.rakestone.audit.trail.TrailRecord.Category;
-import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.protocol.FixedPoint;
-import com.rakestone.protocol.sbe.Reason;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.agrona.collections.LongHashSet;
 

@@ -87,7 +87,9 @@ final class RecordCodec {
             record.venueExecutionId,
             record.venueText,
             record.instructions.isEmpty() ? "" : record.instructions.formatHex(),
-            record.fillAttributes.equals(FillAttributes.NONE) ? "" : String.join("|", record.fillAttributes.listValues()),
+            record.fillAttributes.equals(FillAttributes.NONE)
+                    ? ""
+                    : String.join("|", record.fillAttributes.listValues()),
             Objects.requireNonNullElse(record.halts, "")
         };
     }
@@ -95,7 +97,13 @@ final class RecordCodec {
     /** Reverses {@link #listNumbers} and {@link #listTexts}. */
     private TrailRecord createRecord(int groupId) {
         TrailRecord record = new TrailRecord(
-                groupId, numbers[4], numbers[1], numbers[2], (int) numbers[5], CATEGORIES.get((int) numbers[3]), texts[0]);
+                groupId,
+                numbers[4],
+                numbers[1],
+                numbers[2],
+                (int) numbers[5],
+                CATEGORIES.get((int) numbers[3]),
+                texts[0]);
         record.ordinal = (int) numbers[0];
         record.orderDay = (int) numbers[6];
         record.strategyId = (int) numbers[7];
@@ -167,7 +175,8 @@ final class RecordCodec {
             if (index < NUMBER_COUNT) {
                 numbers[index] += value;
             } else {
-                texts[index - NUMBER_COUNT] = new String(bytes, reader.getOffset(), (int) value, StandardCharsets.UTF_8);
+                texts[index - NUMBER_COUNT] =
+                        new String(bytes, reader.getOffset(), (int) value, StandardCharsets.UTF_8);
                 reader.setOffset(reader.getOffset() + (int) value);
             }
         }

@@ -9,7 +9,9 @@ import java.util.function.Consumer;
 /** A trail that replays the journal for each question. */
 public record ReplayedTrail(GroupJournal journal, ReplayOptions options) implements Trail {
     public static List<Trail> ofJournals(List<GroupJournal> journals, ReplayOptions options) {
-        return journals.stream().<Trail>map(journal -> new ReplayedTrail(journal, options)).toList();
+        return journals.stream()
+                .<Trail>map(journal -> new ReplayedTrail(journal, options))
+                .toList();
     }
 
     @Override

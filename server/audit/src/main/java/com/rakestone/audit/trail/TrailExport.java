@@ -1,8 +1,5 @@
 package com.rakestone.audit.trail;
 
-import com.rakestone.audit.replay.GroupJournal;
-import com.rakestone.audit.replay.Replay;
-import com.rakestone.audit.replay.ReplayOptions;
 import com.rakestone.config.InvalidInputException;
 import com.rakestone.config.csv.CsvColumns;
 import com.rakestone.config.csv.CsvWriter;
@@ -68,7 +65,8 @@ public final class TrailExport {
         TrailExport export = new TrailExport(csv);
         trails.forEach(trail -> trail.readRecords(filter, export::writeRow));
         if (!filter.selectsEveryOrder() && !export.hasStrategyRow) {
-            throw new InvalidInputException("the selected entries have no request or event of " + filter.describeOrders());
+            throw new InvalidInputException(
+                    "the selected entries have no request or event of " + filter.describeOrders());
         }
         return export.rowCount;
     }

@@ -24,7 +24,9 @@ public record TrailFilter(int strategyId, Set<String> accounts, Set<String> symb
     }
 
     boolean matchesRecord(TrailRecord record) {
-        return record.wallClockNs >= fromNs && record.wallClockNs < toNs && (!record.isOfStrategy() || matchesOrder(record));
+        return record.wallClockNs >= fromNs
+                && record.wallClockNs < toNs
+                && (!record.isOfStrategy() || matchesOrder(record));
     }
 
     String describeOrders() {

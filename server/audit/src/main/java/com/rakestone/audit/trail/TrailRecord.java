@@ -1,14 +1,13 @@
 package com.rakestone.audit.trail;
 
-import com.rakestone.protocol.sbe.Reason;
-import org.jspecify.annotations.Nullable;
-
 import com.rakestone.audit.replay.Replay;
 import com.rakestone.protocol.FillAttributes;
 import com.rakestone.protocol.OrderInstructions;
 import com.rakestone.protocol.Scale;
 import com.rakestone.protocol.sbe.EventType;
+import com.rakestone.protocol.sbe.Reason;
 import java.time.Instant;
+import org.jspecify.annotations.Nullable;
 
 /** One line of the audit trail. A field that does not apply is 0 or empty. {@link RecordCodec} stores each field. */
 public final class TrailRecord {
@@ -82,8 +81,12 @@ public final class TrailRecord {
 
     // Only a record of an index has these: its position in its part, and the figures of StoredRisk.
     int ordinal;
-    @Nullable UsageSample usages;
-    @Nullable String halts;
+
+    @Nullable
+    UsageSample usages;
+
+    @Nullable
+    String halts;
 
     TrailRecord(Replay replay, Category category, String type) {
         this(

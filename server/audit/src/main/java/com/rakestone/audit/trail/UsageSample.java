@@ -119,7 +119,8 @@ final class UsageSample {
     private static long findUsage(ResultData.AccountExposure exposure, LimitType type, String symbol) {
         return switch (type) {
             case MAX_GROSS_NOTIONAL -> exposure.workingNotional() + exposure.filledNotional();
-            case MAX_LONG_POSITION -> findPositionUsage(exposure, symbol, row -> row.position() + row.workingBuyQuantity());
+            case MAX_LONG_POSITION ->
+                findPositionUsage(exposure, symbol, row -> row.position() + row.workingBuyQuantity());
             case MAX_SHORT_POSITION ->
                 findPositionUsage(exposure, symbol, row -> row.workingSellQuantity() - row.position());
             case MAX_ORDERS_PER_SECOND -> exposure.ordersInLastSecond();

@@ -1,12 +1,11 @@
 package com.rakestone.cli.inspect;
 
-import com.rakestone.cli.ProgressPrinter;
-
 import com.rakestone.audit.replay.GroupJournal;
 import com.rakestone.audit.replay.ReplayOptions;
 import com.rakestone.bench.support.Cleanup;
 import com.rakestone.cli.Converters;
 import com.rakestone.cli.ExitCodes;
+import com.rakestone.cli.ProgressPrinter;
 import com.rakestone.cli.Report;
 import com.rakestone.cli.ReportingCommand;
 import com.rakestone.cli.Table;
@@ -25,7 +24,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;

@@ -10,7 +10,6 @@ import com.rakestone.storage.disk.FileSystemDisk;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-
 import picocli.CommandLine.Option;
 
 /** A command that reads the audit trail, from a replay or from an index. */

@@ -1,14 +1,12 @@
 package com.rakestone.cli.strategy;
 
-import com.rakestone.cli.ProgressPrinter;
-import com.rakestone.cli.TimeRangeOptions;
-import java.util.HashSet;
-
 import com.rakestone.admin.AdminException;
 import com.rakestone.admin.Outcome;
 import com.rakestone.cli.BaseCommand;
 import com.rakestone.cli.ConfigurationOption;
 import com.rakestone.cli.ExitCodes;
+import com.rakestone.cli.ProgressPrinter;
+import com.rakestone.cli.TimeRangeOptions;
 import com.rakestone.client.ClientOptions;
 import com.rakestone.client.GroupRoute;
 import com.rakestone.config.ClusterConfiguration;
@@ -16,6 +14,7 @@ import com.rakestone.config.InvalidInputException;
 import com.rakestone.config.KeyDirectory;
 import com.rakestone.transport.TransportContext;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -41,7 +40,11 @@ public final class DropCopyCommand extends BaseCommand {
     @Option(names = "--account", required = true, split = ",", paramLabel = "NAME", description = "May be repeated.")
     Set<String> accounts = new TreeSet<>();
 
-    @Option(names = "--symbol", split = ",", paramLabel = "NAME", description = "Only the events of orders in this symbol. May be repeated.")
+    @Option(
+            names = "--symbol",
+            split = ",",
+            paramLabel = "NAME",
+            description = "Only the events of orders in this symbol. May be repeated.")
     Set<String> symbols = new HashSet<>();
 
     @Mixin
@@ -66,7 +69,11 @@ public final class DropCopyCommand extends BaseCommand {
     @Override
     public Integer call() {
         requireTradedAccounts();
-        DropCopyPrinter printer = new DropCopyPrinter(accounts, new DropCopyPrinter.Filter(symbols, timeRange.getFromNs(), timeRange.getToNs()), getOutput(), getErrorOutput());
+        DropCopyPrinter printer = new DropCopyPrinter(
+                accounts,
+                new DropCopyPrinter.Filter(symbols, timeRange.getFromNs(), timeRange.getToNs()),
+                getOutput(),
+                getErrorOutput());
         TransportContext context = TransportContext.createTcp();
         try (DropCopy dropCopy = new DropCopy(accounts, this::buildOptions, printer, context)) {
             dropCopy.addStrategies(configuration.get());

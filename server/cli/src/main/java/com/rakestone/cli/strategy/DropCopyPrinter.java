@@ -62,8 +62,13 @@ final class DropCopyPrinter {
         if (isSelected && filter.matchesEvent(event)) {
             long sequence = formerOpeningCount * SEQUENCES_PER_OPENING + event.sequence;
             // The command flushes after each poll.
-            output.append(EventJson.formatEvent(groupId, event, sequence, json -> json.writeNumberProperty("strategy", strategyId)
-                    .writeNumberProperty("trading_day", tradingDay))).append('\n');
+            output.append(EventJson.formatEvent(
+                            groupId,
+                            event,
+                            sequence,
+                            json -> json.writeNumberProperty("strategy", strategyId)
+                                    .writeNumberProperty("trading_day", tradingDay)))
+                    .append('\n');
         }
         return isSelected;
     }

@@ -10,7 +10,6 @@ import java.io.StringWriter;
 import java.time.Instant;
 import java.util.List;
 import java.util.function.Consumer;
-
 import tools.jackson.core.JsonGenerator;
 
 /** Formats an event as one line of JSON. It streams the fields, because a day has millions of events. */
@@ -67,7 +66,8 @@ final class EventJson {
             writeVenueDetails(event.venueDetails, json);
         }
         if (event.wallClockNs != 0) {
-            json.writeStringProperty("time", Instant.EPOCH.plusNanos(event.wallClockNs).toString());
+            json.writeStringProperty(
+                    "time", Instant.EPOCH.plusNanos(event.wallClockNs).toString());
         }
         if (event.order != null) {
             writeOrder(event.order, json);
@@ -95,7 +95,9 @@ final class EventJson {
         json.writeStringProperty("venue_order_id", details.getOrderId())
                 .writeStringProperty("venue_execution_id", details.getExecutionId());
         if (details.getTransactTimeNs() != 0) {
-            json.writeStringProperty("venue_time", Instant.EPOCH.plusNanos(details.getTransactTimeNs()).toString());
+            json.writeStringProperty(
+                    "venue_time",
+                    Instant.EPOCH.plusNanos(details.getTransactTimeNs()).toString());
         }
         json.writeStringProperty("venue_text", details.getText());
         if (details.hasFillAttributes()) {

@@ -1,24 +1,22 @@
 package com.rakestone.cli.strategy;
 
-import com.rakestone.client.ClientListener;
-import com.rakestone.config.InvalidInputException;
-import com.rakestone.gateway.lookup.OrderEventSearch;
-import java.util.ArrayDeque;
-import java.util.Deque;
-
 import com.rakestone.admin.AdminException;
 import com.rakestone.admin.AdminJson;
 import com.rakestone.admin.Outcome;
 import com.rakestone.cli.ExitCodes;
+import com.rakestone.client.ClientListener;
 import com.rakestone.client.ClientOptions;
 import com.rakestone.client.ClientTerminatedException;
 import com.rakestone.client.GatewayClient;
 import com.rakestone.client.GroupRoute;
 import com.rakestone.client.StateImage;
 import com.rakestone.client.TerminationReason;
+import com.rakestone.config.InvalidInputException;
+import com.rakestone.gateway.lookup.OrderEventSearch;
 import com.rakestone.protocol.Event;
-import com.rakestone.protocol.sbe.Reason;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;

@@ -1,12 +1,10 @@
 package com.rakestone.cli.strategy;
 
-import com.rakestone.cli.ProgressPrinter;
-
 import com.rakestone.admin.AdminException;
-import com.rakestone.admin.AdminJson;
 import com.rakestone.admin.Outcome;
 import com.rakestone.cli.BaseCommand;
 import com.rakestone.cli.ConfigurationOption;
+import com.rakestone.cli.ProgressPrinter;
 import com.rakestone.client.ClientListener;
 import com.rakestone.client.ClientOptions;
 import com.rakestone.client.ClientTerminatedException;
@@ -18,17 +16,11 @@ import com.rakestone.config.InvalidInputException;
 import com.rakestone.config.KeyDirectory;
 import com.rakestone.config.StrategyClients;
 import com.rakestone.protocol.Event;
-import com.rakestone.protocol.FillAttributes;
-import com.rakestone.protocol.OrderState;
-import com.rakestone.protocol.Scale;
 import com.rakestone.protocol.TradingDays;
-import com.rakestone.protocol.VenueDetails;
 import com.rakestone.transport.Credential;
 import java.io.PrintWriter;
-import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
@@ -36,7 +28,6 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import tools.jackson.databind.node.ObjectNode;
 
 /** A command that connects as a strategy and prints its events, one per line. */
 abstract class StrategyCommand extends BaseCommand {
@@ -191,6 +182,8 @@ abstract class StrategyCommand extends BaseCommand {
 
     /** The line leaves with the next {@link PrintWriter#checkError}, which a replay calls after each poll. */
     final void bufferEvent(int groupId, Event event) {
-        getOutput().append(isJson ? EventJson.formatEvent(groupId, event) : event + " group=" + groupId).append('\n');
+        getOutput()
+                .append(isJson ? EventJson.formatEvent(groupId, event) : event + " group=" + groupId)
+                .append('\n');
     }
 }

@@ -1,5 +1,10 @@
 package com.rakestone.cli.strategy;
 
+import static com.rakestone.cli.strategy.DropCopyFixture.ACCOUNT;
+import static com.rakestone.cli.strategy.DropCopyFixture.CROSSING_PRICE;
+import static com.rakestone.cli.strategy.DropCopyFixture.RESTING_PRICE;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.rakestone.client.GatewayClient;
 import com.rakestone.protocol.sbe.EventType;
 import java.time.Instant;
@@ -9,12 +14,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
-
-import static com.rakestone.cli.strategy.DropCopyFixture.ACCOUNT;
-import static com.rakestone.cli.strategy.DropCopyFixture.CROSSING_PRICE;
-import static com.rakestone.cli.strategy.DropCopyFixture.RESTING_PRICE;
-import static org.assertj.core.api.Assertions.assertThat;
-
 import tools.jackson.databind.JsonNode;
 
 /** The filters of the drop copy, and the gateway's search for one order. */
@@ -51,8 +50,10 @@ class EventSelectionTest {
         for (long quantity = 1; quantity <= 3; quantity++) {
             fixture.submitOrder(1, ACCOUNT, quantity, RESTING_PRICE);
         }
-        fixture.sendRequest(1, (client, id) -> client.submitOrder(
-                DropCopyFixture.createOrder(id, ACCOUNT, 4, RESTING_PRICE).setSymbol("BBB")));
+        fixture.sendRequest(
+                1,
+                (client, id) -> client.submitOrder(DropCopyFixture.createOrder(id, ACCOUNT, 4, RESTING_PRICE)
+                        .setSymbol("BBB")));
         List<JsonNode> acks = copyAcks(Set.of(), Long.MIN_VALUE, Long.MAX_VALUE);
         assertThat(acks).hasSize(4);
 
@@ -72,6 +73,7 @@ class EventSelectionTest {
     }
 
     private static long getTimeNs(JsonNode line) {
-        return ChronoUnit.NANOS.between(Instant.EPOCH, Instant.parse(line.get("time").asString()));
+        return ChronoUnit.NANOS.between(
+                Instant.EPOCH, Instant.parse(line.get("time").asString()));
     }
 }

@@ -1,15 +1,14 @@
 package com.rakestone.cli.strategy;
 
-import com.rakestone.audit.trail.ReplayedTrail;
-import com.rakestone.audit.trail.TrailFilter;
-
 import static com.rakestone.cli.strategy.DropCopyFixture.ACCOUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.audit.replay.GroupJournal;
 import com.rakestone.audit.replay.ReplayOptions;
 import com.rakestone.audit.replay.ReplicaJournal;
+import com.rakestone.audit.trail.ReplayedTrail;
 import com.rakestone.audit.trail.TrailExport;
+import com.rakestone.audit.trail.TrailFilter;
 import com.rakestone.client.ClientListener;
 import com.rakestone.client.ClientTerminatedException;
 import com.rakestone.client.GatewayClient;

@@ -1,9 +1,8 @@
 package com.rakestone.gateway.events;
 
-import com.rakestone.gateway.metrics.StrategyEventCounts;
-
 import com.rakestone.engine.api.AcceptedLogon;
 import com.rakestone.eventstore.EventStore;
+import com.rakestone.gateway.metrics.StrategyEventCounts;
 import com.rakestone.gateway.pipeline.ChunkQueue;
 import com.rakestone.gateway.pipeline.LogoutFrames;
 import com.rakestone.gateway.pipeline.Notification;

@@ -36,7 +36,12 @@ public final class OrderEventSearch {
 
     /** After a restore, which {@code isRestored} states, an order's events can precede any outcome of its ID. */
     public OrderEventSearch(
-            EventStore store, int tradingDay, int strategyId, long clientOrderId, long lastSequence, boolean isRestored) {
+            EventStore store,
+            int tradingDay,
+            int strategyId,
+            long clientOrderId,
+            long lastSequence,
+            boolean isRestored) {
         this.tradingDay = tradingDay;
         this.strategyId = strategyId;
         this.lastSequence = lastSequence;

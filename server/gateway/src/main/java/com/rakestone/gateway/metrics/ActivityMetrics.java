@@ -1,17 +1,16 @@
 package com.rakestone.gateway.metrics;
 
 import com.rakestone.engine.api.StrategyStatus;
+import com.rakestone.gateway.metrics.MetricSet.Family;
 import com.rakestone.protocol.sbe.EventType;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-import com.rakestone.gateway.metrics.MetricSet.Family;
-
 /** The metrics of each strategy, session and venue. A replica's counters advance only while it is the primary. */
 public final class ActivityMetrics {
-    private static final List<EventType> COUNTED_TYPES = List.of(
-            EventType.ACKED, EventType.DENIED, EventType.REJECTED, EventType.FILLED, EventType.CANCELED);
+    private static final List<EventType> COUNTED_TYPES =
+            List.of(EventType.ACKED, EventType.DENIED, EventType.REJECTED, EventType.FILLED, EventType.CANCELED);
 
     private ActivityMetrics() {}
 
@@ -57,7 +56,8 @@ public final class ActivityMetrics {
                     .forEach((kind, count) ->
                             rejects.addValue(count, "session", id, "venue", session.venue(), "kind", kind.name()));
             LatencyHistogram roundTrips = session.roundTrips();
-            times.addValue(roundTrips.sumUs() / MetricSet.MICROSECONDS_PER_SECOND, "session", id, "venue", session.venue());
+            times.addValue(
+                    roundTrips.sumUs() / MetricSet.MICROSECONDS_PER_SECOND, "session", id, "venue", session.venue());
             samples.addValue(roundTrips.countValues(), "session", id, "venue", session.venue());
             histogramsByVenue.merge(session.venue(), roundTrips, LatencyHistogram::addHistogram);
         }

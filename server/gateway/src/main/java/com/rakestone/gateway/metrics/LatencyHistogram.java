@@ -1,8 +1,7 @@
 package com.rakestone.gateway.metrics;
 
-import java.util.stream.IntStream;
-
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Latencies since the process started.

@@ -1,11 +1,10 @@
 package com.rakestone.gateway.monitoring;
 
+import com.rakestone.engine.api.ResultData.AccountExposure;
 import com.rakestone.gateway.metrics.MetricSet;
+import com.rakestone.gateway.metrics.MetricSet.Family;
 import com.rakestone.protocol.Prices;
 import java.util.List;
-
-import com.rakestone.engine.api.ResultData.AccountExposure;
-import com.rakestone.gateway.metrics.MetricSet.Family;
 
 /** The metrics that name accounts, for a scrape with the view key. */
 final class AccountMetrics {
@@ -15,7 +14,8 @@ final class AccountMetrics {
 
     static void addMetrics(MetricSet metrics, List<AccountExposure> accounts) {
         Family ratios = metrics.addGauge("account_limit_use_ratio", "This group's use of the account's limit.");
-        Family notionals = metrics.addGauge("account_notional", "The account's working or filled notional in this group.");
+        Family notionals =
+                metrics.addGauge("account_notional", "The account's working or filled notional in this group.");
         Family rates = metrics.addGauge("account_orders_per_second", "The orders that count toward its rate limit.");
         for (AccountExposure account : LimitUse.selectHighest(accounts, MAX_ACCOUNT_COUNT)) {
             String name = account.account();

@@ -1,8 +1,7 @@
 package com.rakestone.gateway.monitoring;
 
-import com.rakestone.bench.activity.Activity;
+import com.rakestone.gateway.metrics.Activity;
 import com.rakestone.gateway.metrics.ActivityMetrics;
-
 import com.rakestone.gateway.metrics.MetricSet;
 import com.rakestone.gateway.metrics.ProbeCollector;
 import com.rakestone.gateway.metrics.ReplicationMetrics;
@@ -45,7 +44,8 @@ final class MetricsExporter {
         MetricSet metrics = new MetricSet(commonLabels);
         ReplicationMetrics.addMetrics(metrics, view.sample());
         TradingMetrics.addMetrics(metrics, view.getStatus(), options.groupId());
-        ActivityMetrics.addMetrics(metrics, activity, view.getStatus().findCurrentEngine().isPresent());
+        ActivityMetrics.addMetrics(
+                metrics, activity, view.getStatus().findCurrentEngine().isPresent());
         if (hasViewKey) {
             view.exposures().ifPresent(report -> AccountMetrics.addMetrics(metrics, report.accounts()));
         }

@@ -1,11 +1,10 @@
 package com.rakestone.gateway.monitoring;
 
-import com.rakestone.bench.activity.Activity;
-
 import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.config.NodeTls;
 import com.rakestone.config.ReplicaConfiguration;
 import com.rakestone.engine.api.ExposureReport;
+import com.rakestone.gateway.metrics.Activity;
 import com.rakestone.gateway.metrics.Sample;
 import java.net.InetSocketAddress;
 import java.time.Duration;

@@ -53,7 +53,9 @@ final class RequestRouter {
             case "/livez" -> sampler.requestSample().thenApply(sample -> Response.ofText(HTTP_OK, "live"));
             case "/readyz" -> sampler.requestSample().thenApply(sample -> describeReadiness(sample.status()));
             case "/metrics" ->
-                isAuthorized(authorization) ? exportMetrics(!authorization.isEmpty()) : completedFuture(Response.UNAUTHORIZED);
+                isAuthorized(authorization)
+                        ? exportMetrics(!authorization.isEmpty())
+                        : completedFuture(Response.UNAUTHORIZED);
             case "/api/replica" ->
                 isAuthorized(authorization) ? describeReplica(authorization) : completedFuture(Response.UNAUTHORIZED);
             case "/api/status" ->
@@ -98,7 +100,9 @@ final class RequestRouter {
                 () -> sampler.requestView(true)
                         .thenCompose(view -> options.activityCollector()
                                 .get()
-                                .thenApplyAsync(activity -> metricsExporter.exportMetrics(view, activity, hasViewKey), formatter)));
+                                .thenApplyAsync(
+                                        activity -> metricsExporter.exportMetrics(view, activity, hasViewKey),
+                                        formatter)));
     }
 
     private CompletableFuture<Response> describeReplica(String authorization) {

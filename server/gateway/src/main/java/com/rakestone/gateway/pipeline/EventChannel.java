@@ -1,8 +1,7 @@
 package com.rakestone.gateway.pipeline;
 
-import com.rakestone.gateway.metrics.StrategyEventCounts;
-
 import com.rakestone.engine.api.ReferenceSnapshot;
+import com.rakestone.gateway.metrics.StrategyEventCounts;
 
 /** The state that the event stage publishes. */
 public final class EventChannel {

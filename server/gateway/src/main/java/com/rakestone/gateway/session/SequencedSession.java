@@ -247,7 +247,9 @@ public final class SequencedSession {
         } else if (message.hasRequest()) {
             journal.appendWithheldRequest(RequestRecord.getNumber(message.getWords(), message.getOffset()));
         }
-        if (journal.traffic.isSampleDue() && message.getType() == OutboundMessage.Type.NEW_ORDER && !message.isPossibleDuplicate()) {
+        if (journal.traffic.isSampleDue()
+                && message.getType() == OutboundMessage.Type.NEW_ORDER
+                && !message.isPossibleDuplicate()) {
             journal.traffic.startSample(
                     RequestRecord.getStrategyId(message.getWords(), message.getOffset()),
                     RequestRecord.getClientOrderId(message.getWords(), message.getOffset()));

@@ -1,8 +1,7 @@
 package com.rakestone.gateway.session;
 
-import com.rakestone.gateway.metrics.SessionTraffic;
-
 import com.rakestone.engine.api.ReferenceSnapshot;
+import com.rakestone.gateway.metrics.SessionTraffic;
 import com.rakestone.gateway.pipeline.ChunkQueue;
 import com.rakestone.protocol.AnswerRunWriter;
 import com.rakestone.protocol.InboundMessage;

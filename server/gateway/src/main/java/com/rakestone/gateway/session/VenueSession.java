@@ -1,8 +1,7 @@
 package com.rakestone.gateway.session;
 
-import com.rakestone.gateway.metrics.SessionTraffic;
-
 import com.rakestone.admin.status.SessionStatus;
+import com.rakestone.gateway.metrics.SessionTraffic;
 import com.rakestone.protocol.sbe.SessionDownEntryEncoder;
 import com.rakestone.transport.IntervalTimer;
 import java.util.concurrent.TimeUnit;

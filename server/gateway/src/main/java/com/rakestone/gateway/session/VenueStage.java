@@ -1,8 +1,7 @@
 package com.rakestone.gateway.session;
 
-import com.rakestone.gateway.metrics.SessionTraffic;
-
 import com.rakestone.admin.status.SessionStatus;
+import com.rakestone.gateway.metrics.SessionTraffic;
 import com.rakestone.gateway.pipeline.SignalSet;
 import com.rakestone.gateway.pipeline.StageChannels;
 import com.rakestone.gateway.pipeline.VenueChannel;

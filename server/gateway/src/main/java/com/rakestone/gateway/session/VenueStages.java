@@ -1,11 +1,8 @@
 package com.rakestone.gateway.session;
 
-import com.rakestone.gateway.metrics.SessionTraffic;
-import java.util.function.Function;
-import java.util.function.ToIntFunction;
-
 import com.rakestone.admin.status.SessionStatus;
 import com.rakestone.admin.status.TakeoverReport;
+import com.rakestone.gateway.metrics.SessionTraffic;
 import com.rakestone.gateway.pipeline.SignalSet;
 import com.rakestone.gateway.pipeline.StageChannels;
 import com.rakestone.gateway.pipeline.VenueChannels;
@@ -19,7 +16,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import org.agrona.CloseHelper;
 import org.agrona.collections.IntArrayList;
@@ -63,7 +62,8 @@ public final class VenueStages implements AutoCloseable {
         return collectRows(VenueStage::copyTraffic, SessionTraffic.Totals::sessionId);
     }
 
-    private <T> CompletableFuture<List<T>> collectRows(Function<VenueStage, List<T>> reader, ToIntFunction<T> sessionId) {
+    private <T> CompletableFuture<List<T>> collectRows(
+            Function<VenueStage, List<T>> reader, ToIntFunction<T> sessionId) {
         List<CompletableFuture<List<T>>> parts = stages.stream()
                 .map(stage -> CompletableFuture.supplyAsync(() -> reader.apply(stage), stage.channel.tasks))
                 .toList();

@@ -1,10 +1,8 @@
 package com.rakestone.gateway.strategy;
 
-import com.rakestone.gateway.lookup.OrderEventSearch;
-import org.jspecify.annotations.Nullable;
-
 import com.rakestone.engine.api.ReferenceSnapshot;
 import com.rakestone.eventstore.EventReader;
+import com.rakestone.gateway.lookup.OrderEventSearch;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.EventCodec;
 import com.rakestone.protocol.EventRecord;
@@ -20,6 +18,7 @@ import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.MutableDirectBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends one logon's sequenced events with no gap or repeat. An event that is next and fits the send buffer goes out

@@ -1,7 +1,6 @@
 package com.rakestone.gateway.strategy;
 
 import com.rakestone.gateway.lookup.OrderEventSearch;
-
 import com.rakestone.protocol.sbe.OrderSearchStatusEncoder;
 
 /** Runs the search for an observer that has sent an OrderSelection, and tells it the progress. */

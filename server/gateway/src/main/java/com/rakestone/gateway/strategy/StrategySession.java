@@ -19,13 +19,13 @@ import com.rakestone.protocol.sbe.LogonDecoder;
 import com.rakestone.protocol.sbe.LogoutDecoder;
 import com.rakestone.protocol.sbe.LogoutReason;
 import com.rakestone.protocol.sbe.NoteDecoder;
+import com.rakestone.protocol.sbe.OrderSelectionDecoder;
 import com.rakestone.protocol.sbe.RefusalReason;
 import com.rakestone.protocol.sbe.RemovedGroupNoticeDecoder;
 import com.rakestone.protocol.sbe.RiskStatusEndDecoder;
 import com.rakestone.protocol.sbe.Role;
 import com.rakestone.protocol.sbe.ScopeLimitNoticeDecoder;
 import com.rakestone.protocol.sbe.SendWindowDecoder;
-import com.rakestone.protocol.sbe.OrderSelectionDecoder;
 import com.rakestone.protocol.sbe.SymbolQueryDecoder;
 import com.rakestone.protocol.sbe.WallClockOffsetDecoder;
 import com.rakestone.transport.Connection;
@@ -268,7 +268,8 @@ final class StrategySession implements FrameHandler, AutoCloseable {
                     .wrap(buffer, offset, length, 0)
                     .journalGeneration();
         } else if (type == OrderSelectionDecoder.TEMPLATE_ID && length == OrderSelectionDecoder.BLOCK_LENGTH) {
-            selectedOrderId = new OrderSelectionDecoder().wrap(buffer, offset, length, 0).clientOrderId();
+            selectedOrderId =
+                    new OrderSelectionDecoder().wrap(buffer, offset, length, 0).clientOrderId();
         } else if (type == SymbolQueryDecoder.TEMPLATE_ID && length == SymbolQueryDecoder.BLOCK_LENGTH) {
             ScaledFrames.sendRules(outbox, stage.context.referenceData().get(), buffer, offset);
         } else {
@@ -444,7 +445,10 @@ final class StrategySession implements FrameHandler, AutoCloseable {
             connection.refuse(RefusalReason.MALFORMED_FRAME, "a second Logon in epoch " + request.epoch());
         } else if (principal.role() == Role.OBSERVER && !request.flags().observer()) {
             sendLogout(request.epoch(), LogoutReason.PROTOCOL_ERROR, "the key of " + principal + " can only observe");
-        } else if (selectedOrderId != 0 && (!request.flags().observer() || request.flags().stateImage() || request.flags().executionHistory())) {
+        } else if (selectedOrderId != 0
+                && (!request.flags().observer()
+                        || request.flags().stateImage()
+                        || request.flags().executionHistory())) {
             sendLogout(request.epoch(), LogoutReason.PROTOCOL_ERROR, "an OrderSelection needs an observer's replay");
         } else if (needsObserverPermit(request)
                 && !stage.observerPermits.tryAcquirePermit(this, request.instanceId())) {
@@ -470,7 +474,7 @@ final class StrategySession implements FrameHandler, AutoCloseable {
                     request.flags().cache(),
                     request.flags().executionHistory(),
                     request.flags().observer(),
- selectedOrderId);
+                    selectedOrderId);
             resumeSequence = outbox.isImagePending() && !eventFormat.isHistoryFiltered()
                     ? OptionalLong.empty()
                     : OptionalLong.of(request.lastSequence());

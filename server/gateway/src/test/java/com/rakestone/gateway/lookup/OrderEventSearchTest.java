@@ -1,5 +1,7 @@
 package com.rakestone.gateway.lookup;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.rakestone.eventstore.EventStore;
 import com.rakestone.eventstore.EventStoreContext;
 import com.rakestone.eventstore.EventStoreOptions;
@@ -14,8 +16,6 @@ import org.agrona.concurrent.CachedNanoClock;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-
-import static org.assertj.core.api.Assertions.assertThat;
 
 class OrderEventSearchTest {
     private static final int DAY = 20270108;

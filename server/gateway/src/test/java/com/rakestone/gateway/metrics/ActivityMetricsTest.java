@@ -1,10 +1,13 @@
 package com.rakestone.gateway.metrics;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.rakestone.protocol.EventRecord;
 import com.rakestone.protocol.InboundMessage;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.InboundType;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -13,10 +16,6 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.agrona.concurrent.CachedNanoClock;
 import org.junit.jupiter.api.Test;
-
-import static org.assertj.core.api.Assertions.assertThat;
-
-import io.prometheus.metrics.model.snapshots.Labels;
 
 class ActivityMetricsTest {
     private final CachedNanoClock clock = new CachedNanoClock();
@@ -97,7 +96,8 @@ class ActivityMetricsTest {
         List<SessionTraffic.Totals> sessions = List.of(traffic.copyTotals(1, venue), traffic.copyTotals(2, venue));
         ActivityMetrics.addMetrics(metrics, new Activity(List.of(), eventCounts, sessions), true);
         ByteArrayOutputStream output = new ByteArrayOutputStream();
-        PrometheusTextFormatWriter.create().write(output, new MetricSnapshots(metrics.buildSnapshots().toList()));
+        PrometheusTextFormatWriter.create()
+                .write(output, new MetricSnapshots(metrics.buildSnapshots().toList()));
         return output.toString(StandardCharsets.UTF_8).replace('"', '\'');
     }
 }
