@@ -251,24 +251,23 @@ class PositionCutoffTest {
     void alarmHasTheQuantityInTheSymbolsDecimals() {
         IntStream.rangeClosed(71, 74).forEach(executionId -> bustFill(executionId, 30));
         openDay(FIRST_DAY + 1);
+        venue.link.tradingDay = FIRST_DAY + 1;
         Scale scale = new Scale(4, 3);
         fixture.applyCommand(new Command.ApplySymbols(
                 List.of(new SymbolDefinition("XYZ", 20, 1, 1, 5000).withTerms(SymbolTerms.ofScale(scale)))));
         fixture.applyFrame(EngineFixture.encodeOrder(
-                fixture.prepareOrder(TestOrder.buy(2, 150, 20)), OrderInstructions.NONE.withScale(scale)));
+                fixture.prepareOrder(TestOrder.buy(2, 2000, 20)), OrderInstructions.NONE.withScale(scale)));
         venue.takeRequests();
         venue.link.receive(InboundType.ACCEPTED, 2);
+        venue.link.receive(InboundType.CANCELED, 2);
         closeDay();
         loadPosition(0, 40, true);
 
-        venue.link.receive(InboundType.FILLED, 2, venue.setTerms(75, 0, 150).andThen(message -> {
-            message.scaleCode = scale.getCode();
-            message.transactTimeNs = toTimeNs(35);
-        }));
+        sendExecution(InboundType.FILLED, 2, 75, 0, 2, 35);
 
         assertThat(fixture.engine.getSummary().alarms())
                 .extracting(Alarm::detail)
-                .anyMatch(text -> text.contains("precedes the cutoff") && text.endsWith("in XYZ by 0.15"));
+                .anyMatch(text -> text.contains("precedes the cutoff") && text.endsWith("in XYZ by 2"));
     }
 
     @Test
