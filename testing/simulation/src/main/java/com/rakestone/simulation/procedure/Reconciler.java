@@ -1,5 +1,7 @@
 package com.rakestone.simulation.procedure;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import com.rakestone.admin.GroupResult;
 import com.rakestone.admin.change.PositionLoad;
 import com.rakestone.config.FixVenueSettings;
@@ -23,6 +25,7 @@ import java.util.function.UnaryOperator;
 
 /** Answers the alarms as the runbooks say, until the gateways agree with the venues. */
 final class Reconciler {
+    private static final Logger LOG = LoggerFactory.getLogger(Reconciler.class);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(30);
     private static final Duration TIMEOUT = Duration.ofSeconds(15);
 
@@ -127,7 +130,7 @@ final class Reconciler {
             boolean isIdle = cluster.getGroups().stream().noneMatch(this::answerAlarm)
                     && cluster.isSettled()
                     && comparison.traders().stream().allMatch(ResumingTrader::isIdle);
-            mismatch = isIdle ? mismatchFinder.get() : Optional.of("NO_PROGRESS: the cluster is not idle");
+            mismatch = isIdle ? mismatchFinder.get() : Optional.of("NO_PROGRESS: the cluster is not idle; isSettled=" + cluster.isSettled() + ", idle traders: " + comparison.traders().stream().map(ResumingTrader::isIdle).toList());
         } while (mismatch.isPresent() && cluster.getTimeNs() < deadlineNs);
         return mismatch;
     }
@@ -140,6 +143,7 @@ final class Reconciler {
         if (summary == null) {
             return false;
         }
+        summary.alarms().forEach(alarm -> LOG.info("Group {} has {}", group.id(), alarm));
         List<Alarm.Kind> kinds = listAlarmKinds(summary);
         Optional<EngineSummary.Session> brokenSession = summary.sessions().stream()
                 .filter(EngineSummary.Session::hasBreak)
