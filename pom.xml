@@ -121,6 +121,11 @@
         <version>1.5.1</version>
       </dependency>
       <dependency>
+        <groupId>com.paritytrading.nassau</groupId>
+        <artifactId>nassau-core</artifactId>
+        <version>1.0.0</version>
+      </dependency>
+      <dependency>
         <groupId>com.code-intelligence</groupId>
         <artifactId>jazzer-junit</artifactId>
         <version>0.30.0</version>

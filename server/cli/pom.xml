@@ -130,4 +130,30 @@
       </plugin>
     </plugins>
   </build>
+
+  <profiles>
+    <!-- With maven.test.skip no module has a test jar, so these dependencies could not be resolved. -->
+    <profile>
+      <id>test-fixtures</id>
+      <activation>
+        <property>
+          <name>!maven.test.skip</name>
+        </property>
+      </activation>
+      <dependencies>
+        <dependency>
+          <groupId>com.rakestone</groupId>
+          <artifactId>rakestone-ouch-venue</artifactId>
+          <version>${project.version}</version>
+          <type>test-jar</type>
+          <scope>test</scope>
+        </dependency>
+        <dependency>
+          <groupId>com.paritytrading.nassau</groupId>
+          <artifactId>nassau-core</artifactId>
+          <scope>test</scope>
+        </dependency>
+      </dependencies>
+    </profile>
+  </profiles>
 </project>

@@ -32,7 +32,6 @@
     <dependency>
       <groupId>com.paritytrading.nassau</groupId>
       <artifactId>nassau-core</artifactId>
-      <version>1.0.0</version>
       <scope>test</scope>
     </dependency>
     <dependency>

@@ -72,7 +72,7 @@ class ConformanceTest {
         OuchExchange exchange =
                 new OuchExchange(options, new MemoryDisk(), SystemNanoClock.INSTANCE, new SplittableRandom(1), 0);
         exchange.setSymbols(VenueFixture.SYMBOLS);
-        try (NassauServer server = new NassauServer(exchange)) {
+        try (NassauServer server = new NassauServer(exchange, new InetSocketAddress(HOST, 0))) {
             runConversation(server.getAddress(), server::submitCommand);
         }
     }

@@ -4,7 +4,6 @@ import com.paritytrading.nassau.soupbintcp.SoupBinTCP;
 import com.paritytrading.nassau.soupbintcp.SoupBinTCPServer;
 import com.paritytrading.nassau.soupbintcp.SoupBinTCPServerStatusListener;
 import java.io.IOException;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.channels.ServerSocketChannel;
@@ -27,10 +26,10 @@ public final class NassauServer implements AutoCloseable {
     private final OuchExchange exchange;
     private volatile boolean isRunning = true;
 
-    /** Takes over {@code exchange}, whose clock must be the system's, and listens on a free loopback port. */
-    public NassauServer(OuchExchange exchange) throws IOException {
+    /** Takes over {@code exchange}, whose clock must be the system's, and listens on {@code address}. */
+    public NassauServer(OuchExchange exchange, InetSocketAddress address) throws IOException {
         this.exchange = exchange;
-        listener = ServerSocketChannel.open().bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+        listener = ServerSocketChannel.open().bind(address);
         listener.configureBlocking(false);
         new Thread(task, "nassau-server").start();
     }

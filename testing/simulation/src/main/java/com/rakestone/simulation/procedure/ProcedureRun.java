@@ -209,6 +209,7 @@ public final class ProcedureRun implements ClusterListener {
     }
 
     private void changeDay(Runnable opening) {
+        venueChanges.keepOuchFillsOfOtherDays(days.listCurrentDates().get(0));
         days.closeDay();
         opening.run();
         traders.forEach(ResumingTrader::requestReplay);

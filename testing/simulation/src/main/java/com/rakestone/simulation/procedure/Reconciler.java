@@ -1,7 +1,5 @@
 package com.rakestone.simulation.procedure;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import com.rakestone.admin.GroupResult;
 import com.rakestone.admin.change.PositionLoad;
 import com.rakestone.config.FixVenueSettings;
@@ -22,6 +20,8 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Answers the alarms as the runbooks say, until the gateways agree with the venues. */
 final class Reconciler {
@@ -124,13 +124,13 @@ final class Reconciler {
     private Optional<String> pollMismatch(Supplier<Optional<String>> mismatchFinder) {
         boolean hasSpares = cluster.getConfiguration().sessions().stream().anyMatch(SessionConfiguration::isStandby);
         long deadlineNs = cluster.getTimeNs() + (hasSpares ? SPARE_TIMEOUT : TIMEOUT).toNanos();
-        Optional<String> mismatch;
+        Optional<String> mismatch = Optional.of("NO_PROGRESS: the cluster is not idle");
         do {
             cluster.runFor(POLL_INTERVAL);
             boolean isIdle = cluster.getGroups().stream().noneMatch(this::answerAlarm)
                     && cluster.isSettled()
                     && comparison.traders().stream().allMatch(ResumingTrader::isIdle);
-            mismatch = isIdle ? mismatchFinder.get() : Optional.of("NO_PROGRESS: the cluster is not idle; isSettled=" + cluster.isSettled() + ", idle traders: " + comparison.traders().stream().map(ResumingTrader::isIdle).toList());
+            mismatch = isIdle ? mismatchFinder.get() : mismatch;
         } while (mismatch.isPresent() && cluster.getTimeNs() < deadlineNs);
         return mismatch;
     }

@@ -66,6 +66,17 @@ final class VenueChanges implements ClusterListener {
         books.getExecutions().forEach(execution -> reducedFills.add(execution.row()));
     }
 
+    /**
+     * A Broken Trade has no quantity, so the gateway needs its fill, which it keeps for one further day. Call this before
+     * a day closes.
+     */
+    void keepOuchFillsOfOtherDays(int tradingDay) {
+        books.getExecutions().stream()
+                .filter(execution ->
+                        execution.order().venue.isOuch() && execution.row().getTradingDay() != tradingDay)
+                .forEach(execution -> reducedFills.add(execution.row()));
+    }
+
     @Override
     public void onStep() {
         if (isEnabled && cluster.getTimeNs() >= nextChangeTimeNs) {

@@ -1,0 +1,130 @@
+package com.rakestone.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.rakestone.config.Address;
+import com.rakestone.config.ClusterBuilder;
+import com.rakestone.config.SymbolsFile;
+import com.rakestone.config.TextFiles;
+import com.rakestone.config.VenueConfiguration;
+import com.rakestone.ouchvenue.NassauServer;
+import com.rakestone.ouchvenue.OuchExchange;
+import com.rakestone.ouchvenue.OuchVenueOptions;
+import com.rakestone.protocol.TradingDays;
+import com.rakestone.storage.disk.FileSystemDisk;
+import com.rakestone.supervisor.LocalNode;
+import com.rakestone.venue.VenueSizes;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import org.agrona.concurrent.SystemEpochNanoClock;
+import org.agrona.concurrent.SystemNanoClock;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.Test;
+
+/** Both venues speak OUCH. ALPHA is the venue's own process, and Nassau is the SoupBinTCP layer of BRAVO. */
+class OuchClusterTest extends ClusterTestBase {
+    private static final List<String> VENUES = List.of("ALPHA", "BRAVO");
+
+    private NassauServer nassau;
+
+    /** The watchdog's timeout is far above any stall that the test does not cause. */
+    @Override
+    ClusterBuilder configureCluster(ClusterBuilder builder) {
+        return builder.ouchVenues(name -> true, List.of()).addOverrides(List.of("gateway.watchdog_timeout_ms=30000"));
+    }
+
+    @Override
+    void startNodes() {
+        nassau = startNassau(cluster.getConfiguration().getVenue("BRAVO"));
+        Stream.concat(Stream.of(cluster.getVenues().get(0)), cluster.getGateways().stream())
+                .forEach(node -> {
+                    node.addJvmOptions(NODE_JVM_OPTIONS);
+                    node.start();
+                });
+        cluster.awaitTrading(TIMEOUT);
+    }
+
+    @AfterAll
+    void stopNassau() throws Exception {
+        nassau.close();
+    }
+
+    @Test
+    void ordersSurviveATakeoverAndADayRollAndAgreeWithTheLedgers() {
+        for (String venue : VENUES) {
+            submitOrder(venue, 1, "95", "ACCEPTED");
+            submitOrder(venue, 2, "100.05", "FILLED");
+        }
+
+        LocalNode oldPrimary = cluster.getGateway(1, awaitPrimaryId());
+        oldPrimary.getChild().kill();
+        assertThat(oldPrimary.getChild().getProcess().onExit()).succeedsWithin(TIMEOUT);
+        cluster.awaitStatus(
+                status -> status.findPrimary(1)
+                        .filter(primary -> primary.sessions().stream().allMatch(session -> session.isTrading()))
+                        .isPresent(),
+                TIMEOUT);
+
+        for (String venue : VENUES) {
+            run("order replace --id 3 --orig-id 1 --quantity 20 --price 94 --wait 30", selectStrategy(venue))
+                    .expectDone()
+                    .expectOutput("REPLACED");
+            run("order cancel --id 4 --orig-id 3 --wait 30", selectStrategy(venue))
+                    .expectDone()
+                    .expectOutput("CANCELED");
+        }
+        run("day close").expectDone();
+        run("reconcile").expectDone();
+        Path trail = directory.resolve("audit.csv");
+        run("audit export --output", trail).expectDone();
+        CommandRun.assertContainsInOrder(TextFiles.read(trail), "ACCEPTED", "FILLED", "REPLACED", "CANCELED");
+
+        // Nassau ignores the packet that names the day, so only ALPHA's ledger has the second one.
+        openNextDay();
+        submitOrder("ALPHA", 5, "100.05", "FILLED");
+        run("day close").expectDone();
+        run("reconcile").expectDone();
+    }
+
+    private void submitOrder(String venue, long clientOrderId, String price, String expectedEvent) {
+        run(
+                        "order submit --symbol SYM1 --side BUY --quantity 10 --wait 30",
+                        selectStrategy(venue),
+                        "--venue=" + venue,
+                        "--id=" + clientOrderId,
+                        "--price=" + price)
+                .expectDone()
+                .expectOutput(expectedEvent);
+    }
+
+    private static String selectStrategy(String venue) {
+        return "--strategy=" + (1 + VENUES.indexOf(venue));
+    }
+
+    private NassauServer startNassau(VenueConfiguration venue) {
+        OuchExchange exchange = new OuchExchange(
+                OuchVenueOptions.create(
+                        cluster.getConfiguration(),
+                        venue.name(),
+                        TradingDays.fromDate(LocalDate.now(ZoneOffset.UTC)),
+                        VenueSizes.MINIMAL),
+                FileSystemDisk.create(venue.getDataDirectory()),
+                SystemNanoClock.INSTANCE,
+                new SplittableRandom(1),
+                new SystemEpochNanoClock().nanoTime());
+        exchange.setSymbols(SymbolsFile.read(cluster.getConfiguration().symbolsFile()));
+        Address address = venue.address();
+        try {
+            return new NassauServer(exchange, new InetSocketAddress(address.host(), address.port()));
+        } catch (IOException cause) {
+            throw new UncheckedIOException(cause);
+        }
+    }
+}
