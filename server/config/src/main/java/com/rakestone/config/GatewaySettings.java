@@ -53,7 +53,7 @@ public record GatewaySettings(
         @Default("'auto'") Toggle spin,
         @Default("'auto'") Toggle journalAffinity,
         @Default("[]") List<Integer> orderPathCpus,
-        @Default("2_000_000") @Range(min = 1) long snapshotIntervalEntries,
+        @Default("0") long snapshotIntervalEntries,
         @Default("64") @Range(min = 1, max = 1024) int segmentSizeMib,
         @Default("'auto'") Toggle preallocation,
         @Default("'keep'") ArchiveMode archive,

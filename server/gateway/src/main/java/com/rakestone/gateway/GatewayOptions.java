@@ -5,6 +5,7 @@ import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.config.Durability;
 import com.rakestone.config.GatewaySettings;
 import com.rakestone.config.NodeTuning;
+import com.rakestone.engine.api.Capacities;
 import com.rakestone.eventstore.EventStoreOptions;
 import com.rakestone.gateway.state.HeapBudget;
 import com.rakestone.gateway.state.StateOptions;
@@ -31,6 +32,7 @@ public record GatewayOptions(
     private static final int KIB = 1024;
     private static final int MIB = 1024 * KIB;
     private static final int MAX_IN_FLIGHT_REQUESTS = 4096;
+    private static final long MIN_DEFAULT_SNAPSHOT_INTERVAL_ENTRIES = 2_000_000;
     private static final long DIGEST_INTERVAL_ENTRIES = 65_536;
 
     /** Returns the production options of a replica. */
@@ -50,10 +52,13 @@ public record GatewayOptions(
                 .preallocatedSegments(tuning.getPreallocationMib() / settings.segmentSizeMib())
                 .lowDiskSpaceBytes((long) settings.lowDiskSpaceMib() * MIB)
                 .archivesDiscarded(settings.archive() == GatewaySettings.ArchiveMode.DISCARD);
-        long snapshotInterval = settings.snapshotIntervalEntries();
-        HeapBudget heapBudget = new HeapBudget(
-                GroupCommands.buildCapacities(configuration.capacities()),
-                Runtime.getRuntime().maxMemory());
+        Capacities capacities = GroupCommands.buildCapacities(configuration.capacities());
+        // A snapshot has a row for each open order, so a fixed interval would make its cost for a request grow with
+        // them.
+        long snapshotInterval = settings.snapshotIntervalEntries() != 0
+                ? settings.snapshotIntervalEntries()
+                : Math.max(MIN_DEFAULT_SNAPSHOT_INTERVAL_ENTRIES, capacities.maxOpenOrders());
+        HeapBudget heapBudget = new HeapBudget(capacities, Runtime.getRuntime().maxMemory());
         StateOptions state = new StateOptions(
                 heapBudget,
                 EventStoreOptions.defaults().withCacheBytes(heapBudget.getCacheBytes()),
