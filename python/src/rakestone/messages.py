@@ -331,6 +331,9 @@ _UNRESOLVED_CAUSES = {
     15: "a replace of a market or stop order can change only its quantity",
     16: "an extra field is malformed or repeated, or its repeating group is invalid",
     17: "the tag of an extra field is not in the venue's extra_tags",
+    30: "OUCH needs a symbol of at most 8 characters, with at least 4 price decimals",
+    31: "OUCH needs a quantity of 1 to 999999 whole shares",
+    32: "OUCH needs a price from 0.0001 to 199999.99, with at most 4 decimals",
 }
 _ANSWER_TYPES = frozenset({EventType.ACKED, EventType.DENIED, EventType.ID_CONFLICT})
 

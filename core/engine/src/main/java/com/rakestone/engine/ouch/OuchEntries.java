@@ -62,7 +62,8 @@ public final class OuchEntries {
                 || !tryAdoptSession(sessionId)) {
             return;
         }
-        tables.orders.reserveRows(state.group.getInt(GroupTable.MAX_OPEN_ORDERS));
+        // Only a group with an OUCH session pays for the table, and a later growth would pause the order path.
+tables.orders.ensureCapacity(state.orders.getCapacity());
         state.sessions.set(sessionId, SessionTable.MAX_REQUESTS_PER_SECOND, Math.max(0, entry.maxRequestsPerSecond()));
         state.sessions.setFlag(sessionId, SessionTable.IS_VENUE_CLOSED, entry.type() == OuchControlType.CLOSED_TIMER);
         switch (entry.type()) {

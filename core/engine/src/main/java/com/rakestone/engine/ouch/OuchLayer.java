@@ -1,6 +1,5 @@
 package com.rakestone.engine.ouch;
 
-import static com.rakestone.engine.ouch.OuchSessionTable.FIRST_NUMBER_OF_DAY;
 import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
 import com.rakestone.engine.api.Capacities;
@@ -130,20 +129,9 @@ public final class OuchLayer implements SessionLayer {
         });
     }
 
-    /** The venue's session may continue, and report a broken trade of the day that ends. */
     @Override
     public void clearTradingDay() {
-        streamSessionIds().forEach(sessionId -> {
-            if (sessions.get(sessionId, OuchSessionTable.CONSUMED_NUMBER)
-                            >= sessions.get(sessionId, FIRST_NUMBER_OF_DAY)
-                    || state.sessions.isSet(sessionId, SessionTable.IS_DETACHED)) {
-                sessions.set(sessionId, OuchSessionTable.PREVIOUS_DAY, state.group.getTradingDay());
-            }
-            sessions.set(
-                    sessionId,
-                    FIRST_NUMBER_OF_DAY,
-                    state.sessions.get(sessionId, SessionTable.LAST_REQUEST_NUMBER) + 1);
-        });
+        streamSessionIds().forEach(sessionId -> sessions.recordEndedDay(sessionId, state.group.getTradingDay(), state.sessions.isSet(sessionId, SessionTable.IS_DETACHED)));
     }
 
     @Override

@@ -45,12 +45,6 @@ final class OuchOrderTable extends RowTable {
         return super.getBytesPerRow() + 3 * Integer.BYTES;
     }
 
-    /** Allocates the rows in one step, because each later growth would pause the order path. */
-    void reserveRows(int maxOrderCount) {
-        limitGrowth(maxOrderCount);
-        ensureRow(maxOrderCount);
-    }
-
     boolean containsOrder(int order) {
         return order < getRowLimit() && isSet(order, USER_REF_NUM);
     }

@@ -9,6 +9,8 @@ import com.rakestone.protocol.sbe.OuchControlEntryDecoder;
 
 /** The OUCH sessions, by session ID. A number is a request number, which is its UserRefNum plus {@link #NUMBER_BASE}. */
 final class OuchSessionTable extends SmallTable {
+    private static final int FORMER_DAY_COUNT = 8;
+
     private static final RowLayout LAYOUT = new RowLayout();
     private static final Phase[] PHASES = Phase.values();
 
@@ -63,10 +65,9 @@ final class OuchSessionTable extends SmallTable {
     /** The void order behind the cancels of a reset; 0 if those are due. */
     static final Column BARRIER_NUMBER = LAYOUT.addLong("barrier_number");
 
-    /** The requests below it belong to {@link #PREVIOUS_DAY} or an earlier trading day. */
-    static final Column FIRST_NUMBER_OF_DAY = LAYOUT.addLong("first_number_of_day");
+    /** The latest earlier trading days with a request, newest first: each day above the last UserRefNum that it has used. */
+    private static final BytesColumn FORMER_DAYS = LAYOUT.addBytes("former_days", FORMER_DAY_COUNT * Long.BYTES);
 
-    static final Column PREVIOUS_DAY = LAYOUT.addBits("previous_day", Integer.SIZE);
     static final BytesColumn VENUE_SESSION =
             LAYOUT.addBytes("venue_session", OuchControlEntryDecoder.venueSessionLength());
 
@@ -93,6 +94,44 @@ final class OuchSessionTable extends SmallTable {
 
     long toNumber(int sessionId, long userRefNum) {
         return get(sessionId, NUMBER_BASE) + userRefNum;
+    }
+
+    /** The venue's session may outlast {@code tradingDay}, and report a broken trade of it. */
+    void recordEndedDay(int sessionId, int tradingDay, boolean mayHaveOrders) {
+        long baseNumber = get(sessionId, NUMBER_BASE);
+        if (mayHaveOrders || get(sessionId, CONSUMED_NUMBER) - baseNumber > getLastUserRefNum(sessionId, 0)) {
+            for (int index = FORMER_DAY_COUNT - 1; index > 0; index--) {
+                setElement(sessionId, FORMER_DAYS, index, getElement(sessionId, FORMER_DAYS, index - 1));
+            }
+            long lastNumber = Math.max(get(sessionId, LAST_ASSIGNED_NUMBER), get(sessionId, CONSUMED_NUMBER));
+            setElement(sessionId, FORMER_DAYS, 0, (long) tradingDay << Integer.SIZE | (lastNumber - baseNumber));
+        }
+    }
+
+    /** Returns the trading day in which {@code userRefNum} was used, as far as the former days tell. */
+    int findTradingDay(int sessionId, long userRefNum, int currentDay) {
+        int tradingDay = currentDay;
+        for (int index = 0; index < FORMER_DAY_COUNT && userRefNum <= getLastUserRefNum(sessionId, index); index++) {
+            tradingDay = (int) (getElement(sessionId, FORMER_DAYS, index) >>> Integer.SIZE);
+        }
+        return tradingDay;
+    }
+
+    /** Starts the numbering of the venue's next session. */
+    void restartNumbers(int sessionId) {
+        long lastNumber = get(sessionId, LAST_ASSIGNED_NUMBER);
+        set(sessionId, NUMBER_BASE, lastNumber);
+        set(sessionId, CONSUMED_NUMBER, lastNumber);
+        set(sessionId, NEXT_SEQUENCE, 1);
+        set(sessionId, REPLAY_END_SEQUENCE, 0);
+        set(sessionId, GARBLED_SEQUENCE, 0);
+        for (int index = 0; index < FORMER_DAY_COUNT; index++) {
+            setElement(sessionId, FORMER_DAYS, index, 0);
+        }
+    }
+
+    private long getLastUserRefNum(int sessionId, int index) {
+        return Integer.toUnsignedLong((int) getElement(sessionId, FORMER_DAYS, index));
     }
 
     void raiseValue(int sessionId, Column column, long value) {

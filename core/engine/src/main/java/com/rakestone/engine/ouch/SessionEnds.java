@@ -96,12 +96,7 @@ final class SessionEnds {
             sessions.setFlag(sessionId, OuchSessionTable.NEEDS_STATEMENT, true);
         }
         IntStream.of(deletedOrders.listSessionRows(sessionId)).forEach(deletedOrders::deleteRow);
-        long lastNumber = sessions.get(sessionId, OuchSessionTable.LAST_ASSIGNED_NUMBER);
-        sessions.set(sessionId, OuchSessionTable.NUMBER_BASE, lastNumber);
-        sessions.set(sessionId, OuchSessionTable.CONSUMED_NUMBER, lastNumber);
-        sessions.set(sessionId, OuchSessionTable.NEXT_SEQUENCE, 1);
-        sessions.set(sessionId, OuchSessionTable.REPLAY_END_SEQUENCE, 0);
-        sessions.set(sessionId, OuchSessionTable.GARBLED_SEQUENCE, 0);
+sessions.restartNumbers(sessionId);
         sessions.setFlag(sessionId, OuchSessionTable.HAS_VENUE_SESSION, false);
     }
 

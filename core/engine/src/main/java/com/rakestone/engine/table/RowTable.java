@@ -198,6 +198,13 @@ public class RowTable {
         }
     }
 
+    /** Allocates rows before their use. Unlike {@link #ensureRow}, it adds none to the scan of a snapshot. */
+    public final void ensureCapacity(int rowCount) {
+        if (rowCount > capacity) {
+            growCapacity(rowCount);
+        }
+    }
+
     public final void clearRow(int row) {
         beginWrite(row);
         int offset = getWordIndex(row);
@@ -243,7 +250,7 @@ public class RowTable {
         suspendedCapacity = 0;
     }
 
-    protected final int getCapacity() {
+    public final int getCapacity() {
         return capacity;
     }
 
