@@ -63,6 +63,20 @@
           <type>test-jar</type>
           <scope>test</scope>
         </dependency>
+        <dependency>
+          <groupId>com.rakestone</groupId>
+          <artifactId>rakestone-ouch-adapter</artifactId>
+          <version>${project.version}</version>
+          <type>test-jar</type>
+          <scope>test</scope>
+        </dependency>
+        <dependency>
+          <groupId>com.rakestone</groupId>
+          <artifactId>rakestone-gateway</artifactId>
+          <version>${project.version}</version>
+          <type>test-jar</type>
+          <scope>test</scope>
+        </dependency>
       </dependencies>
     </profile>
     <!-- A regression run needs no coverage, and instrumentation would take most of its time. -->

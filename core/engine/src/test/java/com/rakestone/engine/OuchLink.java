@@ -2,6 +2,23 @@ package com.rakestone.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.rakestone.engine.api.LoginState;
+import com.rakestone.engine.api.VenueQueue;
+import com.rakestone.protocol.Event;
+import com.rakestone.protocol.Frame;
+import com.rakestone.protocol.OuchReport;
+import com.rakestone.protocol.OuchRunWriter;
+import com.rakestone.protocol.RequestRecord;
+import com.rakestone.protocol.VenueDetails;
+import com.rakestone.protocol.sbe.EventType;
+import com.rakestone.protocol.sbe.OuchControlEntryEncoder;
+import com.rakestone.protocol.sbe.OuchControlType;
+import com.rakestone.protocol.sbe.OuchReportRunEntryEncoder;
+import com.rakestone.protocol.sbe.Reason;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
 /** The primary's end of an OUCH session: it journals connections and reports, and reads the requests. */
 final class OuchLink {
     final EngineFixture fixture;
@@ -162,7 +179,9 @@ final class OuchLink {
     /** Returns the events of orders, as text such as {@code CANCELED 7 100 UNSENT}. */
     static List<String> describeEvents(List<Event> events) {
         return events.stream()
-                .filter(event -> event.clientOrderId != 0 && event.type != EventType.SESSION_UP && event.type != EventType.SESSION_DOWN)
+                .filter(event -> event.clientOrderId != 0
+                        && event.type != EventType.SESSION_UP
+                        && event.type != EventType.SESSION_DOWN)
                 .map(event -> event.type + " " + event.clientOrderId
                         + (event.quantity == 0 ? "" : " " + event.quantity)
                         + (event.reason == Reason.NONE ? "" : " " + event.reason))

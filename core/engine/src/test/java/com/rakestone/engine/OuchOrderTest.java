@@ -4,6 +4,29 @@ import static com.rakestone.engine.TestOrder.buy;
 import static com.rakestone.engine.TestOrder.sell;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.rakestone.engine.api.Alarm;
+import com.rakestone.engine.api.Capacities;
+import com.rakestone.engine.api.Command;
+import com.rakestone.engine.api.ExecutionLookup;
+import com.rakestone.engine.state.PositionTable;
+import com.rakestone.engine.table.KeyedTable;
+import com.rakestone.protocol.Event;
+import com.rakestone.protocol.InvalidOrders;
+import com.rakestone.protocol.OrderKeys;
+import com.rakestone.protocol.OuchReport;
+import com.rakestone.protocol.reference.SymbolDefinition;
+import com.rakestone.protocol.sbe.EventType;
+import com.rakestone.protocol.sbe.ExecutionLookupEntryEncoder;
+import com.rakestone.protocol.sbe.Reason;
+import com.rakestone.protocol.sbe.Side;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
 class OuchOrderTest {
     private final EngineFixture fixture = new EngineFixture();
     private final OuchLink link = new OuchLink(fixture, 1).open(1);
@@ -15,9 +38,15 @@ class OuchOrderTest {
         fixture.replaceOrder(buy(9, 50, 21), 8);
         fixture.cancelOrder(10, 9);
 
-        assertThat(link.takeRequests()).containsExactly("1 NEW 7", "2 REPLACE 8 of 1", "3 REPLACE 9 of 2", "CANCEL of 3");
+        assertThat(link.takeRequests())
+                .containsExactly("1 NEW 7", "2 REPLACE 8 of 1", "3 REPLACE 9 of 2", "CANCEL of 3");
         assertThat(link.accept(1, buy(7, 100, 20))).containsExactly("ACCEPTED 7");
-        assertThat(fixture.output.events.get(fixture.output.events.size() - 1).venueDetails.getOrderId()).isEqualTo("77");
+        assertThat(fixture.output
+                        .events
+                        .get(fixture.output.events.size() - 1)
+                        .venueDetails
+                        .getOrderId())
+                .isEqualTo("77");
         assertThat(link.execute(1, 30, 20, 5)).containsExactly("FILLED 7 30");
         assertThat(link.confirmReplace(1, 2, buy(8, 170, 21))).containsExactly("REPLACED 8 200");
         assertThat(link.confirmReplace(2, 3, buy(9, 20, 21))).containsExactly("REPLACED 9 50");
@@ -31,7 +60,8 @@ class OuchOrderTest {
         fixture.replaceOrder(buy(8, 200, 20), 7);
         fixture.cancelOrder(9, 8);
 
-        assertThat(link.execute(1, 100, 20, 5)).containsExactly("FILLED 7 100", "REPLACE_REJECTED 8 TOO_LATE", "CANCEL_REJECTED 9 TOO_LATE");
+        assertThat(link.execute(1, 100, 20, 5))
+                .containsExactly("FILLED 7 100", "REPLACE_REJECTED 8 TOO_LATE", "CANCEL_REJECTED 9 TOO_LATE");
         assertSettled();
     }
 
@@ -40,7 +70,8 @@ class OuchOrderTest {
         openOrder(1, buy(7, 100, 20));
         fixture.replaceOrder(buy(8, 200, 20), 7);
 
-        assertThat(link.cancel(1, 100, Reason.VENUE_UNSOLICITED)).containsExactly("CANCELED 7 100 VENUE_UNSOLICITED", "REPLACE_REJECTED 8 TOO_LATE");
+        assertThat(link.cancel(1, 100, Reason.VENUE_UNSOLICITED))
+                .containsExactly("CANCELED 7 100 VENUE_UNSOLICITED", "REPLACE_REJECTED 8 TOO_LATE");
         assertSettled();
     }
 
@@ -52,7 +83,8 @@ class OuchOrderTest {
         fixture.cancelOrder(10, 9);
         link.takeRequests();
 
-        assertThat(link.reject(2, 8)).containsExactly("REPLACE_REJECTED 8 VENUE_REJECTED", "REPLACE_REJECTED 9 VENUE_REJECTED");
+        assertThat(link.reject(2, 8))
+                .containsExactly("REPLACE_REJECTED 8 VENUE_REJECTED", "REPLACE_REJECTED 9 VENUE_REJECTED");
         assertThat(link.takeRequests()).containsExactly("CANCEL of 1");
         assertThat(link.cancel(1, 100, Reason.CANCEL_REQUESTED)).containsExactly("CANCELED 7 100 CANCEL_REQUESTED");
         assertSettled();
@@ -154,7 +186,10 @@ class OuchOrderTest {
         assertThat(link.breakTrade(2, 8, 5)).containsExactly("BUSTED 8 30");
         assertThat(link.breakTrade(2, 8, 5)).isEmpty();
         assertThat(fixture.getExposure().filledNotional()).isEqualTo(600);
-        assertThat(fixture.getState().positions.get(fixture.getState().positions.findRow(0, 0), PositionTable.QUANTITY)).isEqualTo(30);
+        assertThat(fixture.getState()
+                        .positions
+                        .get(fixture.getState().positions.findRow(0, 0), PositionTable.NET_QUANTITY))
+                .isEqualTo(30);
     }
 
     @Test
@@ -165,7 +200,8 @@ class OuchOrderTest {
 
         assertThat(link.breakTrade(1, 7, 5)).isEmpty();
         ExecutionLookup lookup = fixture.engine.getBustLookups().listLookups().get(0);
-        assertThat(List.of(lookup.message().clientOrderId, lookup.message().referencedExecutionId)).containsExactly(7L, 5L);
+        assertThat(List.of(lookup.message().clientOrderId, lookup.message().referencedExecutionId))
+                .containsExactly(7L, 5L);
         fixture.body.setMemory(0, ExecutionLookupEntryEncoder.BLOCK_LENGTH, (byte) 0);
         List<Event> events = fixture.applyEntry(new ExecutionLookupEntryEncoder()
                 .wrap(fixture.body, 0)
@@ -193,20 +229,27 @@ class OuchOrderTest {
         assertThat(denial.reason).isEqualTo(Reason.INVALID_ORDER);
         assertThat(denial.usedAmount).isEqualTo(cause);
         assertThat(InvalidOrders.describeCause(denial)).startsWith("OUCH needs");
-        assertThat(fixture.submitOrder(buy(8, quantity, price).withNames("MAIN", symbol).withVenue(2)).type).isEqualTo(EventType.ACKED);
+        assertThat(fixture.submitOrder(buy(8, quantity, price)
+                                .withNames("MAIN", symbol)
+                                .withVenue(2))
+                        .type)
+                .isEqualTo(EventType.ACKED);
     }
 
     @Test
     void inexpressibleReplaceIsDeniedBecauseItWouldCancelItsOrder() {
         openOrder(1, buy(7, 100, 20));
 
-        assertThat(fixture.replaceOrder(buy(8, 1_000_000, 20), 7).usedAmount).isEqualTo(InvalidOrders.INEXPRESSIBLE_QUANTITY);
+        assertThat(fixture.replaceOrder(buy(8, 1_000_000, 20), 7).usedAmount)
+                .isEqualTo(InvalidOrders.INEXPRESSIBLE_QUANTITY);
     }
 
     @Test
     void snapshotKeepsTheIndexOfUserRefNums() throws IOException {
         LongStream.rangeClosed(1, 100).forEach(id -> openOrder(id, buy(id, 1, 20)));
-        Engine copy = Snapshots.copyEngine(fixture);
+        DiscardingOutput output = new DiscardingOutput();
+        Engine copy = new Engine(Capacities.MINIMAL, output, output);
+        copy.loadSnapshot(new ByteArrayInputStream(Snapshots.takeSnapshot(fixture.engine)));
         int entryCount = fixture.journal.size();
         LongStream.rangeClosed(1, 100).forEach(id -> link.execute(id, 1, 20, id));
         fixture.journal.subList(entryCount, fixture.journal.size()).forEach(entry -> entry.applyAsBatch(copy));

@@ -3,6 +3,21 @@ package com.rakestone.engine;
 import static com.rakestone.engine.TestOrder.buy;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.rakestone.engine.api.Alarm;
+import com.rakestone.engine.api.Command;
+import com.rakestone.engine.api.LoginState;
+import com.rakestone.engine.api.VenueQueue;
+import com.rakestone.engine.state.GroupTable;
+import com.rakestone.protocol.OuchReport;
+import com.rakestone.protocol.RequestRecord;
+import com.rakestone.protocol.sbe.ColdStartEntryEncoder;
+import com.rakestone.protocol.sbe.EventType;
+import com.rakestone.protocol.sbe.OuchControlType;
+import com.rakestone.protocol.sbe.Reason;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
 class OuchSessionTest {
     private static final int NEXT_DAY = EngineFixture.FIRST_DAY + 1;
 
@@ -38,10 +53,14 @@ class OuchSessionTest {
         link.connect();
         link.applyControl(OuchControlType.SESSION_UNAVAILABLE);
 
-        assertThat(link.connect()).extracting(LoginState::venueSession, LoginState::requestedSequence).containsExactly("", 0L);
+        assertThat(link.connect())
+                .extracting(LoginState::venueSession, LoginState::requestedSequence)
+                .containsExactly("", 0L);
         link.applyControl(OuchControlType.LOGIN_ACCEPTED);
         assertThat(link.getState().phase()).isEqualTo(LoginState.Phase.DOWN);
-        assertThat(link.connect()).extracting(LoginState::venueSession, LoginState::requestedSequence).containsExactly("DAY1", 2L);
+        assertThat(link.connect())
+                .extracting(LoginState::venueSession, LoginState::requestedSequence)
+                .containsExactly("DAY1", 2L);
     }
 
     @Test
@@ -56,7 +75,8 @@ class OuchSessionTest {
         link.receive(OuchReport.QUERY_RESPONSE, 1);
         assertThat(link.getState().phase()).isEqualTo(LoginState.Phase.RECOVERING);
         link.accept(1, buy(7, 100, 20));
-        assertThat(fixture.getState().group.isSet(GroupTable.IS_RESTORE_UNCONFIRMED)).isTrue();
+        assertThat(fixture.getState().group.isSet(GroupTable.IS_RESTORE_UNCONFIRMED))
+                .isTrue();
     }
 
     @Test
@@ -64,7 +84,8 @@ class OuchSessionTest {
         openOrder(1, buy(7, 100, 20));
         fixture.submitOrder(buy(8, 10, 20));
 
-        assertThat(link.applyControl(OuchControlType.END_OF_SESSION)).containsExactly("CANCELED 7 100 DAY_EXPIRED", "CANCELED 8 10 UNSENT");
+        assertThat(link.applyControl(OuchControlType.END_OF_SESSION))
+                .containsExactly("CANCELED 7 100 DAY_EXPIRED", "CANCELED 8 10 UNSENT");
         assertThat(fixture.getExposure().workingNotional()).isZero();
         link.nextSequence = 1;
         link.logIn();
@@ -83,7 +104,9 @@ class OuchSessionTest {
         assertThat(link.logIn()).containsExactly("CANCELED 7 100 VENUE_BREAK");
         assertThat(fixture.getExposure().workingNotional()).isEqualTo(2000);
         assertThat(fixture.getActiveAlarms()).contains(Alarm.Kind.VENUE_BREAK, Alarm.Kind.RECONCILIATION_NEEDED);
-        assertThat(link.connect()).extracting(LoginState::venueSession, LoginState::requestedSequence).containsExactly("DAY2", 1L);
+        assertThat(link.connect())
+                .extracting(LoginState::venueSession, LoginState::requestedSequence)
+                .containsExactly("DAY2", 1L);
     }
 
     @Test
@@ -111,7 +134,7 @@ class OuchSessionTest {
         openOrder(2, buy(8, 10, 20));
         link.nextSequence++;
         link.open(3);
-        fixture.applyCommand(new Command.ResyncSession(1));
+        fixture.applyCommand(new Command.ResyncSessions(1));
         link.fireTimer();
 
         assertThat(link.takeRequests()).containsExactly("CANCEL of 1", "CANCEL of 2", "5 VOID");
@@ -156,7 +179,7 @@ class OuchSessionTest {
         fixture.submitOrder(buy(8, 10, 20));
         link.applyControl(OuchControlType.DISCONNECT);
         closeDay();
-        fixture.applyCommand(new Command.DetachSession(1));
+        fixture.applyCommand(new Command.DetachSessions(1));
         openDay(NEXT_DAY);
         link.open(2);
         link.fireTimer();
@@ -194,7 +217,9 @@ class OuchSessionTest {
             randomLink.fixture.applyCommand(new Command.CloseDay());
             randomLink.fireTimer();
             randomLink.fireTimer();
-            assertThat(randomLink.fixture.getState().orders.size()).as("orders of seed %d", seed).isZero();
+            assertThat(randomLink.fixture.getState().orders.size())
+                    .as("orders of seed %d", seed)
+                    .isZero();
         }
     }
 
@@ -205,9 +230,13 @@ class OuchSessionTest {
             case 0, 1 -> fixture.applyEntry(fixture.prepareOrder(buy(id, 2, 20)));
             case 2 -> fixture.applyEntry(fixture.prepareReplace(buy(id, 1 + random.nextInt(4), 20), recentId));
             case 3 -> fixture.applyEntry(fixture.prepareCancel(1, id, recentId));
-            case 4 -> link.applyControl(random.nextInt(3) == 0 ? OuchControlType.get((short) random.nextInt(1, 10)) : OuchControlType.TIMER);
+            case 4 ->
+                link.applyControl(
+                        random.nextInt(3) == 0
+                                ? OuchControlType.get((short) random.nextInt(1, 10))
+                                : OuchControlType.TIMER);
             case 5 -> {
-                fixture.sendCommand(new Command.ResyncSession(1));
+                fixture.sendCommand(new Command.ResyncSessions(1));
                 if (link.getState().phase() != LoginState.Phase.OPEN) {
                     link.venueSession = "DAY" + (random.nextInt(4) == 0 ? id : 1);
                     link.logIn();
@@ -221,7 +250,8 @@ class OuchSessionTest {
     /** Most reports name an unanswered request, so that they pass the first checks. */
     private static void receiveRandomReport(OuchLink link, SplittableRandom random) {
         VenueQueue queue = link.fixture.engine.getVenueQueue(1);
-        long number = queue.findNextRequestNumber(random.nextBoolean() ? 0 : random.nextLong(1 + queue.getLastRequestNumber()));
+        long number = queue.findNextRequestNumber(
+                random.nextBoolean() ? 0 : random.nextLong(1 + queue.getLastRequestNumber()));
         long[] words = RequestRecord.allocateRecords(1);
         if (number != VenueQueue.NO_REQUEST && number <= queue.getLastSendableNumber()) {
             queue.copyRequest(number, words, 0);

@@ -116,7 +116,7 @@ final class Executions implements LookupQueue {
     /** Returns false, and changes nothing, if the report needs a search and too many wait for one. */
     boolean tryApplyBrokenTrade(int sessionId) {
         OuchReport report = run.report;
-int tradingDay = tables.sessions.findTradingDay(sessionId, report.userRefNum, state.group.getTradingDay());
+        int tradingDay = tables.sessions.findTradingDay(sessionId, report.userRefNum, state.group.getTradingDay());
         startBust(run.getSequence(), report.matchNumber, booking.getVenueTimeNs(), report.code);
         if (tryBustCachedFill(sessionId, tradingDay)) {
             return true;

@@ -2,7 +2,6 @@ package com.rakestone.engine.ouch;
 
 import com.rakestone.engine.ledger.ExecutionLedger;
 import com.rakestone.engine.order.EngineServices;
-import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.venue.JournalRestore;
@@ -63,7 +62,7 @@ public final class OuchEntries {
             return;
         }
         // Only a group with an OUCH session pays for the table, and a later growth would pause the order path.
-tables.orders.ensureCapacity(state.orders.getCapacity());
+        tables.orders.ensureCapacity(state.orders.getCapacity());
         state.sessions.set(sessionId, SessionTable.MAX_REQUESTS_PER_SECOND, Math.max(0, entry.maxRequestsPerSecond()));
         state.sessions.setFlag(sessionId, SessionTable.IS_VENUE_CLOSED, entry.type() == OuchControlType.CLOSED_TIMER);
         switch (entry.type()) {

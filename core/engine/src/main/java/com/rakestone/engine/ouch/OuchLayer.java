@@ -131,7 +131,11 @@ public final class OuchLayer implements SessionLayer {
 
     @Override
     public void clearTradingDay() {
-        streamSessionIds().forEach(sessionId -> sessions.recordEndedDay(sessionId, state.group.getTradingDay(), state.sessions.isSet(sessionId, SessionTable.IS_DETACHED)));
+        streamSessionIds()
+                .forEach(sessionId -> sessions.recordEndedDay(
+                        sessionId,
+                        state.group.getTradingDay(),
+                        state.sessions.isSet(sessionId, SessionTable.IS_DETACHED)));
     }
 
     @Override

@@ -96,7 +96,7 @@ final class SessionEnds {
             sessions.setFlag(sessionId, OuchSessionTable.NEEDS_STATEMENT, true);
         }
         IntStream.of(deletedOrders.listSessionRows(sessionId)).forEach(deletedOrders::deleteRow);
-sessions.restartNumbers(sessionId);
+        sessions.restartNumbers(sessionId);
         sessions.setFlag(sessionId, OuchSessionTable.HAS_VENUE_SESSION, false);
     }
 
