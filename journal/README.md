@@ -131,6 +131,7 @@ Each entry gives the problem, the options with their measurements, and what fail
 - [TLS on every link](tls.md)
 - [Containers](containers.md)
 - [The FIX adapter: a socket and a codec](fix-adapter.md)
+- [The OUCH session layer and adapter](ouch-adapter.md)
 - [A FIX counterparty that we did not write](fix-venue.md)
 - [A FIX venue's IDs, time and text in events](venue-details.md)
 - [Bounds of the admin port](admin-port-bounds.md)

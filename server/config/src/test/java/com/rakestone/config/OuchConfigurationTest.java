@@ -101,6 +101,18 @@ class OuchConfigurationTest {
         assertThat(configuration.sessions().get(0).getOuch().username()).isEqualTo("U1");
     }
 
+    @Test
+    void documentedExampleIsValid() {
+        Path file = directory.resolve("cluster.toml");
+        ClusterConfigurationTest.build(new ClusterBuilder().venueNames(List.of("ALPHA")), directory)
+                .write(file);
+        String example =
+                TextFiles.read(Path.of("../../docs/operating/ouch-venues.md")).split("```(toml)?", -1)[1];
+        TextFiles.write(file, TextFiles.read(file) + example);
+
+        assertThat(ClusterConfiguration.read(file).getVenue("BRAVO").isOuch()).isTrue();
+    }
+
     private ClusterConfiguration readEditedFile(String original, String replacement) {
         Path file = directory.resolve("cluster.toml");
         ClusterConfigurationTest.build(new ClusterBuilder().venueNames(List.of("ALPHA")), directory)

@@ -1,0 +1,62 @@
+# The OUCH session layer and adapter
+
+## Problem
+
+OUCH has no fence, no order status and no answer to a late cancel or replace. Its only guarantee is that the venue consumes each `UserRefNum` once, in
+ascending order, and reports in sequence. The promises had to follow from that, at a lower cost per request than FIX. The adapter was written from the
+specifications and the test venue's README, without reading that venue's code.
+
+## Numbers
+
+| Option | Assessment |
+|---|---|
+| A counter of its own, with a row for each sent request, as FIX's slots were | The rows cost FIX [a quarter of its instructions](implied-requests.md). Not built. |
+| The request number less a base for each venue session | Chosen. An answer's number is the address of its request. A cancel leaves a gap, which OUCH permits. |
+
+Executions and cancels name an order only by its current number. So each order has a row of 16 bytes beside its own, with a derived hash index in which
+consecutive numbers are consecutive buckets. The order's own row has no spare word. The row also has the venue's open shares, because an import can book a fill before the session reports it.
+
+A replace must name its predecessor before that is answered, or it would wait a round trip. Its content must also be the same on every primary. So the
+distance to the predecessor is stored in the request's spare bits. If the predecessor fails, its successors name a number that will never work, and
+are rejected. Renumbering them was rejected: the same client order ID would reach the venue twice. A cancel consumes no number, so it is sent again.
+
+## Why a deposed primary is harmless
+
+| Its late message | Effect |
+|---|---|
+| A new order | It has the number and the content of the successor's, so the venue takes one. If the successor has skipped it, the exposure is still reserved, unless a report has shown that the venue will discard it. |
+| A replace | The same. One that the venue has ignored names an order that is dead for good. |
+| A cancel | It exists only for an order whose cancel is committed, and its size is 0. The gateway never rejects a cancel of a live order by itself. |
+| A login | It waits for its connect entry to commit, which a deposed primary cannot do. Otherwise two primaries would evict each other in turn. |
+
+## Proving an order unsent
+
+| Option | Assessment |
+|---|---|
+| Journal the omission, as for a venue that fences | Wrong: an earlier primary can still deliver the order. |
+| The Account Query's response | The first plan. But a port could answer it before the matching engine has answered the orders that it has read, and the specification does not exclude that. It is also needless, because the highest consumed number has a report of its own. |
+| An invalid order for each skipped one | A kill could send thousands of rejections to a real venue. |
+| Any answer to a higher number, and one invalid order after a run of skipped ones if no order follows | Chosen. It needs no journal entry. |
+
+The void order must precede the next cancel. Otherwise: the successor skips order 5 and sends its cancel, which is ignored; the deposed primary delivers order 5; and nothing cancels it.
+For the same reason, a reset repeats its cancels until a void order behind them is rejected with no acceptance in between.
+
+A skipped report could be an acceptance, so it suspends the proof until the session's reset.
+
+## The end of a replay
+
+A query's response is sequenced, so a replay has those of earlier connections too. Opening at an old one only resends requests that the venue discards. But after a cold start
+it would hide lost history, and give new orders used numbers. A server heartbeat marks the end only on a quiet session. So a cold start first logs in with sequence 0, whose reply states the latest report.
+
+The same probe resolves Login Rejected `S`, which means both "another login is held" and "that session has ended". A blank session with the old sequence would need one login fewer, but the
+specification leaves open what a server does with a sequence beyond its end. Two rejections after a probe start no further one, since the venue may still hold the probe's own login.
+
+## Broken trades
+
+A Broken Trade has no side, and both sides of a trade can be in one session. The ledger's cache is searched with each side, and the ClOrdID selects the row.
+An evicted fill is found in the event history by that ClOrdID, so no table maps the numbers of ended orders. The trading day follows from the last number of each of eight earlier days.
+The first version kept one day, and a simulated bust after a date correction and a roll was not booked.
+
+## Mistakes
+
+- The order rows were reserved by making the last one addressable. Every snapshot then scanned a million empty rows, and three simulated backups timed out.
