@@ -18,7 +18,7 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-class OuchSessionTest {
+class OuchLoginTest {
     private static final int NEXT_DAY = EngineFixture.FIRST_DAY + 1;
 
     private final EngineFixture fixture = new EngineFixture();
