@@ -146,6 +146,7 @@ Each entry gives the problem, the options with their measurements, and what fail
 - [Which groups a command reaches](command-scope.md)
 - [Commands that left no way back to trading](operator-recovery.md)
 - [A restored group knows that it has lost history](restore.md)
+- [A restore infers nothing](restore-contract.md)
 - [The FIX session layer in the state machine](fix-sessions.md)
 - [Mass cancels](mass-cancel.md)
 - [A venue's drop copy as a source of executions](venue-drop-copy.md)

@@ -126,4 +126,3 @@ A skipped bust that is resent with LeavesQty after its order has ended is a venu
 |---|---|---|
 | OUCH | A bust without quantity or price: `ReportedExecutions.bookBust` takes them from the record. One match number for both sides: the key has the order. | A bust names only its order and match number, so the layer must map the UserRefNum of an ended order to its first ID. Move `HeldExecutions` into the ledger, which needs `OrderIdentityTable` behind an interface. |
 | A drop-copy session | It is a second source like an import, so it can feed `ImportRowTable`. | It would often be first, which would fill `ImportedExecutionTable`: delete a row when the order session has reported it. A rejected fill of a working order must wait instead, and its ExecRefID can tell a correction. A lookup for every row is too slow at the peak, so check the cache of a live order first. |
-| A restore | Imports for the backup's orders. | Orders that the history lacks. The row must then supply the account, symbol and side, and the key of the lookup is the ClOrdID that it names. `confirm-restore` needs a journaled record that a venue's statement had no missing row. |

@@ -17,27 +17,7 @@ and [missed targets](missed-targets.md) has the speed targets.
 | A start does not detect another group's `derived-*` file that was copied over its own if an earlier release wrote the manifest without digests, or if the files differ only after a digest that lags. Retries can then trade twice. | `ForeignDerivedFileTest.startDetectsAForeignFileUnderAnEarlierReleasesManifest`, `ForeignDerivedFileTest.startDetectsAForeignFileThatDiffersOnlyAfterItsDigestedPrefix` |
 | After `promote`, the former site can still trade at a FIX venue until the sessions' logon credentials are replaced. | No test. [The promotion's design](promotion.md) describes a simulated run. |
 | With `durability = "memory"`, two overlapping crashes stop the group until `force-join`, which can lose acked orders. | `OpenDeliveryIssuesScenarioTest.ackedOrderIsServedAfterTwoCrashesWithMemoryDurability` |
-
-## Restores
-
-| Fault | Test |
-|---|---|
-| After a restore, a repeated `day open --correct-date` can add the filled notional of the day before the wrong date, if the wrong date had no orders. It then denies orders that fit. | `OpenProcedureIssuesScenarioTest.repeatedCorrectionOfAnIdleDateAddsNoFilledNotional` |
-| A restore of an account's former group, from before the move, does not transfer the busts that it recovers. `confirm-restore` waits for the operator's correction. | `OpenProcedureIssuesScenarioTest.restoredFormerGroupTransfersABustThatFollowedTheMove` |
 | A restore silently lacks an account's fills in a group that was both added and removed since the backup, if no other group has remained or the backup predates version 4. | `AccountHolderScenarioTest.restoreFromBeforeARoundTripThroughATemporaryGroupIsRefused` |
-| After a restore, a repeated `positions load` or `positions set` erases the recovered executions that followed the lost command. `confirm-restore` waits for the operator's correction. | `RepeatedCommandsTest.repeatedLoadKeepsABustThatFollowedTheLostOne` |
-| A FIX restore over a corrected date can omit that date's fills from its events, if a slower session reports the wrong date after them, and a venue omits TransactTime or the venues' clocks disagree. | `RestoredFixDateTest.correctedDateKeepsItsEventsWithoutTransactTime`, `RestoredFixDateTest.correctedDateKeepsItsEventsIfTheSlowerVenuesClockIsAhead` |
-| If a FIX venue has reset its numbers since a backup whose numbering began before version 4, a restore skips the new numbering's first fills of the backup's day, and its first busts of fills before the last 131,072 executions, with an alarm. | `UnidentifiedReplayTest.fillOfTheBackupsDayThatFollowedTheVenuesResetIsBooked` |
-| In a restore, `session resync` after a FIX venue's temporary refusal of a Logon resets the numbers, which discards the lost fills, with an alarm. | `RestoredResetTest.resyncAfterATemporaryRefusalKeepsTheLostReports` |
-| If a bust reopens a lost, replaced FIX order under an earlier ClOrdID, a restore cancels only that ID. If the venue calls it unknown, the order works on without a reservation or an alarm; if it refuses otherwise, the restore waits until the order ends or `accept-journal`. | `LostFixOrderTest.replacedOrderThatABustReopensUnderItsFirstIdIsCanceled` |
-| A FIX restore recovers no fill from before the venue's last sequence reset. | `LostFixOrderTest.fillBeforeTheVenuesLastResetIsRecovered` |
-| A FIX restore cannot book a lost order's fill if the venue does not echo Account and its strategy has several. `confirm-restore` waits for the operator's correction. | `LostFixOrderTest.fillWithoutAccountIsBookedIfItsStrategyHasSeveral` |
-| The cancel of a FIX order that a restore has lost, or that a bust reopens after 131,072 later ClOrdIDs, lacks the tags that its acceptance or that bust does not echo. A venue that requires them leaves it working. | `LostFixOrderTest.cancelOfALostOrderHasItsHeaderTags` |
-| If a restore keeps its date, the backup's open orders at a venue that has been removed since stay reserved, and `config apply` refuses that removal until the venue answers. | `AbsentSessionRestoreTest.removalOfAnExcusedSessionReleasesAnOrderOfTheCurrentDay` |
-| If a restore has opened a later day, removing a FIX session that `accept-journal` has excused leaves the backup's orders uncanceled when its venue returns. They work without a reservation, so cancel them at the venue. | `AbsentSessionRestoreTest.orderOfARemovedExcusedSessionIsCanceledWhenItsVenueReturns` |
-| After a restore over a mistyped date, its correction and a roll, the wrong date's fills can count as the current day's, if no session has orders of both the wrong and the corrected date. That denies orders that fit, and a load of opening positions counts those fills twice. | `PassedCorrectionTest.dayOfASessionWithoutAnOrderOfTheMistypedDateTakesItsFilledNotional` |
-| After a restore, an ID whose denial was lost can trade. | `LostHistoryTest.retryOfLostDenialIsNotAcked` |
-| If the lost history corrected a wrong date that had orders, a restore can open the wrong one. `confirm-restore` waits for the operator to name the date. | `LostHistoryTest.correctDayOpensIfNoSessionHasOrdersOfBothDates` |
 
 ## Limits that can be exceeded
 
@@ -114,6 +94,7 @@ All are from builds up to 0.3.0, at up to 200,000 requests/s. None lost or repea
 
 ## Faults without a test
 
+- The cancel of a FIX order that a bust reopens after 131,072 later ClOrdIDs lacks the tags that the bust does not echo. A venue that requires them leaves it working, with a break.
 - FIX seed 800059 of the `shared` layout failed with `SLOW_CANCEL` on commit c287dda0: a cancel in a flood with unordered IDs had no answer after 400 ms. `RequestBacklog.countMatches` is the suspect.
 - A recovered fill in a symbol with negative prices is booked at a provisional price until an import. A positive average of fills with both signs then understates the notional.
 - Each standby probes its venue once a second for each session, which is 512 connections a second with 512 sessions.

@@ -1,5 +1,7 @@
 # A restored group knows that it has lost history
 
+This is the design of versions 3 and 4. [Version 5](restore-contract.md) keeps its generations, keys and archives, and replaces how it finds the day and the lost orders.
+
 ## Problem
 
 Four scripts showed wrong results after a restore by the documented procedure of [0.2.0](backup.md):

@@ -1,6 +1,7 @@
 """Checks that this build restores a release's backup, and continues a restore that the release has left unconfirmed."""
 
 import shutil
+from datetime import datetime, timezone
 from pathlib import Path
 
 from check_upgrade.build import Build, CheckError, require, require_fields, wait_until
@@ -12,6 +13,18 @@ POSITIONS_COMMAND = "exposure --account ACCOUNT1 --positions"
 def read_positions(build: Build) -> dict[str, int]:
     rows = build.read_json(POSITIONS_COMMAND)[0]["positions"]
     return {row["symbol"]: row["position"] for row in rows if row["position"]}
+
+
+def read_statement(venue_directory: Path) -> str:
+    """Returns the fills in a FIX test venue's message store, as a file for `executions import`."""
+    lines = ["execution_id,cl_ord_id,symbol,side,quantity,price"]
+    for store in sorted(venue_directory.glob("fix-store/*.body")):
+        for message in store.read_text().split("8=FIX")[1:]:
+            tags = dict(field.split("=", 1) for field in message.split("\x01") if "=" in field)
+            if tags.get("150") == "F":
+                side = "BUY" if tags["54"] == "1" else "SELL"
+                lines.append(",".join([tags["17"], tags["11"], tags["55"], side, tags["32"], tags["31"]]))
+    return "\n".join(lines) + "\n"
 
 
 class RestoreCheck(RestartCheck):
@@ -52,9 +65,25 @@ class RestoreCheck(RestartCheck):
         )
 
     def try_confirmation(self) -> bool:
-        """The command is refused until every venue has replayed its reports."""
+        """The command is refused until every venue has replayed its reports, and each FIX venue is reconciled."""
         try:
-            self.current.run_command("confirm-restore --reason upgrade")
+            if self.current.venue_protocol == "fix":
+                self.import_statements()
+            self.current.run_command(f"confirm-restore --date {self.read_date()} --commands-repeated --reason upgrade")
         except CheckError:
             return False
         return True
+
+    def import_statements(self) -> None:
+        """The lost kill has canceled every order."""
+        for venue_directory in sorted(self.directory.glob("data/venue-*")):
+            venue = next(venue_directory.glob("fix-store/*.body")).name.split("-")[1]
+            self.current.run_command(f"session confirm-cancels --venue {venue}")
+            (self.directory / "statement.csv").write_text(read_statement(venue_directory))
+            cutoff = datetime.now(timezone.utc).strftime("%Y-%m-%dT%H:%M:%S.%fZ")
+            self.current.run_command(f"executions import --as-of {cutoff} {venue}={{directory}}/statement.csv")
+
+    def read_date(self) -> str:
+        days = [replica["engine"]["trading_day"] for replica in self.current.read_replicas() if replica["engine"]]
+        digits = str(max(days)).replace("-", "")
+        return f"{digits[:4]}-{digits[4:6]}-{digits[6:]}"

@@ -92,6 +92,9 @@
       <validValue name="QUERY_IMPORT" description="From version 5">173</validValue>
       <validValue name="QUERY_LATER_EXECUTIONS" description="From version 5. targetName is a cutoff in hexadecimal">230</validValue>
       <validValue name="SETTLE_EXECUTIONS" description="From version 5. targetId is the venue, and targetName its statement's cutoff in hexadecimal">231</validValue>
+      <validValue name="CONFIRM_CANCELS" description="From version 5. targetId is the venue">232</validValue>
+      <validValue name="RECONCILE_RESTORE" description="From version 5. As SETTLE_EXECUTIONS, and minKeyGeneration is a count of fills">233</validValue>
+      <validValue name="QUERY_RECONCILIATION" description="From version 5. As RECONCILE_RESTORE, and records nothing">234</validValue>
       <validValue name="QUERY_BOOKED_TRANSFER" description="From version 4. targetName is the transfer ID in hexadecimal">161</validValue>
       <validValue name="COPY_ACCOUNT" description="From version 4. targetName is the account">162</validValue>
       <validValue name="RECORD_MOVE_COUNT" description="From version 4. targetName is the account, and targetId its move count">160</validValue>
@@ -738,6 +741,11 @@
         <field name="isBooked" id="11" type="uint8" description="The order has a fill with the held one's ID and terms"/>
     </sbe:message>
 
+    <!-- From version 5. The primary has stopped the adapter of a session that a restore has paused, and may start it again. -->
+    <sbe:message name="SessionResumeEntry" id="241">
+        <field name="sessionId" id="1" type="uint16"/>
+    </sbe:message>
+
     <!-- A fill or a bust in a venue's statement. -->
     <sbe:message name="StagedExecution" id="211">
         <field name="clientOrderId" id="1" type="int64" description="Any ID of the order"/>
@@ -748,6 +756,14 @@
         <field name="isBust" id="6" type="uint8"/>
         <field name="executionId" id="7" type="VenueExecutionId" description="The fill's, also in its bust"/>
         <field name="venueTimeNs" id="8" type="int64" description="0 if the statement omits it"/>
+    </sbe:message>
+
+    <!-- What the statement says about the order of the preceding StagedExecution, in case a restore has lost it. -->
+    <sbe:message name="StagedOrder" id="240">
+        <field name="venueId" id="1" type="uint16"/>
+        <field name="side" id="2" type="Side"/>
+        <field name="account" id="3" type="Name"/>
+        <field name="symbol" id="4" type="Name"/>
     </sbe:message>
 
     <!-- What the event history has of the order and the execution in a row of an import. -->
@@ -766,6 +782,8 @@
         <field name="hasBust" id="12" type="uint8" description="Some execution of the order is busted or corrected"/>
         <field name="hasPaddedId" id="13" type="uint8" description="A fill has the row's terms, and its ID after leading zeros"/>
         <field name="hasUnroundedId" id="14" type="uint8" description="A fill has the row's terms, and an ID that rounds to the row's"/>
+        <field name="fillIndex" id="15" type="int64" description="The journal index of the execution's fill; 0 if it is not booked"/>
+        <field name="lacksAck" id="16" type="uint8" description="The history has the execution, but a restore has lost its order"/>
     </sbe:message>
 
     <!-- The highest client order ID that a venue has received from a strategy on tradingDay. -->

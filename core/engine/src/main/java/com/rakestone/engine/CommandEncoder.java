@@ -309,8 +309,15 @@ public final class CommandEncoder {
             return CommandType.TAKE_SNAPSHOT;
         } else if (command instanceof Command.AcceptJournal) {
             return CommandType.ACCEPT_JOURNAL;
-        } else if (command instanceof Command.ConfirmRestore) {
-            return CommandType.CONFIRM_RESTORE;
+        } else if (command instanceof Command.ConfirmRestore confirm) {
+            return encodeId(CommandType.CONFIRM_RESTORE, confirm.tradingDay());
+        } else if (command instanceof Command.ConfirmCancels confirm) {
+            return encodeId(CommandType.CONFIRM_CANCELS, confirm.venueId());
+        } else if (command instanceof Command.ReconcileRestore statement) {
+            entry.targetId(statement.venueId()).minKeyGeneration(statement.recoveredFillCount());
+            return encodeName(
+                    statement.isDryRun() ? CommandType.QUERY_RECONCILIATION : CommandType.RECONCILE_RESTORE,
+                    HexFormat.of().toHexDigits(statement.cutoffNs()));
         } else if (command instanceof Command.RecordVoterChange change) {
             entry.targetId(change.voterCount());
             return CommandType.CHANGE_VOTERS;

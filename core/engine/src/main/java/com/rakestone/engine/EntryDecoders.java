@@ -48,6 +48,7 @@ import com.rakestone.protocol.sbe.SessionControlEntryDecoder;
 import com.rakestone.protocol.sbe.SessionDownEntryDecoder;
 import com.rakestone.protocol.sbe.SessionReconciledEntryDecoder;
 import com.rakestone.protocol.sbe.SessionResetEntryDecoder;
+import com.rakestone.protocol.sbe.SessionResumeEntryDecoder;
 import com.rakestone.protocol.sbe.ShedRunEntryDecoder;
 import com.rakestone.protocol.sbe.StageBeginEntryDecoder;
 import com.rakestone.protocol.sbe.StagePrepareEntryDecoder;
@@ -59,6 +60,7 @@ import com.rakestone.protocol.sbe.StagedExecutionDecoder;
 import com.rakestone.protocol.sbe.StagedExtendedSymbolDecoder;
 import com.rakestone.protocol.sbe.StagedKeyDecoder;
 import com.rakestone.protocol.sbe.StagedLimitsDecoder;
+import com.rakestone.protocol.sbe.StagedOrderDecoder;
 import com.rakestone.protocol.sbe.StagedPermissionDecoder;
 import com.rakestone.protocol.sbe.StagedPoolMemberDecoder;
 import com.rakestone.protocol.sbe.StagedPositionDecoder;
@@ -116,6 +118,7 @@ final class EntryDecoders {
     final ExecutionLookupEntryDecoder executionLookup = registerDecoder(new ExecutionLookupEntryDecoder());
     final ImportLookupEntryDecoder importLookup = registerDecoder(new ImportLookupEntryDecoder());
     final VenueFeaturesEntryDecoder venueFeatures = registerDecoder(new VenueFeaturesEntryDecoder());
+    final SessionResumeEntryDecoder sessionResume = registerDecoder(new SessionResumeEntryDecoder());
     final UsedIdEntryDecoder usedId = registerDecoder(new UsedIdEntryDecoder());
     final PeerGenerationEntryDecoder peerGeneration = registerDecoder(new PeerGenerationEntryDecoder());
     final MovedExecutionEntryDecoder movedExecution = registerDecoder(new MovedExecutionEntryDecoder());
@@ -174,6 +177,7 @@ final class EntryDecoders {
                         new StagedLimitsDecoder(),
                         new StagedScopeLimitDecoder(),
                         new StagedExecutionDecoder(),
+                        new StagedOrderDecoder(),
                         new StagedCutoffDecoder(),
                         new StagedPositionDecoder(),
                         new StagedCurrentPositionDecoder())

@@ -73,6 +73,7 @@ import com.rakestone.protocol.sbe.SessionControlEntryDecoder;
 import com.rakestone.protocol.sbe.SessionDownEntryDecoder;
 import com.rakestone.protocol.sbe.SessionReconciledEntryDecoder;
 import com.rakestone.protocol.sbe.SessionResetEntryDecoder;
+import com.rakestone.protocol.sbe.SessionResumeEntryDecoder;
 import com.rakestone.protocol.sbe.ShedRunEntryDecoder;
 import com.rakestone.protocol.sbe.StageBeginEntryDecoder;
 import com.rakestone.protocol.sbe.StagePrepareEntryDecoder;
@@ -137,7 +138,7 @@ final class EntryDispatcher implements RequestProcessor {
         LedgerTables ledgerTables = new LedgerTables(services.state());
         imports = new ImportQueue(services, ledgerTables);
         commands = new CommandHandler(services, logons, imports);
-        restore = new JournalRestore(services, logons, commands::startLostDay);
+        restore = new JournalRestore(services, logons);
         reports = new ReportEntries(services, sessions, restore);
         ExecutionLedger ledger = new ExecutionLedger(services, ledgerTables, reports);
         importBooking = new ImportBooking(services, ledger);
@@ -366,6 +367,7 @@ final class EntryDispatcher implements RequestProcessor {
             }
             case OuchControlEntryDecoder.TEMPLATE_ID -> ouch.getEntries().applyControl(decoders.ouchControl);
             case ImportLookupEntryDecoder.TEMPLATE_ID -> importBooking.applyLookup(decoders.importLookup);
+            case SessionResumeEntryDecoder.TEMPLATE_ID -> restore.applyResume(decoders.sessionResume.sessionId());
             case UsedIdEntryDecoder.TEMPLATE_ID -> restore.applyUsedId(decoders.usedId);
             case PeerGenerationEntryDecoder.TEMPLATE_ID -> allocations.applyPeerGeneration(decoders.peerGeneration);
             case MovedExecutionEntryDecoder.TEMPLATE_ID -> commands.applyMovedExecution(decoders.movedExecution);

@@ -28,6 +28,7 @@ import com.rakestone.protocol.sbe.StagedExecutionEncoder;
 import com.rakestone.protocol.sbe.StagedExtendedSymbolEncoder;
 import com.rakestone.protocol.sbe.StagedKeyEncoder;
 import com.rakestone.protocol.sbe.StagedLimitsEncoder;
+import com.rakestone.protocol.sbe.StagedOrderEncoder;
 import com.rakestone.protocol.sbe.StagedPermissionEncoder;
 import com.rakestone.protocol.sbe.StagedPoolMemberEncoder;
 import com.rakestone.protocol.sbe.StagedPositionEncoder;
@@ -300,6 +301,14 @@ final class StagedRows {
                 .isBust((short) (row.isBust() ? 1 : 0))
                 .venueTimeNs(row.venueTimeNs())
                 .executionId(row.executionId()));
+        if (row.order().venueId() != 0) {
+            stageRow(new StagedOrderEncoder()
+                    .wrap(buffer, 0)
+                    .venueId(requireId("venueId", row.order().venueId()))
+                    .side(row.order().side())
+                    .account(row.order().account())
+                    .symbol(row.order().symbol()));
+        }
     }
 
     /** The state machine has no index of the staged rows, and would let the last of two equal keys win. */

@@ -1,6 +1,5 @@
 package com.rakestone.engine;
 
-import static com.rakestone.protocol.sbe.VenueOrderStatus.CANCELED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.engine.api.Capacities;
@@ -12,44 +11,14 @@ import com.rakestone.protocol.sbe.RestoreEntryEncoder;
 import com.rakestone.protocol.sbe.Role;
 import com.rakestone.protocol.sbe.SequenceResetPolicy;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restore in which FIX session 1 logs on only after the others have replayed, or after the confirmation. */
 class AbsentSessionRestoreTest {
     private static final int NEXT_DAY = EngineFixture.FIRST_DAY + 1;
-
-    @Test
-    void orderOfTheBackupIsReservedAndCanceledAfterAnotherSessionShowsTheNextDay() {
-        ReportingVenue venue = restoreOrderIntoNextDay();
-        assertThat(venue.getWorkingNotional()).isEqualTo(200L * 1);
-
-        logOn(venue.link);
-        finishReplay(venue.link);
-
-        assertThat(venue.takeRequests()).hasSize(1).allMatch("CANCEL 0 of 1"::equals);
-        venue.confirmCancel();
-        assertResetEnds(venue);
-    }
-
-    @ParameterizedTest
-    @CsvSource({"false", "true"})
-    void orderWhoseEndTheReplayShowsIsNotCanceled(boolean isFilled) {
-        ReportingVenue venue = restoreOrderIntoNextDay();
-        logOn(venue.link);
-
-        if (isFilled) {
-            venue.sendFill(1, 71, 10, 10, 0);
-        } else {
-            venue.sendReport(InboundType.CANCELED, 1, CANCELED, 0, 0);
-        }
-        finishReplay(venue.link);
-
-        assertThat(venue.takeRequests()).isEmpty();
-        assertResetEnds(venue);
-    }
 
     @Test
     void excusedSessionRequestsEveryReportAtItsFirstLogon() {
@@ -80,70 +49,35 @@ class AbsentSessionRestoreTest {
         assertThat(venue.fixture.getExposure().positions().get(0).position()).isEqualTo(17);
     }
 
-    @Test
-    void removalOfAnExcusedSessionReleasesTheOrderOfTheBackup() {
-        ReportingVenue venue = restoreOrderIntoNextDay();
-
-        removeExcusedSession(venue);
-
-        assertThat(venue.getWorkingNotional()).isZero();
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "a removal releases only the orders that the opening of a lost day has deleted",
-            withExceptions = AssertionError.class)
-    void removalOfAnExcusedSessionReleasesAnOrderOfTheCurrentDay() {
+    @ParameterizedTest
+    @CsvSource({"false", "true"})
+    void excusedSessionIsRemovedOnlyOnceItsVenueIsReconciled(boolean opensNextDay) {
         ReportingVenue venue = new ReportingVenue();
+        EngineFixture fixture = venue.fixture;
         venue.openOrder(1, 10);
-        restoreJournal(venue.fixture);
-
-        removeExcusedSession(venue);
-
-        assertThat(venue.getWorkingNotional()).isZero();
-    }
-
-    @Test
-    @ExpectedToFail(value = "the removal deletes the row for the order's cancel", withExceptions = AssertionError.class)
-    void orderOfARemovedExcusedSessionIsCanceledWhenItsVenueReturns() {
-        ReportingVenue venue = restoreOrderIntoNextDay();
-        removeExcusedSession(venue);
-        venue.fixture.applyCommand(new Command.ApplyTopology(EngineFixture.createTopology(Capacities.DEFAULTS)));
-
-        logOn(venue.link);
-        finishReplay(venue.link);
-
-        assertThat(venue.takeRequests()).contains("CANCEL 0 of 1");
-    }
-
-    private static void removeExcusedSession(ReportingVenue venue) {
-        venue.fixture.applyCommand(new Command.AcceptJournal());
-        venue.fixture.applyCommand(new Command.CloseDay());
-        for (int venueId = 1; venueId <= 4; venueId++) {
-            venue.fixture.applyCommand(new Command.DetachSessions(venueId));
+        restoreJournal(fixture);
+        if (opensNextDay) {
+            fixture.applyCommand(new Command.OpenDay(NEXT_DAY));
         }
-        assertThat(venue.getWorkingNotional()).isEqualTo(200);
+        fixture.applyCommand(new Command.AcceptJournal());
+        fixture.applyCommand(new Command.CloseDay());
+        IntStream.rangeClosed(1, 4).forEach(venueId -> fixture.applyCommand(new Command.DetachSessions(venueId)));
         Topology base = EngineFixture.createTopology(Capacities.DEFAULTS);
-
-        venue.fixture.sendCommand(new Command.ApplyTopology(new Topology(
+        Command removal = new Command.ApplyTopology(new Topology(
                 base.rulesVersion(),
                 base.capacities(),
                 base.sessions().subList(1, 4),
                 base.routes().stream().filter(route -> route.sessionId() != 1).toList(),
                 base.strategies(),
-                base.sharing())));
-    }
+                base.sharing()));
 
-    private static ReportingVenue restoreOrderIntoNextDay() {
-        ReportingVenue venue = new ReportingVenue();
-        SequencedLink otherLink = new SequencedLink(venue.fixture, 2);
-        otherLink.logOn();
-        venue.openOrder(1, 10);
-        restoreJournal(venue.fixture);
-        logOn(otherLink);
-        otherLink.tradingDay = NEXT_DAY;
-        otherLink.receive(InboundType.ACCEPTED, 1);
-        return venue;
+        assertThat(fixture.sendCommand(removal).detail()).contains("confirm-cancels");
+        fixture.applyCommand(new Command.ConfirmCancels(1));
+        assertThat(fixture.sendCommand(removal).detail()).contains("statement");
+        fixture.applyCommand(new Command.ReconcileRestore(1, fixture.wallClockNs, 0, false));
+        fixture.applyCommand(removal);
+
+        assertThat(venue.getWorkingNotional()).isZero();
     }
 
     private static ReportingVenue confirmRestoreWithoutVenue() {
@@ -155,7 +89,9 @@ class AbsentSessionRestoreTest {
         venue.fixture.applyCommand(new Command.AcceptJournal());
         venue.fixture.applyCommand(
                 new Command.ApplyKeys(List.of(new KeyIdentity(Role.ADMIN_OPERATE, 1, 1, "operator"))));
-        venue.fixture.applyCommand(new Command.ConfirmRestore());
+        IntStream.rangeClosed(1, 4).forEach(venueId -> venue.fixture.applyCommand(new Command.ConfirmCancels(venueId)));
+        venue.fixture.applyCommand(new Command.ReconcileRestore(1, venue.fixture.wallClockNs, 0, false));
+        venue.fixture.applyCommand(new Command.ConfirmRestore(EngineFixture.FIRST_DAY));
         return venue;
     }
 
@@ -167,17 +103,5 @@ class AbsentSessionRestoreTest {
     private static void logOn(SequencedLink link) {
         link.connect();
         link.receive(InboundType.LOGON, 0);
-    }
-
-    private static void finishReplay(SequencedLink link) {
-        link.confirmSlots();
-        link.fireTimer(200);
-    }
-
-    private static void assertResetEnds(ReportingVenue venue) {
-        venue.link.fireTimer(200);
-        assertThat(venue.fixture.engine.getSummary().sessions().get(0).hasBreak())
-                .isFalse();
-        assertThat(venue.getWorkingNotional()).isZero();
     }
 }

@@ -84,7 +84,10 @@ class ActivationTest {
                 .isEqualTo(reference.engine.getSummary());
         assertThat(replay.engine.getSummary().alarms())
                 .filteredOn(alarm -> alarm.kind() != Alarm.Kind.LOW_CAPACITY)
-                .isEqualTo(reference.engine.getSummary().alarms());
+                .map(ActivationTest::removeRestoreSteps)
+                .isEqualTo(reference.engine.getSummary().alarms().stream()
+                        .map(ActivationTest::removeRestoreSteps)
+                        .toList());
         assertThat(reference.engine.isLive()).isFalse();
         assertThat(replay.transcript.referenceData.activeVersion()).isEqualTo(Versions.V5);
         assertThat(replay.transcript.snapshotRequestCount).isEqualTo(tradingDay == 0 ? 0 : 1);
@@ -92,6 +95,13 @@ class ActivationTest {
         assertThat(restarted.engine.isLive()).isTrue();
         assertThat(restarted.engine.getDigest()).isEqualTo(replay.engine.getDigest());
         return replay.engine.getDigest();
+    }
+
+    /** Version 5 asks other steps of the operator. The generation and its index must be equal. */
+    private static Alarm removeRestoreSteps(Alarm alarm) {
+        return alarm.isUnconfirmedRestore()
+                ? new Alarm(alarm.kind(), alarm.detail().replaceFirst("(from index \\d+).*", "$1"))
+                : alarm;
     }
 
     /** Returns the lines of an activation and of a query of every account's exposure. */

@@ -1,5 +1,7 @@
 package com.rakestone.engine;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.rakestone.engine.api.Capacities;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.KeyIdentity;
@@ -9,6 +11,7 @@ import com.rakestone.protocol.sbe.OrderReportEntryEncoder;
 import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.protocol.sbe.RestoreEntryEncoder;
 import com.rakestone.protocol.sbe.Role;
+import com.rakestone.protocol.sbe.SessionResumeEntryEncoder;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -41,6 +44,26 @@ final class DayScenario {
         fixture.applyCommand(new Command.ApplyKeys(List.of(new KeyIdentity(Role.ADMIN_OPERATE, 1, 1, "operator"))));
     }
 
+    /** Repeats a lost opening, after which the primary resumes the sessions that have awaited it. */
+    void openLostDay(int tradingDay, boolean isCorrection) {
+        fixture.applyCommand(
+                isCorrection ? new Command.CorrectDay(tradingDay, true) : new Command.OpenConfirmedDay(tradingDay));
+        IntStream.rangeClosed(1, 4).forEach(sessionId -> resumeSession(fixture, sessionId));
+    }
+
+    static void resumeSession(EngineFixture fixture, int sessionId) {
+        fixture.applyEntry(new SessionResumeEntryEncoder().wrap(fixture.body, 0).sessionId(sessionId));
+    }
+
+    /** Reports a trade that the group must not consume, so that the venue's next report has the same sequence. */
+    void reportUnreadTrade(TestOrder order, int tradingDay) {
+        long lastSequence = fixture.getVenue(order.venueId()).lastSequence;
+        assertThat(reportTrade(order, tradingDay)).isEmpty();
+        assertThat(fixture.engine.getVenueQueue(order.venueId()).getLastReportSequence())
+                .isEqualTo(lastSequence);
+        fixture.getVenue(order.venueId()).lastSequence = lastSequence;
+    }
+
     void finishReplay() {
         for (int venueId = 1; venueId <= 4; venueId++) {
             fixture.getVenue(venueId).reconcileSession(100);
@@ -50,7 +73,7 @@ final class DayScenario {
 
     void confirmRestore() {
         finishReplay();
-        fixture.applyCommand(new Command.ConfirmRestore());
+        fixture.applyCommand(new Command.ConfirmRestore(fixture.engine.getTradingDay()));
         fixture.logOnStrategies();
     }
 

@@ -132,7 +132,10 @@ class EvictedExecutionTest {
                 .sessions
                 .streamIds()
                 .forEach(id -> fixture.getState().sessions.setFlag(id, SessionTable.IS_RESYNC_REQUESTED, false));
-        assertThat(fixture.sendCommand(new Command.ConfirmRestore()).detail()).contains("await a search");
+        fixture.applyCommand(new Command.ConfirmCancels(1));
+        assertThat(fixture.sendCommand(new Command.ConfirmRestore(EngineFixture.FIRST_DAY))
+                        .detail())
+                .contains("await a search");
         importer.finishImport();
         assertThat(venue.getPosition()).isEqualTo(60);
     }

@@ -134,7 +134,7 @@ final class FakeVenue {
         return fixture.applyEntry(prepareReconciled(lastRequestNumber));
     }
 
-    /** Journals reset entries, as a primary does, until no reset is due. */
+    /** Journals reset entries, as a primary does, until no reset is due or a restore has paused the session. */
     List<Event> resetSession(long lastRequestNumber) {
         List<Event> events = new ArrayList<>();
         do {
@@ -142,7 +142,7 @@ final class FakeVenue {
                     .wrap(fixture.body, 0)
                     .sessionId(sessionId)
                     .lastRequestNumber(lastRequestNumber)));
-        } while (queue.isResetDue());
+        } while (queue.isResetDue() && queue.getPause() == VenueQueue.Pause.NONE);
         return events;
     }
 

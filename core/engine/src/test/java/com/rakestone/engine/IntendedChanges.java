@@ -27,6 +27,8 @@ final class IntendedChanges {
      * converted state after that entry.
      */
     private static final List<Predicate<Outcome>> DIVERGENCES = List.of(
+            // A restore opens no day, cancels no lost order, and needs its operator's date and statements.
+            outcome -> outcome.engine().getState().group.isSet(GroupTable.IS_RESTORE_UNCONFIRMED),
             // The adapter repeats a stalled ResendRequest, with an entry of its own.
             outcome -> outcome.isFixTimer() && outcome.hasRemovedLine("slot,.*,RESEND_REQUEST,.*"),
             // A long recovery sends the waiting cancels, and starts a deferred resend for them.
@@ -35,10 +37,6 @@ final class IntendedChanges {
             outcome -> outcome.formatEntry().contains("|type=HEARTBEAT|")
                     && outcome.isRecoveringWithCancel()
                     && outcome.hasAddedLine("connection,.*,RECOVERING,.*"),
-            // The break with which a restore resets a pool's members is not announced, as for any other session.
-            outcome -> outcome.isPooledSession()
-                    && outcome.engine().getState().group.isSet(GroupTable.IS_RESTORING)
-                    && outcome.hasRemovedLine("event,\\d+,SESSION_DOWN,.*"),
             // Behind a throttle, a request waits for its turn before it gets its number.
             outcome -> outcome.hasBacklog() && outcome.hasRemovedLine("request .*"),
             // A detached order's replace gets the venue's reject.

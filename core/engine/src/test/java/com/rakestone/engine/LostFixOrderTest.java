@@ -1,134 +1,143 @@
 package com.rakestone.engine;
 
-import static com.rakestone.protocol.sbe.VenueOrderStatus.CANCELED;
 import static com.rakestone.protocol.sbe.VenueOrderStatus.WORKING;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.engine.api.Alarm;
+import com.rakestone.engine.api.Command;
+import com.rakestone.engine.api.CommandResult;
+import com.rakestone.engine.api.ImportOutcome;
+import com.rakestone.engine.api.KeyIdentity;
+import com.rakestone.engine.fix.SequencedSessionTable;
 import com.rakestone.protocol.InboundMessage;
-import com.rakestone.protocol.OrderInstructions;
-import com.rakestone.protocol.OutboundMessage;
-import com.rakestone.protocol.RequestRecord;
+import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.InboundType;
+import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.protocol.sbe.RestoreEntryEncoder;
-import com.rakestone.protocol.sbe.VenueOrderStatus;
+import com.rakestone.protocol.sbe.Role;
+import com.rakestone.protocol.sbe.SequenceResetPolicy;
+import com.rakestone.protocol.sbe.Side;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** The orders that a backup lacks, and a FIX venue's replay shows. */
+/** The orders that a backup lacks, at a FIX venue. {@code FixRestoreScenarioTest} has the statements that need the event store. */
 class LostFixOrderTest {
-    @Test
-    void workingOrderIsCanceled() {
-        ReportingVenue venue = startReplay();
-        acceptOrder(venue, 1);
 
-        assertThat(finishReplay(venue)).containsExactly("CANCEL 0 of 1");
-    }
-
-    @Test
-    void restoreWaitsForTheCancelOfEachWorkingOrdersLatestVersion() {
-        ReportingVenue venue = startReplay();
-        acceptOrder(venue, 1);
-        venue.sendFill(1, 71, 10, 10, 0);
-        acceptOrder(venue, 2);
-        venue.sendReport(InboundType.CANCELED, 2, CANCELED, 0, 0);
-        acceptOrder(venue, 3);
-        venue.sendReport(
-                InboundType.REPLACED,
-                4,
-                WORKING,
-                0,
-                20,
-                message -> message.originalId.setId(venue.link.tradingDay, 1, 3));
-        venue.sendFill(4, 72, 5, 5, 15);
-
-        assertThat(finishReplay(venue)).containsExactly("CANCEL 0 of 4");
-        venue.link.fireTimer(200);
-        assertThat(hasBreak(venue)).isTrue();
-
-        venue.confirmCancel();
-        venue.link.fireTimer(200);
-        assertThat(hasBreak(venue)).isFalse();
-        assertThat(venue.fixture.getExposure().positions().get(0).position()).isEqualTo(15);
-    }
-
-    @Test
-    void orderWithoutAcceptanceIsCanceledAfterItsFirstFill() {
-        ReportingVenue venue = startReplay();
-        venue.sendFill(1, 71, 4, 4, 6);
-
-        assertThat(finishReplay(venue)).containsExactly("CANCEL 0 of 1");
-    }
-
+    /** No replay proves that it has shown every order, so the contract does not depend on what it shows. */
     @ParameterizedTest
-    @CsvSource({"10", "0"})
-    void pendingNewOrderIsCanceledBeforeTheRestoreEnds(long leavesQuantity) {
+    @ValueSource(booleans = {true, false})
+    void confirmationNeedsTheCancelsAndThenALaterStatement(boolean showsOrder) {
         ReportingVenue venue = startReplay();
-        sendPendingNew(venue, 1, leavesQuantity);
-        sendPendingNew(venue, 2, leavesQuantity);
-        venue.sendReport(InboundType.REJECTED, 2, VenueOrderStatus.REJECTED, 0, 0);
-        sendPendingNew(venue, 3, leavesQuantity);
-        acceptOrder(venue, 3);
-        venue.sendFill(3, 71, 10, 10, 0);
-
-        assertThat(finishReplay(venue)).containsExactly("CANCEL 0 of 1");
-        assertRestoreEndsWithTheCancel(venue);
-    }
-
-    @ParameterizedTest
-    @CsvSource({"BUSTED, 10, 0", "CORRECTED, 4, 4"})
-    void orderThatABustOrCorrectionReopensIsCanceled(InboundType type, long quantity, long cumulativeQuantity) {
-        ReportingVenue venue = startReplay();
-        acceptOrder(venue, 1);
-        venue.sendFill(1, 71, 10, 10, 0);
-        venue.sendReport(
-                type, 1, WORKING, cumulativeQuantity, 10 - cumulativeQuantity, venue.setTerms(72, 71, quantity));
-
-        assertThat(finishReplay(venue)).containsExactly("CANCEL 0 of 1");
-        assertRestoreEndsWithTheCancel(venue);
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "a restore forgets a lost order's IDs at its last fill",
-            withExceptions = AssertionError.class)
-    void replacedOrderThatABustReopensUnderItsFirstIdIsCanceled() {
-        ReportingVenue venue = startReplay();
-        acceptOrder(venue, 1);
-        venue.sendReport(
-                InboundType.REPLACED,
-                2,
-                WORKING,
-                0,
-                10,
-                message -> message.originalId.setId(venue.link.tradingDay, 1, 1));
-        venue.sendFill(2, 71, 10, 10, 0);
-        venue.sendReport(InboundType.BUSTED, 1, WORKING, 0, 10, venue.setTerms(72, 71, 10));
-
-        assertThat(finishReplay(venue)).contains("CANCEL 0 of 2");
-    }
-
-    @Test
-    void reopenedOrderThatHasFilledAgainIsNotCanceled() {
-        ReportingVenue venue = startReplay();
-        venue.sendFill(1, 71, 10, 10, 0);
-        venue.sendReport(InboundType.BUSTED, 1, WORKING, 0, 10, venue.setTerms(72, 71, 10));
-        venue.sendFill(1, 73, 10, 10, 0);
-
+        EngineFixture fixture = venue.fixture;
+        if (showsOrder) {
+            acceptOrder(venue, 1);
+        }
         assertThat(finishReplay(venue)).isEmpty();
-        assertThat(hasBreak(venue)).isFalse();
-        assertThat(venue.getWorkingNotional()).isZero();
+
+        assertThat(sendConfirmation(venue).detail()).contains("may have working orders");
+        assertThat(sendStatement(venue, fixture.wallClockNs, 0).detail()).contains("confirm-cancels");
+        long earlierTimeNs = fixture.wallClockNs - 1;
+        fixture.applyCommand(new Command.ConfirmCancels(1));
+        assertThat(sendConfirmation(venue).detail()).contains("waits for the statement");
+        assertThat(sendStatement(venue, earlierTimeNs, 0).detail()).contains("precedes the confirmed cancels");
+        fixture.applyCommand(new Command.ReconcileRestore(1, fixture.wallClockNs, 0, true));
+        assertThat(sendConfirmation(venue).detail()).contains("waits for the statement");
+        fixture.logOnStrategies();
+        EventAssertions.assertDenied(fixture.submitOrder(TestOrder.buy(2, 1, 20)), Reason.HALTED);
+
+        sendStatement(venue, fixture.wallClockNs, 0);
+        assertThat(sendConfirmation(venue).status()).isEqualTo(CommandResult.Status.APPLIED);
     }
 
     @Test
-    void orderThatABustReopensBetweenTheReplayAndTheConfirmationIsCanceled() {
+    void statementMustFollowTheReplayAndHaveItsFills() {
+        ReportingVenue venue = startReplay();
+        venue.fixture.applyCommand(new Command.ConfirmCancels(1));
+        venue.sendFill(1, 71, 10, 10, 0);
+
+        assertThat(sendStatement(venue, venue.fixture.wallClockNs, 1).detail()).contains("waits for the fills");
+        finishReplay(venue);
+        assertThat(sendStatement(venue, venue.fixture.wallClockNs, 0).detail()).contains("has 0 of the 1 fills");
+        assertThat(sendStatement(venue, venue.fixture.wallClockNs, 1).affectedCount())
+                .isOne();
+    }
+
+    @Test
+    void reportOfAnUnopenedDateKeepsItsNumber() {
+        ReportingVenue venue = startReplay();
+        long number = venue.link.nextInboundNumber;
+        venue.link.tradingDay = DayScenario.CORRECT_DAY;
+
+        assertThat(venue.sendFill(1, 71, 10, 10, 0)).isEmpty();
+        venue.fixture.applyCommand(new Command.OpenDay(DayScenario.CORRECT_DAY));
+        DayScenario.resumeSession(venue.fixture, 1);
+        venue.link.connect();
+        venue.link.receive(InboundType.LOGON, 0);
+        venue.link.nextInboundNumber = number;
+
+        EventAssertions.assertEvents(venue.sendFill(1, 71, 10, 10, 0), "FILLED 1");
+        assertThat(venue.fixture.getExposure().filledNotional()).isEqualTo(200);
+    }
+
+    @Test
+    void fillWithoutAccountIsBookedOnceByTheStatementIfItsStrategyHasSeveral() {
+        ReportingVenue venue = startReplay();
+
+        sendFill(venue, 2, "");
+        assertThat(venue.fixture.getActiveAlarms()).contains(Alarm.Kind.MALFORMED_ENTRY);
+        new Importer(venue.fixture).importRows(createRow(EngineFixture.FIRST_DAY, 2, "MAIN"));
+
+        assertThat(venue.fixture.output.events)
+                .filteredOn(event -> event.type == EventType.FILLED)
+                .hasSize(1);
+        assertThat(venue.fixture.getExposure().positions()).anyMatch(row -> row.position() == 10);
+    }
+
+    @Test
+    void importedFillFencesItsIdAndIsNotBookedAgainByTheReplay() {
+        ReportingVenue venue = startReplay();
+        new Importer(venue.fixture).importRows(createRow(EngineFixture.FIRST_DAY, 1, "MAIN"));
+        assertThat(venue.fixture.getState().strategies.isUsedId(1, 1)).isTrue();
+
+        // The report has the ID of a lost replace.
+        venue.sendFill(2, 71, 10, 10, 0);
+
+        assertThat(venue.fixture.getExposure().filledNotional()).isEqualTo(200);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"20270107, MAIN", "20270115, MAIN", "20270108, ''", "20270108, ABSENT"})
+    void rowOfADayOrAnAccountThatTheRestoreLacksIsNotBooked(int tradingDay, String account) {
+        ReportingVenue venue = startReplay();
+
+        assertThat(new Importer(venue.fixture).importRows(createRow(tradingDay, 1, account)))
+                .containsExactly(ImportOutcome.Status.UNKNOWN_ORDER);
+    }
+
+    /** The event history may have had the fill. */
+    @Test
+    void rowOfALostDayThatTheHistoryNoLongerCoversIsNotBooked() {
+        ReportingVenue venue = startReplay();
+        venue.fixture.applyCommand(new Command.OpenDay(EngineFixture.FIRST_DAY + 1));
+        venue.sendFill(1, 71, 10, 10, 0);
+        venue.fixture.applyCommand(new Command.OpenDay(EngineFixture.FIRST_DAY + 2));
+        venue.fixture.output.events.clear();
+
+        assertThat(new Importer(venue.fixture).importRows(createRow(EngineFixture.FIRST_DAY, 1, "MAIN")))
+                .containsExactly(ImportOutcome.Status.UNKNOWN_ORDER);
+    }
+
+    @Test
+    void orderThatABustReopensAfterTheConfirmedCancelsIsCanceled() {
         ReportingVenue venue = startReplay();
         venue.sendFill(1, 71, 10, 10, 0);
         finishReplay(venue);
+        venue.fixture.applyCommand(new Command.ConfirmCancels(1));
 
         venue.sendReport(InboundType.BUSTED, 1, WORKING, 0, 10, venue.setTerms(72, 71, 10));
         venue.link.fireTimer(200);
@@ -163,106 +172,71 @@ class LostFixOrderTest {
         assertThat(venue.fixture.getExposure().positions().get(0).position()).isEqualTo(4);
     }
 
+    /** Version 3 has recorded nothing that identifies a numbering, so the replay skips every number that the backup had. */
     @Test
-    void fillWithoutAccountRaisesAlarmIfItsStrategyHasSeveral() {
-        ReportingVenue venue = startReplay();
+    void executionsThatTheReplaySkipsAreBookedByTheStatement() {
+        ReportingVenue venue = new ReportingVenue();
+        venue.openOrder(2, 10);
+        venue.sendFill(2, 70, 10, 10, 0);
+        venue.fixture.getTable("sequenced_sessions").set(1, SequencedSessionTable.FIRST_REPORT_HASH, 0);
+        venue.link.resetPolicy = SequenceResetPolicy.VENUE_SCHEDULE;
+        venue.link.nextInboundNumber = 1;
+        startReplay(venue);
+        assertThat(venue.sendFill(1, 71, 10, 10, 0)).isEmpty();
+        assertThat(venue.link.receiveExecution(InboundType.BUSTED, 2, 72, 70, 10))
+                .isEmpty();
 
-        sendFill(venue, 2, "");
+        new Importer(venue.fixture)
+                .importRows(createRow(EngineFixture.FIRST_DAY, 1, "MAIN"), Importer.createRow(2, 70, true, 10, 20));
 
-        assertThat(venue.fixture.getExposure().positions()).isEmpty();
-        assertThat(venue.fixture.getExposure().filledNotional()).isEqualTo(200);
-        assertThat(venue.fixture.getActiveAlarms()).contains(Alarm.Kind.MALFORMED_ENTRY);
-    }
-
-    @Test
-    @ExpectedToFail(value = "nothing names the account of the order", withExceptions = AssertionError.class)
-    void fillWithoutAccountIsBookedIfItsStrategyHasSeveral() {
-        ReportingVenue venue = startReplay();
-
-        sendFill(venue, 2, "");
-
-        assertThat(venue.fixture.getExposure().positions()).anyMatch(row -> row.position() == 10);
-    }
-
-    @Test
-    @ExpectedToFail(value = "the venue's sequence reset has discarded the fill", withExceptions = AssertionError.class)
-    void fillBeforeTheVenuesLastResetIsRecovered() {
-        ReportingVenue venue = startReplay();
-
-        // Only the order's second fill is in the new numbering.
-        venue.sendFill(1, 72, 6, 10, 0);
-        finishReplay(venue);
-
-        assertThat(venue.fixture.getExposure().filledNotional()).isEqualTo(200);
-    }
-
-    @Test
-    void cancelOfALostOrderHasTheTagsThatItsAcceptanceEchoes() {
-        ReportingVenue venue = startReplay();
-        OrderInstructions expected = OrderInstructions.NONE.withText(OrderInstructions.Field.TRADER_TAG, "ANA");
-        venue.sendReport(
-                InboundType.ACCEPTED, 1, WORKING, 0, 10, venue.setTerms(0, 0, 0).andThen(message -> {
-                    message.isPossibleDuplicate = true;
-                    message.hasInstructions = true;
-                    expected.copyTo(message.instructions, 0);
-                }));
-
-        finishReplay(venue);
-
-        OutboundMessage cancel = venue.cancels.get(0);
-        byte[] instructions = new byte[OrderInstructions.LENGTH];
-        RequestRecord.copyInstructions(cancel.getWords(), cancel.getOffset(), instructions, 0);
-        assertThat(OrderInstructions.copyOf(instructions, 0)).isEqualTo(expected);
-    }
-
-    /** The lost order had a trader tag, which the venue does not echo. */
-    @Test
-    @ExpectedToFail(
-            value = "a replayed report does not restore its order's tags",
-            withExceptions = AssertionError.class)
-    void cancelOfALostOrderHasItsHeaderTags() {
-        ReportingVenue venue = startReplay();
-        acceptOrder(venue, 1);
-        finishReplay(venue);
-
-        OutboundMessage cancel = venue.cancels.get(0);
-
-        assertThat(RequestRecord.copyInstructions(
-                        cancel.getWords(), cancel.getOffset(), new byte[OrderInstructions.LENGTH], 0))
-                .as("the length of the cancel's instructions")
-                .isPositive();
+        assertThat(venue.fixture.output.events)
+                .filteredOn(event -> event.executionId != 0)
+                .extracting(event -> event.type + " " + event.executionId)
+                .containsExactly("FILLED 70", "FILLED 71", "BUSTED 70");
     }
 
     private static ReportingVenue startReplay() {
-        ReportingVenue venue = new ReportingVenue();
+        return startReplay(new ReportingVenue());
+    }
+
+    /** The other venues have finished their replays. */
+    private static ReportingVenue startReplay(ReportingVenue venue) {
         venue.fixture.startEpoch();
         venue.fixture.applyEntry(new RestoreEntryEncoder().wrap(venue.fixture.body, 0));
+        venue.fixture.applyCommand(
+                new Command.ApplyKeys(List.of(new KeyIdentity(Role.ADMIN_OPERATE, 1, 1, "operator"))));
+        IntStream.rangeClosed(2, 4)
+                .forEach(venueId -> venue.fixture.getVenue(venueId).resetSession(0));
         venue.link.connect();
         venue.link.receive(InboundType.LOGON, 0);
         return venue;
+    }
+
+    private static CommandResult sendConfirmation(ReportingVenue venue) {
+        return venue.fixture.sendCommand(new Command.ConfirmRestore(EngineFixture.FIRST_DAY));
+    }
+
+    private static CommandResult sendStatement(ReportingVenue venue, long cutoffNs, int fillCount) {
+        return venue.fixture.sendCommand(new Command.ReconcileRestore(1, cutoffNs, fillCount, false));
+    }
+
+    private static Command.ImportedExecution createRow(int tradingDay, int strategyId, String account) {
+        return new Command.ImportedExecution(
+                tradingDay,
+                strategyId,
+                1,
+                "71",
+                false,
+                10,
+                20,
+                0,
+                new Command.StatedOrder(1, account, "XYZ", Side.BUY));
     }
 
     private static List<String> finishReplay(ReportingVenue venue) {
         venue.link.confirmSlots();
         venue.link.fireTimer(200);
         return venue.takeRequests();
-    }
-
-    private static void assertRestoreEndsWithTheCancel(ReportingVenue venue) {
-        assertThat(hasBreak(venue)).isTrue();
-        venue.confirmCancel();
-        venue.link.fireTimer(200);
-        venue.link.fireTimer(200);
-        assertThat(hasBreak(venue)).isFalse();
-        assertThat(venue.getWorkingNotional()).isZero();
-    }
-
-    private static void sendPendingNew(ReportingVenue venue, long orderId, long leavesQuantity) {
-        Consumer<InboundMessage> terms = venue.setTerms(0, 0, 0).andThen(message -> {
-            message.isPossibleDuplicate = true;
-            message.orderQuantity = 10;
-        });
-        venue.sendReport(InboundType.PENDING, orderId, VenueOrderStatus.PENDING_NEW, 0, leavesQuantity, terms);
     }
 
     private static void acceptOrder(ReportingVenue venue, long orderId) {
@@ -276,9 +250,5 @@ class LostFixOrderTest {
             message.accountId = InboundMessage.UNKNOWN_ID;
             message.unknownAccount = account;
         }));
-    }
-
-    private static boolean hasBreak(ReportingVenue venue) {
-        return venue.fixture.engine.getSummary().sessions().get(0).hasBreak();
     }
 }

@@ -56,19 +56,24 @@ class OrderVersionTest {
     }
 
     @Test
-    void restoreFollowsTheReplacesThatTheBackupLacks() {
+    void orderWhoseReplaceARestoreHasLostStaysReservedUntilItsCancelIsConfirmed() {
         fixture.startEpoch();
         fixture.applyEntry(new RestoreEntryEncoder().wrap(fixture.body, 0));
         venue.link.connect();
         venue.link.receive(InboundType.LOGON, 0);
         confirmReplace(2, 1, 20);
-        confirmReplace(3, 2, 30);
-        assertThat(venue.getWorkingNotional()).isEqualTo(600);
-
+        venue.sendFill(2, 71, 15, 15, 5);
         venue.link.confirmSlots();
-        assertThat(venue.passTimeouts(1)).containsExactly("CANCEL 0 of 3");
-        assertEvents(venue.confirmCancel(), "CANCELED 3 VENUE_BREAK");
+        assertThat(venue.passTimeouts(1)).containsExactly("CANCEL 0 of 1");
+        venue.rejectCancel(VenueOrderStatus.WORKING, Reason.VENUE_REJECTED);
+        assertThat(venue.getWorkingNotional()).isEqualTo(200);
+
+        fixture.applyCommand(new Command.ConfirmCancels(1));
+
+        assertThat(venue.passTimeouts(1)).isEmpty();
         assertThat(venue.getWorkingNotional()).isZero();
+        assertThat(fixture.getExposure().positions().get(0).position()).isEqualTo(15);
+        assertThat(fixture.engine.getSummary().sessions().get(0).hasBreak()).isFalse();
     }
 
     @Test

@@ -47,6 +47,7 @@ class RestoreRulesTest {
         DayScenario scenario = new DayScenario();
         scenario.closeDay();
         scenario.startRestore();
+        scenario.openLostDay(DayScenario.CORRECT_DAY, false);
 
         List<Event> events =
                 scenario.reportTrade(buy(5, 10, 20).withStrategy(9).withNames("ADDED", "XYZ"), DayScenario.CORRECT_DAY);

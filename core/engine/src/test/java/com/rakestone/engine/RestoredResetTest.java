@@ -10,10 +10,10 @@ import com.rakestone.protocol.sbe.RestoreEntryEncoder;
 import com.rakestone.protocol.sbe.SequenceResetPolicy;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restore from a backup in which a Logon with ResetSeqNumFlag is unanswered. */
 class RestoredResetTest {
@@ -121,10 +121,7 @@ class RestoredResetTest {
 
     /** The venue refuses one Logon outside its hours, and would accept the next. */
     @Test
-    @ExpectedToFail(
-            value = "a resync cannot tell a temporary refusal from a required reset",
-            withExceptions = AssertionError.class)
-    void resyncAfterATemporaryRefusalKeepsTheLostReports() {
+    void resyncThatDiscardsTheLostReportsLeavesTheRestoreWaitingForTheStatement() {
         SequencedLink link = new SequencedLink(new EngineFixture(EngineFixture.createTopology(Capacities.DEFAULTS)));
         link.resetPolicy = SequenceResetPolicy.LOGON_FLAG;
         link.connect();
@@ -132,9 +129,16 @@ class RestoredResetTest {
         link.receive(InboundType.LOGOUT, 0);
 
         link.fixture.applyCommand(new Command.ResyncSessions(1));
-        link.connect();
+        link.nextInboundNumber = 1;
+        link.logOn();
+        link.fireTimer(200);
+        link.fixture.applyCommand(new Command.AcceptJournal());
+        IntStream.rangeClosed(1, 4).forEach(venueId -> link.fixture.applyCommand(new Command.ConfirmCancels(venueId)));
 
-        assertThat(link.takeMessages()).doesNotContain("1 LOGON 1");
+        assertThat(link.fixture
+                        .sendCommand(new Command.ConfirmRestore(EngineFixture.FIRST_DAY))
+                        .detail())
+                .contains("waits for the statement");
     }
 
     private static List<String> refuseLogonsAndResync(SequencedLink link) {

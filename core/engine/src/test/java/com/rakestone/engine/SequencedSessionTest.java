@@ -500,6 +500,7 @@ class SequencedSessionTest {
         link.receive(LOGON, 0);
         assertThat(link.takeMessages()).containsExactly("2 LOGON", "3 RESEND_REQUEST 1");
 
+        fixture.applyCommand(new Command.OpenDay(SECOND_DAY));
         link.tradingDay = SECOND_DAY;
         link.nextInboundNumber = 1;
         assertEvents(link.receiveExecution(InboundType.FILLED, 1, 71, 0, 3), "FILLED 1");
@@ -929,6 +930,7 @@ class SequencedSessionTest {
         link.receive(LOGON, 0);
         link.receiveResent(1, GAP_FILL, 3);
         link.nextInboundNumber = 3;
+        fixture.applyCommand(new Command.OpenDay(SECOND_DAY));
         link.tradingDay = SECOND_DAY;
     }
 

@@ -56,6 +56,7 @@ public sealed interface AdminRequest {
                 Command.EndExecutionTransfer.class,
                 Command.ImportExecutions.class,
                 Command.SettleExecutions.class,
+                Command.ReconcileRestore.class,
                 Command.PackedFile.class);
 
         /** A halt and a kill work with every release of the command line. */

@@ -36,7 +36,7 @@ class BackupTest extends ClusterTestBase {
         run("backup --replica 1 --output", backup).expectErrorLine(ExitCodes.BAD_INPUT, "is not empty");
         run("restore --from", backup).expectErrorLine(ExitCodes.BAD_INPUT, "is not empty");
         run(CROSSING_ORDER + " --wait 30").expectDone();
-        run("confirm-restore").expectExitCode(ExitCodes.REFUSED);
+        run(formatRestoreConfirmation() + " --commands-repeated").expectExitCode(ExitCodes.REFUSED);
         run("day close").expectDone();
         Path lostArchives =
                 copyArchives(cluster.getGateways().get(0).getDataDirectory(), directory.resolve("archives"));
@@ -50,7 +50,10 @@ class BackupTest extends ClusterTestBase {
 
         await().atMost(TIMEOUT).until(() -> run("status").output().matches("(?s).*from index \\d+\\. Repeat.*"));
         run(CROSSING_ORDER.replace("--id 2", "--id 3")).expectRefusal("HALTED");
-        run("confirm-restore").expectDone();
+        run(formatRestoreConfirmation())
+                .expectErrorLine(ExitCodes.REFUSED, "has lost every halt, kill and limit change");
+        run("confirm-restore --commands-repeated --date 2020-01-02").expectExitCode(ExitCodes.REFUSED);
+        run(formatRestoreConfirmation() + " --commands-repeated").expectDone();
         run(CROSSING_ORDER).expectRefusal("ID_CONFLICT");
         run(CROSSING_ORDER.replace("--id 2", "--id 4")).expectRefusal("POSITION_LIMIT");
         run(CROSSING_ORDER.replace("--id 2", "--id 5").replace("SYM1", "SYM2") + " --wait 30")

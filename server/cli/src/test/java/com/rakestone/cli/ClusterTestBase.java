@@ -146,4 +146,19 @@ abstract class ClusterTestBase {
         return TextFiles.read(new KeyDirectory(cluster.getConfiguration()).getAdminKeyFile(name))
                 .strip();
     }
+
+    /** Returns the command with the current trading day's date, and without {@code --commands-repeated}. */
+    final String formatRestoreConfirmation() {
+        return formatRestoreConfirmation(cluster);
+    }
+
+    static String formatRestoreConfirmation(LocalCluster cluster) {
+        int tradingDay = cluster.awaitStatus(
+                        status -> status.streamPrimaryEngines().findAny().isPresent(), TIMEOUT)
+                .streamPrimaryEngines()
+                .findFirst()
+                .orElseThrow()
+                .tradingDay();
+        return "confirm-restore --date " + TradingDays.toDate(tradingDay);
+    }
 }

@@ -6,14 +6,21 @@ import static org.awaitility.Awaitility.await;
 import com.rakestone.admin.AdminJson;
 import com.rakestone.admin.status.ClusterStatus;
 import com.rakestone.config.TextFiles;
+import com.rakestone.protocol.FixOrderId;
+import com.rakestone.protocol.Scale;
 import com.rakestone.protocol.Versions;
 import com.rakestone.supervisor.ClusterDirectory;
 import com.rakestone.supervisor.LocalCluster;
 import com.rakestone.supervisor.LoopbackPorts;
+import com.rakestone.venue.ledger.LedgerReader;
+import com.rakestone.venue.ledger.LedgerRow;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.zip.ZipEntry;
@@ -87,7 +94,7 @@ class GoldenClusterTest {
                 assertThat(runCommand("preflight").output()).doesNotContain("sessions or capacities are not in force");
             }
             if (name.endsWith("unconfirmed-restore")) {
-                confirmRestore();
+                confirmRestore(cluster);
             } else {
                 runCommand("day close").expectDone();
                 runCommand("reconcile").expectDone();
@@ -98,13 +105,44 @@ class GoldenClusterTest {
     }
 
     /** A primary that served before the conversion would see no restore in the state, and journal a second one. */
-    private void confirmRestore() {
+    private void confirmRestore(LocalCluster cluster) throws IOException {
         runCommand("status --timeout 10").expectOutput("new orders are blocked until the restore is confirmed");
+        String confirmation = ClusterTestBase.formatRestoreConfirmation(cluster) + " --commands-repeated";
+        runCommand(confirmation).expectExitCode(ExitCodes.REFUSED);
+        runCommand("session confirm-cancels --venue ALPHA").expectDone();
+        Path statement = writeStatement();
         await().atMost(ClusterTestBase.TIMEOUT)
-                .untilAsserted(
-                        () -> runCommand("confirm-restore --reason upgrade").expectDone());
+                .untilAsserted(() -> runCommand("executions import --as-of " + Instant.now() + " ALPHA=" + statement)
+                        .expectDone());
+        runCommand("executions import ALPHA=" + statement).expectDone().expectOutput("booked_count: 0");
+        await().atMost(ClusterTestBase.TIMEOUT)
+                .untilAsserted(() -> runCommand(confirmation).expectDone());
+        // The release has replayed every fill, so the statement must have booked none again.
+        assertAnswers(
+                AdminJson.MAPPER.readTree(directory.resolve("answers.json")).get("online"));
         assertThat(runCommand("journal dump --group 1 --replica 0 --from 1").output())
                 .containsOnlyOnce("RestoreEntry");
+    }
+
+    private Path writeStatement() throws IOException {
+        List<String> lines = new ArrayList<>(List.of("execution_id,type,cl_ord_id,symbol,side,quantity,price"));
+        try (LedgerReader ledger = LedgerReader.open(directory.resolve("data/venue-1/ledger.bin"))) {
+            for (LedgerRow row = ledger.readRow(); row != null; row = ledger.readRow()) {
+                if (row.getType().isExecution() && row.getSessionId() != 0) {
+                    lines.add("%d,%s,%s,%s,%s,%d,%s"
+                            .formatted(
+                                    row.getExecutionId(),
+                                    row.getType(),
+                                    FixOrderId.format(row.getTradingDay(), row.getStrategyId(), row.getClientOrderId()),
+                                    ledger.getNames().symbols().getNameOrEmpty(row.getSymbolId()),
+                                    row.getSide(),
+                                    row.getQuantity(),
+                                    Scale.DEFAULT.toPriceDecimal(row.getPrice()).toPlainString()));
+                }
+            }
+        }
+        assertThat(lines).hasSizeGreaterThan(1);
+        return Files.write(directory.resolve("statement.csv"), lines);
     }
 
     private void assertAnswers(JsonNode answersByCommand) {

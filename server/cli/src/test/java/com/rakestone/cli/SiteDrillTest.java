@@ -83,7 +83,7 @@ class SiteDrillTest extends ClusterTestBase {
         });
         await().atMost(TIMEOUT).until(() -> run("status").output().matches("(?s).*from index \\d+\\. Repeat.*"));
         run(CROSSING_ORDER, 3).expectRefusal("HALTED");
-        run("confirm-restore").expectDone();
+        run(formatRestoreConfirmation() + " --commands-repeated").expectDone();
 
         run(CROSSING_ORDER, 2).expectRefusal("ID_CONFLICT");
         run(CROSSING_ORDER, 4).expectRefusal("POSITION_LIMIT");

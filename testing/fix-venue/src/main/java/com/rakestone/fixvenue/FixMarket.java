@@ -2,6 +2,7 @@ package com.rakestone.fixvenue;
 
 import com.rakestone.protocol.ShortOrderIds;
 import com.rakestone.protocol.reference.SymbolDefinition;
+import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.venue.VenueSizes;
 import com.rakestone.venue.ledger.Ledger;
 import com.rakestone.venue.ledger.LedgerField;
@@ -146,6 +147,11 @@ public final class FixMarket extends ApplicationAdapter {
                     restoresQuantity);
             uncommittedReports.forEach(report -> report.correctedQuantity = correctedQuantity);
         });
+    }
+
+    /** Cancels every order of the session, as the venue's desk does at a member's request. */
+    public void cancelOrders(int sessionId) {
+        applyChange(() -> market.cancelOrders(sessionId, Reason.VENUE_UNSOLICITED));
     }
 
     /** See {@link Market#restateOrder}. */

@@ -150,6 +150,12 @@ public final class OuchExchange implements AutoCloseable {
         return sessionState.commitReports() ? 1 : 0;
     }
 
+    /** Cancels every order of the session, as the venue's desk does at a member's request. */
+    public void cancelOrders(int sessionId) {
+        setTime(clock.nanoTime());
+        market.cancelOrders(sessionId, Reason.VENUE_UNSOLICITED);
+    }
+
     /** Sends End of Day and cancels every order, unless the day has ended. Logins, replays and busts continue. */
     public void endDay() {
         if (schedule.getPhase() == TradingSchedule.Phase.OPEN) {

@@ -78,15 +78,22 @@ public final class RandomOptions {
      */
     static void drawSymbolTerms(RandomGenerator random, ClusterOptions options) {
         options.symbols = options.symbols.stream()
-                .map(symbol -> drawTerms(random, symbol))
+                .map(symbol -> drawTerms(random, symbol, true))
                 .toList();
     }
 
-    private static SymbolDefinition drawTerms(RandomGenerator random, SymbolDefinition symbol) {
+    /** As {@link #drawSymbolTerms}, for traders whose prices are near the default reference price. */
+    public static void drawScales(RandomGenerator random, ClusterOptions options) {
+        options.symbols = options.symbols.stream()
+                .map(symbol -> drawTerms(random, symbol, false))
+                .toList();
+    }
+
+    private static SymbolDefinition drawTerms(RandomGenerator random, SymbolDefinition symbol, boolean maySign) {
         Scale scale = random.nextInt(4) == 0
                 ? Scale.DEFAULT
                 : new Scale(random.nextInt(2, 9), random.nextBoolean() ? 0 : random.nextInt(1, 4));
-        boolean isSigned = random.nextInt(3) == 0;
+        boolean isSigned = maySign && random.nextInt(3) == 0;
         long referencePrice = isSigned ? random.nextInt(-8, 9) * ClusterOptions.TICK_SIZE : symbol.referencePrice();
         List<TickRange> tickTable = random.nextBoolean()
                 ? List.of()

@@ -3,6 +3,7 @@ package com.rakestone.simulation;
 import com.rakestone.admin.GroupCommands;
 import com.rakestone.config.Layout;
 import com.rakestone.engine.api.Command;
+import com.rakestone.engine.api.ResultData;
 import com.rakestone.gateway.Backup;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.reference.LimitTable;
@@ -81,7 +82,7 @@ final class RestoreRun {
         if (random.nextInt(3) == 0) {
             paths.countPath("admin", "DAY_OPEN_BEFORE_RESTORE");
             tradingDay++;
-            rollLaggingGroups();
+            rollDay();
             runTraffic();
         }
     }
@@ -108,7 +109,15 @@ final class RestoreRun {
             lostGroups.forEach(group -> SitePromotion.announceVoters(cluster, group));
             traders.forEach(ResumingTrader::restartInstance);
         }
-        rollLaggingGroups();
+        // A group whose backup is of the first day may have lost two openings.
+        for (int lostDay = ClusterOptions.FIRST_TRADING_DAY + 1; lostDay <= tradingDay; lostDay++) {
+            cluster.runFor(Duration.ofMillis(random.nextInt(100)));
+            int openedDay = lostDay;
+            if (lostGroups.stream().anyMatch(group -> queryTradingDay(group) < openedDay)) {
+                GroupRestores.openLostDay(cluster, lostDay);
+            }
+        }
+        lostGroups.forEach(group -> GroupRestores.awaitReplay(cluster, group));
         runTraffic();
         check.onConfirmation();
         lostGroups.forEach(group -> operator.confirmRestore(group.id()));
@@ -126,12 +135,14 @@ final class RestoreRun {
         return hosts;
     }
 
-    /** A restored group stays on its backup's day unless a venue has reported a later one. */
-    private void rollLaggingGroups() {
-        cluster.runUntil(() -> cluster.getGroups().stream().allMatch(ReplicaGroup::hasTradingDay));
-        List<ReplicaGroup> groups = cluster.getGroups().stream()
-                .filter(group -> group.findPrimary().orElseThrow().getEngine().getTradingDay() < tradingDay)
-                .toList();
+    private int queryTradingDay(ReplicaGroup group) {
+        return operator.executeCommand(group.id(), new Command.QueryGroupState())
+                .getData(ResultData.GroupState.class)
+                .tradingDay();
+    }
+
+    private void rollDay() {
+        List<ReplicaGroup> groups = cluster.getGroups();
         groups.forEach(group -> operator.executeCommand(group.id(), new Command.CloseDay()));
         cluster.runUntil(() -> groups.stream().allMatch(ReplicaGroup::isDayClosed));
         groups.forEach(group -> operator.executeCommand(group.id(), new Command.OpenDay(tradingDay)));

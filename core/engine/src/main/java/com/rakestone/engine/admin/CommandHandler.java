@@ -22,6 +22,7 @@ import com.rakestone.protocol.sbe.StagedCutoffDecoder;
 import com.rakestone.protocol.sbe.StagedExecutionDecoder;
 import com.rakestone.protocol.sbe.StagedExtendedSymbolDecoder;
 import com.rakestone.protocol.sbe.StagedLimitsDecoder;
+import com.rakestone.protocol.sbe.StagedOrderDecoder;
 import com.rakestone.protocol.sbe.StagedPositionDecoder;
 import com.rakestone.protocol.sbe.StagedSymbolDecoder;
 import com.rakestone.protocol.sbe.StagedTickRangeDecoder;
@@ -110,6 +111,8 @@ public final class CommandHandler {
                         positions,
                         StagedExecutionDecoder.TEMPLATE_ID,
                         importedRows,
+                        StagedOrderDecoder.TEMPLATE_ID,
+                        importedRows,
                         StagedPositionDecoder.TEMPLATE_ID,
                         positions));
         sessions = new SessionCommands(services);
@@ -143,15 +146,6 @@ public final class CommandHandler {
         services.state().replaceChainIndex.deleteOrphans();
         reevaluation.continueReviews();
         staging.eraseStaleRows(MAX_ERASED_ROWS_PER_STEP);
-    }
-
-    /** Opens a day that the lost history has opened. No session may have an order or a request. */
-    public void startLostDay(int tradingDay) {
-        while (reevaluation.isPending()) {
-            reevaluation.continueReviews();
-        }
-        days.startDay(tradingDay);
-        services.images().abortImages("trading day " + tradingDay + " opened during the state image");
     }
 
     public void applyMovedExecution(MovedExecutionEntryDecoder entry) {
@@ -208,7 +202,7 @@ public final class CommandHandler {
                             staging.requirePreparedRows(entry.commandId(), symbols))));
         }
         if (entry.type() == CommandType.IMPORT_EXECUTIONS || entry.type() == CommandType.QUERY_IMPORT_CHANGES) {
-            staging.requireValidRows(entry.commandId(), importedRows);
+            staging.requireValidRows(entry.commandId(), importedRows).requireRowCount();
             ResultData.ImportProgress progress =
                     imports.startImport(entry.commandId(), entry.type() == CommandType.QUERY_IMPORT_CHANGES);
             return createSuccess(entry, new CommandEffect(progress.rows().size(), progress));
@@ -307,7 +301,12 @@ public final class CommandHandler {
             }
             case ACTIVATE_VERSION -> CommandEffect.ofCount(versions.applyCommand(entry.targetId()));
             case ACCEPT_JOURNAL -> CommandEffect.ofCount(sessions.acceptJournal());
-            case CONFIRM_RESTORE -> CommandEffect.ofCount(sessions.confirmRestore());
+            case CONFIRM_RESTORE ->
+                CommandEffect.ofCount(new RestoreCommands(services).confirmRestore(entry.targetId()));
+            case CONFIRM_CANCELS ->
+                CommandEffect.ofCount(new RestoreCommands(services).confirmCancels(entry.targetId()));
+            case RECONCILE_RESTORE, QUERY_RECONCILIATION ->
+                CommandEffect.ofCount(new RestoreCommands(services).reconcileVenue(entry));
             case TAKE_SNAPSHOT -> {
                 services.output().onSnapshotRequested();
                 yield CommandEffect.ofCount(0);

@@ -100,14 +100,14 @@ final class CutoffCommands {
         return carriedExposure.settleVenue(Validation.requireId("venueId", venueId), cutoffNs);
     }
 
-    private static long parseCutoffNs(String cutoffText) {
+    static long parseCutoffNs(String cutoffText) {
         if (!cutoffText.matches("\\p{XDigit}{16}")) {
             throw new CommandRefusal("cutoffNs '" + cutoffText + "' must have 16 hexadecimal digits");
         }
         return HexFormat.fromHexDigitsToLong(cutoffText);
     }
 
-    private void requirePastTime(long cutoffNs) {
+    void requirePastTime(long cutoffNs) {
         if (cutoffNs <= 0 || cutoffNs > context.wallClockNs) {
             throw new CommandRefusal("the cutoff " + formatTime(cutoffNs) + " is not in the past; the time is "
                     + formatTime(context.wallClockNs));
@@ -121,7 +121,7 @@ final class CutoffCommands {
             throw new CommandRefusal(subject + " may precede executions that the load would erase; use a file as of "
                     + formatTime(cutoffs.getEarliestCutoffNs()) + " or later");
         } else if (state.group.isSet(GroupTable.IS_RESTORING)) {
-            throw new CommandRefusal(subject + " needs the trading day, which the restore has yet to find");
+            throw new CommandRefusal(subject + " needs the executions that the restore is still replaying");
         } else if (state.movedExecutions.size() > 0) {
             // The holder would add such an execution to a position that has it.
             throw new CommandRefusal("executions of a moved account await their transfer; repeat the load");
@@ -131,8 +131,8 @@ final class CutoffCommands {
     private List<String> listUnreadSessions() {
         return state.sessions
                 .streamTopologyIds()
-                .filter(id ->
-                        state.sessions.isSet(id, SessionTable.IS_DOWN) || state.group.isSet(GroupTable.IS_RESTORING))
+                .filter(id -> state.sessions.isSet(id, SessionTable.IS_DOWN)
+                        || state.group.isSet(GroupTable.IS_RESTORE_UNCONFIRMED))
                 .mapToObj(state.sessions::describeSession)
                 .toList();
     }
@@ -149,7 +149,7 @@ final class CutoffCommands {
         return state.positions.getInt(position, PositionTable.SYMBOL_ID);
     }
 
-    private static String formatTime(long timeNs) {
+    static String formatTime(long timeNs) {
         return Instant.EPOCH.plusNanos(timeNs).toString();
     }
 }

@@ -2,6 +2,7 @@ package com.rakestone.engine.admin;
 
 import com.rakestone.engine.state.EntryContext;
 import com.rakestone.engine.state.GroupTable;
+import com.rakestone.engine.state.RestoreStatus;
 import com.rakestone.engine.state.State;
 import com.rakestone.protocol.TradingDays;
 import java.time.DateTimeException;
@@ -30,10 +31,21 @@ final class DateValidator {
         LocalDate date = parseDate(tradingDay);
         int currentDay = group.getTradingDay();
         require(tradingDay != currentDay, tradingDay, "is the closed day; 'day reopen' continues it");
-        require(!state.isUnavailableDay(tradingDay), tradingDay, "has ended, and its client order IDs would be reused");
+        require(
+                !state.usedDays.containsId(tradingDay),
+                tradingDay,
+                "has ended, and its client order IDs would be reused");
         if (!isConfirmed && currentDay != 0) {
             requirePlausibleDate(date, TradingDays.toDate(currentDay));
         }
+        // A skipped day cannot be opened afterwards, because an earlier date is a correction.
+        state.sessions.streamIds().forEach(sessionId -> {
+            int awaitedDay = RestoreStatus.findAwaitedDay(state, sessionId);
+            require(
+                    isConfirmed || awaitedDay == 0 || awaitedDay >= tradingDay,
+                    tradingDay,
+                    "would skip " + awaitedDay + ", of which the restore has reports" + CONFIRMATION_HINT);
+        });
     }
 
     /** Returns whether {@code endedDay}, which had no request or execution in this journal, may be opened again. */

@@ -17,7 +17,7 @@ import com.rakestone.engine.strategy.LogonHandler;
 import com.rakestone.engine.table.SlotTable;
 import com.rakestone.engine.venue.ColdStartCheck;
 import com.rakestone.engine.venue.LedgerInvariants;
-import com.rakestone.engine.venue.LostDays;
+import com.rakestone.engine.venue.RestoredSessions;
 import com.rakestone.protocol.sbe.LogoutReason;
 import java.util.stream.IntStream;
 
@@ -28,6 +28,7 @@ final class DayCommands {
     private final LogonHandler logons;
     private final Staging staging;
     private final DateValidator dates;
+    private final RestoredSessions restoredSessions;
 
     DayCommands(EngineServices services, LogonHandler logons, Staging staging) {
         this.staging = staging;
@@ -35,6 +36,7 @@ final class DayCommands {
         this.logons = logons;
         state = services.state();
         dates = new DateValidator(state, services.context());
+        restoredSessions = new RestoredSessions(services);
     }
 
     /** Returns the number of sessions that were told. */
@@ -65,9 +67,6 @@ final class DayCommands {
 
     /** As {@link #openDay(int, boolean)}. In general, only the operator can tell a correction from the next day. */
     long correctDay(int tradingDay, boolean isConfirmed) {
-        if (new LostDays(services).tryRepeatCorrection(tradingDay)) {
-            return 1;
-        }
         if (state.group.isSet(GroupTable.HAS_MOVE_SINCE_CLOSE) && state.counters.hasRequestOrExecution()) {
             throw new CommandRefusal("'config apply' has ended trading day " + state.group.getTradingDay()
                     + ", so its filled notional cannot continue; open the next day");
@@ -81,9 +80,6 @@ final class DayCommands {
 
     private long openDay(int tradingDay, boolean isConfirmed, boolean isCorrection) {
         if (state.group.isSet(GroupTable.IS_DAY_OPEN) && tradingDay == state.group.getTradingDay()) {
-            if (isConfirmed) {
-                state.replayedDays.endEveryDay();
-            }
             return 0;
         }
         dates.validateDate(tradingDay, isConfirmed);
@@ -98,28 +94,20 @@ final class DayCommands {
                     throw new CommandRefusal(problem);
                 });
         boolean isFirstDay = state.group.getTradingDay() == 0;
+        restoredSessions.endTradingDay();
         startDay(tradingDay, isCorrection);
-        if (!isFirstDay) {
+        // A restore repeats an opening later than it happened, which does not make its date a wrong one.
+        if (!isFirstDay && !isRestoring()) {
             state.group.set(GroupTable.LATE_OPENING_DATE, dates.findTodayIfAfter(tradingDay));
         }
-        state.replayedDays.endEveryDay();
-        state.formerNotionals.deleteAllRows();
         state.group.setFlag(GroupTable.IS_HISTORY_LOST, false);
         return 1;
-    }
-
-    void startDay(int tradingDay) {
-        startDay(tradingDay, precedesCurrentDay(tradingDay));
     }
 
     private void startDay(int tradingDay, boolean isCorrection) {
         LedgerInvariants.checkEndedDay(state);
         if (state.group.isSet(GroupTable.IS_NEXT_DAY_RESTORED)) {
             state.group.setFlag(GroupTable.IS_NEXT_DAY_RESTORED, false);
-            state.group.raiseLastRestoredDay(tradingDay);
-        }
-        if (state.dates.getValue(tradingDay, DateTable.HAS_LOST_CLOSE) != 0) {
-            state.group.setFlag(GroupTable.IS_NEXT_DAY_RESTORED, true);
             state.group.raiseLastRestoredDay(tradingDay);
         }
         if (isCorrection) {
@@ -192,9 +180,12 @@ final class DayCommands {
             state.group.set(GroupTable.PREVIOUS_TRADING_DAY, endedDay);
             IntStream.range(1, state.strategies.getRowLimit()).forEach(state.strategies::retainDailyState);
             services.events().getHistory().retainDay();
+            // A lookup reads an order's own day and the current one, so it would miss this day's late executions.
+            state.importableDays.listIds().stream()
+                    .filter(tradingDay -> tradingDay != endedDay)
+                    .forEach(state.importableDays::removeId);
         }
-        boolean hasUsedIds = hasTraded || state.lostIds.hasIds(endedDay);
-        if (endedDay != 0 && (hasUsedIds || !(isCorrection || dates.canStayAvailable(endedDay)))) {
+        if (endedDay != 0 && (hasTraded || isRestoring() || !(isCorrection || dates.canStayAvailable(endedDay)))) {
             state.usedDays.addId(endedDay);
         } else if (endedDay != 0) {
             long openingCount = state.dates.getValue(endedDay, DateTable.FORMER_OPENING_COUNT) + 1;
@@ -222,17 +213,16 @@ final class DayCommands {
                 state.strategies.set(strategyId, StrategyTable.INSTANCE_ID, 0);
             }
         }
-        if (state.dates.isLostDay(tradingDay)) {
-            state.usedDays.removeId(tradingDay);
+        if (isRestoring()) {
             state.group.raiseLastRestoredDay(tradingDay);
-            if (state.group.getInt(GroupTable.PREVIOUS_TRADING_DAY) == tradingDay) {
-                state.group.set(GroupTable.PREVIOUS_TRADING_DAY, 0);
-            }
+            state.dates.raiseValue(
+                    tradingDay, DateTable.LOST_GENERATION, state.group.get(GroupTable.JOURNAL_GENERATION));
+            state.importableDays.addId(tradingDay);
         }
-        state.lostIds.fenceIds(tradingDay, state.strategies);
-        if (!state.group.isSet(GroupTable.IS_RESTORE_UNCONFIRMED)) {
-            state.lostIds.deleteDays(state.usedDays);
-        }
+    }
+
+    private boolean isRestoring() {
+        return state.group.isSet(GroupTable.IS_RESTORE_UNCONFIRMED);
     }
 
     private void carryExposureOver() {
@@ -257,15 +247,17 @@ final class DayCommands {
         }
     }
 
+    /** A restore repeats an opening whose close it has lost. */
     private void requireDayClosed() {
         requireNoDetach();
         int currentDay = state.group.getTradingDay();
-        if (state.group.isSet(GroupTable.IS_DAY_OPEN)) {
+        if (state.group.isSet(GroupTable.IS_DAY_OPEN) && !isRestoring()) {
             throw new CommandRefusal("trading day " + currentDay + " is still open; close it first");
         }
         state.sessions
                 .streamIds()
-                .filter(sessionId -> state.sessions.isSet(sessionId, SessionTable.UNANSWERED_COUNT))
+                .filter(sessionId -> state.sessions.isSet(sessionId, SessionTable.UNANSWERED_COUNT)
+                        && !restoredSessions.isReplaying(sessionId))
                 .findFirst()
                 .ifPresent(sessionId -> {
                     throw new CommandRefusal(state.sessions.describeSession(sessionId)

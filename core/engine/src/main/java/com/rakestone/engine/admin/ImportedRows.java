@@ -4,6 +4,7 @@ import com.rakestone.engine.api.Command;
 import com.rakestone.engine.state.StagingTable;
 import com.rakestone.protocol.InboundMessageCodec;
 import com.rakestone.protocol.sbe.StagedExecutionDecoder;
+import com.rakestone.protocol.sbe.StagedOrderDecoder;
 
 /** Validates the rows of an import, which the ledger then looks up and books. */
 final class ImportedRows implements RowHandler {
@@ -16,8 +17,12 @@ final class ImportedRows implements RowHandler {
 
     @Override
     public void validateRow(int row) {
+        if (rows.get(row, StagingTable.ENTRY_TYPE) == StagedOrderDecoder.TEMPLATE_ID) {
+            Validation.requireRange("row of an order", row, 2, 2L * Command.ImportExecutions.MAX_ROW_COUNT);
+            return;
+        }
         StagedExecutionDecoder execution = rows.decodeRow(row, decoder);
-        Validation.requireRange("row", row, 1, Command.ImportExecutions.MAX_ROW_COUNT);
+        Validation.requireRange("row", row, 1, 2L * Command.ImportExecutions.MAX_ROW_COUNT);
         Validation.requireRange("tradingDay", execution.tradingDay(), 1, Integer.MAX_VALUE);
         Validation.requireRange("strategyId", execution.strategyId(), 1, Validation.MAX_ID);
         Validation.requireRange("clientOrderId", execution.clientOrderId(), 1, Long.MAX_VALUE);
@@ -30,4 +35,9 @@ final class ImportedRows implements RowHandler {
 
     @Override
     public void prepareRow(int row) {}
+
+    void requireRowCount() {
+        int count = rows.decodeRows(decoder, StagedExecutionDecoder::quantity).size();
+        Validation.requireRange("rowCount", count, 0, Command.ImportExecutions.MAX_ROW_COUNT);
+    }
 }

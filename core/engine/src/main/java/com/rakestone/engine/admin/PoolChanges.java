@@ -80,17 +80,17 @@ final class PoolChanges {
         current.poolMembers().stream()
                 .filter(member -> routedIds.contains(member.poolId())
                         && poolIdsBySession.getOrDefault(member.sessionId(), 0) != member.poolId())
-                .forEach(member -> requireNoOrders(state, member, poolIdsBySession.keySet()));
+                .forEach(member -> requireNoOrders(state, member));
     }
 
     /** Self-trade prevention finds an account's orders through its pool. */
-    private static void requireNoOrders(State state, Topology.PoolMember member, Set<Integer> plannedIds) {
+    private static void requireNoOrders(State state, Topology.PoolMember member) {
         if (state.getDayState() != EngineSummary.DayState.CLOSED) {
             throw new CommandRefusal(state.sessions.describeSession(member.sessionId())
                     + " can change its pool only while the trading day is closed; until then, make it draining");
         }
         if (member.poolId() != member.sessionId()) {
-            SessionChanges.requireNoCarriedExposure(state, member.sessionId(), plannedIds, "it");
+            SessionChanges.requireNoCarriedExposure(state, member.sessionId(), "it");
         }
     }
 

@@ -6,7 +6,6 @@ import com.rakestone.engine.api.EngineSummary;
 import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.risk.OpenNotionals;
 import com.rakestone.engine.state.AccountTable;
-import com.rakestone.engine.state.Alarms;
 import com.rakestone.engine.state.PositionTable;
 import com.rakestone.engine.state.StagingStatusTable;
 import com.rakestone.engine.state.StagingTable;
@@ -31,7 +30,6 @@ final class PositionCommands implements RowHandler {
 
     private final StagingTable staging;
     private final OpenNotionals openNotionals;
-    private final Alarms alarms;
     private final CutoffCommands cutoffs;
     private final StagedCurrentPositionDecoder currentDecoder = new StagedCurrentPositionDecoder();
 
@@ -41,7 +39,6 @@ final class PositionCommands implements RowHandler {
     PositionCommands(EngineServices services) {
         state = services.state();
 
-        alarms = services.alarms();
         openNotionals = services.exposure().getOpenNotionals();
         cutoffs = new CutoffCommands(services);
         staging = state.staging;
@@ -91,7 +88,6 @@ final class PositionCommands implements RowHandler {
                         state.positions.get(staging.getInt(row, StagingTable.TARGET), loadedColumn));
             }
         }
-        RepeatedLoads.reportReplacedExecutions(state, alarms, rowCount, STAGED_QUANTITY, loadedColumn);
         for (int row = 1; row <= rowCount; row++) {
             loadPosition(row, loadedColumn, 1);
         }

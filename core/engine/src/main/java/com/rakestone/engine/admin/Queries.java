@@ -136,9 +136,7 @@ public final class Queries {
                                 state.releasedAccounts.hasUsableCopy(accountId)))
                         .toList(),
                 state.registeredGroups.listIds(),
-                state.usedDays.listIds().stream()
-                        .filter(state::isUnavailableDay)
-                        .toList(),
+                state.usedDays.listIds(),
                 !state.counters.hasRequestOrExecution()
                         && !state.group.isSet(GroupTable.HAS_MOVE_SINCE_CLOSE)
                         && !state.group.mayLackRequestsOfDay(),

@@ -4,6 +4,7 @@ import com.rakestone.engine.api.Topology;
 import com.rakestone.engine.state.CarriedExposureTable;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.PositionTable;
+import com.rakestone.engine.state.RestoreStatus;
 import com.rakestone.engine.state.SessionAddressTable;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.StagingTable;
@@ -70,6 +71,9 @@ final class SessionChanges {
         Set<Topology.Route> plannedRoutes = Set.copyOf(planned.routes());
         Set<Integer> plannedIds =
                 planned.sessions().stream().map(Topology.Session::sessionId).collect(Collectors.toSet());
+        sessions.streamTopologyIds()
+                .filter(sessionId -> !plannedIds.contains(sessionId))
+                .forEach(sessionId -> requireRestoredVenue(state, sessionId));
         Stream.concat(
                         sessions.streamTopologyIds().boxed().filter(sessionId -> !plannedIds.contains(sessionId)),
                         current.routes().stream()
@@ -84,9 +88,17 @@ final class SessionChanges {
                 String subject = "the route of account '" + route.account() + "'";
                 state.pools
                         .streamMemberIds(route.sessionId())
-                        .forEach(memberId -> requireNoCarriedExposure(state, memberId, plannedIds, subject));
+                        .forEach(memberId -> requireNoCarriedExposure(state, memberId, subject));
                 requireNoUnreconciledExposure(state, route.account());
             }
+        }
+    }
+
+    /** The restore would no longer wait for a removed session's venue. */
+    private static void requireRestoredVenue(State state, int sessionId) {
+        if (RestoreStatus.awaitsCancels(state, sessionId) || RestoreStatus.awaitsStatement(state, sessionId)) {
+            throw new CommandRefusal(state.sessions.describeSession(sessionId)
+                    + " must stay until the restore has its venue's 'session confirm-cancels' and any statement");
         }
     }
 
@@ -102,15 +114,8 @@ final class SessionChanges {
         }
     }
 
-    /** Returns whether the session's removal releases the orders that a restore has kept for its venue's answer. */
-    static boolean hasExcusedOrders(State state, int sessionId) {
-        return isExcusedFromRestore(state, sessionId)
-                && state.layers.getSessionLayer(sessionId).hasReopenedOrders(sessionId);
-    }
-
-    static void requireNoCarriedExposure(State state, int sessionId, Set<Integer> plannedIds, String subject) {
+    static void requireNoCarriedExposure(State state, int sessionId, String subject) {
         if (state.sessions.isSet(sessionId, SessionTable.IS_DETACHED)
-                && (plannedIds.contains(sessionId) || !hasExcusedOrders(state, sessionId))
                 && state.carriedExposure.streamSessionRows(sessionId).findAny().isPresent()) {
             throw new CommandRefusal(state.sessions.describeSession(sessionId)
                     + " is detached with reserved exposure, so " + subject + " must stay until the venue answers");
@@ -120,7 +125,7 @@ final class SessionChanges {
     /** Otherwise the venue may have fills that only this session and its routes can book. */
     private static void requireAgreementWithVenue(State state, int sessionId) {
         SessionTable sessions = state.sessions;
-        if (sessions.isSet(sessionId, SessionTable.HAS_BREAK) && !isExcusedFromRestore(state, sessionId)) {
+        if (sessions.isSet(sessionId, SessionTable.HAS_BREAK) && !RestoreStatus.isExcusedSession(state, sessionId)) {
             throw new CommandRefusal(sessions.describeSession(sessionId)
                     + " has a break; run 'session resync' before removing it or one of its routes");
         }
@@ -130,14 +135,6 @@ final class SessionChanges {
                     sessions.describeSession(sessionId)
                             + " has not confirmed the journal; it and its routes must stay until it has, or until 'accept-journal'");
         }
-    }
-
-    /** Only the venue's answer ends the break of a restore, and 'accept-journal' has given up that answer. */
-    private static boolean isExcusedFromRestore(State state, int sessionId) {
-        return !state.group.isSet(GroupTable.IS_RESTORING)
-                && state.sessions.isSet(sessionId, SessionTable.JOURNAL_GENERATION)
-                && state.sessions.isSet(sessionId, SessionTable.IS_RESYNC_REQUESTED)
-                && state.sessions.isSet(sessionId, SessionTable.FIRST_UNKNOWN_NUMBER);
     }
 
     /** Request numbers and report sequences belong to the pair of session and venue, even after a removal. */

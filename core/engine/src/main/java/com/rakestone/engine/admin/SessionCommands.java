@@ -1,9 +1,7 @@
 package com.rakestone.engine.admin;
 
-import com.rakestone.engine.allocation.Allocations;
 import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.state.GroupTable;
-import com.rakestone.engine.state.RestoreStatus;
 import com.rakestone.engine.state.SessionLayer;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
@@ -12,14 +10,13 @@ import com.rakestone.engine.venue.SessionResets;
 import java.util.HexFormat;
 import java.util.regex.Pattern;
 
-/** Resynchronizes or detaches the sessions of one venue, and ends the waits after a cold start or a restore. */
+/** Resynchronizes or detaches the sessions of one venue, and ends the wait for the venues after a cold start. */
 final class SessionCommands {
     private static final Pattern NUMBER_PAIR = Pattern.compile("([0-7][0-9a-f]{7}){2}");
 
     private final State state;
     private final SessionResets resets;
     private final SessionRetirement retirement;
-    private final Allocations allocations;
     private final ColdStartCheck coldStartCheck;
 
     SessionCommands(EngineServices services) {
@@ -28,7 +25,6 @@ final class SessionCommands {
         state = services.state();
         resets = new SessionResets(services);
         retirement = new SessionRetirement(services);
-        allocations = services.allocations();
     }
 
     long acceptJournal() {
@@ -40,24 +36,6 @@ final class SessionCommands {
             throw new CommandRefusal("the group shares limits, so it needs the fills of every venue");
         }
         return coldStartCheck.acceptJournal();
-    }
-
-    /** Returns 0 if no restore awaits its confirmation. */
-    long confirmRestore() {
-        if (!state.group.isSet(GroupTable.IS_RESTORE_UNCONFIRMED)) {
-            return 0;
-        }
-        RestoreStatus.findObstacle(state).ifPresent(obstacle -> {
-            // The primary journals the keys of its file by itself.
-            throw obstacle.equals(RestoreStatus.STALE_KEYS)
-                    ? CommandRefusal.ofTemporary("the restore " + obstacle)
-                    : new CommandRefusal("the restore " + obstacle);
-        });
-        state.replayedDays.deleteAllRows();
-        state.formerNotionals.deleteAllRows();
-        state.group.setFlag(GroupTable.IS_RESTORE_UNCONFIRMED, false);
-        allocations.reviewAllLimits();
-        return 1;
     }
 
     long resyncSessions(int venueId) {

@@ -3,7 +3,6 @@ package com.rakestone.engine.admin;
 import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
-import com.rakestone.engine.venue.SessionResets;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
@@ -29,9 +28,6 @@ final class SessionRetirement {
     void omitSession(int sessionId) {
         if (sessions.isRetired(sessionId)) {
             return;
-        }
-        if (SessionChanges.hasExcusedOrders(state, sessionId)) {
-            new SessionResets(services).abandonOrders(sessionId);
         }
         if (sessions.isSet(sessionId, SessionTable.LAST_REPORT_SEQUENCE)) {
             sessions.set(sessionId, SessionTable.RETIREMENT_DAY, state.group.getTradingDay());

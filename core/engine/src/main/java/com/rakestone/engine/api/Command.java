@@ -7,6 +7,7 @@ import com.rakestone.protocol.reference.ScopeLimitType;
 import com.rakestone.protocol.reference.SymbolDefinition;
 import com.rakestone.protocol.sbe.CommandType;
 import com.rakestone.protocol.sbe.Role;
+import com.rakestone.protocol.sbe.Side;
 import java.util.List;
 import java.util.Map;
 
@@ -164,7 +165,34 @@ public sealed interface Command {
             boolean isBust,
             long quantity,
             long price,
-            long venueTimeNs) {}
+            long venueTimeNs,
+            StatedOrder order) {
+        public ImportedExecution(
+                int tradingDay,
+                int strategyId,
+                long clientOrderId,
+                String executionId,
+                boolean isBust,
+                long quantity,
+                long price,
+                long venueTimeNs) {
+            this(
+                    tradingDay,
+                    strategyId,
+                    clientOrderId,
+                    executionId,
+                    isBust,
+                    quantity,
+                    price,
+                    venueTimeNs,
+                    StatedOrder.UNKNOWN);
+        }
+    }
+
+    /** What a statement says about an order, which counts only if a restore has lost it. An unknown value is 0 or empty. */
+    record StatedOrder(int venueId, String account, String symbol, Side side) {
+        public static final StatedOrder UNKNOWN = new StatedOrder(0, "", "", Side.NULL_VAL);
+    }
 
     /**
      * Records that the venue's executions up to {@code cutoffNs} are booked, which releases the exposure of the orders that had
@@ -266,8 +294,19 @@ public sealed interface Command {
     /** Serves strategies after a cold start, although some venue has not confirmed that the journal is complete. */
     record AcceptJournal() implements Command {}
 
-    /** Lets a restored group trade. */
-    record ConfirmRestore() implements Command {}
+    /** Lets a restored group trade, if {@code tradingDay} is its current one. */
+    record ConfirmRestore(int tradingDay) implements Command {}
+
+    /** Records that no order of a restored group works at the venue. The affected count is the number of its sessions. */
+    record ConfirmCancels(int venueId) implements Command {}
+
+    /**
+     * Records that a restored group has booked the venue's statement as of {@code cutoffNs}, which must have every fill that
+     * the group has booked since the restore. A dry run may have a {@code cutoffNs} of 0.
+     *
+     * @param recoveredFillCount the statement's distinct fills with {@link ImportOutcome#isRecovered}
+     */
+    record ReconcileRestore(int venueId, long cutoffNs, int recoveredFillCount, boolean isDryRun) implements Command {}
 
     /** Records who requested an action on a replica, and why. It changes no state. */
     record RecordReplicaAction(ReplicaAction action, int replicaId) implements Command {}

@@ -1,5 +1,6 @@
 package com.rakestone.engine.api;
 
+import com.rakestone.engine.table.Hashes;
 import com.rakestone.protocol.InboundMessage;
 import java.util.SortedMap;
 
@@ -11,6 +12,8 @@ import java.util.SortedMap;
  * @param venueId the venue that the order must have; 0 for any
  * @param lastSequences for each strategy that may own the order, the sequence of its last event of {@code currentDay}
  * @param lastUnindexedEntry the events up to this journal index are from version 4, so only a scan finds them
+ * @param isRestoredDay whether a restore may have lost the order or one of its IDs, so that the execution is also sought by its own ID
+ * @param statedVenueId the venue that a statement names for such an order, or 0
  */
 public record ExecutionLookup(
         long number,
@@ -18,4 +21,11 @@ public record ExecutionLookup(
         int venueId,
         InboundMessage message,
         SortedMap<Integer, Long> lastSequences,
-        long lastUnindexedEntry) {}
+        long lastUnindexedEntry,
+        boolean isRestoredDay,
+        int statedVenueId) {
+    /** Returns what the event index has in place of an order's ID for an execution of a restored day. No order's ID is negative. */
+    public static long computeIndexKey(int venueId, long executionId) {
+        return Hashes.combineHash(Hashes.combineHash(0, venueId), executionId) | Long.MIN_VALUE;
+    }
+}

@@ -7,6 +7,8 @@ package com.rakestone.engine.api;
  * @param isWorking whether the order still has a reservation
  * @param unfilledQuantity by how much the order's identified fills, less its busts, were below its highest known quantity
  * @param mayHaveRoundedId whether a booked fill has the row's terms, and an ID that a spreadsheet would round to the row's
+ * @param isLostOrder whether a restore has lost the order, so that {@code orderId} is the ID under which the fill is booked
+ * @param isRecovered whether the row's fill has been booked since the unconfirmed restore
  */
 public record ImportOutcome(
         Status status,
@@ -17,7 +19,9 @@ public record ImportOutcome(
         boolean isBuy,
         boolean isWorking,
         long unfilledQuantity,
-        boolean mayHaveRoundedId) {
+        boolean mayHaveRoundedId,
+        boolean isLostOrder,
+        boolean isRecovered) {
     /** The state stores the index of a constant, so append new ones. */
     public enum Status {
         PENDING,

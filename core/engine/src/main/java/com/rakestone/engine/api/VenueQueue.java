@@ -55,6 +55,11 @@ public interface VenueQueue {
 
     boolean hasBreak();
 
+    /** A restore pauses a session whose next report is of a day that no operator has opened. */
+    default Pause getPause() {
+        return Pause.NONE;
+    }
+
     /** Returns whether the state machine waits for a SessionResetEntry. */
     boolean isResetDue();
 
@@ -66,4 +71,12 @@ public interface VenueQueue {
 
     /** Returns whether the journaled address was set after the group's initial topology. */
     boolean isAddressChanged();
+
+    enum Pause {
+        NONE,
+        /** The state machine ignores the session's entries, so its adapter must stop. */
+        AWAITING_DAY,
+        /** As above, until a SessionResumeEntry. */
+        AWAITING_ENTRY
+    }
 }

@@ -12,6 +12,7 @@ import com.rakestone.engine.api.OutboundQueue.Phase;
 import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.state.EntryContext;
 import com.rakestone.engine.state.GroupTable;
+import com.rakestone.engine.state.RestoreStatus;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.venue.JournalRestore;
 import com.rakestone.engine.venue.SessionHandler;
@@ -206,6 +207,9 @@ final class Connections {
             restore.checkSession(sessionId, 0);
             lostRequests.applyUnjournaledGapFills(sessionId);
             detachedOrders.repeatCancels(sessionId);
+            if (RestoreStatus.awaitsCancels(fix.state, sessionId)) {
+                new MassCancelSlots(fix, slots).cancelRestoredSession(sessionId);
+            }
             if (!layers.isSet(sessionId, SequencedSessionTable.HAS_SEARCH_BACKLOG)) {
                 sessionHandler.markSessionUp(sessionId);
             }

@@ -41,7 +41,6 @@ final class InboundSequence {
     private final CopiedReports copiedReports;
     private final Resends resends;
     private final RecoveryCancels recoveryCancels;
-    private final UnidentifiedReplays unidentifiedReplays;
     private final HeldExecutions heldExecutions;
 
     /** {@code message} holds each message while it is applied. */
@@ -61,7 +60,6 @@ final class InboundSequence {
         slots = fix.slots;
         resends = new Resends(fix);
         recoveryCancels = new RecoveryCancels(fix, connections);
-        unidentifiedReplays = new UnidentifiedReplays(fix, message);
         heldExecutions = new HeldExecutions(fix);
         scaling = new ReportScaling(fix, message);
         copiedReports = new CopiedReports(fix, message);
@@ -154,7 +152,7 @@ final class InboundSequence {
             }
             return;
         }
-        if (message.isExecution() && !tryMakeRoom(sessionId)) {
+        if ((message.isExecution() && !tryMakeRoom(sessionId)) || tryPauseAtUnknownDay(sessionId)) {
             // The next connection requests this number again.
             connections.endConnection(sessionId);
             return;
@@ -171,6 +169,13 @@ final class InboundSequence {
         return layers.isSet(sessionId, SequencedSessionTable.IS_DROP_COPY)
                 ? fix.dropCopies.tryMakeRoom(sessionId)
                 : !heldExecutions.isFull(sessionId);
+    }
+
+    /** A drop copy can have the orders of another group, which may be on another day. */
+    private boolean tryPauseAtUnknownDay(int sessionId) {
+        return message.isReport()
+                && !layers.isSet(sessionId, SequencedSessionTable.IS_DROP_COPY)
+                && restore.tryPauseAtUnknownDay(sessionId, message.tradingDay);
     }
 
     private void applyInSequence(int sessionId) {
@@ -231,7 +236,10 @@ final class InboundSequence {
         }
     }
 
-    /** Returns whether a restore's replay repeats a report of the backup. A later day's report shows a new numbering. */
+    /**
+     * Returns whether a restore's replay may repeat a report of the backup. A later day's report shows a new numbering. If
+     * nothing shows it, the venue's statement books what is skipped.
+     */
     private boolean pollRepeatedReport(int sessionId) {
         if (layers.isSet(sessionId, SequencedSessionTable.AWAITS_FIRST_REPORT)) {
             checkFirstReport(sessionId);
@@ -244,7 +252,7 @@ final class InboundSequence {
         if (!isRepeated) {
             layers.set(sessionId, SequencedSessionTable.REPLAY_END_NUMBER, 0);
         }
-        return isRepeated && !unidentifiedReplays.checkExecution(sessionId);
+        return isRepeated;
     }
 
     /** A numbering's first report identifies it, so another one in a replay shows that the venue has reset since the backup. */

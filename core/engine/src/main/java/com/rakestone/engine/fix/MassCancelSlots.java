@@ -42,12 +42,23 @@ final class MassCancelSlots {
         if (target == MassCancels.NONE) {
             return false;
         }
-        layers.set(sessionId, MASS_CANCEL_SLOT, layers.get(sessionId, SequencedSessionTable.NEXT_SLOT));
-        slots.assignSlot(
-                sessionId, OutboundMessage.Type.MASS_CANCEL, target == MassCancels.WHOLE_SESSION ? 0 : target + 1L);
+        assignMassCancel(sessionId, target);
         // An OrderMassCancelReport is optional, and precedes the orders' reports at some venues.
         slots.sendTestRequest(sessionId);
         return true;
+    }
+
+    /** Also ends the orders that a restore has lost. No answer proves that, so the operator still confirms it. */
+    void cancelRestoredSession(int sessionId) {
+        if (massCancels.canCancelSession(sessionId)) {
+            assignMassCancel(sessionId, MassCancels.WHOLE_SESSION);
+        }
+    }
+
+    private void assignMassCancel(int sessionId, int target) {
+        layers.set(sessionId, MASS_CANCEL_SLOT, layers.get(sessionId, SequencedSessionTable.NEXT_SLOT));
+        slots.assignSlot(
+                sessionId, OutboundMessage.Type.MASS_CANCEL, target == MassCancels.WHOLE_SESSION ? 0 : target + 1L);
     }
 
     /** Returns whether the venue has rejected the latest mass cancel. */

@@ -5,6 +5,7 @@ import static com.rakestone.engine.table.SlotTable.NO_ROW;
 import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.state.DetachedOrderTable;
 import com.rakestone.engine.state.OrderTable;
+import com.rakestone.engine.state.RestoreStatus;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.state.SymbolTable;
@@ -40,7 +41,9 @@ final class MissedFills {
 
     /** Precedes the booking of {@code report}. A held execution of its order may be part of the difference, so none is booked then. */
     void bookMissedQuantity(int sessionId, InboundMessage report) {
-        if (!fix.sequencedSessions.isSet(sessionId, SequencedSessionTable.HAS_DISCARDED_REPORTS)) {
+        // After a restore, the difference may be booked under the ID of a lost replace.
+        if (!fix.sequencedSessions.isSet(sessionId, SequencedSessionTable.HAS_DISCARDED_REPORTS)
+                || RestoreStatus.awaitsStatement(state, sessionId)) {
             return;
         }
         int order = executedOrders.findLiveOrder(sessionId, report);

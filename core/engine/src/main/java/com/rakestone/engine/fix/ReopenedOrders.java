@@ -3,8 +3,8 @@ package com.rakestone.engine.fix;
 import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
 import com.rakestone.engine.state.DetachedOrderTable;
-import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.OrderTable;
+import com.rakestone.engine.state.RestoreStatus;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.venue.CarriedExposure;
@@ -67,9 +67,9 @@ final class ReopenedOrders {
 
     private void checkEndedOrder(int order, boolean wasOpen, long bookedKey) {
         boolean isOpen = orders.isSet(order, OrderTable.IS_OPEN);
-        // A restore's replay has the later reports of such an order too.
+        // The cancels that a restore awaits include such an order.
         boolean mayRestoreQuantity =
-                message.changesEarlierFill() && !state.group.isSet(GroupTable.IS_RESTORE_UNCONFIRMED);
+                message.changesEarlierFill() && !RestoreStatus.awaitsCancels(state, booking.getSessionId());
         if ((message.tradingDay != state.group.getTradingDay() && !mayRestoreQuantity)
                 || (isOpen && !supersedesCurrentVersion(order))) {
             return;

@@ -394,7 +394,10 @@ final class SequencedExecutions {
         if (report.accountId < 0
                 && report.unknownAccount.isEmpty()
                 && state.group.isSet(GroupTable.IS_RESTORE_UNCONFIRMED)) {
-            report.accountId = RestoredOrders.findOnlyAccount(state, report.sessionId, report.strategyId);
+            int[] accountIds = state.streamPossibleAccounts(report.sessionId, report.strategyId)
+                    .limit(2)
+                    .toArray();
+            report.accountId = accountIds.length == 1 ? accountIds[0] : InboundMessage.UNKNOWN_ID;
         }
         if (report.symbolId < 0) {
             report.unknownSymbol = message.unknownSymbol.toString();
@@ -405,7 +408,7 @@ final class SequencedExecutions {
     /** Returns the account of an order that neither the tables of orders nor the event history has, or {@code UNKNOWN_ID}. */
     private int findRecordedAccount() {
         int row = state.detachedOrders.findOrder(message.strategyId, message.tradingDay, message.clientOrderId);
-        // A restore's row can have a placeholder for its account.
+        // In a restore that version 4 began, the row can have a placeholder for its account.
         return row != NO_ROW && !state.group.isSet(GroupTable.IS_RESTORE_UNCONFIRMED)
                 ? state.detachedOrders.getInt(row, DetachedOrderTable.ACCOUNT_ID)
                 : fix.sessionAccounts.findAccount(report.sessionId, message.strategyId, message.tradingDay);

@@ -27,8 +27,6 @@ final class SequencedReports {
     private final CancelRejects cancelRejects;
     private final OrderStateChecks stateChecks;
     private final ReopenedOrders reopenedOrders;
-    private final RestoredReplaces restoredReplaces;
-    private final RestoredOrders restoredOrders;
     private final ExecutedOrders executedOrders;
     private final State state;
     private final OrderTable orders;
@@ -61,8 +59,6 @@ final class SequencedReports {
         cancelRejects = new CancelRejects(fix, message, booking);
         stateChecks = new OrderStateChecks(fix, message, booking);
         executedOrders = new ExecutedOrders(fix);
-        restoredReplaces = new RestoredReplaces(fix);
-        restoredOrders = new RestoredOrders(fix, restore);
         reopenedOrders = new ReopenedOrders(fix, message, booking);
     }
 
@@ -80,7 +76,7 @@ final class SequencedReports {
             restore.checkSession(sessionId, Long.MAX_VALUE);
         }
         restore.inspectReport(report);
-        // After a restore, the report may have started its day, whose numbers must not be reset again.
+        // After a restore, only a report may show that the day has had requests, and so its sequence reset.
         if (state.group.getTradingDay() == message.tradingDay) {
             fix.sequencedSessions.set(sessionId, SequencedSessionTable.LAST_REQUEST_DAY, message.tradingDay);
         }
@@ -93,7 +89,6 @@ final class SequencedReports {
         }
         if (order == NO_ROW) {
             detachedOrders.applyReport(sessionId, message);
-            restoredReplaces.applyReport(sessionId, message);
             checkTradingDay();
         }
         long orderId = orders.get(order, OrderTable.ORDER_ID);
@@ -106,9 +101,6 @@ final class SequencedReports {
         } else if (!state.isEndedDay(message.tradingDay) && !isUsedId()) {
             booking.raiseBreak("it names client order ID " + message.clientOrderId + " of strategy "
                     + message.strategyId + ", which the journal lacks");
-        }
-        if (order == NO_ROW) {
-            restoredOrders.applyReport(sessionId, message);
         }
         if (!isRepeated) {
             int bookedOrder = order == NO_ROW ? NO_ROW : orders.findRow(message.strategyId, orderId);

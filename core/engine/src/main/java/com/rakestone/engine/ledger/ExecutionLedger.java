@@ -6,6 +6,7 @@ import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.order.EventPublisher;
 import com.rakestone.engine.state.EntryContext;
 import com.rakestone.engine.state.GroupTable;
+import com.rakestone.engine.state.RestoreStatus;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.venue.ReportEntries;
@@ -77,6 +78,10 @@ public final class ExecutionLedger {
 
     boolean isRestoring() {
         return state.group.isSet(GroupTable.IS_RESTORE_UNCONFIRMED);
+    }
+
+    boolean awaitsStatement(int sessionId) {
+        return RestoreStatus.awaitsStatement(state, sessionId);
     }
 
     boolean hasImportCapacity() {

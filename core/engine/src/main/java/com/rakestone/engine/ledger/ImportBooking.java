@@ -7,11 +7,13 @@ import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.order.PositionCutoffs;
 import com.rakestone.engine.state.DetachedOrderTable;
 import com.rakestone.engine.state.DetachedOutcomeTable;
+import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.OrderTable;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.protocol.InboundMessage;
 import com.rakestone.protocol.OrderKeys;
+import com.rakestone.protocol.OrderTerms;
 import com.rakestone.protocol.VenueReport;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.ImportLookupEntryDecoder;
@@ -27,6 +29,9 @@ public final class ImportBooking {
     private final ImportRowTable rows;
     private final PositionCutoffs cutoffs;
     private final ProvisionalFills provisionalFills;
+
+    /** The history has no ack of the row's order, so the statement or the booked fill describes it. */
+    private boolean isLostOrder;
 
     public ImportBooking(EngineServices services, ExecutionLedger ledger) {
         this.services = services;
@@ -51,42 +56,50 @@ public final class ImportBooking {
             message.quantity = result.quantity();
             message.price = result.price();
         }
-        if (!tryPrepareReport(message, result)) {
+        if (!tryPrepareReport(message, result, rows.getInt(row, ImportRowTable.STATED_VENUE_ID))) {
             rows.completeRow(row, Status.UNKNOWN_ORDER);
             return;
         }
         boolean isDryRun = ledger.tables.importStatus.isSet(ImportStatusTable.IS_DRY_RUN);
-        boolean wasOrderKnown = rows.get(row, ImportRowTable.ORDER_ID) == result.orderId();
-        rows.set(row, ImportRowTable.ORDER_ID, result.orderId());
+        boolean wasOrderKnown = rows.get(row, ImportRowTable.ORDER_ID) == report.orderId;
+        rows.set(row, ImportRowTable.ORDER_ID, report.orderId);
         Status status = decideStatus(message, result);
         if (status == Status.NEW && !isDryRun && !wasOrderKnown) {
             // The row named a later ID, so the order's bookings during the lookup have not discarded this result.
             rows.repeatLookup(row, services.context().index);
             return;
         }
-        rows.set(row, ImportRowTable.ORDER_KEY, result.orderKey());
-        rows.set(row, ImportRowTable.VENUE_ID, result.venueId());
-        rows.set(row, ImportRowTable.UNFILLED_QUANTITY, result.unfilledQuantity());
+        rows.set(row, ImportRowTable.ORDER_KEY, OrderKeys.packKey(report.accountId, report.symbolId, report.getSide()));
+        rows.set(row, ImportRowTable.VENUE_ID, state.sessions.get(report.sessionId, SessionTable.VENUE_ID));
+        rows.set(row, ImportRowTable.UNFILLED_QUANTITY, isLostOrder ? Long.MAX_VALUE : result.unfilledQuantity());
+        rows.setFlag(row, ImportRowTable.IS_LOST_ORDER, isLostOrder);
         rows.setFlag(row, ImportRowTable.IS_WORKING, findWorkingSession() != 0);
         rows.setFlag(row, ImportRowTable.MAY_HAVE_ROUNDED_ID, result.hasUnroundedId() != 0);
         if (status == Status.NEW && !isDryRun) {
             bookRow(message, result);
             status = Status.BOOKED;
         }
+        boolean isRecovered = result.quantity() == 0
+                ? status == Status.BOOKED
+                : result.fillIndex() >= state.group.get(GroupTable.GENERATION_START_INDEX);
+        rows.setFlag(
+                row, ImportRowTable.IS_RECOVERED, isRecovered && state.importableDays.containsId(report.tradingDay));
         rows.completeRow(row, status);
     }
 
-    /** Returns false if the history lacks the order, or its venue has no session that can repeat an execution. */
-    private boolean tryPrepareReport(InboundMessage message, ImportLookupEntryDecoder result) {
-        long orderKey = result.orderKey();
-        if (result.orderId() <= 0 || orderKey == OrderKeys.NONE || !Lookups.hasKnownNames(state, orderKey)) {
+    /** Returns false if the order is unknown, or its venue has no session that can repeat an execution. */
+    private boolean tryPrepareReport(InboundMessage message, ImportLookupEntryDecoder result, int statedVenueId) {
+        boolean isFound = result.orderId() > 0;
+        isLostOrder = !isFound || result.lacksAck() != 0;
+        long orderKey = isFound ? result.orderKey() : findLostOrderKey(message, statedVenueId);
+        if (orderKey == OrderKeys.NONE || !Lookups.hasKnownNames(state, orderKey)) {
             return false;
         }
         report.message = message;
         report.tradingDay = message.tradingDay;
         report.strategyId = message.strategyId;
-        report.orderId = result.orderId();
-        report.clientOrderId = findVersionId(message, result);
+        report.orderId = isFound ? result.orderId() : message.clientOrderId;
+        report.clientOrderId = isLostOrder ? report.orderId : findVersionId(message, result);
         report.accountId = OrderKeys.getAccountId(orderKey);
         report.symbolId = OrderKeys.getSymbolId(orderKey);
         report.sideCode = OrderKeys.getSide(orderKey).value();
@@ -95,8 +108,20 @@ public final class ImportBooking {
         // No record has the session of an ended order, and any session of its venue gives the same booking.
         report.sessionId = workingSessionId != 0
                 ? workingSessionId
-                : streamSessionIds(result.venueId()).findFirst().orElse(0);
+                : streamSessionIds(isLostOrder ? statedVenueId : result.venueId())
+                        .findFirst()
+                        .orElse(0);
         return report.sessionId != 0 && state.sessions.hasLayer(report.sessionId);
+    }
+
+    /** Returns {@code NONE} unless the unconfirmed restore may have lost the order that a statement describes. */
+    private long findLostOrderKey(InboundMessage message, int venueId) {
+        boolean mayBeLost = state.importableDays.containsId(message.tradingDay)
+                && OrderTerms.SIDES.contains(message.side)
+                && message.accountId >= 0
+                && venueId != 0
+                && state.routes.findSessionId(message.accountId, venueId) != 0;
+        return mayBeLost ? OrderKeys.packKey(message.accountId, message.symbolId, message.side) : OrderKeys.NONE;
     }
 
     private Status decideStatus(InboundMessage message, ImportLookupEntryDecoder result) {
@@ -144,11 +169,12 @@ public final class ImportBooking {
     /** A bust states its fill too, so the order of the two rows does not matter. A session may have reported it already. */
     private void bookRow(InboundMessage message, ImportLookupEntryDecoder result) {
         long releasedQuantity =
-                ledger.tables.importedExecutions.getReleasedQuantity(ledger.findImportedRow(report, report.orderId));
+                ledger.tables.importedExecutions.getReleasedQuantity(ledger.findImportedRow(report, getKnownOrderId()));
         if (result.quantity() == 0) {
             bookFill(message, result, releasedQuantity);
         }
-        if (message.type == InboundType.BUSTED || releasedQuantity > 0) {
+        // A restore's replay can have booked a bust whose fill it has skipped.
+        if ((message.type == InboundType.BUSTED && result.isBusted() == 0) || releasedQuantity > 0) {
             setTerms(message.executionId, message.quantity, message.price);
             bookExecution(EventType.BUSTED);
         }
@@ -205,7 +231,11 @@ public final class ImportBooking {
 
     private void bookExecution(EventType type) {
         report.typeCode = type.value();
-        ledger.bookExecution(report, report.orderId);
+        ledger.bookExecution(report, getKnownOrderId());
+    }
+
+    private long getKnownOrderId() {
+        return isLostOrder ? 0 : report.orderId;
     }
 
     private long findVersionId(InboundMessage message, ImportLookupEntryDecoder result) {

@@ -8,10 +8,12 @@ import com.rakestone.engine.api.LookupQueue;
 import com.rakestone.engine.api.ResultData;
 import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.state.EntryContext;
+import com.rakestone.engine.state.StagingTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.protocol.OrderKeys;
 import com.rakestone.protocol.sbe.Side;
 import com.rakestone.protocol.sbe.StagedExecutionDecoder;
+import com.rakestone.protocol.sbe.StagedOrderDecoder;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -43,7 +45,11 @@ public final class ImportQueue implements LookupQueue {
         rows.truncateRows();
         StagedExecutionDecoder staged = new StagedExecutionDecoder();
         for (int row = 1; row <= state.staging.size(); row++) {
-            rows.appendPendingRow(state.staging.decodeRow(row, staged), context.index);
+            if (state.staging.get(row, StagingTable.ENTRY_TYPE) == StagedOrderDecoder.TEMPLATE_ID) {
+                rows.setStatedOrder(rows.size(), state.staging.decodeRow(row, new StagedOrderDecoder()), state);
+            } else {
+                rows.appendPendingRow(state.staging.decodeRow(row, staged), context.index);
+            }
         }
         return describeProgress();
     }
@@ -65,7 +71,11 @@ public final class ImportQueue implements LookupQueue {
     public List<ExecutionLookup> listLookups() {
         return IntStream.rangeClosed(1, rows.size())
                 .filter(rows::isPending)
-                .mapToObj(row -> Lookups.createLookup(state, rows.getLookupNumber(row), 0, rows.createMessage(row)))
+                .mapToObj(row -> Lookups.createImportLookup(
+                        state,
+                        rows.getLookupNumber(row),
+                        rows.getInt(row, ImportRowTable.STATED_VENUE_ID),
+                        rows.createMessage(row)))
                 .toList();
     }
 
@@ -77,7 +87,7 @@ public final class ImportQueue implements LookupQueue {
     private ImportOutcome describeRow(int row) {
         long orderKey = rows.get(row, ImportRowTable.ORDER_KEY);
         if (orderKey == OrderKeys.NONE) {
-            return new ImportOutcome(rows.getStatus(row), 0, 0, "", "", false, false, 0, false);
+            return new ImportOutcome(rows.getStatus(row), 0, 0, "", "", false, false, 0, false, false, false);
         }
         return new ImportOutcome(
                 rows.getStatus(row),
@@ -88,6 +98,8 @@ public final class ImportQueue implements LookupQueue {
                 OrderKeys.getSide(orderKey) == Side.BUY,
                 rows.isSet(row, ImportRowTable.IS_WORKING),
                 rows.get(row, ImportRowTable.UNFILLED_QUANTITY),
-                rows.isSet(row, ImportRowTable.MAY_HAVE_ROUNDED_ID));
+                rows.isSet(row, ImportRowTable.MAY_HAVE_ROUNDED_ID),
+                rows.isSet(row, ImportRowTable.IS_LOST_ORDER),
+                rows.isSet(row, ImportRowTable.IS_RECOVERED));
     }
 }

@@ -2,6 +2,7 @@ package com.rakestone.engine.ledger;
 
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.ImportOutcome;
+import com.rakestone.engine.state.State;
 import com.rakestone.engine.table.BytesColumn;
 import com.rakestone.engine.table.Column;
 import com.rakestone.engine.table.ListTable;
@@ -12,7 +13,9 @@ import com.rakestone.protocol.InboundMessageCodec;
 import com.rakestone.protocol.VenueReport;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.InboundType;
+import com.rakestone.protocol.sbe.Side;
 import com.rakestone.protocol.sbe.StagedExecutionDecoder;
+import com.rakestone.protocol.sbe.StagedOrderDecoder;
 import java.util.List;
 
 /** The rows of the latest import command. Each waits for a lookup in the event history, and then has its outcome. */
@@ -31,6 +34,12 @@ final class ImportRowTable extends ListTable {
     private static final BytesColumn VENUE_EXECUTION_ID =
             LAYOUT.addBytes("venue_execution_id", InboundMessageCodec.MAX_ID_LENGTH);
 
+    // The row's Command.StatedOrder. The IDs of its names are stored plus 1.
+    static final Column STATED_VENUE_ID = LAYOUT.addBits("stated_venue_id", Short.SIZE);
+    private static final Column SIDE = LAYOUT.addBits("side", Byte.SIZE);
+    private static final Column ACCOUNT_NUMBER = LAYOUT.addRowNumber("account_number");
+    private static final Column SYMBOL_NUMBER = LAYOUT.addRowNumber("symbol_number");
+
     /** The journal index from which a lookup is valid. The row's lookup number includes it. */
     private static final Column LOOKUP_INDEX = LAYOUT.addLong("lookup_index");
 
@@ -42,6 +51,8 @@ final class ImportRowTable extends ListTable {
     static final Column VENUE_ID = LAYOUT.addBits("venue_id", Short.SIZE);
     static final Column IS_WORKING = LAYOUT.addFlag("is_working");
     static final Column MAY_HAVE_ROUNDED_ID = LAYOUT.addFlag("may_have_rounded_id");
+    static final Column IS_LOST_ORDER = LAYOUT.addFlag("is_lost_order");
+    static final Column IS_RECOVERED = LAYOUT.addFlag("is_recovered");
     static final Column ORDER_KEY = LAYOUT.addLong("order_key");
     static final Column UNFILLED_QUANTITY = LAYOUT.addLong("unfilled_quantity");
 
@@ -68,6 +79,13 @@ final class ImportRowTable extends ListTable {
         status.add(ImportStatusTable.PENDING_COUNT, 1);
     }
 
+    void setStatedOrder(int row, StagedOrderDecoder order, State state) {
+        set(row, STATED_VENUE_ID, order.venueId());
+        set(row, SIDE, order.sideRaw());
+        set(row, ACCOUNT_NUMBER, state.accounts.findId(order.account()) + 1);
+        set(row, SYMBOL_NUMBER, state.symbols.findId(order.symbol()) + 1);
+    }
+
     /** Returns the row as a message without its order's state. */
     InboundMessage createMessage(int row) {
         InboundMessage message =
@@ -80,6 +98,9 @@ final class ImportRowTable extends ListTable {
         message.quantity = get(row, QUANTITY);
         message.price = get(row, PRICE);
         message.transactTimeNs = get(row, VENUE_TIME_NS);
+        message.side = Side.get((short) getInt(row, SIDE));
+        message.accountId = getInt(row, ACCOUNT_NUMBER) - 1;
+        message.symbolId = getInt(row, SYMBOL_NUMBER) - 1;
         boolean isCopy = status.get(ImportStatusTable.COPY_BATCH_INDEX) == status.get(ImportStatusTable.COMMAND_INDEX);
         message.text = isCopy ? "imported from the drop copy" : "imported from a statement";
         return message;
@@ -138,9 +159,10 @@ final class ImportRowTable extends ListTable {
         }
         boolean concernsEveryRow = booked.executionId == 0 || booked.getType() == EventType.BUSTED;
         for (int row = 1; row <= size(); row++) {
-            if (get(row, ORDER_ID) == booked.orderId
-                    && get(row, STRATEGY_ID) == booked.strategyId
-                    && (concernsEveryRow || get(row, EXECUTION_ID) == booked.executionId)) {
+            // After a restore, the row and the report may name one order by unrelated IDs.
+            if (get(row, STRATEGY_ID) == booked.strategyId
+                    && (get(row, EXECUTION_ID) == booked.executionId
+                            || (concernsEveryRow && get(row, ORDER_ID) == booked.orderId))) {
                 repeatLookup(row, journalIndex);
             }
         }

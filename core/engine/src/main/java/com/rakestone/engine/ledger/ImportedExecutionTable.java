@@ -46,22 +46,22 @@ final class ImportedExecutionTable extends EvictingTable {
                         && get(row, BOOKING_DAY) != group.get(GroupTable.PREVIOUS_TRADING_DAY));
     }
 
-    /** With an {@code orderId} of 0, for an unknown order, the row must have the terms that {@code report} states. */
+    /** If {@code orderId} or that of the row is 0, for an unknown order, the row must have the terms that {@code report} states. */
     int findExecution(VenueReport report, int venueId, long orderId) {
         if (size() == 0) {
             return NO_ROW;
         }
         long key = computeKey(report, venueId);
         int row = findRow(report.strategyId, key);
-        if (orderId == 0) {
-            return (report.quantity == 0 || report.quantity == get(row, QUANTITY))
-                            && (report.price == 0
-                                    || report.price == VenueReport.NO_PRICE
-                                    || report.price == get(row, PRICE))
-                    ? row
-                    : NO_ROW;
-        }
-        return get(row, ORDER_ID) == orderId ? row : findRow(report.strategyId, addOrderId(key, orderId));
+        boolean isMatch =
+                (orderId == 0 || !isSet(row, ORDER_ID)) ? hasStatedTerms(row, report) : get(row, ORDER_ID) == orderId;
+        return isMatch ? row : findRow(report.strategyId, addOrderId(key, report, orderId));
+    }
+
+    private boolean hasStatedTerms(int row, VenueReport report) {
+        return row != NO_ROW
+                && (report.quantity == 0 || report.quantity == get(row, QUANTITY))
+                && (report.price == 0 || report.price == VenueReport.NO_PRICE || report.price == get(row, PRICE));
     }
 
     /**
@@ -80,7 +80,9 @@ final class ImportedExecutionTable extends EvictingTable {
         int row = findExecution(report, venueId, orderId);
         if (row == NO_ROW) {
             long key = computeKey(report, venueId);
-            row = putRow(report.strategyId, findRow(report.strategyId, key) == NO_ROW ? key : addOrderId(key, orderId));
+            row = putRow(
+                    report.strategyId,
+                    findRow(report.strategyId, key) == NO_ROW ? key : addOrderId(key, report, orderId));
             set(row, ORDER_ID, orderId);
         }
         set(row, QUANTITY, report.quantity);
@@ -90,8 +92,8 @@ final class ImportedExecutionTable extends EvictingTable {
     }
 
     /** {@code key} is mixed first, because small execution IDs and order IDs would otherwise offset each other. */
-    private static long addOrderId(long key, long orderId) {
-        return Hashes.combineHash(Hashes.combineHash(0, key), orderId);
+    private static long addOrderId(long key, VenueReport report, long orderId) {
+        return Hashes.combineHash(Hashes.combineHash(0, key), orderId == 0 ? report.clientOrderId : orderId);
     }
 
     private static long computeKey(VenueReport report, int venueId) {

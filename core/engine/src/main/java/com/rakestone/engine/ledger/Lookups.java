@@ -15,6 +15,16 @@ public final class Lookups {
 
     /** A {@code message} with the strategy ID 0 may be of any strategy's order. */
     public static ExecutionLookup createLookup(State state, long number, int venueId, InboundMessage message) {
+        return createLookup(state, number, venueId, message, false, 0);
+    }
+
+    static ExecutionLookup createImportLookup(State state, long number, int statedVenueId, InboundMessage message) {
+        boolean isRestoredDay = message.tradingDay <= state.group.getInt(GroupTable.LAST_RESTORED_DAY);
+        return createLookup(state, number, 0, message, isRestoredDay, statedVenueId);
+    }
+
+    private static ExecutionLookup createLookup(
+            State state, long number, int venueId, InboundMessage message, boolean isRestoredDay, int statedVenueId) {
         SortedMap<Integer, Long> lastSequences = new TreeMap<>();
         int endId = message.strategyId == 0 ? Integer.MAX_VALUE : message.strategyId + 1;
         for (int id = Math.max(1, message.strategyId); id < Math.min(endId, state.strategies.getRowLimit()); id++) {
@@ -28,7 +38,9 @@ public final class Lookups {
                 venueId,
                 message,
                 lastSequences,
-                state.group.get(GroupTable.LAST_UNINDEXED_ENTRY));
+                state.group.get(GroupTable.LAST_UNINDEXED_ENTRY),
+                isRestoredDay,
+                statedVenueId);
     }
 
     /** Returns whether a result's {@link OrderKeys key} has an account and a symbol of this state. */

@@ -219,11 +219,13 @@ public final class ReportedExecutions {
         return true;
     }
 
-    /** A restore ends the session's break, so its confirmation must wait for another alarm. */
+    /** In a restore, the venue's statement books the correction with its fill, and the confirmation waits for an alarm. */
     public void refuseCorrection() {
         String problem = "the correction of executionId " + message.referencedExecutionId + " to quantity "
                 + message.quantity + " is not booked";
-        raiseBreak(problem);
+        if (!ledger.awaitsStatement(report.sessionId)) {
+            raiseBreak(problem);
+        }
         if (ledger.isRestoring()) {
             alarms.raiseUnbookedExecution(
                     problem + ", in order " + report.clientOrderId + " of strategy " + report.strategyId);

@@ -78,6 +78,10 @@ public final class MassCancels {
         return findRow(sessionId) != NO_ROW;
     }
 
+    public boolean canCancelSession(int sessionId) {
+        return (rows.get(findRow(sessionId), SCOPES) & SESSION_SCOPE) != 0;
+    }
+
     /** Returns whether {@code request} is a cancel of a kill or bulk cancel. */
     public boolean isBulkCancel(int request) {
         return requests.getInt(request, RequestTable.KIND) == RequestTable.CANCEL

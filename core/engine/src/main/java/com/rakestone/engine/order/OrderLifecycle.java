@@ -110,15 +110,6 @@ public final class OrderLifecycle {
                 EventHistory.NOT_FOUND);
     }
 
-    /** Confirms a replace of an open order that a restored journal lacks. Its ID must be unused. */
-    public void adoptReplace(int order, long clientOrderId, long quantity, long price) {
-        orders.addExtension(order);
-        int alias = state.replaceChainIndex.addPendingAlias(order, clientOrderId, quantity, price);
-        confirmReplace(order, clientOrderId, quantity, price);
-        state.replaceChainIndex.settleAlias(alias);
-        refreshOrder(order);
-    }
-
     /** Applies terms that the venue has set without a request, and that do not raise the open order's reservation. */
     public void restateOrder(int order, long quantity, long price) {
         orders.addExtension(order);

@@ -9,8 +9,8 @@ import com.rakestone.engine.ledger.Lookups;
 import com.rakestone.engine.ledger.RecentExecutionTable;
 import com.rakestone.engine.ledger.ReportedExecutions;
 import com.rakestone.engine.order.EngineServices;
-import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.OrderTable;
+import com.rakestone.engine.state.RestoreStatus;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.protocol.FillAttributes;
@@ -326,9 +326,9 @@ final class Executions implements LookupQueue {
     /** The report has no account, symbol or side, so only the venue's statement can supply them. */
     private void raiseUnbookedExecution(int sessionId, String subject) {
         String problem = subject + " with match number " + matchText + " is not booked; import the venue's statement";
-        if (state.group.isSet(GroupTable.IS_RESTORE_UNCONFIRMED)) {
-            tables.sessions.setFlag(sessionId, OuchSessionTable.NEEDS_STATEMENT, true);
-            services.alarms().emitBreakDetail(problem);
+        if (RestoreStatus.awaitsStatement(state, sessionId)) {
+            // No count shows whether the statement has it, so the confirmation also waits for 'clear-breaks'.
+            services.alarms().raiseUnbookedExecution(subject + " with match number " + matchText);
             return;
         }
         services.alarms().raiseBreak(sessionId, BreakCause.CONTRADICTORY_REPORT, message.sequenceNumber, problem);

@@ -34,9 +34,6 @@ final class OuchSessionTable extends SmallTable {
     /** The logins that may still be rejected without another probe, because the venue may hold that of the last probe. */
     static final Column REMAINING_REJECTION_COUNT = LAYOUT.addBits("remaining_rejection_count", 2);
 
-    /** The venue has had executions that a restore cannot book from its reports. */
-    static final Column NEEDS_STATEMENT = LAYOUT.addFlag("needs_statement");
-
     static final Column HELD_BUST_COUNT = LAYOUT.addBits("held_bust_count", Integer.SIZE);
     static final Column NUMBER_BASE = LAYOUT.addLong("number_base");
 

@@ -6,7 +6,6 @@ import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
 import com.rakestone.engine.api.VenueQueue;
 import com.rakestone.engine.order.EngineServices;
-import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.RequestTable;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
@@ -91,9 +90,6 @@ final class SessionEnds {
                 && deletedOrders.listSessionRows(sessionId).length > 0
                 && state.sessions.isSet(sessionId, SessionTable.IS_DETACHED)) {
             sessions.setFlag(sessionId, HAS_DISCARDED_REPORTS, true);
-        }
-        if (!areFillsKnown && state.group.isSet(GroupTable.IS_RESTORE_UNCONFIRMED)) {
-            sessions.setFlag(sessionId, OuchSessionTable.NEEDS_STATEMENT, true);
         }
         IntStream.of(deletedOrders.listSessionRows(sessionId)).forEach(deletedOrders::deleteRow);
         sessions.restartNumbers(sessionId);

@@ -17,11 +17,8 @@ public final class DateTable extends KeyedTable {
     /** In a mistyped date: the trading day that continues its filled notional. */
     private static final Column CORRECTED_DAY = LAYOUT.addBits("corrected_day", Integer.SIZE);
 
-    /** The journal generation whose restore has found orders of the date, although its backup had not opened it. */
+    /** The journal generation in whose unconfirmed restore an operator has opened the date. */
     public static final Column LOST_GENERATION = LAYOUT.addLong("lost_generation");
-
-    /** A lost history has closed the date, and so may have opened the following one. */
-    public static final Column HAS_LOST_CLOSE = LAYOUT.addFlag("has_lost_close");
 
     private final GroupTable group;
 
@@ -43,10 +40,7 @@ public final class DateTable extends KeyedTable {
 
     /** Precedes the opening of {@code correctedDay}, which continues the current day. */
     public void recordCorrection(int correctedDay) {
-        recordCorrection(group.getTradingDay(), correctedDay);
-    }
-
-    public void recordCorrection(int mistypedDay, int correctedDay) {
+        int mistypedDay = group.getTradingDay();
         streamRows()
                 .filter(row -> getInt(row, CORRECTED_DAY) == mistypedDay)
                 .forEach(row -> set(row, CORRECTED_DAY, correctedDay));

@@ -109,7 +109,6 @@ public final class HeapEstimate {
             ReservedSessionTable.MAX_ROW_COUNT * SAMPLE.reservedSessions.getBytesPerRow(),
             2 * MovedExecutionTable.MAX_ROW_COUNT * SAMPLE.movedExecutions.getBytesPerRow(),
             ReleasedAccountTable.MAX_ROW_COUNT * SAMPLE.releasedAccounts.getBytesPerRow(),
-            capacities.maxAccounts() * SAMPLE.formerNotionals.getBytesPerRow(),
             CutoffTable.MAX_ROW_COUNT * SAMPLE.cutoffs.getBytesPerRow(),
             LateExecutionTable.MAX_ROW_COUNT * SAMPLE.lateExecutions.getBytesPerRow(),
             FormerCommandTable.CAPACITY * SAMPLE.formerCommands.getBytesPerRow(),

@@ -17,12 +17,6 @@ public final class RecoveredFillTable extends KeyedTable {
     /** The position's change by busts, which may have followed a lost move of the account. */
     public static final Column BUST_CHANGE = LAYOUT.addLong("bust_change");
 
-    /** The position's change by the executions that were booked as the current day's. */
-    public static final Column DAY_CHANGE = LAYOUT.addLong("day_change");
-
-    /** A load has changed the position since, and may have erased these executions. */
-    public static final Column IS_POSITION_REPLACED = LAYOUT.addFlag("is_position_replaced");
-
     RecoveredFillTable() {
         super(LAYOUT, 0);
     }
@@ -43,11 +37,8 @@ public final class RecoveredFillTable extends KeyedTable {
         return (int) get(row, KEY);
     }
 
-    /** Follows the reset of every account's filled notional, at which the positions become opening ones. */
+    /** Follows the reset of every account's filled notional. */
     public void resetDailyAmounts() {
-        streamRows().forEach(row -> {
-            set(row, BOOKED_NOTIONAL, 0);
-            set(row, DAY_CHANGE, 0);
-        });
+        streamRows().forEach(row -> set(row, BOOKED_NOTIONAL, 0));
     }
 }

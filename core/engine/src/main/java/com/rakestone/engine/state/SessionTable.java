@@ -68,9 +68,6 @@ public final class SessionTable extends TopologyTable {
     /** The journal generation whose restore has reset the session. */
     public static final Column JOURNAL_GENERATION = LAYOUT.addLong("journal_generation");
 
-    /** In a restore: the last trading day that was current at one of the session's reports of it. */
-    public static final Column REPLAYED_DAY = LAYOUT.addBits("replayed_day", Integer.SIZE);
-
     /** Selects the {@link SessionLayer}, from that layer's first entry on. The stored name is that of version 4's flag. */
     public static final Column LAYER_ID = LAYOUT.addBits("is_sequenced", 2);
 

@@ -43,10 +43,13 @@ public final class State {
     public final IdSetTable nonTradingDays = new IdSetTable();
 
     public final DateTable dates = new DateTable(group);
-    public final LostIdTable lostIds = new LostIdTable();
+    public final RestoredSessionTable restoredSessions = new RestoredSessionTable();
+    public final RecoveredCountTable recoveredCounts = new RecoveredCountTable();
     public final RecoveredFillTable recoveredFills = new RecoveredFillTable();
-    public final ReplayedDayTable replayedDays = new ReplayedDayTable();
-    public final FormerNotionalTable formerNotionals = new FormerNotionalTable();
+
+    /** The days whose orders an unconfirmed restore may lack, and whose booked executions a lookup can all find. */
+    public final IdSetTable importableDays = new IdSetTable();
+
     public final ReleasedAccountTable releasedAccounts = new ReleasedAccountTable();
 
     /** The moved executions that their holders have booked, and need again after a restore. */
@@ -129,10 +132,10 @@ public final class State {
                 .addTable("scope_limits", scopeLimits)
                 .addTable("used_days", usedDays)
                 .addTable("dates", dates)
-                .addTable("lost_ids", lostIds)
+                .addTable("restored_sessions", restoredSessions)
+                .addTable("recovered_counts", recoveredCounts)
                 .addTable("recovered_fills", recoveredFills)
-                .addTable("replayed_days", replayedDays)
-                .addTable("former_notionals", formerNotionals)
+                .addTable("importable_days", importableDays)
                 .addTable("released_accounts", releasedAccounts)
                 .addTable("transferred_executions", transferredExecutions)
                 .addTable("non_trading_days", nonTradingDays)
@@ -248,14 +251,11 @@ public final class State {
                 || (tradingDay > group.getTradingDay() && usedDays.containsId(tradingDay));
     }
 
-    /** Returns whether {@code tradingDay} has ended, and its client order IDs would be reused if it opened again. */
-    public boolean isUnavailableDay(int tradingDay) {
-        return usedDays.containsId(tradingDay) && !dates.isLostDay(tradingDay);
-    }
-
     /** Returns whether {@code tradingDay} ended before the backup of the current restore was taken. */
     public boolean isEndedInBackup(int tradingDay) {
-        return isUnavailableDay(tradingDay) && tradingDay != group.getInt(GroupTable.GENERATION_START_DAY);
+        return usedDays.containsId(tradingDay)
+                && !dates.isLostDay(tradingDay)
+                && tradingDay != group.getInt(GroupTable.GENERATION_START_DAY);
     }
 
     /** {@code cause} is {@link AccountTable#HAS_NEW_LIMITS} or {@link AccountTable#HAS_NEW_POSITIONS}. */

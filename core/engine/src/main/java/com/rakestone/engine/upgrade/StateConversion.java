@@ -19,7 +19,8 @@ final class StateConversion {
             OutboundSlotStep::new,
             SentRequestStep::new,
             OrderIdentityStep::new,
-            SessionPoolStep::new);
+            SessionPoolStep::new,
+            RestoreStep::new);
 
     private final OldTables oldTables;
     private final List<ConversionStep> steps;

@@ -83,9 +83,6 @@ public final class ColdStartCheck {
 
     /** Returns why {@code tradingDay} must not open. A resync has replayed every report, and so shown every lost day. */
     public Optional<String> findOpeningProblem(int tradingDay) {
-        if (group.isSet(GroupTable.IS_RESTORING)) {
-            return Optional.of("the restore waits for the venues, which may have traded on tradingDay " + tradingDay);
-        }
         if (!group.isSet(IS_HISTORY_LOST)) {
             return Optional.empty();
         }

@@ -3,6 +3,7 @@ package com.rakestone.engine.venue;
 import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
 import com.rakestone.engine.api.Alarm;
+import com.rakestone.engine.api.ExecutionLookup;
 import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.order.FormerAccounts;
 import com.rakestone.engine.order.PositionCutoffs;
@@ -12,6 +13,7 @@ import com.rakestone.engine.state.DetachedOutcomeTable;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.OrderTable;
 import com.rakestone.engine.state.PositionTable;
+import com.rakestone.engine.state.RestoreStatus;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.state.SymbolExtensionTable;
@@ -219,7 +221,6 @@ public final class ExecutionHandler {
         return side == Side.BUY || side == Side.SELL || side == Side.SELL_SHORT;
     }
 
-    /** A journal that was restored from a backup may lack days on which the venue traded. */
     private boolean isKnownDay(VenueReport report) {
         return report.tradingDay <= state.group.getTradingDay() || state.usedDays.containsId(report.tradingDay);
     }
@@ -237,8 +238,8 @@ public final class ExecutionHandler {
             execution += ", in order " + report.clientOrderId + " of strategy " + report.strategyId;
         }
         services.alarms().raiseUnbookedExecution(execution.replaceAll("\\P{Print}", "?"));
-        if (hasValidFields(report)) {
-            recoveredFills.reserveUnbookedFill(report);
+        // The venue's statement will book the execution, and must not repeat its event.
+        if (hasValidFields(report) && !RestoreStatus.awaitsStatement(state, report.sessionId)) {
             publishExecution(
                     report, report.tradingDay == state.group.getTradingDay() ? Reason.NONE : Reason.PREVIOUS_DAY);
         }
@@ -294,12 +295,25 @@ public final class ExecutionHandler {
             event.price = report.price;
             event.scaleCode = getScale(report).getCode();
             if (report.message != null) {
-                services.events().indexNextEvent(report.strategyId, report.tradingDay, report.orderId);
+                indexExecution(report);
             }
             services.events().publishEvent(report.strategyId, event);
             if (isNegated) {
                 FormerAccounts.recordExecution(services, report.strategyId, report.accountId);
             }
+        }
+    }
+
+    /** After a restore, no ack may link the IDs of the execution's order, so a lookup can also find it by its own ID. */
+    private void indexExecution(VenueReport report) {
+        services.events().indexNextEvent(report.strategyId, report.tradingDay, report.orderId);
+        if (report.tradingDay <= state.group.getInt(GroupTable.LAST_RESTORED_DAY)) {
+            int venueId = state.sessions.getInt(report.sessionId, SessionTable.VENUE_ID);
+            services.events()
+                    .indexNextEvent(
+                            report.strategyId,
+                            report.tradingDay,
+                            ExecutionLookup.computeIndexKey(venueId, report.executionId));
         }
     }
 }

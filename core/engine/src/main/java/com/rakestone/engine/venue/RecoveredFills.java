@@ -7,19 +7,18 @@ import com.rakestone.engine.api.Alarm;
 import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.risk.Amounts;
 import com.rakestone.engine.state.GroupTable;
-import com.rakestone.engine.state.PositionTable;
 import com.rakestone.engine.state.RecoveredFillTable;
+import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.state.SymbolTable;
 import com.rakestone.engine.table.Column;
 import com.rakestone.protocol.VenueReport;
-import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Side;
 import java.util.BitSet;
 
 /**
  * Keeps the filled notional of a restore's fills right. They are booked before the operator repeats the lost multipliers
- * and exchange rates, and possibly before their trading day is known to be the current one.
+ * and exchange rates.
  */
 public final class RecoveredFills {
     private final EngineServices services;
@@ -42,28 +41,11 @@ public final class RecoveredFills {
             if (sign < 0) {
                 fills.add(row, RecoveredFillTable.BUST_CHANGE, positionChange);
             }
-            if (state.dates.isPartOfCurrentDay(report.tradingDay)) {
-                fills.add(row, RecoveredFillTable.DAY_CHANGE, positionChange);
+            if (sign > 0 && report.executionId != 0) {
+                state.recoveredCounts.countFill(
+                        state.sessions.getInt(report.sessionId, SessionTable.VENUE_ID), report.tradingDay);
             }
         }
-    }
-
-    /** Counts a fill without an account in the filled notional of each account that its order may have had. */
-    void reserveUnbookedFill(VenueReport report) {
-        if (!state.group.isSet(GroupTable.IS_RESTORE_UNCONFIRMED)
-                || report.getType() != EventType.FILLED
-                || report.accountId >= 0
-                || report.symbolId < 0
-                || report.symbolId >= state.symbols.size()) {
-            return;
-        }
-        state.streamPossibleAccounts(report.sessionId, report.strategyId).forEach(accountId -> {
-            int row = fills.findOrAddRow(report.tradingDay, accountId, report.symbolId);
-            addAmount(row, AMOUNT, computeAmount(report));
-            if (state.dates.isPartOfCurrentDay(report.tradingDay)) {
-                raiseNotional(row);
-            }
-        });
     }
 
     /** Precedes the erasure of outdated accounts. No journal shows whether their new holders have the recovered busts. */
@@ -92,16 +74,6 @@ public final class RecoveredFills {
         if (!state.group.isSet(GroupTable.IS_RESTORE_UNCONFIRMED)) {
             fills.deleteAllRows();
         }
-    }
-
-    /** Moves the executions of a lost day that the current one no longer continues into the opening positions. */
-    void endDay(int tradingDay) {
-        fills.streamRows().filter(row -> fills.getTradingDay(row) == tradingDay).forEach(row -> {
-            state.positions.add(
-                    findPosition(row), PositionTable.OPENING_QUANTITY, fills.get(row, RecoveredFillTable.DAY_CHANGE));
-            fills.set(row, RecoveredFillTable.DAY_CHANGE, 0);
-            bookNotional(row, 0);
-        });
     }
 
     /** The factor is applied later, and also extends a price with fewer than 4 decimal places. */

@@ -7,6 +7,7 @@ import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.protocol.ReportRunReader;
 import com.rakestone.protocol.VenueReport;
+import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.ExecutionReportEntryDecoder;
 import com.rakestone.protocol.sbe.OrderReportEntryDecoder;
 import java.util.function.Consumer;
@@ -39,7 +40,7 @@ public final class ReportEntries {
     public boolean tryApplyRun(byte[] bytes, int bodyOffset, int bodyLength) {
         runReader.startRun(bytes, bodyOffset, bodyLength);
         while (runReader.readReport(bytes)) {
-            applyReport(runReader.report);
+            applyDecodedReport(runReader.report);
         }
         return runReader.isAtEnd();
     }
@@ -48,7 +49,7 @@ public final class ReportEntries {
         singleReport.decodeOrderReport(bytes, bodyOffset);
         singleReport.sessionId =
                 getUnsignedShort(bytes, bodyOffset + OrderReportEntryDecoder.sessionIdEncodingOffset());
-        applyReport(singleReport);
+        applyDecodedReport(singleReport);
     }
 
     /** {@code body} starts with a copy of the body of {@code entry}. */
@@ -63,7 +64,7 @@ public final class ReportEntries {
             singleReport.unknownAccount = entry.account();
             singleReport.unknownSymbol = entry.symbol();
         }
-        applyReport(singleReport);
+        applyDecodedReport(singleReport);
     }
 
     /** Applies a report whose session has already deduplicated it. */
@@ -85,6 +86,7 @@ public final class ReportEntries {
 
     /** Books an execution that is not part of its session's reports. */
     public void applyImportedExecution(VenueReport report) {
+        restore.inspectReport(report);
         observeReport(report);
         executions.applyReport(report);
     }
@@ -97,6 +99,14 @@ public final class ReportEntries {
     public void observeReport(VenueReport report) {
         if (observer != null) {
             observer.accept(report);
+        }
+    }
+
+    /** A close needs no pause: its date may have been mistyped, and corrected before its first request. */
+    private void applyDecodedReport(VenueReport report) {
+        boolean isClose = report.typeCode == EventType.DAY_CLOSED.value();
+        if (!restore.tryPauseAtUnknownDay(report.sessionId, isClose ? 0 : report.tradingDay)) {
+            applyReport(report);
         }
     }
 

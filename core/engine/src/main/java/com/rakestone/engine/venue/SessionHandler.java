@@ -178,9 +178,9 @@ public final class SessionHandler {
         sessions.markAdvanced(sessionId);
     }
 
-    /** The primary can journal a change of a connection before it has applied the removal of its session. */
+    /** The primary can journal a change of a connection before it has applied the removal or the pause of its session. */
     public boolean checkConnectionEntry(int sessionId) {
-        return !isRemoved(sessionId) && checkSessionId(sessionId);
+        return !isRemoved(sessionId) && checkSessionId(sessionId) && !state.restoredSessions.isPaused(sessionId);
     }
 
     private boolean isRemoved(int sessionId) {

@@ -11,6 +11,7 @@ import com.rakestone.engine.order.OrderLifecycle;
 import com.rakestone.engine.state.OrderTable;
 import com.rakestone.engine.state.ReplaceChainTable;
 import com.rakestone.engine.state.RequestTable;
+import com.rakestone.engine.state.RestoreStatus;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.table.Column;
@@ -129,6 +130,14 @@ public final class SessionQueue implements VenueQueue {
     @Override
     public boolean hasBreak() {
         return getSessionValue(SessionTable.HAS_BREAK) != 0;
+    }
+
+    @Override
+    public Pause getPause() {
+        if (!state.restoredSessions.isPaused(sessionId)) {
+            return Pause.NONE;
+        }
+        return RestoreStatus.findAwaitedDay(state, sessionId) == 0 ? Pause.AWAITING_ENTRY : Pause.AWAITING_DAY;
     }
 
     @Override

@@ -90,8 +90,8 @@ public final class SessionResets {
         IntStream.of(removedVenueIds).forEach(venueId -> carriedExposure.settleVenue(venueId, Long.MAX_VALUE));
     }
 
-    /** Releases the deleted orders of a session whose venue's answer the operator has given up. */
-    public void abandonOrders(int sessionId) {
+    /** Releases the deleted orders of a session whose end a restore has confirmed. */
+    void abandonOrders(int sessionId) {
         carriedExposure.releaseSession(sessionId, Integer.MAX_VALUE);
         IntStream.of(state.detachedOrders.streamSessionRows(sessionId).toArray())
                 .forEach(state.detachedOrders::deleteRow);
@@ -100,7 +100,7 @@ public final class SessionResets {
 
     /** Takes one bounded step. The primary repeats the entry while a reset is due. */
     public void applyReset(SessionResetEntryDecoder entry) {
-        if (!sessions.hasLayer(entry.sessionId())) {
+        if (!sessions.hasLayer(entry.sessionId()) && !state.restoredSessions.isPaused(entry.sessionId())) {
             resetSession(entry.sessionId(), entry.lastRequestNumber());
         }
     }

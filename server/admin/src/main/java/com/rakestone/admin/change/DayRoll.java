@@ -84,6 +84,30 @@ public final class DayRoll {
         return executeOpening(tradingDay, new Command.CorrectDay(tradingDay, isConfirmed), origin);
     }
 
+    /** Repeats an opening that the unconfirmed restores have lost, in those groups alone. It needs no close. */
+    public Result repeatOpening(int tradingDay, boolean isConfirmed, boolean isCorrection, CommandOrigin origin) {
+        List<Integer> groupIds = states.getGroupIds().stream()
+                .filter(groupId -> states.getState(groupId).isRestoreUnconfirmed())
+                .toList();
+        if (groupIds.isEmpty()) {
+            throw new AdminException(Outcome.REFUSED, "no group that answers has an unconfirmed restore");
+        }
+        Command plainOpening = isConfirmed ? new Command.OpenConfirmedDay(tradingDay) : new Command.OpenDay(tradingDay);
+        Command open = isCorrection ? new Command.CorrectDay(tradingDay, isConfirmed) : plainOpening;
+        // A group with a later backup has this opening.
+        List<Integer> laggingIds = groupIds.stream()
+                .filter(groupId -> !states.getState(groupId).endedDays().contains(tradingDay))
+                .toList();
+        return new Result(
+                tradingDay,
+                requests.executeInGroups(
+                        laggingIds.isEmpty() ? groupIds : laggingIds,
+                        origin,
+                        groupId -> isClosedOn(states.getState(groupId), tradingDay)
+                                ? new Command.ReopenDay(tradingDay)
+                                : open));
+    }
+
     private Result executeOpening(int tradingDay, Command open, CommandOrigin origin) {
         if (states.streamStates().anyMatch(state -> state.isDayOpen() && state.tradingDay() != tradingDay)) {
             throw states.createDayRefusal("trading day " + tradingDay + " can open only after 'day close'");

@@ -82,6 +82,7 @@ public final class GroupComparison {
                         missingSessions,
                         new GroupSymbols(requests, states).streamLostSymbols(),
                         listDifferences("").stream(),
+                        streamLostHalts(),
                         new MoveCounts(states).streamOutdatedHolders(Set.of()),
                         new MoveCounts(states).streamUncountedMoves(confirmedAccounts),
                         RecoveredPositions.streamConflicts(requests, states, Set.of()),
@@ -107,6 +108,28 @@ public final class GroupComparison {
                     .forEach(execution ->
                             requests.executeStep(groupId, new Command.EndExecutionTransfer(execution.transferId(), 0)));
         }
+    }
+
+    /** A group that has kept its journal shows which halts and kills a restored one has lost. */
+    private Stream<String> streamLostHalts() {
+        List<ResultData.ActiveHalt> halts = states.streamStates()
+                .filter(state -> !state.isRestoreUnconfirmed())
+                .flatMap(state -> state.halts().stream())
+                .toList();
+        return states.statesByGroupId().entrySet().stream()
+                .filter(group -> group.getValue().isRestoreUnconfirmed())
+                .flatMap(group -> halts.stream()
+                        .filter(halt -> lacksHalt(group.getValue(), halt))
+                        .map(halt -> "group " + group.getKey() + " lacks the " + (halt.isKill() ? "kill" : "halt")
+                                + " of " + GroupStatus.describeTarget(halt.target())
+                                + " that another group has; repeat it, or resume it"));
+    }
+
+    private static boolean lacksHalt(GroupState state, ResultData.ActiveHalt halt) {
+        return (halt.target().equals(HaltTarget.FIRM)
+                        || TopologyChange.findTradableTargets(state.topology()).contains(halt.target()))
+                && state.halts().stream()
+                        .noneMatch(own -> own.target().equals(halt.target()) && (own.isKill() || !halt.isKill()));
     }
 
     private Stream<String> streamDoubtfulTransfers(Set<String> confirmedAccounts) {

@@ -9,6 +9,7 @@ import com.rakestone.engine.api.ImportOutcome;
 import com.rakestone.engine.api.ResultData;
 import com.rakestone.protocol.FixOrderId;
 import java.util.List;
+import java.util.function.Function;
 
 /** Sends rows of a statement to one group, and waits for their outcomes. */
 final class ImportCalls {
@@ -19,9 +20,13 @@ final class ImportCalls {
 
     /** Returns an outcome for each of {@code rows}, which must have a strategy's ClOrdID and their symbols' decimal places. */
     static List<ImportOutcome> importRows(
-            GroupRequests requests, int groupId, List<StatementRow> rows, boolean isDryRun) {
+            GroupRequests requests,
+            int groupId,
+            List<StatementRow> rows,
+            Function<StatementRow, Command.StatedOrder> orders,
+            boolean isDryRun) {
         Command command = new Command.ImportExecutions(
-                rows.stream().map(ImportCalls::convertRow).toList(), isDryRun);
+                rows.stream().map(row -> convertRow(row, orders.apply(row))).toList(), isDryRun);
         for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
             ResultData.ImportProgress progress =
                     requests.executeStep(groupId, command).getData(ResultData.ImportProgress.class);
@@ -49,7 +54,7 @@ final class ImportCalls {
         return id;
     }
 
-    private static Command.ImportedExecution convertRow(StatementRow row) {
+    private static Command.ImportedExecution convertRow(StatementRow row, Command.StatedOrder order) {
         FixOrderId id = parseOrderId(row);
         return new Command.ImportedExecution(
                 id.getTradingDay(),
@@ -59,6 +64,7 @@ final class ImportCalls {
                 row.isBust(),
                 row.quantity().unscaledValue().longValueExact(),
                 row.price().unscaledValue().longValueExact(),
-                row.venueTimeNs());
+                row.venueTimeNs(),
+                order);
     }
 }

@@ -34,7 +34,10 @@ public record Rejection(long lineNumber, String column, String value, String pro
                         row,
                         "exceeds the " + Command.ImportExecutions.MAX_BOOKED_COUNT
                                 + " executions that a group can import in two trading days");
-            default -> ofOrder(row, "is no FIX order of the current or the previous trading day");
+            default ->
+                ofOrder(
+                        row,
+                        "is no FIX order of the current or the previous trading day; one that a restore has lost needs VENUE=FILE and an account");
         };
     }
 

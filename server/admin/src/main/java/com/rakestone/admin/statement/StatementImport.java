@@ -1,7 +1,9 @@
 package com.rakestone.admin.statement;
 
+import com.rakestone.admin.AdminException;
 import com.rakestone.admin.GroupRequests;
 import com.rakestone.admin.change.GroupScales;
+import com.rakestone.config.FixVenueSettings;
 import com.rakestone.config.SessionConfiguration;
 import com.rakestone.config.VenueConfiguration;
 import com.rakestone.config.csv.StatementRow;
@@ -9,6 +11,7 @@ import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.ImportOutcome;
 import com.rakestone.protocol.FixOrderId;
 import com.rakestone.protocol.InboundMessageCodec;
+import com.rakestone.protocol.Names;
 import com.rakestone.protocol.Scale;
 import com.rakestone.protocol.SpreadsheetIds;
 import com.rakestone.protocol.sbe.Side;
@@ -19,14 +22,16 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * Books the fills and busts of a FIX venue's statement that the groups lack. Every row is first checked in a dry run, so that a
+ * Books the fills and busts of a FIX or OUCH venue's statement that the groups lack. Every row is first checked in a dry run, so that a
  * caller can leave a file with a rejected row unbooked. Only the new rows are held in memory.
  */
 public final class StatementImport {
@@ -46,6 +51,7 @@ public final class StatementImport {
     private final List<StatementRow> chunk = new ArrayList<>();
     private final Map<OrderKey, OrderRows> rowsByOrder = new LinkedHashMap<>();
     private final Map<Integer, List<StatementRow>> newRowsByGroupId = new TreeMap<>();
+    private final Map<Integer, RecoveredRows> recoveredRowsByGroupId = new TreeMap<>();
     private final List<Rejection> rejections = new ArrayList<>();
     private long rejectedCount;
     private long knownCount;
@@ -53,7 +59,7 @@ public final class StatementImport {
     private long roundedCount;
     private boolean hasUnroundedId;
 
-    /** {@code venues} are the FIX venues that the statement may be from. */
+    /** {@code venues} are the venues that the statement may be from. */
     public StatementImport(GroupRequests requests, List<VenueConfiguration> venues) {
         this.requests = requests;
         venuesById = venues.stream().collect(Collectors.toMap(VenueConfiguration::id, venue -> venue));
@@ -64,9 +70,9 @@ public final class StatementImport {
                 .distinct()
                 .toList();
         scales = new GroupScales(requests, groupIds);
-        venues.forEach(venue -> venue.getFix()
-                .getVenueSymbols()
-                .forEach((symbol, venueSymbol) -> symbolsByVenueSymbol.put(venueSymbol, symbol)));
+        groupIds.forEach(groupId -> recoveredRowsByGroupId.put(groupId, new RecoveredRows()));
+        venues.forEach(venue ->
+                getVenueSymbols(venue).forEach((symbol, venueSymbol) -> symbolsByVenueSymbol.put(venueSymbol, symbol)));
     }
 
     /** Changes nothing. */
@@ -104,7 +110,20 @@ public final class StatementImport {
         }
     }
 
-    /** Follows {@link #finishCheck}. A row's session may have booked it since, or its order may have changed. */
+    /**
+     * Follows {@link #finishCheck}, and changes nothing. Throws {@link AdminException} if a restored group would refuse the statement.
+     *
+     * @param cutoffNs 0 unless {@link #settleVenues} will follow
+     */
+    public void checkRestores(long cutoffNs) {
+        recoveredRowsByGroupId.forEach((groupId, rows) -> {
+            if (cutoffNs != 0 || rows.hasNewLostRow()) {
+                reconcileRestore(groupId, cutoffNs, true);
+            }
+        });
+    }
+
+    /** Follows {@link #checkRestores}. A row's session may have booked it since, or its order may have changed. */
     public void bookNewRows() {
         newRowsByGroupId.forEach((groupId, rows) -> {
             // A bust books its fill too, which would then count as known.
@@ -127,6 +146,7 @@ public final class StatementImport {
                 remainingCount += requests.executeStep(groupId, new Command.SettleExecutions(venueId, cutoffNs))
                         .affectedCount();
             }
+            reconcileRestore(groupId, cutoffNs, false);
         }
         return remainingCount;
     }
@@ -159,6 +179,46 @@ public final class StatementImport {
         return List.copyOf(rejections);
     }
 
+    private void reconcileRestore(int groupId, long cutoffNs, boolean isDryRun) {
+        int fillCount = getRecoveredRows(groupId).getRecoveredFillCount();
+        for (int venueId : new TreeSet<>(venuesById.keySet())) {
+            requests.executeStep(groupId, new Command.ReconcileRestore(venueId, cutoffNs, fillCount, isDryRun));
+        }
+    }
+
+    private RecoveredRows getRecoveredRows(int groupId) {
+        return Objects.requireNonNull(recoveredRowsByGroupId.get(groupId));
+    }
+
+    /** Without an account in the row, only a strategy with one account in the configuration identifies it. */
+    private Command.StatedOrder describeOrder(StatementRow row) {
+        if (venuesById.size() > 1) {
+            return Command.StatedOrder.UNKNOWN;
+        }
+        VenueConfiguration venue = venuesById.values().iterator().next();
+        int strategyId = ImportCalls.parseOrderId(row).getStrategyId();
+        String account = hasAccount(row, venue)
+                ? row.account()
+                : requests.configuration().strategies().stream()
+                        .filter(strategy -> strategy.id() == strategyId
+                                && strategy.accounts().size() == 1)
+                        .map(strategy -> strategy.accounts().get(0))
+                        .findFirst()
+                        .orElse("");
+        String symbol = symbolsByVenueSymbol.getOrDefault(row.symbol(), row.symbol());
+        return new Command.StatedOrder(
+                venue.id(), Names.isValid(account) ? account : "", Names.isValid(symbol) ? symbol : "", row.side());
+    }
+
+    private static boolean hasAccount(StatementRow row, VenueConfiguration venue) {
+        return !row.account().isEmpty()
+                && venue.fix().map(FixVenueSettings::sendsAccounts).orElse(true);
+    }
+
+    private static Map<String, String> getVenueSymbols(VenueConfiguration venue) {
+        return venue.fix().map(FixVenueSettings::getVenueSymbols).orElse(Map.of());
+    }
+
     private void addToChunk(StatementRow row) {
         Scale scale = getScale(row);
         if (row.quantity().stripTrailingZeros().scale() > scale.quantityDecimals()
@@ -188,7 +248,8 @@ public final class StatementImport {
             return;
         }
         Map<Integer, List<ImportOutcome>> outcomesByGroupId = new TreeMap<>();
-        groupIds.forEach(id -> outcomesByGroupId.put(id, ImportCalls.importRows(requests, id, chunk, true)));
+        groupIds.forEach(id ->
+                outcomesByGroupId.put(id, ImportCalls.importRows(requests, id, chunk, this::describeOrder, true)));
         IntStream.range(0, chunk.size())
                 .forEach(index -> checkMatches(
                         chunk.get(index),
@@ -201,11 +262,29 @@ public final class StatementImport {
     }
 
     /** A strategy can use one ID in several groups. */
-    private void checkMatches(StatementRow row, List<Match> candidates) {
+    private void checkMatches(StatementRow row, List<Match> allCandidates) {
+        // A restored group takes any unknown order for a lost one, although another group may have its ack.
+        Predicate<Match> hasAck = match -> !match.outcome().isLostOrder()
+                && findDifference(row, match.outcome()).isEmpty();
+        List<Match> candidates = allCandidates.stream().anyMatch(hasAck)
+                ? allCandidates.stream()
+                        .filter(match -> !match.outcome().isLostOrder()
+                                || match.outcome().isRecovered())
+                        .toList()
+                : allCandidates;
         List<Match> matches = candidates.stream()
                 .filter(match -> findDifference(row, match.outcome()).isEmpty())
                 .toList();
-        if (matches.stream().anyMatch(match -> match.outcome().status() == ImportOutcome.Status.KNOWN)) {
+        matches.forEach(match -> getRecoveredRows(match.groupId()).addRow(row, match.outcome()));
+        if (!matches.stream()
+                .allMatch(match -> getRecoveredRows(match.groupId()).tryIdentifyFill(row, match.outcome()))) {
+            rejectRow(
+                    row,
+                    matches,
+                    Rejection.ofExecution(
+                            row,
+                            "has the same terms under another cl_ord_id in this file; delete a repeated row, or give a missing fill a unique ID"));
+        } else if (matches.stream().anyMatch(match -> match.outcome().status() == ImportOutcome.Status.KNOWN)) {
             knownCount++;
         } else if (candidates.isEmpty()) {
             addRejection(Rejection.ofStatus(row, ImportOutcome.Status.UNKNOWN_ORDER));
@@ -246,7 +325,7 @@ public final class StatementImport {
         if (venue == null) {
             return Optional.of(Rejection.ofOrder(row, "is an order at another venue, with the ID " + order.venueId()));
         }
-        String symbol = venue.getFix().getVenueSymbols().getOrDefault(order.symbol(), order.symbol());
+        String symbol = getVenueSymbols(venue).getOrDefault(order.symbol(), order.symbol());
         if (!row.symbol().equals(symbol)) {
             return describeDifference(row, "symbol", row.symbol(), symbol);
         } else if (!getScale(row).equals(scales.getScale(order.symbol()))) {
@@ -255,8 +334,7 @@ public final class StatementImport {
         } else if ((row.side() == Side.BUY) != order.isBuy()) {
             return describeDifference(row, "side", row.side().name(), order.isBuy() ? "BUY" : "SELL");
         }
-        boolean hasAccount = !row.account().isEmpty() && venue.getFix().sendsAccounts();
-        return hasAccount && !row.account().equals(order.account())
+        return hasAccount(row, venue) && !row.account().equals(order.account())
                 ? describeDifference(row, "account", row.account(), order.account())
                 : Optional.empty();
     }
@@ -279,8 +357,9 @@ public final class StatementImport {
     }
 
     private void bookChunk(int groupId, List<StatementRow> rows) {
-        List<ImportOutcome> outcomes = ImportCalls.importRows(requests, groupId, rows, false);
+        List<ImportOutcome> outcomes = ImportCalls.importRows(requests, groupId, rows, this::describeOrder, false);
         for (int index = 0; index < rows.size(); index++) {
+            getRecoveredRows(groupId).addRow(rows.get(index), outcomes.get(index));
             switch (outcomes.get(index).status()) {
                 case BOOKED -> bookedCount++;
                 case KNOWN -> knownCount++;

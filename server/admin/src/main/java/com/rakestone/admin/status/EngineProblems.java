@@ -87,7 +87,7 @@ final class EngineProblems {
 
     private static String selectHistoryStep(Alarm alarm) {
         if (alarm.isUnconfirmedRestore()) {
-            return "repeat the lost changes, then rakestone confirm-restore --reason TEXT";
+            return "repeat the lost changes, then rakestone confirm-restore --date DATE --commands-repeated --reason TEXT";
         }
         if (alarm.isColdStartWait()) {
             return "restore the venue that has not answered; if the disks are current, rakestone accept-journal --reason TEXT";
@@ -114,8 +114,8 @@ final class EngineProblems {
             return new Problem(
                     CRITICAL,
                     session + " has not finished its restore",
-                    "wait until the venue accepts a logon and has canceled the orders; a resync after a refused logon"
-                            + " discards the lost fills");
+                    "cancel the orders at the venue, then rakestone session confirm-cancels; a resync after a refused logon"
+                            + " leaves every lost fill to the statement");
         }
         Problem problem = describeAlarm(new Alarm(kind, detail), venue);
         // A lost connection raises its alarm only after a second.

@@ -152,7 +152,7 @@ class GroupStatusTest {
 
         assertThat(evaluateGroup(primary).problems())
                 .map(Problem::nextStep)
-                .anyMatch(step -> step.contains("discards the lost fills"))
+                .anyMatch(step -> step.contains("session confirm-cancels"))
                 .noneMatch(step -> step.contains("rakestone session resync"));
     }
 

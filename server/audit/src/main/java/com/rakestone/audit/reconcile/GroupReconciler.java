@@ -64,7 +64,7 @@ final class GroupReconciler implements ReplayListener, AutoCloseable {
 
     @Override
     public void onReport(VenueReport report) {
-        // After a restore, a report can open the selected day within its entry.
+        // After a restore by version 3 or 4, a report can open the selected day within its entry.
         if (mayHaveNewSessions) {
             openNewSessions();
         }

@@ -232,7 +232,7 @@ public final class Replay implements AutoCloseable {
         options.progress().onRegisteredGroups(journal, groupIds);
     }
 
-    /** After a restore, a venue's report opens the day on which it was made, and belongs to that day. */
+    /** After a restore by version 3 or 4, a venue's report opens the day on which it was made, and belongs to that day. */
     private void onDayStarted() {
         if (!CommandFrames.isCommand(Frame.getType(entry, 0))) {
             beginDay(Objects.requireNonNull(runListener));

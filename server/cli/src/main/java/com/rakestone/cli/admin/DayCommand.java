@@ -116,6 +116,12 @@ public final class DayCommand {
                         "The closed day had a wrong date: continue its filled notional. An earlier --date implies this.")
         boolean isCorrection;
 
+        @Option(
+                names = "--restored",
+                description =
+                        "Repeat an opening that a restore has lost, only in the groups that await 'confirm-restore'.")
+        boolean isRestored;
+
         Open() {
             super(AdminRole.OPERATE);
         }
@@ -125,12 +131,18 @@ public final class DayCommand {
             if ((isDateConfirmed || isCorrection) && date == null) {
                 throw new InvalidInputException((isCorrection ? "--correct-date" : "--confirm-date") + " needs --date");
             }
+            if (isRestored && date == null) {
+                throw new InvalidInputException("--restored needs --date");
+            }
             CommandOrigin origin = createOrigin(report);
             DayRoll roll = new DayRoll(session.createRequests(origin));
             if (date == null) {
                 return reportResult(roll.openNextDay(LocalDate.now(ZoneOffset.UTC), origin), report);
             }
             int tradingDay = TradingDays.fromDate(date);
+            if (isRestored) {
+                return reportResult(roll.repeatOpening(tradingDay, isDateConfirmed, isCorrection, origin), report);
+            }
             return reportResult(
                     isCorrection
                             ? roll.correctDay(tradingDay, isDateConfirmed, origin)

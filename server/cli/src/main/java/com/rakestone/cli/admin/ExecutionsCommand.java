@@ -9,7 +9,10 @@ import com.rakestone.config.FixVenueSettings;
 import com.rakestone.config.InvalidInputException;
 import com.rakestone.config.VenueConfiguration;
 import com.rakestone.config.csv.StatementCsv;
+import com.rakestone.gateway.adapters.ouch.ClientOrderIds;
+import com.rakestone.protocol.TradingDays;
 import java.nio.file.Path;
+import java.time.LocalDate;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +27,7 @@ public final class ExecutionsCommand {
     @CommandLine.Command(
             name = "import",
             description =
-                    "Book the fills and busts of a FIX venue's statement that are not booked yet. If a row is rejected, nothing is booked.")
+                    "Book the fills and busts of a FIX or OUCH venue's statement that are not booked yet. If a row is rejected, nothing is booked.")
     static final class Import extends ChangeCommand {
         @CommandLine.Parameters(
                 paramLabel = "[VENUE=]FILE",
@@ -44,9 +47,16 @@ public final class ExecutionsCommand {
                 names = "--as-of",
                 paramLabel = "TIME",
                 description =
-                        "Confirm that the file has every missing execution of its venue up to this time, such as 2027-01-08T21:00:00Z. That releases the exposure which is reserved for unknown fills.")
+                        "Confirm that the file has every missing execution of its venue up to this time, such as 2027-01-08T21:00:00Z. That releases the exposure which is reserved for unknown fills, and reconciles the venue after a restore.")
         @Nullable
         String cutoff;
+
+        @CommandLine.Option(
+                names = "--date",
+                paramLabel = "YYYY-MM-DD",
+                description = "The trading day of the orders in an OUCH venue's file, whose ClOrdIDs have none.")
+        @Nullable
+        LocalDate date;
 
         Import() {
             super(AdminRole.RISK);
@@ -61,13 +71,16 @@ public final class ExecutionsCommand {
             Path file = Path.of(source.substring(
                     namedVenue.map(venue -> venue.name().length() + 1).orElse(0)));
             List<VenueConfiguration> venues = namedVenue.map(List::of).orElse(allVenues).stream()
-                    .filter(venue -> venue.fix().isPresent())
+                    .filter(venue -> venue.isFix() || (venue.isOuch() && namedVenue.isPresent()))
                     .toList();
             if (venues.isEmpty()) {
-                throw new InvalidInputException(
-                        namedVenue
-                                        .map(venue -> "venue " + venue.name() + " does not use")
-                                        .orElse("no venue uses") + " the protocol fix");
+                throw new InvalidInputException(namedVenue
+                        .map(venue -> "venue " + venue.name() + " does not use the protocol fix or ouch")
+                        .orElse("no venue uses the protocol fix; an OUCH venue needs VENUE=FILE"));
+            }
+            LocalDate ouchDate = date;
+            if (venues.get(0).isOuch() != (ouchDate != null)) {
+                throw new InvalidInputException("--date is required for an OUCH venue, and only for one");
             }
             long cutoffNs = CutoffOptions.parseCutoffNs(cutoff);
             if (cutoffNs != 0 && namedVenue.isEmpty() && venues.size() > 1) {
@@ -79,9 +92,19 @@ public final class ExecutionsCommand {
                     .anyMatch(venue -> venue.fix()
                             .filter(FixVenueSettings::shortClientOrderIds)
                             .isPresent());
-            StatementCsv.readRows(file, row -> statement.checkRow(hasShortIds ? row.expandClOrdId() : row));
+            StatementCsv.readRows(file, row -> {
+                if (ouchDate != null) {
+                    statement.checkRow(row.withClOrdId(
+                            ClientOrderIds.toFixOrderId(row.clOrdId(), TradingDays.fromDate(ouchDate))));
+                } else {
+                    statement.checkRow(hasShortIds ? row.expandClOrdId() : row);
+                }
+            });
             statement.finishCheck();
             boolean isRefused = statement.getRejectedCount() > 0 && !skipsRejectedRows;
+            if (!isRefused) {
+                statement.checkRestores(statement.getRejectedCount() == 0 ? cutoffNs : 0);
+            }
             if (!isDryRun && !isRefused) {
                 statement.bookNewRows();
             }

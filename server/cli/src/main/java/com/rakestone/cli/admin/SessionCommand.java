@@ -21,6 +21,7 @@ import picocli.CommandLine;
         subcommands = {
             SessionCommand.Resync.class,
             SessionCommand.Detach.class,
+            SessionCommand.ConfirmCancels.class,
             SessionNumbersCommand.Show.class,
             SessionNumbersCommand.Change.class
         })
@@ -121,6 +122,16 @@ public final class SessionCommand {
         @Override
         protected int runRequests(AdminSession session, Report report) {
             return executeForVenue(session, Command.DetachSessions::new, report).reportOutcomes(report);
+        }
+    }
+
+    @CommandLine.Command(
+            name = "confirm-cancels",
+            description = "After a restore, record that the venue has canceled every order of the restored groups.")
+    static final class ConfirmCancels extends VenueChange {
+        @Override
+        protected int runRequests(AdminSession session, Report report) {
+            return executeForVenue(session, Command.ConfirmCancels::new, report).reportOutcomes(report);
         }
     }
 }

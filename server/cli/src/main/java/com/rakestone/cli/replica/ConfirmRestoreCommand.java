@@ -14,6 +14,8 @@ import com.rakestone.config.AdminRole;
 import com.rakestone.engine.api.Alarm;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.EngineSummary;
+import com.rakestone.protocol.TradingDays;
+import java.time.LocalDate;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +38,18 @@ public final class ConfirmRestoreCommand extends ChangeCommand {
             description = "A moved account that a refusal names, and whose state you have checked; repeatable.")
     Set<String> confirmedAccounts = new HashSet<>();
 
+    @CommandLine.Option(
+            names = "--date",
+            required = true,
+            paramLabel = "YYYY-MM-DD",
+            description = "The trading day that was opened last before the loss, or since.")
+    LocalDate date = LocalDate.EPOCH;
+
+    @CommandLine.Option(
+            names = "--commands-repeated",
+            description = "Confirm that you have repeated every halt, kill and limit change since the backup.")
+    boolean hasRepeatedCommands;
+
     ConfirmRestoreCommand() {
         super(AdminRole.OPERATE);
     }
@@ -43,12 +57,20 @@ public final class ConfirmRestoreCommand extends ChangeCommand {
     @Override
     protected int runRequests(AdminSession session, Report report) {
         Map<Integer, Command> commands = new TreeMap<>();
-        listGroupIds(session).forEach(groupId -> commands.put(groupId, new Command.ConfirmRestore()));
+        listGroupIds(session)
+                .forEach(groupId -> commands.put(groupId, new Command.ConfirmRestore(TradingDays.fromDate(date))));
         if (commands.isEmpty()) {
             throw new AdminException(Outcome.REFUSED, "every group is running, and none has an unconfirmed restore");
         }
         GroupComparison groups = session.compareGroups();
         groups.requireConfirmableRestore(confirmedAccounts);
+        if (!hasRepeatedCommands) {
+            throw new AdminException(
+                    Outcome.REFUSED,
+                    "the restore has lost every halt, kill and limit change since its backup, and trading would resume"
+                            + " without them; repeat them, check 'status' and 'limits show', and add"
+                            + " --commands-repeated; nothing was changed");
+        }
         groups.repeatLostTransfers();
         groups.discardDoubtfulTransfers(confirmedAccounts);
         CommandOrigin origin = createOrigin(report);

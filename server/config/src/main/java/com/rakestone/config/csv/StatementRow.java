@@ -28,17 +28,12 @@ public record StatementRow(
         long venueTimeNs) {
     /** For a venue with {@code short_client_order_ids}. */
     public StatementRow expandClOrdId() {
+        return withClOrdId(ShortOrderIds.expandId(clOrdId));
+    }
+
+    public StatementRow withClOrdId(String newId) {
         return new StatementRow(
-                lineNumber,
-                isBust,
-                executionId,
-                ShortOrderIds.expandId(clOrdId),
-                account,
-                symbol,
-                side,
-                quantity,
-                price,
-                venueTimeNs);
+                lineNumber, isBust, executionId, newId, account, symbol, side, quantity, price, venueTimeNs);
     }
 
     /** Returns the row with exactly the decimal places of {@code scale}. Throws {@link ArithmeticException} unless the quantity has them. */

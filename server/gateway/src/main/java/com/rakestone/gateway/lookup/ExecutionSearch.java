@@ -4,11 +4,16 @@ import com.rakestone.engine.api.ExecutionLookup;
 import com.rakestone.eventstore.EventReader;
 import com.rakestone.eventstore.OrderLookup;
 import com.rakestone.protocol.Event;
+import com.rakestone.protocol.EventRecord;
 import com.rakestone.protocol.FixOrderId;
 import com.rakestone.protocol.InboundMessage;
 import com.rakestone.protocol.OrderKeys;
 import com.rakestone.protocol.sbe.EventType;
+import com.rakestone.protocol.sbe.ImportLookupEntryEncoder;
+import com.rakestone.protocol.sbe.Reason;
+import java.util.ArrayList;
 import java.util.Iterator;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
@@ -24,6 +29,7 @@ public final class ExecutionSearch {
     private final EventReader reader;
     private final OrderLookup orders;
     private @Nullable OrderHistory history;
+    private @Nullable RestoredExecution restoredExecution;
     private @Nullable Runnable nextStep;
 
     /** The ID in the message, if it is that of a replace; otherwise 0. */
@@ -54,6 +60,9 @@ public final class ExecutionSearch {
         if (step != null) {
             step.run();
         }
+        if (nextStep == null && lookup.isRestoredDay() && restoredExecution == null) {
+            searchRestoredExecution();
+        }
         return nextStep != null;
     }
 
@@ -64,6 +73,59 @@ public final class ExecutionSearch {
     /** Returns null if the store lacks the order. */
     public @Nullable OrderHistory getHistory() {
         return history;
+    }
+
+    public void encodeResult(ImportLookupEntryEncoder entry) {
+        if (history != null) {
+            history.encodeResult(entry);
+        }
+        if (restoredExecution != null) {
+            restoredExecution.encodeResult(entry, history);
+        }
+    }
+
+    private void searchRestoredExecution() {
+        RestoredExecution execution = new RestoredExecution(message, history);
+        restoredExecution = execution;
+        long key = ExecutionLookup.computeIndexKey(
+                history == null ? lookup.statedVenueId() : history.venueId, message.executionId);
+        Runnable readCurrentDay = () -> {
+            if (message.tradingDay != lookup.currentDay()) {
+                readRestoredDay(lookup.currentDay(), key, execution, () -> {});
+            }
+        };
+        readRestoredDay(message.tradingDay, key, execution, readCurrentDay);
+    }
+
+    /** Version 4 has indexed nothing, and has linked the IDs of every order that has an ack. */
+    private void readRestoredDay(int eventDay, long key, RestoredExecution execution, Runnable onEnd) {
+        List<Event> matches = new ArrayList<>();
+        Consumer<Event> collector = event -> {
+            if (execution.isMatch(event) && isOfMessageDay(eventDay, event)) {
+                Event copy = new Event();
+                copy.copyFrom(event);
+                matches.add(copy);
+            }
+        };
+        LongStream keys = history == null ? LongStream.of(key, message.clientOrderId) : LongStream.of(key);
+        readDay(eventDay, message.strategyId, keys.toArray(), history == null ? 1 : 0, collector, collector, () -> {
+            // A history has the executions under its order's acked IDs, and another order may have this execution ID.
+            matches.stream().filter(event -> history == null || !hasAck(event)).forEach(execution::addEvent);
+            nextStep = onEnd;
+        });
+    }
+
+    private boolean isOfMessageDay(int eventDay, Event event) {
+        return eventDay == message.tradingDay
+                ? event.reason != Reason.PREVIOUS_DAY
+                : event.reason == Reason.PREVIOUS_DAY
+                        && event.getOrderDayCode() == EventRecord.computeOrderDayCode(message.tradingDay);
+    }
+
+    private boolean hasAck(Event event) {
+        Event outcome = new Event();
+        return orders.tryFindOutcome(message.tradingDay, message.strategyId, Math.abs(event.clientOrderId), outcome)
+                && outcome.type == EventType.ACKED;
     }
 
     /** No event has the ID of a gateway's cancel, so the venue's OrderID identifies the order. */
@@ -153,47 +215,64 @@ public final class ExecutionSearch {
         }
     }
 
-    /** Scans the events of version 4 from {@code firstScannedSequence}, unless that is 0, and then reads the indexed ones. */
+    /** A restore makes no search, so it indexes a forgotten order's execution under the ID that its report has. */
     private void readDay(int eventDay, OrderHistory order, long firstScannedSequence, Runnable onEnd) {
+        readDay(
+                eventDay,
+                order.strategyId,
+                new long[] {order.orderId, message.clientOrderId},
+                firstScannedSequence,
+                event -> order.applyScannedEvent(eventDay, event),
+                order::applyIndexedEvent,
+                onEnd);
+    }
+
+    /** Scans the events of version 4 from {@code firstScannedSequence}, unless that is 0, and then reads those that the index has under {@code keys}. */
+    private void readDay(
+            int eventDay,
+            int strategyId,
+            long[] keys,
+            long firstScannedSequence,
+            Consumer<Event> scanned,
+            Consumer<Event> indexed,
+            Runnable onEnd) {
         nextStep = () -> {
             if (firstScannedSequence == 0) {
-                readIndexedEvents(eventDay, order, listSequences(eventDay, order), 0, onEnd);
+                long[] sequences = LongStream.of(keys)
+                        .distinct()
+                        .flatMap(key -> orders.listIndexedSequences(eventDay, strategyId, message.tradingDay, key))
+                        .sorted()
+                        .distinct()
+                        .toArray();
+                readIndexedEvents(eventDay, strategyId, indexed, sequences, 0, onEnd);
                 return;
             }
             MutableLong nextSequence = new MutableLong();
-            reader.read(eventDay, order.strategyId, firstScannedSequence, Integer.MAX_VALUE, event -> {
+            reader.read(eventDay, strategyId, firstScannedSequence, Integer.MAX_VALUE, event -> {
                 nextSequence.set(isUnindexed(event) ? event.sequence + 1 : 0);
                 if (isUnindexed(event)) {
-                    order.applyScannedEvent(eventDay, event);
+                    scanned.accept(event);
                 }
             });
-            readDay(eventDay, order, nextSequence.get(), onEnd);
+            readDay(eventDay, strategyId, keys, nextSequence.get(), scanned, indexed, onEnd);
         };
     }
 
-    /** A restore makes no search, so it indexes a forgotten order's execution under the ID that its report has. */
-    private long[] listSequences(int eventDay, OrderHistory order) {
-        return LongStream.of(order.orderId, message.clientOrderId)
-                .distinct()
-                .flatMap(id -> orders.listIndexedSequences(eventDay, order.strategyId, message.tradingDay, id))
-                .sorted()
-                .distinct()
-                .toArray();
-    }
-
-    private void readIndexedEvents(int eventDay, OrderHistory order, long[] sequences, int startIndex, Runnable onEnd) {
+    private void readIndexedEvents(
+            int eventDay, int strategyId, Consumer<Event> consumer, long[] sequences, int startIndex, Runnable onEnd) {
         nextStep = startIndex == sequences.length
                 ? onEnd
                 : () -> {
                     MutableInteger index = new MutableInteger(startIndex);
-                    reader.read(eventDay, order.strategyId, sequences[startIndex], Integer.MAX_VALUE, event -> {
+                    reader.read(eventDay, strategyId, sequences[startIndex], Integer.MAX_VALUE, event -> {
                         if (index.get() < sequences.length && event.sequence == sequences[index.get()]) {
                             index.increment();
-                            order.applyIndexedEvent(event);
+                            consumer.accept(event);
                         }
                     });
                     // An index entry precedes its event, which may not be stored yet.
-                    readIndexedEvents(eventDay, order, sequences, Math.max(index.get(), startIndex + 1), onEnd);
+                    readIndexedEvents(
+                            eventDay, strategyId, consumer, sequences, Math.max(index.get(), startIndex + 1), onEnd);
                 };
     }
 

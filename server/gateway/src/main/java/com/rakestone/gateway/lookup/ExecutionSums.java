@@ -27,6 +27,9 @@ final class ExecutionSums {
     long price;
     boolean isBusted;
 
+    /** The journal index of that execution's fill; 0 if the order has only its bust. */
+    long fillIndex;
+
     /** A fill has the message's terms, and an ID that a spreadsheet may have changed to the message's. */
     boolean hasPaddedId;
 
@@ -59,6 +62,7 @@ final class ExecutionSums {
             quantity = event.quantity;
             price = event.price;
             isBusted = !isFill;
+            fillIndex = isFill ? event.journalIndex : fillIndex;
         }
     }
 

@@ -19,8 +19,8 @@ public final class OrderHistory {
     private final LongHashSet clientOrderIds = new LongHashSet();
     private final Set<String> venueOrderIds = new HashSet<>();
     private final InboundMessage message;
-    private final long orderKey;
-    private final int venueId;
+    final long orderKey;
+    final int venueId;
     private final ExecutionSums sums;
     private final long namedReplaceId;
 
@@ -68,7 +68,7 @@ public final class OrderHistory {
                 .isBooked((short) (sums.hasTermsOfMessage() ? 1 : 0));
     }
 
-    public void encodeResult(ImportLookupEntryEncoder entry) {
+    void encodeResult(ImportLookupEntryEncoder entry) {
         boolean namesVersion = message.clientOrderId == orderId || message.clientOrderId == namedReplaceId;
         entry.orderId(orderId)
                 .versionId(namesVersion ? message.clientOrderId : getCurrentId())
@@ -82,7 +82,12 @@ public final class OrderHistory {
                 .hasPaddedId((short) (sums.hasPaddedId ? 1 : 0))
                 .hasUnroundedId((short) (sums.hasUnroundedId ? 1 : 0))
                 .recoveredPrice(sums.recoveredPrice)
+                .fillIndex(sums.fillIndex)
                 .unfilledQuantity(maxQuantity - sums.netQuantity + sums.recoveredQuantity);
+    }
+
+    boolean hasFillOfMessage() {
+        return sums.fillIndex != 0;
     }
 
     void raiseQuantity(long quantity) {

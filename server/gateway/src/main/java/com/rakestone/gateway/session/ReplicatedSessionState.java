@@ -10,9 +10,10 @@ public record ReplicatedSessionState(
         boolean isResetDue,
         long incarnation,
         long directCancelCount,
-        LoginState login) {
+        LoginState login,
+        VenueQueue.Pause pause) {
     static final ReplicatedSessionState INITIAL =
-            new ReplicatedSessionState(false, false, false, 0, 0, LoginState.NONE);
+            new ReplicatedSessionState(false, false, false, 0, 0, LoginState.NONE, VenueQueue.Pause.NONE);
 
     /** Returns this instance if no value has changed. */
     ReplicatedSessionState updateFrom(VenueQueue queue) {
@@ -22,7 +23,8 @@ public record ReplicatedSessionState(
                 && hasBreak == queue.hasBreak()
                 && isResetDue == queue.isResetDue()
                 && incarnation == queue.getIncarnation()
-                && directCancelCount == queue.getDirectCancelCount();
+                && directCancelCount == queue.getDirectCancelCount()
+                && pause == queue.getPause();
         return isCurrent
                 ? this
                 : new ReplicatedSessionState(
@@ -31,6 +33,7 @@ public record ReplicatedSessionState(
                         queue.isResetDue(),
                         queue.getIncarnation(),
                         queue.getDirectCancelCount(),
-                        newLogin);
+                        newLogin,
+                        queue.getPause());
     }
 }

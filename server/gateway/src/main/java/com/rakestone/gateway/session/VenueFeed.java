@@ -147,6 +147,6 @@ public final class VenueFeed {
                 engine.getVenueQueue(sessionId),
                 engine.getOutboundQueue(sessionId),
                 stagedWords,
-                state -> stages.sendTask(sessionId, session -> session.journal.setState(state)));
+                state -> stages.sendTask(sessionId, session -> session.setState(state)));
     }
 }

@@ -1,8 +1,10 @@
 package com.rakestone.gateway.session;
 
 import com.rakestone.admin.status.SessionStatus;
+import com.rakestone.engine.api.VenueQueue;
 import com.rakestone.gateway.metrics.SessionTraffic;
 import com.rakestone.protocol.sbe.SessionDownEntryEncoder;
+import com.rakestone.protocol.sbe.SessionResumeEntryEncoder;
 import com.rakestone.transport.IntervalTimer;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -27,6 +29,7 @@ final class VenueSession implements AutoCloseable {
     private SessionEndpoint endpoint;
     private long servingEpoch;
     private boolean isReplacingAdapter;
+
     private int downTickCount;
 
     VenueSession(
@@ -52,13 +55,26 @@ final class VenueSession implements AutoCloseable {
 
     void setServingEpoch(long epoch) {
         servingEpoch = epoch;
+
         downTickCount = 0;
-        adapter.setServingEpoch(epoch);
+        adapter.setServingEpoch(getAdapterEpoch());
+        if (epoch != 0 && journal.getState().pause() == VenueQueue.Pause.AWAITING_ENTRY) {
+            journal.claimEntry(new SessionResumeEntryEncoder()).sessionId(endpoint.sessionId());
+        }
+    }
+
+    /** While a restore pauses the session, its adapter behaves as on a standby. */
+    void setState(ReplicatedSessionState state) {
+        boolean changesPause = state.pause() != journal.getState().pause();
+        journal.setState(state);
+        if (changesPause) {
+            setServingEpoch(servingEpoch);
+        }
     }
 
     void pollConnection(long nowNs) {
         if (downTimer.pollTick(nowNs)) {
-            if (servingEpoch != 0) {
+            if (getAdapterEpoch() != 0) {
                 checkSessionDown();
             }
             if (adapter.isOutdated()) {
@@ -75,7 +91,7 @@ final class VenueSession implements AutoCloseable {
 
     /** Returns whether a takeover has nothing more to wait for on this session. */
     boolean isSendingOrDown() {
-        return journal.getState().isDown() || isReady();
+        return journal.getState().isDown() || journal.getState().pause() != VenueQueue.Pause.NONE || isReady();
     }
 
     /** A standby session that is logged out is as ready as it should be. */
@@ -101,6 +117,10 @@ final class VenueSession implements AutoCloseable {
         adapter.close();
     }
 
+    private long getAdapterEpoch() {
+        return journal.getState().pause() == VenueQueue.Pause.NONE ? servingEpoch : 0;
+    }
+
     private void replaceAdapter(long nowNs) {
         if (!isReplacingAdapter) {
             isReplacingAdapter = true;
@@ -111,7 +131,7 @@ final class VenueSession implements AutoCloseable {
             adapter.endLogon();
             adapter.close();
             adapter = adapterFactory.apply(endpoint);
-            adapter.setServingEpoch(servingEpoch);
+            adapter.setServingEpoch(getAdapterEpoch());
         }
     }
 

@@ -76,7 +76,7 @@ final class ExecutionLookups {
         ImportLookupEntryEncoder entry = entries.claimMessage(new ImportLookupEntryEncoder());
         entry.buffer().setMemory(entry.offset(), ImportLookupEntryEncoder.BLOCK_LENGTH, (byte) 0);
         entry.number(search.getLookup().number());
-        Optional.ofNullable(search.getHistory()).ifPresent(history -> history.encodeResult(entry));
+        search.encodeResult(entry);
     }
 
     /** The history stage owns the searches while the task is {@link Status#RUNNING}. */

@@ -228,7 +228,7 @@ class ExecutionSearchTest {
         return new ExecutionSearch(
                 store.createReader(),
                 store.createOrderLookup(),
-                new ExecutionLookup(1, currentDay, VENUE_ID, message, lastSequences, lastUnindexedEntry));
+                new ExecutionLookup(1, currentDay, VENUE_ID, message, lastSequences, lastUnindexedEntry, false, 0));
     }
 
     private ExecutionLookupEntryDecoder runSearch() {

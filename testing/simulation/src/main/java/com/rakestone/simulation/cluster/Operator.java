@@ -104,7 +104,7 @@ public final class Operator {
                 Backup.findSnapshot(replica.getDisk().getFiles(), index).orElseThrow());
     }
 
-    /** Repeats the command while the restore still waits for a venue, a group or its keys. It accepts the open date. */
+    /** Repeats the command while the restore still waits for a venue, a group or its keys. It names the open date. */
     public void confirmRestore(int groupId) {
         confirmRestore(groupId, false);
     }
@@ -113,13 +113,11 @@ public final class Operator {
     public void confirmRestore(int groupId, boolean clearsBreaks) {
         cluster.runUntil(() -> {
             cluster.runFor(CUT_POLL_INTERVAL);
-            GroupResult result = client.execute(groupId, new Command.ConfirmRestore(), COMMAND_TIMEOUT);
-            if (result.message().contains("--confirm-date")) {
-                int tradingDay = executeCommand(groupId, new Command.QueryGroupState())
-                        .getData(ResultData.GroupState.class)
-                        .tradingDay();
-                client.execute(groupId, new Command.OpenConfirmedDay(tradingDay), COMMAND_TIMEOUT);
-            } else if (clearsBreaks && result.message().contains("'clear-breaks'")) {
+            int tradingDay = executeCommand(groupId, new Command.QueryGroupState())
+                    .getData(ResultData.GroupState.class)
+                    .tradingDay();
+            GroupResult result = client.execute(groupId, new Command.ConfirmRestore(tradingDay), COMMAND_TIMEOUT);
+            if (clearsBreaks && result.message().contains("'clear-breaks'")) {
                 client.execute(groupId, new Command.ClearBreaks(), COMMAND_TIMEOUT);
             }
             return result.outcome() == Outcome.DONE;

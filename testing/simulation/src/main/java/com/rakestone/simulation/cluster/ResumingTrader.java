@@ -9,6 +9,7 @@ import com.rakestone.client.NewOrder;
 import com.rakestone.client.ResumePoint;
 import com.rakestone.config.StrategyClients;
 import com.rakestone.protocol.Event;
+import com.rakestone.protocol.reference.SymbolDefinition;
 import com.rakestone.protocol.sbe.Side;
 import com.rakestone.protocol.sbe.TimeInForce;
 import com.rakestone.simulation.fault.Choices;
@@ -158,17 +159,26 @@ public final class ResumingTrader implements ClusterListener, ClientListener {
             case 0 -> client.cancelOrder(selectVenue(clientOrderId), clientOrderId, targetId);
             case 1 ->
                 client.replaceOrder(
-                        selectVenue(clientOrderId), clientOrderId, targetId, random.nextInt(1, 90), drawPrice());
+                        selectVenue(clientOrderId),
+                        clientOrderId,
+                        targetId,
+                        random.nextInt(1, 90),
+                        drawPrice(),
+                        cluster.getSymbols()
+                                .get((int) (clientOrderId % cluster.getSymbols().size()))
+                                .getScale());
             default -> submitOrder(clientOrderId);
         }
     }
 
     private void submitOrder(long clientOrderId) {
+        SymbolDefinition symbol = Choices.pickElement(random, cluster.getSymbols());
         client.submitOrder(new NewOrder()
                 .setClientOrderId(clientOrderId)
                 .setVenue(selectVenue(clientOrderId))
                 .setAccount(getAccount())
-                .setSymbol(Choices.pickElement(random, ClusterOptions.SYMBOLS).symbol())
+                .setSymbol(symbol.symbol())
+                .setScale(symbol.getScale())
                 .setSide(random.nextBoolean() ? Side.BUY : Side.SELL)
                 .setQuantity(random.nextInt(1, 90))
                 .setPrice(drawPrice())

@@ -1,20 +1,14 @@
 package com.rakestone.simulation.operator;
 
 import com.rakestone.admin.statement.StatementImport;
-import com.rakestone.config.csv.StatementRow;
-import com.rakestone.protocol.FixOrderId;
-import com.rakestone.protocol.Scale;
-import com.rakestone.protocol.reference.SymbolScales;
 import com.rakestone.simulation.cluster.SimulatedCluster;
 import com.rakestone.simulation.cluster.VenueNode;
 import com.rakestone.simulation.invariant.HistoryCheck;
 import com.rakestone.venue.ledger.LedgerRow;
-import com.rakestone.venue.ledger.LedgerRowType;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -55,7 +49,8 @@ final class StatementImports {
                 cluster.getOperator().createRequests(cluster.getConfiguration()),
                 List.of(cluster.getConfiguration().getVenue(venue.getName())));
         IntStream.range(0, rows.size())
-                .forEach(index -> statement.checkRow(convertRow(venue, rows.get(index), index + 1)));
+                .forEach(
+                        index -> statement.checkRow(Statements.convertRow(cluster, venue, rows.get(index), index + 1)));
         statement.finishCheck();
         cluster.setPartitioned(venue, cluster.getNodes(), random.nextBoolean());
         statement.bookNewRows();
@@ -73,22 +68,5 @@ final class StatementImports {
         if (statement.getKnownCount() > 0) {
             counter.accept("IMPORT_AFTER_REPORT");
         }
-    }
-
-    private StatementRow convertRow(VenueNode venue, LedgerRow row, int lineNumber) {
-        Map<String, String> venueSymbols =
-                cluster.getConfiguration().getVenue(venue.getName()).getFix().getVenueSymbols();
-        Scale scale = SymbolScales.of(cluster.getSymbols()).getScale(venue.getSymbol(row));
-        return new StatementRow(
-                lineNumber,
-                row.getType() == LedgerRowType.BUSTED,
-                Long.toString(row.getExecutionId()),
-                FixOrderId.format(row.getTradingDay(), row.getStrategyId(), row.getClientOrderId()),
-                "",
-                venueSymbols.getOrDefault(venue.getSymbol(row), venue.getSymbol(row)),
-                row.getSide(),
-                scale.toQuantityDecimal(row.getQuantity()),
-                scale.toPriceDecimal(row.getPrice()),
-                cluster.getWallClockTimeNs() - cluster.getTimeNs() + row.getTimeNs());
     }
 }

@@ -41,7 +41,8 @@ final class DayProcedures {
     }
 
     void closeDay() {
-        closeDay(cluster.getGroups());
+        operator.executeInEveryGroup(new Command.CloseDay());
+        cluster.runUntil(() -> cluster.getGroups().stream().allMatch(ReplicaGroup::isDayClosed));
     }
 
     void openNextDay() {
@@ -58,8 +59,8 @@ final class DayProcedures {
         openDay(new Day(planNextDate(), true));
     }
 
-    /** Repeats the closes and openings after the date that the restored {@code group} has. */
-    void repeatLostDays(ReplicaGroup group) {
+    /** Repeats the openings after the date that the restored {@code group} has, each after {@code preparation}. */
+    void repeatLostDays(ReplicaGroup group, Runnable preparation) {
         cluster.runUntil(group::hasTradingDay);
         int date = operator.executeCommand(group.id(), new Command.QueryGroupState())
                 .getData(ResultData.GroupState.class)
@@ -68,23 +69,17 @@ final class DayProcedures {
                 .dropWhile(candidate -> candidate.date() != date)
                 .skip(1)
                 .toList()) {
-            closeDay(List.of(group));
-            operator.executeCommand(
-                    group.id(),
-                    day.isCorrection()
-                            ? new Command.CorrectDay(day.date(), true)
-                            : new Command.OpenConfirmedDay(day.date()));
+            preparation.run();
+            new DayRoll(operator.createRequests(cluster.getConfiguration()))
+                    .repeatOpening(day.date(), true, day.isCorrection(), operator.createOrigin())
+                    .groupResults()
+                    .forEach(GroupResult::requireDone);
         }
     }
 
     private int planNextDate() {
         lastPlannedDate = lastPlannedDate.plusDays(1);
         return TradingDays.fromDate(lastPlannedDate);
-    }
-
-    private void closeDay(List<ReplicaGroup> groups) {
-        groups.forEach(group -> operator.executeCommand(group.id(), new Command.CloseDay()));
-        cluster.runUntil(() -> groups.stream().allMatch(ReplicaGroup::isDayClosed));
     }
 
     private void openDay(Day day) {

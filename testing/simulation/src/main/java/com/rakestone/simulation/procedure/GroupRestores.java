@@ -1,8 +1,12 @@
 package com.rakestone.simulation.procedure;
 
+import com.rakestone.admin.GroupResult;
+import com.rakestone.admin.change.DayRoll;
+import com.rakestone.engine.api.Alarm;
 import com.rakestone.gateway.Backup;
 import com.rakestone.protocol.JournalGenerations;
 import com.rakestone.simulation.cluster.GatewayNode;
+import com.rakestone.simulation.cluster.Operator;
 import com.rakestone.simulation.cluster.ReplicaGroup;
 import com.rakestone.simulation.cluster.SimulatedCluster;
 import java.time.Duration;
@@ -14,7 +18,7 @@ import java.util.Objects;
 public final class GroupRestores {
     private GroupRestores() {}
 
-    /** Restores the stopped {@code groups}, and returns once each has replayed its venues' reports. */
+    /** Restores the stopped {@code groups}, and returns once each has replayed its venues' reports, or needs its operator for that. */
     public static void restoreGroups(
             SimulatedCluster cluster, List<ReplicaGroup> groups, Map<Integer, Backup> backupsByGroupId) {
         // Journal generations count seconds, and no operator restores a group twice within one.
@@ -40,7 +44,27 @@ public final class GroupRestores {
                 .filter(primary -> primary.getEngine()
                         .hasAppliedColdStart(JournalGenerations.toFirstEpoch(
                                 JournalGenerations.fromEpoch(primary.getPrimaryEpoch()))))
-                .filter(primary -> !primary.getEngine().isHistoryInDoubt())
+                .filter(primary -> !primary.getEngine().isHistoryInDoubt()
+                        || primary.getEngine().getSummary().alarms().stream().anyMatch(GroupRestores::awaitsOperator))
                 .isPresent();
+    }
+
+    /** Repeats the lost opening of {@code tradingDay} in the restored groups that are on an earlier day. */
+    public static void openLostDay(SimulatedCluster cluster, int tradingDay) {
+        Operator operator = cluster.getOperator();
+        new DayRoll(operator.createRequests(cluster.getConfiguration()))
+                .repeatOpening(tradingDay, true, false, operator.createOrigin())
+                .groupResults()
+                .forEach(GroupResult::requireDone);
+    }
+
+    public static void awaitReplay(SimulatedCluster cluster, ReplicaGroup group) {
+        cluster.runUntil(() -> group.findPrimary()
+                .filter(primary -> !primary.getEngine().isHistoryInDoubt())
+                .isPresent());
+    }
+
+    private static boolean awaitsOperator(Alarm alarm) {
+        return alarm.detail().contains("unopened dates") || alarm.detail().contains("confirm-cancels");
     }
 }

@@ -20,17 +20,14 @@ import com.rakestone.simulation.cluster.ReplicaGroup;
 import com.rakestone.simulation.cluster.ResumingTrader;
 import com.rakestone.simulation.cluster.SimulatedCluster;
 import com.rakestone.simulation.cluster.VenueNode;
-import com.rakestone.simulation.cluster.WireFrame;
 import com.rakestone.simulation.fault.Choices;
 import com.rakestone.simulation.invariant.FilledNotionals;
 import com.rakestone.simulation.invariant.VenueArrivals;
 import com.rakestone.simulation.invariant.VenueBooks;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -69,7 +66,6 @@ public final class ProcedureRun implements ClusterListener {
     private final DayProcedures days;
     private final GroupChanges groups;
     private final Map<Integer, Backup> backupsByGroupId = new TreeMap<>();
-    private final Set<Integer> groupIdsWithLostCorrection = new HashSet<>();
     private final boolean hasSpares;
     private final boolean hasResets;
     private final boolean hasContradictions;
@@ -143,14 +139,6 @@ public final class ProcedureRun implements ClusterListener {
         }
     }
 
-    /** A restore recovers no fill from before a FIX venue's last reset, which is a known issue. */
-    @Override
-    public void onFrameSent(WireFrame frame) {
-        if (DelayedReset.isReset(frame) && frame.source() instanceof GatewayNode gateway) {
-            backupsByGroupId.remove(gateway.getGroupId());
-        }
-    }
-
     private ClusterOptions drawOptions(RandomGenerator optionsRandom, Layout layout, VenueProtocolName protocol) {
         ClusterOptions options = RandomOptions.drawOptions(optionsRandom, layout);
         options.builder
@@ -159,6 +147,11 @@ public final class ProcedureRun implements ClusterListener {
         options.symbols = options.symbols.stream()
                 .map(symbol -> symbol.withValuation(new Valuation(Prices.SCALE, symbol.symbol(), Valuation.UNIT)))
                 .toList();
+        int poolSize = optionsRandom.nextInt(3) == 0 ? optionsRandom.nextInt(2, 4) : 1;
+        options.builder.poolSizes((venue, groupId) -> venue.equals("ALPHA") ? poolSize : 1);
+        if (protocol != VenueProtocolName.OUCH && optionsRandom.nextInt(4) == 0) {
+            RandomOptions.drawScales(optionsRandom, options);
+        }
         if (protocol == VenueProtocolName.OUCH) {
             RandomOptions.drawOuchVenues(optionsRandom, options);
             options.builder.fixSessionCount(1);
@@ -238,11 +231,6 @@ public final class ProcedureRun implements ClusterListener {
             runTraffic();
         }
         changeDay(days::correctDate);
-        if (isTooEarly) {
-            // Repeated after a restore, this correction can continue another day, which is a known issue.
-            backupsByGroupId.clear();
-        }
-        groupIdsWithLostCorrection.addAll(backupsByGroupId.keySet());
     }
 
     private void changeGroups() {
@@ -296,7 +284,6 @@ public final class ProcedureRun implements ClusterListener {
 
     private void takeBackup(ReplicaGroup group) {
         compareWithVenues();
-        groupIdsWithLostCorrection.remove(group.id());
         backupsByGroupId.put(group.id(), operator.takeBackup(Choices.pickElement(random, group.replicas())));
     }
 
@@ -319,9 +306,16 @@ public final class ProcedureRun implements ClusterListener {
         notionals.recordRestore();
         GroupRestores.restoreGroups(cluster, List.of(group), Map.of(group.id(), backup));
         operator.executeCommand(group.id(), new Command.ApplySymbols(cluster.getSymbols()));
-        days.repeatLostDays(group);
-        if (groupIdsWithLostCorrection.contains(group.id())) {
-            reconciler.recordRestoreOfLostCorrection();
+        RestoredVenues venues = new RestoredVenues(cluster, group);
+        venues.cancelOrders();
+        days.repeatLostDays(group, () -> {
+            cluster.runFor(Duration.ofMillis(random.nextInt(100)));
+            venues.importStatements(false);
+        });
+        venues.importStatements(true);
+        GroupRestores.awaitReplay(cluster, group);
+        if (venues.getBookedCount() > 0) {
+            counter.accept("RESTORE_IMPORT");
         }
         repeatConfigurationChange();
         new GroupComparison(operator.createRequests(cluster.getConfiguration())).requireConfirmableRestore();

@@ -43,7 +43,6 @@ final class Reconciler {
     /** The dates whose events and filled notional lack executions that a reset has discarded. */
     private final Set<Integer> incompleteDates = new HashSet<>();
 
-    private int dateWithoutEvents;
     private boolean hasDelayedReset;
     private boolean hasResetAlarm;
 
@@ -65,11 +64,6 @@ final class Reconciler {
     /** Permits a break until the next agreement. */
     void recordDelayedReset() {
         hasDelayedReset = true;
-    }
-
-    /** The restore can open the corrected date twice, and lose the first opening's events, which is a known issue. */
-    void recordRestoreOfLostCorrection() {
-        dateWithoutEvents = days.listCurrentDates().get(0);
     }
 
     /** Returns whether the positions had to be set. Only a sequence reset that has raised an alarm may cause that. */
@@ -112,12 +106,7 @@ final class Reconciler {
         if (mismatch.isPresent() || !Collections.disjoint(dates, incompleteDates)) {
             return mismatch;
         }
-        return comparison
-                .notionals()
-                .findMismatch(dates)
-                .or(() -> dates.get(0) == dateWithoutEvents
-                        ? Optional.empty()
-                        : comparison.findEventMismatch(dates.get(0)));
+        return comparison.notionals().findMismatch(dates).or(() -> comparison.findEventMismatch(dates.get(0)));
     }
 
     /** Runs until the cluster is idle and {@code mismatchFinder} returns nothing, or returns the mismatch at the timeout. */

@@ -22,9 +22,11 @@ import com.rakestone.protocol.Versions;
 import com.rakestone.protocol.reference.OpeningPosition;
 import com.rakestone.protocol.reference.SymbolDefinition;
 import com.rakestone.protocol.reference.Valuation;
+import com.rakestone.simulation.cluster.ClusterOptions;
 import com.rakestone.simulation.cluster.GatewayNode;
 import com.rakestone.simulation.cluster.SimulatedCluster;
 import com.rakestone.simulation.cluster.StrategyNode;
+import com.rakestone.simulation.procedure.GroupRestores;
 import com.rakestone.venue.ledger.LedgerRowType;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -310,7 +312,7 @@ class AccountHolderScenarioTest extends GroupChangeScenario {
 
         comparison.requireConfirmableRestore(Set.of("ACCOUNT1"));
         comparison.discardDoubtfulTransfers(Set.of("ACCOUNT1"));
-        executeCommand(new Command.ConfirmRestore());
+        executeCommand(new Command.ConfirmRestore(ClusterOptions.FIRST_TRADING_DAY));
         cluster.runFor(Duration.ofSeconds(1));
         assertThat(queryPosition(2)).isZero();
     }
@@ -385,6 +387,8 @@ class AccountHolderScenarioTest extends GroupChangeScenario {
         closeDay();
         moveAccount(2);
         restoreFirstGroup(backup);
+        GroupRestores.openLostDay(cluster, NEXT_DAY);
+        GroupRestores.awaitReplay(cluster, group);
         assertThat(queryPosition(1)).isEqualTo(QUANTITY);
 
         moveAccount(2);

@@ -9,6 +9,7 @@ import com.rakestone.gateway.Backup;
 import com.rakestone.simulation.cluster.GatewayNode;
 import com.rakestone.simulation.cluster.StrategyNode;
 import com.rakestone.simulation.procedure.GroupRestores;
+import com.rakestone.simulation.procedure.RestoredVenues;
 import com.rakestone.simulation.procedure.SitePromotion;
 import com.rakestone.venue.ledger.LedgerRowType;
 import java.time.Duration;
@@ -124,6 +125,9 @@ class PromotionScenarioTest extends ClusterScenario {
         Backup backup = learner.writeLearnerBackup();
         SitePromotion.replaceVoters(cluster, group, fencesAddresses);
         GroupRestores.restoreGroups(cluster, List.of(group), Map.of(group.id(), backup));
+        RestoredVenues venues = new RestoredVenues(cluster, group);
+        venues.cancelOrders();
+        venues.importStatements(true);
         return backup;
     }
 

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.rakestone.admin.GroupCommands;
+import com.rakestone.admin.GroupRequests;
 import com.rakestone.admin.GroupResult;
 import com.rakestone.admin.change.ConfigurationChange;
+import com.rakestone.admin.change.GroupComparison;
 import com.rakestone.checker.history.Action;
 import com.rakestone.checker.history.TraceRow;
 import com.rakestone.client.ClientListener;
@@ -41,6 +43,7 @@ import com.rakestone.simulation.cluster.Operator;
 import com.rakestone.simulation.cluster.StrategyNode;
 import com.rakestone.simulation.cluster.VenueNode;
 import com.rakestone.simulation.operator.ConfigurationEdit;
+import com.rakestone.simulation.procedure.GroupRestores;
 import com.rakestone.storage.memory.MemoryDisk;
 import com.rakestone.transport.Principal;
 import java.time.Duration;
@@ -134,6 +137,10 @@ class RestoreScenarioTest extends ClusterScenario {
         ResultData.AccountExposure exposure = getExposure();
 
         restoreGroup(backup);
+        cluster.runFor(Duration.ofSeconds(2));
+        assertThatThrownBy(() -> executeCommand(new Command.ConfirmRestore(FIRST_DAY)))
+                .hasMessageContaining("unopened dates");
+        GroupRestores.openLostDay(cluster, FIRST_DAY + 1);
         cluster.getOperator().confirmRestore(group.id());
 
         assertThat(getEngine().getTradingDay()).isEqualTo(FIRST_DAY + 1);
@@ -192,10 +199,13 @@ class RestoreScenarioTest extends ClusterScenario {
         restoreGroup(backup);
         cluster.runFor(Duration.ofSeconds(2));
 
-        assertThatThrownBy(() -> executeCommand(new Command.ConfirmRestore()))
+        assertThatThrownBy(() -> executeCommand(new Command.ConfirmRestore(FIRST_DAY)))
                 .hasMessageContaining("waits for the fills of session 2 (BRAVO)");
         executeCommand(new Command.AcceptJournal());
-        executeCommand(new Command.ConfirmRestore());
+        assertThatThrownBy(() -> executeCommand(new Command.ConfirmRestore(FIRST_DAY)))
+                .hasMessageContaining("may have working orders at BRAVO");
+        executeCommand(new Command.ConfirmCancels(otherVenue.getId()));
+        executeCommand(new Command.ConfirmRestore(FIRST_DAY));
 
         assertThat(new Instance(ResumePoint.START_OF_DAY).submitOrder(1, venue, RESTING_PRICE).type)
                 .isEqualTo(EventType.ACKED);
@@ -308,6 +318,22 @@ class RestoreScenarioTest extends ClusterScenario {
 
         assertThat(getEngine().getSummary().retiredSessionIds()).containsExactly(2);
         assertThat(getEngine().getSummary().alarms()).map(Alarm::kind).containsExactly(Alarm.Kind.SESSION_DOWN);
+    }
+
+    @Test
+    void killThatAnotherGroupHasBlocksTheConfirmationUntilItIsRepeated() {
+        options.builder.layout(Layout.PER_ACCOUNT);
+        startWithoutStrategies();
+        Backup backup = cluster.getOperator().takeBackup(standbyA);
+        cluster.getOperator().executeInEveryGroup(new Command.Kill(HaltTarget.FIRM));
+        restoreGroup(backup);
+        cluster.runUntilSettled();
+        GroupRequests requests = cluster.getOperator().createRequests(cluster.getConfiguration());
+
+        assertThatThrownBy(() -> new GroupComparison(requests).requireConfirmableRestore())
+                .hasMessageContaining("group 1 lacks the kill");
+        executeCommand(new Command.Kill(HaltTarget.FIRM));
+        new GroupComparison(requests).requireConfirmableRestore();
     }
 
     private void startWithoutStrategies() {

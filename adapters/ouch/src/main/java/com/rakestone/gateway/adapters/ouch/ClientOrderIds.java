@@ -1,7 +1,9 @@
 package com.rakestone.gateway.adapters.ouch;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import com.rakestone.protocol.FixOrderId;
 import com.rakestone.protocol.OuchReport;
 import java.util.Arrays;
 
@@ -9,7 +11,7 @@ import java.util.Arrays;
  * The ClOrdID of a request: 3 base-62 digits for its strategy ID, then 11 for its client order ID. A Broken Trade names its
  * order by it, long after the state machine has forgotten the UserRefNum.
  */
-final class ClientOrderIds {
+public final class ClientOrderIds {
     static final int LENGTH = 14;
 
     /** Its spaces are no digits, so no request has this ID. */
@@ -33,6 +35,15 @@ final class ClientOrderIds {
     }
 
     private ClientOrderIds() {}
+
+    /** Returns the {@link FixOrderId} that an import takes for {@code text} on {@code tradingDay}, or {@code text} if it is no request's ID. */
+    public static String toFixOrderId(String text, int tradingDay) {
+        OuchReport report = new OuchReport();
+        if (text.length() == LENGTH) {
+            decodeId(text.getBytes(ISO_8859_1), 0, report);
+        }
+        return report.strategyId == 0 ? text : FixOrderId.format(tradingDay, report.strategyId, report.clientOrderId);
+    }
 
     /** {@code clientOrderId} must not be negative. */
     static void encodeId(byte[] bytes, int offset, int strategyId, long clientOrderId) {
