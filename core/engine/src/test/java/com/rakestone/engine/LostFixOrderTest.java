@@ -17,6 +17,7 @@ import com.rakestone.protocol.sbe.RestoreEntryEncoder;
 import com.rakestone.protocol.sbe.Role;
 import com.rakestone.protocol.sbe.SequenceResetPolicy;
 import com.rakestone.protocol.sbe.Side;
+import com.rakestone.protocol.sbe.VenueOrderStatus;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -108,6 +109,16 @@ class LostFixOrderTest {
         venue.sendFill(2, 71, 10, 10, 0);
 
         assertThat(venue.fixture.getExposure().filledNotional()).isEqualTo(200);
+    }
+
+    @Test
+    void sessionsCorrectionOfAnImportedFillIsBooked() {
+        ReportingVenue venue = startReplay();
+        new Importer(venue.fixture).importRows(createRow(EngineFixture.FIRST_DAY, 1, "MAIN"));
+
+        venue.sendReport(InboundType.CORRECTED, 1, VenueOrderStatus.FILLED, 4, 0, venue.setTerms(72, 71, 4));
+
+        assertThat(venue.fixture.getExposure().filledNotional()).isEqualTo(80);
     }
 
     @ParameterizedTest

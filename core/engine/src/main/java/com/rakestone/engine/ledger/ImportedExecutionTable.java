@@ -7,6 +7,7 @@ import com.rakestone.engine.table.EvictingTable;
 import com.rakestone.engine.table.Hashes;
 import com.rakestone.engine.table.RowLayout;
 import com.rakestone.protocol.VenueReport;
+import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.Side;
 
 /**
@@ -58,7 +59,14 @@ final class ImportedExecutionTable extends EvictingTable {
         return isMatch ? row : findRow(report.strategyId, addOrderId(key, report, orderId));
     }
 
+    /** A correction states the terms of only one of its two executions. */
     private boolean hasStatedTerms(int row, VenueReport report) {
+        if (row != NO_ROW
+                && !isSet(row, ORDER_ID)
+                && report.message != null
+                && report.message.type == InboundType.CORRECTED) {
+            return true;
+        }
         return row != NO_ROW
                 && (report.quantity == 0 || report.quantity == get(row, QUANTITY))
                 && (report.price == 0 || report.price == VenueReport.NO_PRICE || report.price == get(row, PRICE));

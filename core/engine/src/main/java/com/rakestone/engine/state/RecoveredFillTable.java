@@ -11,6 +11,9 @@ public final class RecoveredFillTable extends KeyedTable {
     /** The sum of quantity times price, without the symbol's multiplier and exchange rate. */
     public static final Column AMOUNT = LAYOUT.addLong("amount");
 
+    /** What the division of that sum by its scale's notional divisor has left. */
+    public static final Column REMAINDER = LAYOUT.addLong("remainder");
+
     /** The row's part of its account's filled notional. */
     public static final Column BOOKED_NOTIONAL = LAYOUT.addLong("booked_notional");
 

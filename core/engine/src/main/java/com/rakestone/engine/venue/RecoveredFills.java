@@ -14,6 +14,7 @@ import com.rakestone.engine.state.SymbolTable;
 import com.rakestone.engine.table.Column;
 import com.rakestone.protocol.VenueReport;
 import com.rakestone.protocol.sbe.Side;
+import java.math.BigInteger;
 import java.util.BitSet;
 
 /**
@@ -35,7 +36,7 @@ public final class RecoveredFills {
     void recordExecution(VenueReport report, long sign, long bookedNotional) {
         if (state.group.isSet(GroupTable.IS_RESTORE_UNCONFIRMED)) {
             int row = fills.findOrAddRow(report.tradingDay, report.accountId, report.symbolId);
-            addAmount(row, AMOUNT, sign * computeAmount(report));
+            addExactAmount(row, report, sign);
             addAmount(row, BOOKED_NOTIONAL, sign * bookedNotional);
             long positionChange = sign * (report.getSide() == Side.BUY ? report.quantity : -report.quantity);
             if (sign < 0) {
@@ -76,9 +77,18 @@ public final class RecoveredFills {
         }
     }
 
-    /** The factor is applied later, and also extends a price with fewer than 4 decimal places. */
-    private long computeAmount(VenueReport report) {
-        return state.symbols.computeNotional(report.symbolId, report.quantity, Math.abs(report.price));
+    /** The factor is applied later, and would multiply the rounding of each fill in a symbol with its own scale. */
+    private void addExactAmount(int row, VenueReport report, long sign) {
+        BigInteger divisor =
+                BigInteger.valueOf(state.symbols.getScale(report.symbolId).getNotionalDivisor());
+        BigInteger[] parts = BigInteger.valueOf(sign * report.quantity)
+                .multiply(BigInteger.valueOf(report.price).abs())
+                .add(BigInteger.valueOf(fills.get(row, AMOUNT)).multiply(divisor))
+                .add(BigInteger.valueOf(fills.get(row, RecoveredFillTable.REMAINDER)))
+                .max(BigInteger.ZERO)
+                .divideAndRemainder(divisor);
+        fills.set(row, AMOUNT, parts[0].min(BigInteger.valueOf(Long.MAX_VALUE)).longValue());
+        fills.set(row, RecoveredFillTable.REMAINDER, parts[1].longValue());
     }
 
     private void raiseNotional(int row) {

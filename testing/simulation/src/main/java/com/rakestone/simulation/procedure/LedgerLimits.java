@@ -1,6 +1,7 @@
 package com.rakestone.simulation.procedure;
 
 import com.rakestone.protocol.reference.AccountLimits;
+import com.rakestone.protocol.reference.SymbolScales;
 import com.rakestone.protocol.sbe.Side;
 import com.rakestone.simulation.cluster.ClusterListener;
 import com.rakestone.simulation.cluster.SimulatedCluster;
@@ -10,6 +11,7 @@ import com.rakestone.simulation.invariant.VenueBooks.PositionKey;
 import com.rakestone.simulation.invariant.VenueBooks.Quantities;
 import com.rakestone.venue.ledger.LedgerRow;
 import com.rakestone.venue.ledger.LedgerRowType;
+import java.math.BigInteger;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -53,9 +55,15 @@ final class LedgerLimits implements ClusterListener {
     private void checkArrival(PositionKey key, LedgerRow arrival) {
         AccountLimits limits = cluster.getOptions().limits.apply(key.account());
         Quantities total = books.sumQuantities(order -> order.key.equals(key)).getOrDefault(key, Quantities.ZERO);
+        // An account's limit is in whole units.
+        long unit = BigInteger.TEN
+                .pow(SymbolScales.of(cluster.getSymbols())
+                        .getScale(key.symbol())
+                        .quantityDecimals())
+                .longValueExact();
         long excess = arrival.getSide() == Side.BUY
-                ? total.workingBuys() + total.position() - limits.maxLongPosition()
-                : total.workingSells() - total.position() - limits.maxShortPosition();
+                ? total.workingBuys() + total.position() - unit * limits.maxLongPosition()
+                : total.workingSells() - total.position() - unit * limits.maxShortPosition();
         if (excess > allowances.getOrDefault(key, 0L)) {
             throw new AssertionError("LEDGER_EXPOSURE: with order " + arrival.getClientOrderId() + ", " + key + " has "
                     + total + ", which exceeds its limit by " + excess);
