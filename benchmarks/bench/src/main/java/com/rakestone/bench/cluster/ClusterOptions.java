@@ -6,6 +6,7 @@ import com.rakestone.bench.workload.Workload;
 import com.rakestone.config.ClusterBuilder;
 import com.rakestone.config.Durability;
 import com.rakestone.config.FixAcceptorName;
+import com.rakestone.config.FixClientSettings;
 import com.rakestone.config.InvalidInputException;
 import com.rakestone.config.Layout;
 import com.rakestone.config.StrategyConfiguration;
@@ -31,14 +32,21 @@ public record ClusterOptions(
         List<String> overrides,
         List<String> venueOverrides,
         VenueProtocolOptions venueProtocol,
+        StrategyProtocol strategyProtocol,
         SessionOptions sessions,
         List<String> gatewayJvmOptions,
         List<String> venueJvmOptions) {
     private static final int DEFAULT_ACCOUNT_GROUP_COUNT = 2;
     private static final int MAX_GROUP_COUNT = 64;
 
+    /** Includes the request's reports. */
+    private static final int FIX_BYTES_PER_REQUEST = 600;
+
     public ClusterOptions {
         Ranges.requireInRange("--groups", groupCount, 0, MAX_GROUP_COUNT);
+        if (strategyProtocol == StrategyProtocol.FIX && layout != Layout.SHARED) {
+            throw new InvalidInputException("--strategy-protocol fix needs --layout shared");
+        }
         if (sessions.totalCount() != 0 && venueProtocol.fixSessionCount() != 0) {
             throw new InvalidInputException("--sessions and --fix-sessions cannot be combined");
         }
@@ -57,6 +65,7 @@ public record ClusterOptions(
                 assignments,
                 venueOverrides,
                 venueProtocol,
+                strategyProtocol,
                 sessions,
                 gatewayJvmOptions,
                 venueJvmOptions);
@@ -83,9 +92,8 @@ public record ClusterOptions(
                 .durability(durability)
                 .venueNames(venues)
                 .venueSwitches(createVenueSwitches())
-                .strategies(trace.strategies().stream()
-                        .map(strategy -> new StrategyConfiguration(strategy.id(), strategy.accounts()))
-                        .toList())
+                .strategies(
+                        trace.strategies().stream().map(this::configureStrategy).toList())
                 .addOverrides(overrides);
         venueProtocol.withDefaults(sessions.listThrottleOverrides()).configureBuilder(builder);
         Map<String, Integer> groupIdsByAccount = Map.of();
@@ -98,6 +106,15 @@ public record ClusterOptions(
         }
         SessionPlan plan = new SessionPlan(sessions, venueProtocol, trace, venues, groupIdsByAccount);
         return builder.accountSplitter(plan::splitAccounts).poolSizes(plan::getPoolSize);
+    }
+
+    private StrategyConfiguration configureStrategy(TraceSummary.Strategy strategy) {
+        StrategyConfiguration plain = new StrategyConfiguration(strategy.id(), strategy.accounts());
+        long memoryMib = 16 + ((strategy.requestCount() * FIX_BYTES_PER_REQUEST) >> 20);
+        return strategyProtocol == StrategyProtocol.NATIVE
+                ? plain
+                : plain.withFix(FixClientSettings.create("STRATEGY" + strategy.id())
+                        .withOverrides(List.of("max_memory_mib=" + memoryMib)));
     }
 
     private void requireGroupCount(int impliedCount) {

@@ -77,6 +77,13 @@ public final class StrategyProcess {
     }
 
     private void runStrategies(int threadIndex) {
+        if (configuration
+                .getStrategy(job.threads().get(threadIndex).get(0).id())
+                .fix()
+                .isPresent()) {
+            sendLag.addAll(new FixStrategies(job, threadIndex, spool, configuration, control).runStrategies());
+            return;
+        }
         TransportContext context = TransportContext.createTcp();
         SendLoop loop = new SendLoop(context, job.spin());
         List<StrategyReplay> strategies = job.threads().get(threadIndex).stream()

@@ -4,12 +4,18 @@ import com.rakestone.bench.support.Io;
 import com.rakestone.checker.history.EventRow;
 import com.rakestone.checker.history.RowSource;
 import com.rakestone.checker.history.TraceRow;
+import java.io.ByteArrayInputStream;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** The temporary directory of a load run: a compact file of requests and one of events for each strategy. */
 public record Spool(Path directory) {
@@ -32,6 +38,23 @@ public record Spool(Path directory) {
     /** Writes the request files. */
     public TraceSummary splitTrace(RowSource<TraceRow> trace) {
         return TraceSplitter.splitTrace(trace, id -> Io.call(() -> Files.newOutputStream(getRequestFile(id))));
+    }
+
+    /** Replaces a strategy's request file with one whose rows {@code editor} has changed, in order. */
+    public void rewriteRequests(int strategyId, List<String> names, Consumer<TraceRow> editor) {
+        byte[] original = Io.call(() -> Files.readAllBytes(getRequestFile(strategyId)));
+        Map<String, Integer> indexes =
+                IntStream.range(0, names.size()).boxed().collect(Collectors.toMap(names::get, index -> index));
+        try (RequestReader reader = new RequestReader(new ByteArrayInputStream(original), strategyId, names);
+                RequestWriter writer = new RequestWriter(
+                        Io.call(() -> Files.newOutputStream(getRequestFile(strategyId))),
+                        name -> Objects.requireNonNull(indexes.get(name)))) {
+            TraceRow edited = new TraceRow();
+            for (TraceRow row = reader.readRow(); row != null; row = reader.readRow()) {
+                editor.accept(edited.copyFrom(row));
+                writer.writeRow(edited);
+            }
+        }
     }
 
     public InputStream openRequestFile(int strategyId) {

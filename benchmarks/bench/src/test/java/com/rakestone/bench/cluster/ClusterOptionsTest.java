@@ -121,6 +121,7 @@ class ClusterOptionsTest {
                         List.of(),
                         List.of(),
                         new VenueProtocolOptions(protocol, List.of(), List.of(), 0, false),
+                        StrategyProtocol.NATIVE,
                         sessions,
                         List.of(),
                         List.of())

@@ -4,6 +4,7 @@ import com.rakestone.bench.BenchOptions;
 import com.rakestone.bench.RunOptions;
 import com.rakestone.bench.cluster.ClusterOptions;
 import com.rakestone.bench.cluster.SessionOptions;
+import com.rakestone.bench.cluster.StrategyProtocol;
 import com.rakestone.bench.fault.FaultSchedule;
 import com.rakestone.cli.CommonClusterOptions;
 import com.rakestone.config.ClusterConfiguration;
@@ -33,6 +34,12 @@ final class LocalClusterOptions extends CommonClusterOptions {
             paramLabel = "N",
             description = "Each session's requests per second. The venues reject the excess (default: no limit).")
     int sessionThrottle;
+
+    @Option(
+            names = "--strategy-protocol",
+            paramLabel = "PROTOCOL",
+            description = "native (default), or fix for QuickFIX/J initiators.")
+    StrategyProtocol strategyProtocol = StrategyProtocol.NATIVE;
 
     @Option(names = "--gateway-jvm-option", paramLabel = "OPTION", description = "A JVM option of the gateways.")
     List<String> gatewayJvmOptions = new ArrayList<>();
@@ -88,6 +95,7 @@ final class LocalClusterOptions extends CommonClusterOptions {
                         listOverrides(),
                         listVenueOverrides(),
                         createVenueProtocolOptions(),
+                        strategyProtocol,
                         new SessionOptions(sessionCount, sessionThrottle),
                         gatewayJvmOptions,
                         venueJvmOptions),
