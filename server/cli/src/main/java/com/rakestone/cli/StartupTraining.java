@@ -28,7 +28,7 @@ public final class StartupTraining {
     private StartupTraining() {}
 
     public static void main(String[] arguments) throws IOException {
-        WarmUp.start(Duration.ofMillis(500), Layout.SHARED, Set.of(VenueProtocolName.SIMULATED), () -> false)
+        WarmUp.start(Duration.ofMillis(500), Layout.SHARED, Set.of(VenueProtocolName.SIMULATED), false, () -> false)
                 .join();
         Path directory = Files.createTempDirectory("rakestone-training");
         try {

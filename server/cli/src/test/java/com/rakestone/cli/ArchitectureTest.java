@@ -43,7 +43,7 @@ class ArchitectureTest {
             ouchvenue, protocol transport storage config venue
             fixvenue, protocol transport storage config venue
             gateway, protocol transport fix storage replication engine eventstore config admin acceptor
-            warmup,      protocol transport storage replication engine eventstore client config venue gateway
+            warmup,      protocol transport fix storage replication engine eventstore client config venue gateway acceptor
             audit, protocol storage engine eventstore config venue.ledger
             checker, protocol config venue.ledger
             supervisor, protocol config admin

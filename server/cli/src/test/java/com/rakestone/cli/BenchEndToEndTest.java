@@ -65,6 +65,14 @@ class BenchEndToEndTest {
 
     @Test
     @Tag("slow")
+    void fixStrategiesPassEveryCheck() {
+        JsonNode report = runBench("--strategy-protocol=fix", "--rate=100", "--duration=6", "--strategies=3");
+
+        assertThat(report.get("acked").longValue()).isGreaterThan(400);
+    }
+
+    @Test
+    @Tag("slow")
     void traceIsReplayedWithItsDiskFaultsInThePerAccountLayout() {
         writeWorkload("""
                 0,1,NEW,1,,ALPHA,A,XYZ,BUY,10,99.00,DAY

@@ -16,7 +16,7 @@ public final class GatewayStartupTraining {
         Set<VenueProtocolName> protocols = Set.of(VenueProtocolName.values());
         // From JDK 25, the archive keeps the profiles of the methods that this makes hot.
         WarmUp.startReplay(protocols).join();
-        WarmUp.start(Duration.ofSeconds(1), Layout.SHARED, protocols, () -> false)
+        WarmUp.start(Duration.ofSeconds(1), Layout.SHARED, protocols, false, () -> false)
                 .join();
         GatewayMain.main(new String[] {"gateway", "--help"});
     }

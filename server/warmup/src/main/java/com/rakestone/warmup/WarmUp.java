@@ -30,14 +30,19 @@ public final class WarmUp {
 
     /**
      * Trades on a daemon thread for a total of {@code duration} after the first accepted order, but not while
-     * {@code isSuspended} is true. {@code layout} and {@code protocols} are those of the real cluster.
+     * {@code isSuspended} is true. {@code layout}, {@code protocols} and {@code hasFixClients} are those of the real cluster.
      */
     public static CompletableFuture<Void> start(
-            Duration duration, Layout layout, Set<VenueProtocolName> protocols, BooleanSupplier isSuspended) {
+            Duration duration,
+            Layout layout,
+            Set<VenueProtocolName> protocols,
+            boolean hasFixClients,
+            BooleanSupplier isSuspended) {
         if (duration.isZero()) {
             return CompletableFuture.completedFuture(null);
         }
-        return CompletableFuture.runAsync(() -> runFor(duration, layout, protocols, isSuspended), WarmUp::startThread);
+        return CompletableFuture.runAsync(
+                () -> runFor(duration, layout, protocols, hasFixClients, isSuspended), WarmUp::startThread);
     }
 
     /** Applies entries to a private state machine on a daemon thread, which takes about 0.5 s in a cold JVM. */
@@ -65,7 +70,11 @@ public final class WarmUp {
 
     /** A suspension can last all day, so it closes the private cluster. Returns the number of accepted orders. */
     static long runFor(
-            Duration duration, Layout layout, Set<VenueProtocolName> protocols, BooleanSupplier isSuspended) {
+            Duration duration,
+            Layout layout,
+            Set<VenueProtocolName> protocols,
+            boolean hasFixClients,
+            BooleanSupplier isSuspended) {
         long remainingNs = duration.toNanos();
         long orderCount = 0;
         while (remainingNs > 0) {
@@ -74,7 +83,7 @@ public final class WarmUp {
                 continue;
             }
             runOptionalLimits(protocols, isSuspended);
-            try (WarmUpCluster cluster = new WarmUpCluster(layout, protocols)) {
+            try (WarmUpCluster cluster = new WarmUpCluster(layout, protocols, hasFixClients)) {
                 awaitFirstOrder(cluster, isSuspended);
                 long deadlineNs = System.nanoTime() + remainingNs;
                 runUntil(cluster, () -> System.nanoTime() - deadlineNs >= 0 || isSuspended.getAsBoolean());

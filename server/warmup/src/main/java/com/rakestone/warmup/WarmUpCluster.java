@@ -46,13 +46,14 @@ final class WarmUpCluster implements StageThreads, AutoCloseable {
     private final List<WarmUpFixVenue> fixVenues = new ArrayList<>();
     private final List<WarmUpOuchVenue> ouchVenues = new ArrayList<>();
     private final List<WarmUpStrategy> strategies = new ArrayList<>();
+    private final List<WarmUpFixClient> fixClients = new ArrayList<>();
     private int faultCount;
 
-    WarmUpCluster(Layout layout, Set<VenueProtocolName> protocols) {
+    WarmUpCluster(Layout layout, Set<VenueProtocolName> protocols, boolean hasFixClient) {
         Network network = new LoopbackNetwork();
         transport = new TransportContext(network, network.createPoller(), SystemNanoClock.INSTANCE, new SecureRandom());
         ClusterSecret secret = ClusterSecret.generate(CLUSTER_ID, transport.random());
-        ClusterConfiguration configuration = createConfiguration(layout, protocols);
+        ClusterConfiguration configuration = createConfiguration(layout, protocols, hasFixClient);
         for (SessionConfiguration session : configuration.sessions()) {
             VenueConfiguration venue = configuration.getVenue(session.venue());
             if (venue.isFix()) {
@@ -71,6 +72,13 @@ final class WarmUpCluster implements StageThreads, AutoCloseable {
         }
         for (StrategyConfiguration strategy : configuration.strategies()) {
             Credential credential = secret.deriveCredential(new Principal(Role.STRATEGY, strategy.id(), 1));
+            if (strategy.fix().isPresent()) {
+                List<Address> addresses = configuration.groups().get(0).replicas().stream()
+                        .map(replica -> replica.fixAddress().orElseThrow())
+                        .toList();
+                fixClients.add(new WarmUpFixClient(addresses, credential, transport));
+                continue;
+            }
             ClientOptions.Builder options =
                     ClientOptions.builder(credential, StrategyClients.buildRoutes(configuration, strategy.id()));
             strategies.add(new WarmUpStrategy(options, transport));
@@ -90,6 +98,7 @@ final class WarmUpCluster implements StageThreads, AutoCloseable {
     void runDutyCycle() {
         transport.poller().poll();
         strategies.forEach(WarmUpStrategy::runDutyCycle);
+        fixClients.forEach(WarmUpFixClient::runDutyCycle);
         gateways.forEach(WarmUpGateway::runDutyCycle);
         venues.forEach(VenueAgent::doWork);
         fixVenues.forEach(WarmUpFixVenue::runDutyCycle);
@@ -110,6 +119,12 @@ final class WarmUpCluster implements StageThreads, AutoCloseable {
         return faultCount;
     }
 
+    long getFixClientByteCount() {
+        return fixClients.stream()
+                .mapToLong(WarmUpFixClient::getReceivedByteCount)
+                .sum();
+    }
+
     long getAcceptedOrderCount() {
         return strategies.stream()
                 .mapToLong(WarmUpStrategy::getAcceptedOrderCount)
@@ -119,6 +134,7 @@ final class WarmUpCluster implements StageThreads, AutoCloseable {
     @Override
     public void close() {
         CloseHelper.closeAll(strategies);
+        CloseHelper.closeAll(fixClients);
         CloseHelper.closeAll(gateways);
         venues.forEach(VenueAgent::onClose);
         CloseHelper.closeAll(fixVenues);
@@ -126,7 +142,8 @@ final class WarmUpCluster implements StageThreads, AutoCloseable {
         transport.poller().close();
     }
 
-    private static ClusterConfiguration createConfiguration(Layout layout, Set<VenueProtocolName> protocols) {
+    private static ClusterConfiguration createConfiguration(
+            Layout layout, Set<VenueProtocolName> protocols, boolean hasFixClient) {
         AtomicInteger port = new AtomicInteger();
         return new ClusterBuilder()
                 .layout(layout)
@@ -140,6 +157,9 @@ final class WarmUpCluster implements StageThreads, AutoCloseable {
                         List.of("probe_interval_ms=0"))
                 .strategies(IntStream.rangeClosed(1, STRATEGY_COUNT)
                         .mapToObj(id -> new StrategyConfiguration(id, WarmUpMarket.ACCOUNTS, 1))
+                        .map(strategy -> hasFixClient && strategy.id() == STRATEGY_COUNT
+                                ? strategy.withFix(WarmUpFixClient.SETTINGS)
+                                : strategy)
                         .toList())
                 .build(CLUSTER_ID, Path.of("unused"), () -> Address.ofLoopback(port.incrementAndGet()));
     }

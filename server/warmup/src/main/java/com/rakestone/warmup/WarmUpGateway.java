@@ -1,5 +1,6 @@
 package com.rakestone.warmup;
 
+import com.rakestone.acceptor.FixPortAgent;
 import com.rakestone.eventstore.EventStoreOptions;
 import com.rakestone.gateway.Gateway;
 import com.rakestone.gateway.GatewayEnvironment;
@@ -10,6 +11,7 @@ import com.rakestone.gateway.StageThreads;
 import com.rakestone.gateway.adapters.fix.FixProtocol;
 import com.rakestone.gateway.adapters.ouch.OuchProtocol;
 import com.rakestone.gateway.adapters.simulated.SimulatedAdapter;
+import com.rakestone.gateway.pipeline.Stage;
 import com.rakestone.gateway.session.VenueProtocol;
 import com.rakestone.gateway.state.HeapBudget;
 import com.rakestone.gateway.state.StateOptions;
@@ -21,11 +23,14 @@ import com.rakestone.storage.disk.Disk;
 import com.rakestone.storage.memory.MemoryDisk;
 import com.rakestone.storage.metadata.SyncMarker;
 import com.rakestone.transport.BufferSizes;
+import com.rakestone.transport.tls.TlsClient;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import org.agrona.LangUtil;
 import org.agrona.concurrent.SystemEpochNanoClock;
+import org.jspecify.annotations.Nullable;
 
 /** One gateway of the warm-up cluster. Its buffers and intervals are small, so that rare branches are compiled too. */
 final class WarmUpGateway implements AutoCloseable {
@@ -43,6 +48,7 @@ final class WarmUpGateway implements AutoCloseable {
     private final GatewayEnvironment environment;
     private Gateway gateway;
     private List<StageAgent> agents;
+    private @Nullable FixPortAgent fixPort;
     private long resumeTimeNs = System.nanoTime();
 
     WarmUpGateway(GatewayIdentity identity, StageThreads threads) {
@@ -75,6 +81,9 @@ final class WarmUpGateway implements AutoCloseable {
             for (StageAgent agent : agents) {
                 agent.agent().doWork();
             }
+            if (fixPort != null) {
+                fixPort.doWork();
+            }
         } catch (Exception failure) {
             throw new IllegalStateException("warm-up replica " + identity.replicaId() + " failed", failure);
         }
@@ -89,7 +98,7 @@ final class WarmUpGateway implements AutoCloseable {
     }
 
     void restart() {
-        gateway.close();
+        close();
         openGateway();
     }
 
@@ -100,6 +109,9 @@ final class WarmUpGateway implements AutoCloseable {
 
     @Override
     public void close() {
+        if (fixPort != null) {
+            fixPort.onClose();
+        }
         gateway.close();
     }
 
@@ -112,6 +124,12 @@ final class WarmUpGateway implements AutoCloseable {
     private void openGateway() {
         gateway = Gateway.open(identity, createOptions(), environment);
         agents = gateway.getAgents();
+        if (FixPortAgent.isConfigured(identity.configuration(), identity.groupId(), identity.replicaId())) {
+            fixPort = gateway.createFixAcceptor(
+                    environment.threads().getTransport(Stage.ACCEPTOR, 0),
+                    TlsClient.PLAINTEXT,
+                    LangUtil::rethrowUnchecked);
+        }
     }
 
     private static GatewayOptions createOptions() {

@@ -25,7 +25,7 @@ class WarmUpTest {
     void suspendedTimeDoesNotCountTowardsDuration() {
         AtomicBoolean isSuspended = new AtomicBoolean(true);
         CompletableFuture<Void> warmUp =
-                WarmUp.start(Duration.ofMillis(1), Layout.SHARED, SIMULATED_ONLY, isSuspended::get);
+                WarmUp.start(Duration.ofMillis(1), Layout.SHARED, SIMULATED_ONLY, false, isSuspended::get);
 
         assertThat(warmUp).failsWithin(Duration.ofMillis(400)).withThrowableOfType(TimeoutException.class);
         isSuspended.set(false);
@@ -34,7 +34,7 @@ class WarmUpTest {
 
     @Test
     void clusterStartDoesNotCountTowardsDuration() {
-        assertThat(WarmUp.runFor(Duration.ofMillis(1), Layout.SHARED, SIMULATED_ONLY, () -> false))
+        assertThat(WarmUp.runFor(Duration.ofMillis(1), Layout.SHARED, SIMULATED_ONLY, false, () -> false))
                 .isPositive();
     }
 
@@ -42,7 +42,7 @@ class WarmUpTest {
     @CsvSource({"SHARED, SIMULATED", "PER_VENUE, SIMULATED", "PER_ACCOUNT, SIMULATED", "SHARED, FIX", "SHARED, OUCH"})
     @Timeout(value = 2, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
     void clusterStillTradesAfterEachKindOfTakeover(Layout layout, VenueProtocolName protocol) {
-        try (WarmUpCluster cluster = new WarmUpCluster(layout, Set.of(protocol))) {
+        try (WarmUpCluster cluster = new WarmUpCluster(layout, Set.of(protocol), false)) {
             WarmUp.runUntil(cluster, () -> {
                 if (cluster.getFaultCount() <= 3) {
                     acceptedAtLastFault = cluster.getAcceptedOrderCount();
@@ -52,5 +52,15 @@ class WarmUpTest {
             });
         }
         assertThat(acceptedSinceLastFault).isGreaterThan(1000);
+    }
+
+    @Test
+    @Timeout(value = 2, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void fixClientGetsReports() {
+        try (WarmUpCluster cluster = new WarmUpCluster(Layout.SHARED, SIMULATED_ONLY, true)) {
+            WarmUp.runUntil(cluster, () -> cluster.getFixClientByteCount() > 200_000 || cluster.getFaultCount() == 100);
+
+            assertThat(cluster.getFixClientByteCount()).isGreaterThan(200_000);
+        }
     }
 }

@@ -91,7 +91,11 @@ abstract class NodeCommand extends BaseCommand {
     }
 
     CompletableFuture<@Nullable Void> startWarmUp(Duration duration, BooleanSupplier isSuspended) {
-        return logFailure(WarmUp.start(duration, configuration.get().deriveLayout(), getVenueProtocols(), isSuspended));
+        boolean hasFixClients = hasStateMachine()
+                && configuration.get().strategies().stream()
+                        .anyMatch(strategy -> strategy.fix().isPresent());
+        return logFailure(WarmUp.start(
+                duration, configuration.get().deriveLayout(), getVenueProtocols(), hasFixClients, isSuspended));
     }
 
     private Set<VenueProtocolName> getVenueProtocols() {
