@@ -12,6 +12,9 @@ final class ClientConnection implements AutoCloseable {
     /** Bounds how long one client delays the others in a duty cycle. */
     private static final int MAX_MESSAGES_PER_CYCLE = 256;
 
+    /** They hold more than the reports of a cycle's requests, so that a backlog of input does not become one of output. */
+    private static final int MAX_WRITES_PER_CYCLE = 8;
+
     /** A client that leaves this many messages unread is not read either, and so times out. */
     private static final int MAX_UNSENT_COUNT = 100_000;
 
@@ -127,9 +130,12 @@ final class ClientConnection implements AutoCloseable {
         }
         if (sender.getUnsentCount() > 0) {
             sendTimeNs = nowNs;
-            int messageCount =
-                    sender.encodeMessages(buffers, context.wallClock().nanoTime());
-            buffers.flushTo(socket);
+            int messageCount = 0;
+            int writeCount = 0;
+            do {
+                messageCount +=
+                        sender.encodeMessages(buffers, context.wallClock().nanoTime());
+            } while (buffers.flushTo(socket) && sender.getUnsentCount() > 0 && ++writeCount < MAX_WRITES_PER_CYCLE);
             return messageCount;
         }
         if (sender.isFinished() && !hasSentLogout) {
