@@ -32,4 +32,6 @@ Heartbeat, is first committed as a `NOTE` event. A deposed or frozen replica can
 - **ResetSeqNumFlag after the first order is refused by default.** `ResetOnLogon=Y` is a common setting, and it silently drops the fills of each outage.
 - **The first Logon of a day may have a number up to 100.** Failed attempts raise it. Without a bound, a client with yesterday's numbers would be refused by its own engine at
   first, but each attempt raises the gateway's number until the two agree.
+- **The drop copy is a session whose notes are other strategies' executions.** Their streams have no common order, so the connection's replica chooses one and commits
+  it. It sends TradeCaptureReports: an ExecutionReport needs CumQty, and so every working order of every strategy a second time in the gateway's memory.
 - **An exception restarts only its session.** The fold is deterministic, so a bug in it would otherwise stop all replicas at one event.

@@ -34,7 +34,8 @@ public record ClientOptions(
         TlsClient tls,
         boolean observesOrders,
         boolean isYielding,
-        long selectedOrderId) {
+        long selectedOrderId,
+        boolean namesExecutions) {
     private static final int PENDING_REQUESTS_LIMIT = 1 << 22;
     private static final int MIN_BUFFER_CAPACITY = 512;
 
@@ -62,7 +63,7 @@ public record ClientOptions(
                 period -> requireRange("gracePeriod in milliseconds", period.toMillis(), 0, Integer.MAX_VALUE));
     }
 
-    /** Creates options that select no order. */
+    /** Creates options that select no order, and whose executions have their names only with a cache or their orders. */
     public ClientOptions(
             Credential credential,
             List<GroupRoute> routes,
@@ -89,7 +90,8 @@ public record ClientOptions(
                 tls,
                 observesOrders,
                 isYielding,
-                0);
+                0,
+                false);
     }
 
     /** Creates options whose key alone decides whether an observer's events have their orders. */
@@ -179,6 +181,7 @@ public record ClientOptions(
         private final Map<Integer, ResumePoint> resumePoints = new HashMap<>();
         private boolean isObserver;
         private boolean observesOrders;
+        private boolean namesExecutions;
         private boolean isManual;
         private boolean isYielding;
         private long selectedOrderId;
@@ -224,6 +227,12 @@ public record ClientOptions(
         /** Gives an observer's events their order and time with a trading key too. It needs version 3. */
         public Builder observeOrders() {
             observesOrders = true;
+            return this;
+        }
+
+        /** Gives each of an observer's executions its account, symbol and side, without keeping any order in memory. */
+        public Builder nameExecutions() {
+            namesExecutions = true;
             return this;
         }
 
@@ -297,7 +306,8 @@ public record ClientOptions(
                     tls,
                     observesOrders,
                     isYielding,
-                    selectedOrderId);
+                    selectedOrderId,
+                    namesExecutions);
         }
     }
 }

@@ -90,7 +90,9 @@ final class SessionIdentity {
                 .manual(options.isManual())
                 .yielding(options.isYielding())
                 .stateImage(needsStateImage && !isReadingEarlierDay)
-                .cache(options.cache().isPresent() || options.hasObservedOrders())
+                .cache(options.cache().isPresent()
+                        || options.hasObservedOrders()
+                        || (options.isObserver() && options.namesExecutions()))
                 .executionHistory(needsExecutionHistory())
                 .cancelOnDisconnect(gracePeriod.isPresent());
         return true;

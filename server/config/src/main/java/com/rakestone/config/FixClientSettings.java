@@ -12,6 +12,7 @@ import java.util.Optional;
  *
  * @param clientCompId the SenderCompID of the client's messages
  * @param defaultVenue for an order without ExDestination; needed only if the strategy has several venues in a group
+ * @param dropCopy makes the session read-only: it gets the other strategies' executions in the strategy's accounts
  * @param allowSequenceReset accepts ResetSeqNumFlag after the day's first order. Off by default, because a reset discards the
  *     reports that the client has not received; turn it on for a client that stores no numbers (journal/inbound-fix.md)
  * @param cancelOnDisconnectMs cancels the strategy's orders after this long without a session
@@ -22,6 +23,7 @@ public record FixClientSettings(
         @Default("'RAKESTONE'") String gatewayCompId,
         @Default("'FIX.4.4'") String beginString,
         Optional<String> defaultVenue,
+        @Default("false") boolean dropCopy,
         @Default("false") boolean allowSequenceReset,
         @Range(max = 3_600_000) Optional<Integer> cancelOnDisconnectMs,
         @Default("256") @Range(min = 1, max = 12_288) int maxMemoryMib) {
@@ -37,10 +39,14 @@ public record FixClientSettings(
             throw new InvalidSettingException(
                     "begin_string", "'" + beginString + "' must be " + FIX_42 + " or " + FIX_44);
         }
+        if (dropCopy && !beginString.equals(FIX_44)) {
+            throw new InvalidSettingException("drop_copy", "needs begin_string = \"" + FIX_44 + "\"");
+        }
     }
 
     public static FixClientSettings create(String clientCompId) {
-        return new FixClientSettings(clientCompId, "RAKESTONE", FIX_44, Optional.empty(), false, Optional.empty(), 256);
+        return new FixClientSettings(
+                clientCompId, "RAKESTONE", FIX_44, Optional.empty(), false, false, Optional.empty(), 256);
     }
 
     /** Returns a copy with assignments such as {@code begin_string=FIX.4.2} applied. */

@@ -5,6 +5,7 @@ import com.rakestone.fix.SocketBuffers;
 import com.rakestone.transport.Socket;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
+import org.agrona.CloseHelper;
 import org.jspecify.annotations.Nullable;
 
 /** One authenticated connection: its socket, its timers and its end. It sends only what the session's state has. */
@@ -37,6 +38,7 @@ final class ClientConnection implements AutoCloseable {
     private final RequestSubmitter submitter;
     private final MessageReader reader;
     private final SessionRules rules;
+    private final @Nullable DropCopySources dropCopy;
     private @Nullable MessageSender sender;
     private @Nullable String closeReason;
     private boolean isLogonDecided;
@@ -75,6 +77,7 @@ final class ClientConnection implements AutoCloseable {
                 options,
                 context.wallClock(),
                 new TransitDelay(logon.sendingTimeNs(), receiveTimeNs));
+        dropCopy = options.settings().dropCopy() ? new DropCopySources(options, context, link, rules) : null;
     }
 
     /** Returns null while it is open. */
@@ -99,6 +102,9 @@ final class ClientConnection implements AutoCloseable {
             }
             // A ResendRequest needs the sender, which starts once the Logon is committed.
             int messageCount = sender == null ? 0 : readMessages(sender, nowNs);
+            if (dropCopy != null && sender != null && link.isReady() && rules.getLogoutText() == null) {
+                messageCount += dropCopy.poll(nowNs);
+            }
             if (rules.getLogoutText() != null) {
                 beginLogout(nowNs);
             }
@@ -147,7 +153,7 @@ final class ClientConnection implements AutoCloseable {
 
     @Override
     public void close() {
-        socket.close();
+        CloseHelper.closeAll(socket, dropCopy);
     }
 
     private void decideLogon(long nowNs) {

@@ -2,12 +2,16 @@ package com.rakestone.acceptor;
 
 /** The codes that the acceptor uses, and the tags that FIX 4.2 lacks. */
 final class Fix {
+    static final int TRADE_REPORT_TRANS_TYPE = 487;
     static final int SECONDARY_EXEC_ID = 527;
     static final int MASS_CANCEL_REQUEST_TYPE = 530;
     static final int MASS_CANCEL_RESPONSE = 531;
     static final int MASS_CANCEL_REJECT_REASON = 532;
     static final int MATURITY_DATE = 541;
+    static final int NO_SIDES = 552;
     static final int PASSWORD = 554;
+    static final int PREVIOUSLY_REPORTED = 570;
+    static final int TRADE_REPORT_ID = 571;
     static final int ORD_STATUS_REQ_ID = 790;
 
     // MsgType
@@ -27,6 +31,7 @@ final class Fix {
     static final char BUSINESS_REJECT = 'j';
     static final char MASS_CANCEL = 'q';
     static final char MASS_CANCEL_REPORT = 'r';
+    static final String TRADE_CAPTURE_REPORT = "AE";
 
     // OrdStatus, and ExecType as in FIX 4.4
     static final char NEW = '0';

@@ -55,7 +55,7 @@ record LogonRequest(
             if (number != 1) {
                 return "a Logon with ResetSeqNumFlag must have MsgSeqNum 1, not " + number;
             }
-            return allowsReset || isRestored || state.rows.isEmpty()
+            return allowsReset || isRestored || !state.hasTraded()
                     ? null
                     : "ResetSeqNumFlag after the day's first order could lose reports, and needs allow_sequence_reset";
         } else if (isRestored) {

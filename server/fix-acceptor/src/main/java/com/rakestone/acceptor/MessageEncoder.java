@@ -48,6 +48,7 @@ final class MessageEncoder {
             case Fix.EXECUTION_REPORT -> reports.putExecutionReport(message, note, notes);
             case Fix.CANCEL_REJECT -> reports.putCancelReject(message, note);
             case Fix.MASS_CANCEL_REPORT -> reports.putMassCancelReport(message, note);
+            case Note.COPY -> reports.putTradeCaptureReport(note);
             default -> putSessionFields();
         }
         writer.finishMessage(output);
@@ -64,7 +65,11 @@ final class MessageEncoder {
 
     private void startMessage(char type, long number, ByteBuffer output) {
         writer.startMessage(output);
-        writer.putCode(FIX42Tags.MsgType, type);
+        if (type == Note.COPY) {
+            writer.putText(FIX42Tags.MsgType, Fix.TRADE_CAPTURE_REPORT);
+        } else {
+            writer.putCode(FIX42Tags.MsgType, type);
+        }
         writer.putCount(FIX42Tags.MsgSeqNum, number);
         writer.putFields(compIdFields);
         writer.putTimestamp(FIX42Tags.SendingTime, sendingTime);

@@ -7,10 +7,15 @@ import com.rakestone.protocol.VenueDetails;
  * it has its quantity, price, time and two IDs in fields of their own, and this text, in which a zero is empty:
  *
  * <pre>kind|nextInboundNumber|flags|side|orderType|timeInForce|account|symbol|scaleCode|stopPrice|orderId|termsHash|reasonCode|text</pre>
+ *
+ * The four fields of a {@link #COPY} precede its text, which is the trading day.
  */
 final class Note {
     static final int MAX_ID_LENGTH = 64;
     static final char SEPARATOR = '|';
+
+    /** The kind of another strategy's execution, for a drop copy. Its orderType is its ExecType, and its IDs are the venue's. */
+    static final char COPY = 'X';
 
     /** The native request, whose ID is one less than the note's, follows the note. */
     static final int SUBMITTED = 1;
@@ -53,6 +58,12 @@ final class Note {
 
     /** Unix time. */
     long timeNs;
+
+    // Of a COPY.
+    int sourceStrategyId;
+    long sourceSequence;
+    long executionId;
+    long executionTimeNs;
 
     /** ClOrdID. In a Reject, RefMsgType. */
     final StringBuilder clientId = new StringBuilder();
@@ -125,6 +136,12 @@ final class Note {
         putNumber(orderId);
         putNumber(termsHash);
         putNumber(reasonCode);
+        if (kind == COPY) {
+            putNumber(sourceStrategyId);
+            putNumber(sourceSequence);
+            putNumber(executionId);
+            putNumber(executionTimeNs);
+        }
         target.setValues(clientId, originalId, timeNs, fields.append(text)).replaceUnprintableCharacters();
     }
 
@@ -148,6 +165,12 @@ final class Note {
         orderId = readNumber();
         termsHash = readNumber();
         reasonCode = (int) readNumber();
+        if (kind == COPY) {
+            sourceStrategyId = (int) readNumber();
+            sourceSequence = readNumber();
+            executionId = readNumber();
+            executionTimeNs = readNumber();
+        }
         readText(text, fields.length());
         return this;
     }

@@ -104,7 +104,7 @@ final class PendingLogons implements AutoCloseable {
         }
         message.parseBody(input.array(), framing.getBodyOffset(), framing.getBodyOffset() + bodyLength);
         ClientSession session = findSession(beginString);
-        Credential credential = authenticate(session.getOptions().strategyId());
+        Credential credential = authenticate(session.getOptions());
         String refusal = session.findRefusal();
         if (refusal != null) {
             throw new IOException(refusal);
@@ -132,22 +132,24 @@ final class PendingLogons implements AutoCloseable {
         return session;
     }
 
-    /** The password is the text of the strategy's key file, so rotation and revocation apply to it. */
-    private Credential authenticate(int strategyId) throws IOException {
+    /** The password is the text of the strategy's key file, so rotation and revocation apply to it. A drop copy has the
+     * read-only key, and the result is the trading key, with which the gateway stores its notes. */
+    private Credential authenticate(SessionOptions options) throws IOException {
+        int strategyId = options.strategyId();
+        Role role = options.settings().dropCopy() ? Role.OBSERVER : Role.STRATEGY;
         try {
             Credential credential =
                     Credential.parse(message.findText(Fix.PASSWORD).toString());
             int generation = credential.getPrincipal().keyGeneration();
-            Credential expected =
-                    context.secret().deriveCredential(new Principal(Role.STRATEGY, strategyId, generation));
+            Credential expected = context.secret().deriveCredential(new Principal(role, strategyId, generation));
             if (MessageDigest.isEqual(toBytes(credential), toBytes(expected))
                     && generation >= context.referenceData().get().getMinKeyGeneration(Role.STRATEGY, strategyId)) {
-                return expected;
+                return context.secret().deriveCredential(new Principal(Role.STRATEGY, strategyId, generation));
             }
         } catch (IllegalArgumentException malformed) {
             throw new IOException("Password (554) is not the text of a key file", malformed);
         }
-        throw new IOException("Password (554) is not a key in force of strategy " + strategyId);
+        throw new IOException("Password (554) is not the " + role + " key in force of strategy " + strategyId);
     }
 
     private static byte[] toBytes(Credential credential) {

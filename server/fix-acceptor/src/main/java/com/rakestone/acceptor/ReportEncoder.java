@@ -85,6 +85,37 @@ final class ReportEncoder {
         putTimeAndText(report);
     }
 
+    void putTradeCaptureReport(Note copy) {
+        Scale scale = Scale.ofCode(copy.scaleCode);
+        value.setLength(0);
+        writer.putText(
+                Fix.TRADE_REPORT_ID,
+                value.append(copy.text)
+                        .append('-')
+                        .append(copy.sourceStrategyId)
+                        .append('-')
+                        .append(copy.sourceSequence));
+        writer.putCount(Fix.TRADE_REPORT_TRANS_TYPE, copy.orderType == Fix.TRADE ? 0 : 1);
+        writer.putCode(FIX42Tags.ExecType, copy.orderType);
+        writer.putCount(FIX42Tags.ExecID, copy.executionId & Long.MAX_VALUE);
+        putOptionalText(Fix.SECONDARY_EXEC_ID, copy.originalId);
+        writer.putCode(Fix.PREVIOUSLY_REPORTED, 'N');
+        putSymbol(copy);
+        writer.putDecimal(FIX42Tags.LastShares, copy.quantity, scale.quantityDecimals());
+        writer.putDecimal(FIX42Tags.LastPx, copy.price, scale.priceDecimals());
+        writer.putText(FIX42Tags.TradeDate, copy.text);
+        transactTime.setTime(copy.executionTimeNs);
+        writer.putTimestamp(FIX42Tags.TransactTime, transactTime);
+        writer.putCount(Fix.NO_SIDES, 1);
+        writer.putCode(FIX42Tags.Side, copy.side);
+        value.setLength(0);
+        writer.putText(
+                FIX42Tags.OrderID,
+                value.append(copy.sourceStrategyId).append('-').append(copy.orderId));
+        putOptionalText(FIX42Tags.SecondaryOrderID, copy.clientId);
+        putOptionalText(FIX42Tags.Account, copy.account);
+    }
+
     void putOptionalText(int tag, CharSequence text) {
         if (text.length() > 0) {
             writer.putText(tag, text);
@@ -138,7 +169,7 @@ final class ReportEncoder {
 
     private void putTerms(Message report, Note order, Scale scale) {
         putOptionalText(FIX42Tags.Account, order.account);
-        writer.putText(FIX42Tags.Symbol, order.symbol.length() > 0 ? order.symbol : "[N/A]");
+        putSymbol(order);
         writer.putCode(FIX42Tags.Side, order.side);
         if (report.quantity != 0) {
             writer.putDecimal(FIX42Tags.OrderQty, report.quantity, scale.quantityDecimals());
@@ -155,6 +186,10 @@ final class ReportEncoder {
         if (order.timeInForce != 0) {
             writer.putCode(FIX42Tags.TimeInForce, order.timeInForce);
         }
+    }
+
+    private void putSymbol(Note order) {
+        writer.putText(FIX42Tags.Symbol, order.symbol.length() > 0 ? order.symbol : "[N/A]");
     }
 
     /** Text starts with the name of the reason. */

@@ -133,6 +133,10 @@ final class SessionRules {
         return submitter.submitNote(note, expectedNumber);
     }
 
+    void submitNote(Note copy) {
+        submitter.submitNote(copy, expectedNumber);
+    }
+
     /** The connection takes no further message, and ends with a Logout. */
     void logOut(String text) {
         if (logoutText == null) {
@@ -174,7 +178,7 @@ final class SessionRules {
 
     private void onExpectedMessage(long number, long nowNs) throws MessageRejection {
         char type = message.getType();
-        if (isRequest(type)) {
+        if (isRequest(type) && !options.settings().dropCopy()) {
             message.checkTags();
             submitter.submitRequest(expectedNumber, computeCreationTime(nowNs));
             return;

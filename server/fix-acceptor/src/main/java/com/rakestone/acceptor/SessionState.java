@@ -12,6 +12,7 @@ import com.rakestone.protocol.VenueDetails;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Reason;
 import java.util.stream.LongStream;
+import org.agrona.collections.Long2LongHashMap;
 
 /**
  * One trading day of a FIX session: both sequence numbers and every outbound message. It is a function of the strategy's
@@ -29,6 +30,8 @@ final class SessionState {
     private final Note note = new Note();
     private final Note firstUse = new Note();
     private final Message message = new Message();
+
+    private final Long2LongHashMap copiedSequences = new Long2LongHashMap(0);
 
     private long nextInboundNumber = 1;
     private long lastNoteId;
@@ -54,7 +57,7 @@ final class SessionState {
     void applyEvent(Event event) {
         VenueDetails texts = event.venueDetails;
         if (event.type != EventType.NOTE) {
-            messages.setTime(lastNoteId == 0 ? 0 : event.journalTimeNs + wallClockOffsetNs);
+            messages.setTime(lastNoteId == 0 ? 0 : toWallClockTime(event.journalTimeNs));
             reports.applyEvent(event);
         } else if (texts != null && event.clientOrderId > lastNoteId) {
             note.decode(event.quantity, event.price, texts);
@@ -70,6 +73,20 @@ final class SessionState {
     void endDay() {
         note.reset(Fix.LOGOUT).text.append("the trading day has ended; both sequence numbers restart at 1");
         appendLogout(notes.storeNote(note));
+    }
+
+    /** Returns whether a reset of the numbers could lose a report. */
+    boolean hasTraded() {
+        return !rows.isEmpty() || !copiedSequences.isEmpty();
+    }
+
+    /** Returns the sequence of that strategy's last execution in the drop copy, or 0. */
+    long getCopiedSequence(int strategyId) {
+        return copiedSequences.get(strategyId);
+    }
+
+    long toWallClockTime(long journalTimeNs) {
+        return journalTimeNs + wallClockOffsetNs;
     }
 
     long getNextInboundNumber() {
@@ -98,11 +115,19 @@ final class SessionState {
         switch (note.kind) {
             case Fix.NEW_ORDER, Fix.CANCEL, Fix.REPLACE, Fix.MASS_CANCEL -> applyRequest(address);
             case Fix.STATUS_REQUEST -> applyStatusRequest(address);
+            case Note.COPY -> applyCopy(address);
             case Fix.LOGON -> applyLogon(address);
             case Fix.LOGOUT -> appendLogout(address);
             case Fix.HEARTBEAT, Fix.TEST_REQUEST, Fix.RESEND_REQUEST, Fix.REJECT, Fix.BUSINESS_REJECT ->
                 messages.appendMessage(message.reset(note.kind, address));
             default -> {}
+        }
+    }
+
+    private void applyCopy(int address) {
+        if (note.sourceSequence > getCopiedSequence(note.sourceStrategyId)) {
+            copiedSequences.put(note.sourceStrategyId, note.sourceSequence);
+            messages.appendMessage(message.reset(Note.COPY, address));
         }
     }
 

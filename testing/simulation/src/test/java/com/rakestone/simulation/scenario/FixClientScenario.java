@@ -16,12 +16,15 @@ abstract class FixClientScenario extends ClusterScenario {
     static final String CROSSING = "55=AAA|54=1|38=10|40=2|44=100.5";
 
     final List<String> fixSettings = new ArrayList<>(List.of("default_venue=ALPHA"));
+    String fixAccount = "ACCOUNT3";
     FixPeer peer;
 
     void configureFixClient() {
         List<StrategyConfiguration> strategies = new ArrayList<>(ClusterBuilder.createStrategies(FIX_STRATEGY_ID));
         strategies.set(
-                2, strategies.get(2).withFix(FixClientSettings.create("OMS").withOverrides(fixSettings)));
+                2,
+                new StrategyConfiguration(FIX_STRATEGY_ID, List.of(fixAccount))
+                        .withFix(FixClientSettings.create("OMS").withOverrides(fixSettings)));
         options.builder.strategies(strategies);
         options.bufferScale = 16;
     }

@@ -96,7 +96,8 @@ final class FixPeer {
     }
 
     String getPassword() {
-        return cluster.deriveCredential(new Principal(Role.STRATEGY, strategy.id(), strategy.keyGeneration()))
+        return cluster.deriveCredential(new Principal(
+                        settings.dropCopy() ? Role.OBSERVER : Role.STRATEGY, strategy.id(), strategy.keyGeneration()))
                 .format();
     }
 
