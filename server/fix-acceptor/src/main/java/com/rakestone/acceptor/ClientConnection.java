@@ -37,6 +37,7 @@ final class ClientConnection implements AutoCloseable {
     private final MessageEncoder encoder;
     private final RequestSubmitter submitter;
     private final MessageReader reader;
+    private final TransitDelay transit;
     private final SessionRules rules;
     private final @Nullable DropCopySources dropCopy;
     private @Nullable MessageSender sender;
@@ -71,12 +72,8 @@ final class ClientConnection implements AutoCloseable {
         receiveTimeNs = context.transport().clock().nanoTime();
         sendTimeNs = receiveTimeNs;
         reader = new MessageReader(resources.message(), options.settings().beginString());
-        rules = new SessionRules(
-                resources.message(),
-                submitter,
-                options,
-                context.wallClock(),
-                new TransitDelay(logon.sendingTimeNs(), receiveTimeNs));
+        transit = new TransitDelay(logon.sendingTimeNs(), receiveTimeNs);
+        rules = new SessionRules(resources.message(), submitter, options, context.wallClock(), transit);
         dropCopy = options.settings().dropCopy() ? new DropCopySources(options, context, link, rules) : null;
     }
 
@@ -184,7 +181,10 @@ final class ClientConnection implements AutoCloseable {
                     messageCount++;
                     rules.onMessage(nowNs);
                     rules.pollResendRequest(activeSender);
-                } else if (hasRead || readSocket() <= 0) {
+                } else if (hasRead) {
+                    break;
+                } else if (readSocket() <= 0) {
+                    transit.onDrained();
                     break;
                 } else {
                     hasRead = true;

@@ -13,6 +13,7 @@ final class TransitDelay {
     private long windowStartNs;
     private long currentOffsetNs;
     private long previousOffsetNs;
+    private boolean wasDrained;
 
     /** Starts with a connection's first message. */
     TransitDelay(long sendingTimeNs, long nowNs) {
@@ -21,10 +22,16 @@ final class TransitDelay {
         previousOffsetNs = currentOffsetNs;
     }
 
-    /** A stall of this process ends only one window, so the messages that waited count as late. */
+    /** No message is waiting. */
+    void onDrained() {
+        wasDrained = true;
+    }
+
+    /** A stall or a backlog ends only one window, so the messages that waited count as late. */
     void recordMessage(long sendingTimeNs, long nowNs) {
         long offsetNs = nowNs - sendingTimeNs;
-        if (nowNs - windowStartNs > WINDOW_NS) {
+        if (wasDrained && nowNs - windowStartNs > WINDOW_NS) {
+            wasDrained = false;
             windowStartNs = nowNs;
             previousOffsetNs = currentOffsetNs;
             currentOffsetNs = offsetNs;
