@@ -35,3 +35,18 @@ Heartbeat, is first committed as a `NOTE` event. A deposed or frozen replica can
 - **The drop copy is a session whose notes are other strategies' executions.** Their streams have no common order, so the connection's replica chooses one and commits
   it. It sends TradeCaptureReports: an ExecutionReport needs CumQty, and so every working order of every strategy a second time in the gateway's memory.
 - **An exception restarts only its session.** The fold is deterministic, so a bug in it would otherwise stop all replicas at one event.
+
+## Faults, with QuickFIX C++
+
+`tools/quickfix-client-check`, one run: 450 orders/s, `ReconnectInterval=1`, and every process on three CPUs of a busy host, without the warm-up. All 58,412 orders
+had their reports once, in order.
+
+| Fault | Longest wait for a report | Of which until the client's next Logon |
+|---|---|---|
+| Handover, six times | 23 to 194 ms | No disconnect |
+| SIGKILL, SIGSTOP of the primary, with the connection at a standby | 53, 254 ms | No disconnect |
+| SIGKILL, SIGSTOP of the connection's replica, as the primary | 1,524, 1,508 ms | 1,422, 1,398 ms |
+| The same, as a standby | 764, 1,262 ms | 652, 1,234 ms |
+
+The other replicas' ports stay open, so the time until the Logon is the client's reconnect timer, after the watchdog's 150 ms for a freeze. A port that is open only on
+the primary was not built for comparison: it would turn the first two rows into disconnects too.
