@@ -161,13 +161,14 @@ final class CancelRejects {
             return;
         }
         lostRequests.rejectReplaces(booking.getSessionId(), cancel);
-        boolean lacksFills = message.orderStatus == VenueOrderStatus.FILLED;
+        // A dispute can be about fills that no report has stated, and a reject has no CumQty to end it.
+        boolean mayLackFills = message.orderStatus == VenueOrderStatus.FILLED || orders.isDisputed(order);
         boolean isEndExpected = booking.isEndingOrders() || orders.getCancelReason(order) == Reason.VENUE_UNSOLICITED;
         if (!orders.isSet(order, OrderTable.IS_OPEN)) {
             // Without its replaces, the order is filled.
             applyRefusal(order, cancel);
-        } else if (booking.isResynchronizing() || (isEndExpected && !lacksFills && !orders.isDisputed(order))) {
-            if (lacksFills) {
+        } else if (booking.isResynchronizing() || (isEndExpected && !mayLackFills)) {
+            if (mayLackFills) {
                 booking.keepUnsettledOrder(order);
             }
             booking.endAbsentOrder(order, cancel, false);

@@ -21,8 +21,8 @@ final class ExecutedOrders {
     /** The sum of the order's fills, which no bust lowers. */
     long filledQuantity;
 
-    /** The limit price of an order that awaits its final event; otherwise 0. */
-    long price;
+    /** See {@link DetachedOutcomeTable#PRICE}; 0 unless the order is deleted and awaits its final event. */
+    long highestPrice;
 
     private final FixServices fix;
     private final State state;
@@ -86,14 +86,13 @@ final class ExecutedOrders {
             filledQuantity = orders.getFilledQuantity(order);
         }
         outcomeRow = findOutcome(message);
-        price = order == NO_ROW ? 0 : orders.get(order, OrderTable.PRICE);
+        highestPrice = state.detachedOutcomes.get(outcomeRow, DetachedOutcomeTable.PRICE);
         if (outcomeRow != NO_ROW) {
             DetachedOutcomeTable outcomes = state.detachedOutcomes;
             orderKey = outcomes.get(outcomeRow, DetachedOutcomeTable.ORDER_KEY);
             orderId = outcomes.getOrderId(outcomeRow);
             currentId = outcomes.get(outcomeRow, DetachedOutcomeTable.CURRENT_ID);
             filledQuantity = outcomes.get(outcomeRow, DetachedOutcomeTable.FILLED_QUANTITY);
-            price = outcomes.get(outcomeRow, DetachedOutcomeTable.PRICE);
         }
     }
 

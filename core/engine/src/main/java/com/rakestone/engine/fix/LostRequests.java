@@ -179,6 +179,11 @@ final class LostRequests {
                 && !hasSucceeded
                 && !orders.isSet(order, OrderTable.IS_ENDED_UNSENT)) {
             EventPublisher events = services.events();
+            if (kind == RequestTable.REPLACE) {
+                // The venue may have applied it, so a statement can have fills up to its quantity.
+                events.indexNextEvent(
+                        orders.getInt(order, OrderTable.STRATEGY_ID), state.group.getTradingDay(), orders.get(order, OrderTable.ORDER_ID));
+            }
             events.publishEvent(
                     orders.getInt(order, OrderTable.STRATEGY_ID),
                     events.prepareEvent(

@@ -2,6 +2,9 @@ package com.rakestone.engine.fix;
 
 import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
+import com.rakestone.engine.venue.CarriedExposure;
+import com.rakestone.engine.state.ReplaceChainTable;
+import com.rakestone.engine.state.RequestTable;
 import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.state.DetachedOrderTable;
 import com.rakestone.engine.state.OrderTable;
@@ -15,14 +18,15 @@ import com.rakestone.protocol.InboundMessage;
 import com.rakestone.protocol.OrderKeys;
 import com.rakestone.protocol.Scale;
 import com.rakestone.protocol.sbe.InboundType;
-import com.rakestone.protocol.sbe.VenueOrderStatus;
+import com.rakestone.protocol.sbe.Side;
 
 /**
- * Books the fills of open orders whose reports the venue has discarded. A resync or a detach cancels each order, and the answer shows
- * its filled quantity. The execution IDs and the single prices are lost, so the difference is one fill without an ID.
+ * Books the fills of open orders whose reports the venue has discarded. A resync or a detach cancels each order, and only a
+ * stated CumQty shows its fills. The execution IDs and the single prices are lost, so the difference is one fill without an
+ * ID. See journal/bugs/inferred-fills-after-reset.md.
  */
 final class MissedFills {
-    private final InboundMessage fill = new InboundMessage();
+    private final InboundMessage missedReport = new InboundMessage();
     private final FixServices fix;
     private final EngineServices services;
     private final State state;
@@ -36,7 +40,7 @@ final class MissedFills {
         state = fix.state;
         orders = state.orders;
         executedOrders = new ExecutedOrders(fix);
-        reports = new SequencedReports(fix, fill, reportEntries, restore);
+        reports = new SequencedReports(fix, missedReport, reportEntries, restore);
     }
 
     /** Precedes the booking of {@code report}. A held execution of its order may be part of the difference, so none is booked then. */
@@ -58,52 +62,82 @@ final class MissedFills {
         long countedAdjustment = executedOrders.getCountedAdjustment(report, order);
         long bookedQuantity =
                 executedOrders.filledQuantity + Math.max(countedAdjustment, executedOrders.getFillAdjustment(report));
-        long quantity = getEarlierFilledQuantity(order, report) - bookedQuantity;
-        long limitPrice = order == NO_ROW && report.orderPrice > 0 ? report.orderPrice : executedOrders.price;
-        int symbolId = OrderKeys.getSymbolId(executedOrders.orderKey);
-        boolean isSigned = state.symbols.allowsNegativePrices(symbolId);
-        boolean hasAveragePrice =
-                report.averagePrice > 0 && (executedOrders.filledQuantity == 0 || (limitPrice <= 0 && !isSigned));
-        if (quantity <= 0 || (!hasAveragePrice && limitPrice <= 0 && !isSigned)) {
-            return;
+        long quantity = getEarlierFilledQuantity(report) - bookedQuantity;
+        // The confirmation of a replace can lower the price that the order reserves.
+        long worstCasePrice = computeWorstCasePrice(order, report);
+        if (order != NO_ROW && statesPendingReplace(order, report)) {
+            prepareReport(InboundType.REPLACED, report);
+            applyReport(sessionId);
         }
-        fill.reset(InboundType.FILLED, report.sequenceNumber, false);
-        fill.tradingDay = report.tradingDay;
-        fill.strategyId = report.strategyId;
-        fill.clientOrderId = report.clientOrderId;
-        fill.scaleCode = state.symbols.getScaleCode(symbolId);
-        fill.quantity = quantity;
-        fill.venueOrderId = report.venueOrderId;
-        if (hasAveragePrice) {
-            fill.price = report.averagePrice;
-            fill.text = "discarded fills, at the average price";
-        } else if (isSigned) {
-            fill.price = computeWorstCasePrice(order, symbolId, limitPrice);
-            fill.text = "discarded fills, at the worst-case price";
-        } else {
-            fill.price = limitPrice;
-            fill.text = "discarded fills, at the limit price";
+        if (quantity > 0) {
+            bookFill(sessionId, report, quantity, worstCasePrice);
         }
+    }
+
+    /** AvgPx values the fill only if both cover the same executions, and none of them can have a negative price. */
+    private void bookFill(int sessionId, InboundMessage report, long quantity, long worstCasePrice) {
+        boolean hasAveragePrice = report.averagePrice > 0
+                && executedOrders.filledQuantity == 0
+                && quantity == report.cumulativeQuantity
+                && !state.symbols.allowsNegativePrices(OrderKeys.getSymbolId(executedOrders.orderKey));
+        prepareReport(InboundType.FILLED, report);
+        missedReport.quantity = quantity;
+        missedReport.price = hasAveragePrice ? report.averagePrice : worstCasePrice;
+        missedReport.text = "discarded fills, at the " + (hasAveragePrice ? "average" : "worst-case") + " price";
         services.alarms()
                 .raiseReconciliationNeeded(
                         sessionId,
-                        "quantity " + Scale.ofCode(fill.scaleCode).formatQuantity(quantity) + " of order "
+                        "quantity " + Scale.ofCode(missedReport.scaleCode).formatQuantity(quantity) + " of order "
                                 + report.clientOrderId + " of strategy " + report.strategyId + " is booked for "
-                                + fill.text);
+                                + missedReport.text);
+        applyReport(sessionId);
+    }
+
+    private void prepareReport(InboundType type, InboundMessage report) {
+        missedReport.reset(type, report.sequenceNumber, false);
+        missedReport.tradingDay = report.tradingDay;
+        missedReport.strategyId = report.strategyId;
+        missedReport.clientOrderId = report.clientOrderId;
+        missedReport.scaleCode = state.symbols.getScaleCode(OrderKeys.getSymbolId(executedOrders.orderKey));
+        missedReport.venueOrderId = report.venueOrderId;
+    }
+
+    private void applyReport(int sessionId) {
         reports.applyReport(sessionId);
         services.events().discardVenueDetails();
     }
 
+    /** Returns whether {@code report} has the ID and the changed terms of an unanswered replace. A reject may echo those. */
+    private boolean statesPendingReplace(int order, InboundMessage report) {
+        int replace = fix.sentRequests.findReplace(order, report.clientOrderId);
+        if (replace == NO_ROW || (report.type != InboundType.CANCELED && report.type != InboundType.FILLED)) {
+            return false;
+        }
+        int alias = state.requests.getInt(fix.sentRequests.getRequest(replace), RequestTable.ARGUMENT);
+        long quantity = state.replaceChains.get(alias, ReplaceChainTable.QUANTITY);
+        long price = state.replaceChains.get(alias, ReplaceChainTable.PRICE);
+        return report.orderQuantity == quantity
+                && report.cumulativeQuantity <= quantity
+                && (quantity != orders.get(order, OrderTable.QUANTITY)
+                        || (report.orderPrice == price && price != orders.get(order, OrderTable.PRICE)));
+    }
+
     /**
-     * In a symbol with negative prices, {@code limitPrice} does not bound a fill's magnitude, and no entry carries a negative AvgPx.
-     * Returns the magnitude that the order reserves, with the sign of the band's end that is further from 0.
+     * Returns the price with the highest notional that the order has reserved. In a symbol with negative prices, it has the
+     * sign of the band's end that is further from 0.
      */
-    private long computeWorstCasePrice(int order, int symbolId, long limitPrice) {
+    private long computeWorstCasePrice(int order, InboundMessage report) {
         SymbolTable symbols = state.symbols;
+        int symbolId = OrderKeys.getSymbolId(executedOrders.orderKey);
+        long magnitude = order == NO_ROW
+                ? Math.max(Math.abs(executedOrders.highestPrice), report.orderPrice)
+                : new CarriedExposure(services).computeHighestPrice(order);
+        boolean isSigned = symbols.allowsNegativePrices(symbolId);
         long bandTop = symbols.getBandTop(symbolId);
-        long magnitude =
-                Math.max(bandTop, order == NO_ROW ? Math.abs(limitPrice) : orders.getHighestBandTop(order, symbols));
-        return symbols.get(symbolId, SymbolTable.MAX_PRICE) == bandTop ? magnitude : -magnitude;
+        if (isSigned || magnitude == 0 || OrderKeys.getSide(executedOrders.orderKey) != Side.BUY) {
+            magnitude = Math.max(magnitude, bandTop);
+        }
+        return isSigned && symbols.get(symbolId, SymbolTable.MAX_PRICE) != bandTop ? -magnitude : magnitude;
     }
 
     private boolean isBeingCanceled(int sessionId, int order, InboundMessage report) {
@@ -119,15 +153,10 @@ final class MissedFills {
     }
 
     /** Returns what had been filled before {@code report}, or at most 0 if it does not show that. */
-    private long getEarlierFilledQuantity(int order, InboundMessage report) {
+    private static long getEarlierFilledQuantity(InboundMessage report) {
         if (report.isExecution()) {
             return report.type == InboundType.FILLED ? report.cumulativeQuantity - Math.max(0, report.quantity) : 0;
         }
-        boolean isFilled = report.orderStatus == VenueOrderStatus.FILLED
-                && order != NO_ROW
-                && orders.getPendingReplaceCount(order) == 0;
-        return report.cumulativeQuantity == InboundMessage.ABSENT && isFilled
-                ? orders.get(order, OrderTable.QUANTITY)
-                : report.cumulativeQuantity;
+        return report.cumulativeQuantity;
     }
 }

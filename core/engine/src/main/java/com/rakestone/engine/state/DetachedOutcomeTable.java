@@ -27,7 +27,12 @@ public final class DetachedOutcomeTable extends KeyedTable {
     // The latest version that the venue has confirmed.
     public static final Column CURRENT_ID = LAYOUT.addLong("current_id");
     public static final Column QUANTITY = LAYOUT.addLong("quantity");
+
+    /** The highest magnitude of a price that the order has reserved. A row from version 4 has the order's limit. */
     public static final Column PRICE = LAYOUT.addLong("price");
+
+    /** The CumQty of a final report that the fills did not explain; the largest long for a disputed order without one. */
+    public static final Column STATED_QUANTITY = LAYOUT.addLong("stated_quantity");
 
     /** The request number of the latest replace that the venue has confirmed since the detach; 0 for none. */
     public static final Column REPLACE_NUMBER = LAYOUT.addLong("replace_number");

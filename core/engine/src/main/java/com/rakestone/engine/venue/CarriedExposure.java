@@ -3,6 +3,8 @@ package com.rakestone.engine.venue;
 import static com.rakestone.engine.state.CarriedExposureTable.NOTIONAL;
 import static com.rakestone.engine.state.CarriedExposureTable.QUANTITY;
 
+import org.agrona.collections.MutableLong;
+import com.rakestone.engine.state.ReplaceChainTable;
 import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.risk.Amounts;
 import com.rakestone.engine.state.AccountTable;
@@ -54,7 +56,12 @@ public final class CarriedExposure {
         int sessionId = orders.getInt(order, OrderTable.SESSION_ID);
         int row = findOrAddUnsettledRow(sessionId, getKey(order));
         addOrderQuantity(row, order, orders.get(order, OrderTable.RESERVED_QUANTITY));
-        reportUnknownFills(sessionId, orders.getCurrentId(order), orders.getInt(order, OrderTable.STRATEGY_ID));
+        int strategyId = orders.getInt(order, OrderTable.STRATEGY_ID);
+        reportUnknownFills(sessionId, orders.getCurrentId(order), strategyId);
+        if (orders.getCurrentId(order) != orders.get(order, OrderTable.ORDER_ID)) {
+            // The final event has the ID of the last replace, whose quantity an import needs.
+            services.events().indexNextEvent(strategyId, state.group.getTradingDay(), orders.get(order, OrderTable.ORDER_ID));
+        }
     }
 
     /** Makes the session's reservation in this position and side outlast its reset, because an order's fills are unknown. */
@@ -102,6 +109,19 @@ public final class CarriedExposure {
         rows.add(targetRow, QUANTITY, rows.get(row, QUANTITY));
         rows.add(targetRow, NOTIONAL, rows.get(row, NOTIONAL));
         rows.deleteRow(row);
+    }
+
+    /** Returns the highest magnitude of a fill's price that the reservation of an open order covers. */
+    public long computeHighestPrice(int order) {
+        OrderTable orders = state.orders;
+        MutableLong price = new MutableLong(Math.max(
+                Math.abs(orders.get(order, OrderTable.PRICE)),
+                state.isValuedAtBandTop(order) ? orders.getHighestBandTop(order, state.symbols) : 0));
+        if (orders.getPendingReplaceCount(order) > 0) {
+            state.replaceChainIndex.pending.forEachAlias(
+                    order, alias -> price.set(Math.max(price.get(), state.replaceChains.get(alias, ReplaceChainTable.PRICE))));
+        }
+        return price.get();
     }
 
     public long getKey(int order) {

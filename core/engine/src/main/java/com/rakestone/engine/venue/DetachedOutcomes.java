@@ -57,11 +57,14 @@ public final class DetachedOutcomes {
                         orders.getInt(order, OrderTable.ACCOUNT_ID), state.getSymbolId(order), orders.getSide(order)));
         rows.set(row, CURRENT_ID, orders.getCurrentId(order));
         rows.set(row, DetachedOutcomeTable.QUANTITY, orders.get(order, OrderTable.QUANTITY));
-        rows.set(row, DetachedOutcomeTable.PRICE, orders.get(order, OrderTable.PRICE));
+        rows.set(row, DetachedOutcomeTable.PRICE, new CarriedExposure(services).computeHighestPrice(order));
         rows.set(row, FILLED_QUANTITY, orders.getFilledQuantity(order));
         SessionLayer layer = state.layers.getOrderLayer(order);
         rows.set(row, FILL_ADJUSTMENT, layer.getFillAdjustment(strategyId, orderId));
         rows.set(row, COUNTED_ADJUSTMENT, layer.getCountedAdjustment(strategyId, orderId));
+        if (orders.isDisputed(order) && layer.cancelsDetachedOrders()) {
+            rows.set(row, DetachedOutcomeTable.STATED_QUANTITY, Long.MAX_VALUE);
+        }
     }
 
     int findOrder(VenueReport report) {
@@ -163,7 +166,7 @@ public final class DetachedOutcomes {
         rows.set(row, DetachedOutcomeTable.REPLACE_NUMBER, requestNumber);
         rows.set(row, CURRENT_ID, replaceId);
         rows.set(row, DetachedOutcomeTable.QUANTITY, quantity);
-        rows.set(row, DetachedOutcomeTable.PRICE, price);
+        rows.set(row, DetachedOutcomeTable.PRICE, Math.max(Math.abs(price), rows.get(row, DetachedOutcomeTable.PRICE)));
         int strategyId = rows.getInt(row, DetachedOutcomeTable.OWNER);
         if (hasReplaceEvents(row)) {
             Event event = services.events().prepareEvent(EventType.REPLACED, replaceId, Reason.NONE);
@@ -194,12 +197,13 @@ public final class DetachedOutcomes {
     /** Returns false for {@code NO_ROW}. */
     public boolean mayLackFills(int row) {
         int sessionId = rows.getInt(row, SESSION_ID);
-        return state.layers.getSessionLayer(sessionId).hasDiscardedReports(sessionId);
+        return state.layers.getSessionLayer(sessionId).hasDiscardedReports(sessionId)
+                || rows.get(row, DetachedOutcomeTable.STATED_QUANTITY) > Math.max(0, rows.getBookedQuantity(row));
     }
 
     /** Applies a report that the order has ended. Unless its fills are then known, the order waits for {@link #endOrders}. */
     public void applyEnd(int row, InboundMessage message) {
-        if (row != NO_ROW && hasAllFills(row, message)) {
+        if (row != NO_ROW && checkFills(row, message)) {
             endOrder(row);
         }
     }
@@ -207,14 +211,20 @@ public final class DetachedOutcomes {
     /** Applies a report that one of the order's IDs is filled. A pending replace may still have reopened it. */
     public void applyFilledVersion(int row, InboundMessage message) {
         if (row != NO_ROW && message.cumulativeQuantity != InboundMessage.ABSENT) {
-            rows.setFlag(row, DetachedOutcomeTable.HAS_STATED_FILLS, hasAllFills(row, message));
+            rows.setFlag(row, DetachedOutcomeTable.HAS_STATED_FILLS, checkFills(row, message));
         }
     }
 
-    private boolean hasAllFills(int row, InboundMessage message) {
-        return message.cumulativeQuantity == InboundMessage.ABSENT
-                ? !mayLackFills(row)
-                : message.cumulativeQuantity <= rows.getBookedQuantity(row);
+    /** Returns whether the order's fills are all booked, and records a CumQty that shows the opposite. */
+    private boolean checkFills(int row, InboundMessage message) {
+        if (message.cumulativeQuantity == InboundMessage.ABSENT) {
+            return !mayLackFills(row);
+        }
+        boolean hasAllFills = message.cumulativeQuantity <= rows.getBookedQuantity(row);
+        if (!hasAllFills) {
+            rows.set(row, DetachedOutcomeTable.STATED_QUANTITY, message.cumulativeQuantity);
+        }
+        return hasAllFills;
     }
 
     /** The venue must have no open order of the session. Returns whether the session has no row left. */
@@ -262,6 +272,10 @@ public final class DetachedOutcomes {
                             isCurrentDay ? currentDayReason : Reason.PREVIOUS_DAY);
             event.quantity = rows.getOpenQuantity(row);
             event.scaleCode = getScaleCode(row);
+            if (rows.get(row, CURRENT_ID) != rows.getOrderId(row) && mayLackFills(row)) {
+                // An import needs the quantity of that replace, which is not indexed if it preceded every fill.
+                services.events().indexNextEvent(strategyId, rows.getInt(row, DetachedOutcomeTable.TRADING_DAY), rows.getOrderId(row));
+            }
             services.events().publishEvent(strategyId, event);
         }
         rows.deleteRow(row);

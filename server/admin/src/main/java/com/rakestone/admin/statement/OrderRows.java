@@ -15,7 +15,7 @@ final class OrderRows {
 
     final int groupId;
     private final Map<RowKey, StatementRow> rowsByKey = new LinkedHashMap<>();
-    private final long unfilledQuantity;
+    private long unfilledQuantity;
     private boolean isWorking;
     private boolean hasRejectedRow;
     private @Nullable StatementRow possiblyRoundedRow;
@@ -28,6 +28,8 @@ final class OrderRows {
     /** Returns the earlier row with the same execution ID that {@code row} repeats or contradicts, if there is one. */
     Optional<StatementRow> addRow(StatementRow row, ImportOutcome outcome) {
         isWorking |= outcome.isWorking();
+        // Each row can name another replace of the order.
+        unfilledQuantity = Math.max(unfilledQuantity, outcome.unfilledQuantity());
         if (outcome.mayHaveRoundedId()) {
             possiblyRoundedRow = row;
         }

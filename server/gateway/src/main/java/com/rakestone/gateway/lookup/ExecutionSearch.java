@@ -198,6 +198,7 @@ public final class ExecutionSearch {
         Runnable readReplaces = () -> {
             readReplace(order, namedReplaceId);
             readReplace(order, order.getCurrentId());
+            order.unconfirmedIds.forEachLong(id -> readReplace(order, id));
         };
         Runnable readCurrentDay = message.tradingDay == lookup.currentDay()
                 ? readReplaces
@@ -210,7 +211,8 @@ public final class ExecutionSearch {
         Event ack = new Event();
         if (clientOrderId != 0
                 && clientOrderId != order.orderId
-                && orders.tryFindOutcome(message.tradingDay, order.strategyId, clientOrderId, ack)) {
+                && orders.tryFindOutcome(message.tradingDay, order.strategyId, clientOrderId, ack)
+ && ack.orderId == order.orderId) {
             order.raiseQuantity(ack.replaceQuantity);
         }
     }

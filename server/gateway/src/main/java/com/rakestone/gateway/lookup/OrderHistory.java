@@ -17,6 +17,10 @@ public final class OrderHistory {
     final int strategyId;
     final long orderId;
     private final LongHashSet clientOrderIds = new LongHashSet();
+
+    /** The IDs of replaces that the venue may have applied, although no indexed event has their quantities. */
+    final LongHashSet unconfirmedIds = new LongHashSet();
+
     private final Set<String> venueOrderIds = new HashSet<>();
     private final InboundMessage message;
     final long orderKey;
@@ -83,7 +87,7 @@ public final class OrderHistory {
                 .hasUnroundedId((short) (sums.hasUnroundedId ? 1 : 0))
                 .recoveredPrice(sums.recoveredPrice)
                 .fillIndex(sums.fillIndex)
-                .unfilledQuantity(maxQuantity - sums.netQuantity + sums.recoveredQuantity);
+                .unfilledQuantity(Math.max(0, maxQuantity - sums.netQuantity) + sums.recoveredQuantity);
     }
 
     boolean hasFillOfMessage() {
@@ -99,6 +103,8 @@ public final class OrderHistory {
         if (event.type == EventType.REPLACED && event.orderId == orderId) {
             currentId = event.clientOrderId;
             raiseQuantity(event.quantity);
+        } else if (event.type == EventType.REPLACE_REJECTED || event.type == EventType.CANCELED) {
+            unconfirmedIds.add(Math.abs(event.clientOrderId));
         } else if (event.getOrderKey() == orderKey || isNamedBy(event)) {
             if (currentId == 0 && event.type == EventType.FILLED && event.reason == Reason.NONE) {
                 currentId = event.clientOrderId;

@@ -2,6 +2,9 @@ package com.rakestone.gateway.lookup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Objects;
+import com.rakestone.protocol.sbe.ImportLookupEntryDecoder;
+import com.rakestone.protocol.sbe.ImportLookupEntryEncoder;
 import com.rakestone.engine.api.ExecutionLookup;
 import com.rakestone.eventstore.EventStore;
 import com.rakestone.eventstore.EventStoreContext;
@@ -178,6 +181,25 @@ class ExecutionSearchTest {
     }
 
     @Test
+    void importMayFillTheQuantityOfAReplaceWhoseAnswerWasLost() {
+        Event ack = new Event().reset(EventType.ACKED, 3);
+        ack.orderId = 1;
+        ack.replaceQuantity = 200;
+        appendEvent(STRATEGY_ID, ack);
+        appendEvent(STRATEGY_ID, new Event().reset(EventType.REPLACE_REJECTED, 3, Reason.UNANSWERED_REQUEST));
+
+        // Version 4 has indexed no such event.
+        assertThat(searchUnfilledQuantity()).isEqualTo((journalIndex > lastUnindexedEntry ? 200 : 100) - 30);
+    }
+
+    @Test
+    void importMayReplaceARecoveredQuantityAboveTheOrders() {
+        appendExecution(EventType.FILLED, 2, Reason.NONE, 0, 150);
+
+        assertThat(searchUnfilledQuantity()).isEqualTo(150);
+    }
+
+    @Test
     void searchWaitsForTheLastEvent() {
         lastSequences.merge(STRATEGY_ID, 1L, Long::sum);
 
@@ -245,6 +267,16 @@ class ExecutionSearchTest {
         return new ExecutionLookupEntryDecoder().wrap(body, 0, body.capacity(), 0);
     }
 
+    private long searchUnfilledQuantity() {
+        ExecutionSearch search = createSearch();
+        while (search.runStep()) {
+            stepCount++;
+        }
+        UnsafeBuffer body = new UnsafeBuffer(new byte[ImportLookupEntryEncoder.BLOCK_LENGTH]);
+        Objects.requireNonNull(search.getHistory()).encodeResult(new ImportLookupEntryEncoder().wrap(body, 0));
+        return new ImportLookupEntryDecoder().wrap(body, 0, body.capacity(), 0).unfilledQuantity();
+    }
+
     private void startNextDay() {
         store.retainDay();
         store.startDay(++currentDay);
@@ -282,7 +314,7 @@ class ExecutionSearchTest {
     private void appendEvent(int strategyId, Event event) {
         event.sequence = lastSequences.merge(strategyId, 1L, Long::sum);
         event.journalIndex = ++journalIndex;
-        if (journalIndex > lastUnindexedEntry && (event.executionId != 0 || event.type == EventType.REPLACED)) {
+        if (journalIndex > lastUnindexedEntry && event.type != EventType.ACKED && event.type != EventType.ACCEPTED) {
             int orderDay = event.getOrderDayCode() == EventRecord.computeOrderDayCode(DAY - 1) ? DAY - 1 : DAY;
             store.indexEvent(strategyId, event.sequence, orderDay, event.clientOrderId == 9 ? 9 : 1);
         }
