@@ -71,6 +71,7 @@ What a statement does not say is not inferred:
 - A row without a ClOrdID has no strategy and no date, and is rejected.
 
 A fill that was recovered from CumQty, without an ID, is busted and replaced by the statement's. If several had different prices, the lowest is released.
+[What it is valued at, and when it counts](bugs/inferred-fills-after-reset.md), was wrong at first.
 
 A statement of 40,820 booked rows took 7.1, 4.8 and 4.5 s, of which 0.7 s is the command's start. The whole cluster had three CPUs, at a load average of 131 on 32 cores. Each row costs two
 journal entries, and a chunk of 256 rows at least three commits in sequence. A day of 300 million fills would take hours, so give such an import only the rows that `reconcile` lists.

@@ -3,13 +3,17 @@ package com.rakestone.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.engine.api.Command;
+import com.rakestone.engine.api.EngineSummary;
+import com.rakestone.engine.api.ImportOutcome;
 import com.rakestone.engine.api.ResultData;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.FixOrderId;
 import com.rakestone.protocol.InboundMessage;
+import com.rakestone.protocol.reference.OpeningPosition;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.Reason;
+import com.rakestone.protocol.sbe.SequenceResetPolicy;
 import com.rakestone.protocol.sbe.Side;
 import com.rakestone.protocol.sbe.VenueOrderStatus;
 import java.util.List;
@@ -17,6 +21,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A FIX venue has filled order 1, and its reports are lost. */
@@ -112,6 +117,134 @@ class MissedFillTest {
 
         assertThat(describeEvents(fixture.output.events)).containsExactly("CANCELED 1 10 at 0");
         assertThat(venue.getWorkingNotional()).isEqualTo(200);
+    }
+
+    @Test
+    void statementBustsWhatItsRowsLeaveOfARecoveredFillBeforeItsCutoff() {
+        venue.openOrder(1, 10);
+        long earlierTimeNs = fixture.wallClockNs;
+        fixture.advanceTime(1);
+        resyncAfterReset();
+        endOrder(1, 9, false, message -> {});
+        importFill(6, 0);
+
+        assertThat(fixture.applyCommand(new Command.SettleExecutions(1, earlierTimeNs))
+                        .affectedCount())
+                .isOne();
+        assertThat(getPosition()).isEqualTo(9);
+
+        assertThat(venue.settleExecutions()).isZero();
+        assertThat(venue.settleExecutions()).isZero();
+        assertThat(getPosition()).isEqualTo(6);
+        assertThat(fixture.getExposure().filledNotional()).isEqualTo(6 * 20);
+
+        resendFill(72, 3, 9, 0);
+        assertThat(getPosition()).isEqualTo(9);
+    }
+
+    /** A fill of 4 precedes the cutoff, and the file includes it. The session may bust it afterwards. */
+    @ParameterizedTest
+    @CsvSource({
+        // isLoadedFirst, isBusted, isResent
+        "true, false, false",
+        "true, false, true",
+        "true, true, false",
+        "true, true, true",
+        "false, false, false",
+        "false, false, true",
+        "false, true, false",
+        "false, true, true"
+    })
+    void recoveredFillCountsOnceWithALoadedPosition(boolean isLoadedFirst, boolean isBusted, boolean isResent) {
+        venue.openOrder(1, 10);
+        long fillTimeNs = fixture.wallClockNs;
+        detachSession();
+        if (isLoadedFirst) {
+            loadPosition(4);
+        }
+        fixture.applyCommand(new Command.OpenDay(EngineFixture.FIRST_DAY + 1));
+        link.resetPolicy = SequenceResetPolicy.VENUE_SCHEDULE;
+        logOnWithNumberOne();
+        logOnWithNumberOne();
+        link.confirmSlots();
+        link.fireTimer(200);
+        endOrder(1, 4, false, message -> {});
+        link.fireTimer(200);
+        if (!isLoadedFirst) {
+            loadPosition(4);
+        }
+        if (isBusted) {
+            link.receive(
+                    InboundType.BUSTED,
+                    1,
+                    venue.setTerms(81, 71, 4).andThen(bust -> bust.transactTimeNs = fixture.wallClockNs));
+        }
+
+        if (isResent) {
+            resendFill(71, 4, 4, fillTimeNs);
+        } else {
+            importFill(4, fillTimeNs);
+        }
+
+        assertThat(describeEvents(fixture.output.events))
+                .filteredOn(event -> event.startsWith("FILLED"))
+                .hasSize(2);
+        assertThat(getPosition()).isEqualTo(isBusted ? 0 : 4);
+    }
+
+    @Test
+    void orderBeyondTheCapacityForRecoveredFillsStaysReserved() {
+        int orderCount = 8193;
+        IntStream.rangeClosed(1, orderCount).forEach(orderId -> {
+            fixture.advanceTime(1_000_000);
+            venue.openOrder(orderId, 2);
+        });
+        resyncAfterReset();
+
+        IntStream.rangeClosed(1, orderCount).forEach(orderId -> endOrder(orderId, 1, false, message -> {}));
+
+        assertThat(getPosition()).isEqualTo(orderCount - 1);
+        assertThat(venue.getWorkingNotional()).isEqualTo(2 * 20);
+    }
+
+    private void resendFill(long executionId, long quantity, long cumulativeQuantity, long timeNs) {
+        venue.sendReport(
+                InboundType.FILLED,
+                1,
+                VenueOrderStatus.WORKING,
+                cumulativeQuantity,
+                10 - cumulativeQuantity,
+                venue.setTerms(executionId, 0, quantity).andThen(fill -> {
+                    fill.isPossibleResend = true;
+                    fill.transactTimeNs = timeNs;
+                }));
+    }
+
+    private void importFill(long quantity, long timeNs) {
+        assertThat(new Importer(fixture)
+                        .importRows(new Command.ImportedExecution(
+                                EngineFixture.FIRST_DAY, 1, 1, "71", false, quantity, 20, timeNs)))
+                .containsExactly(ImportOutcome.Status.BOOKED);
+    }
+
+    private void loadPosition(long quantity) {
+        fixture.advanceTime(1000);
+        long journalIndex = ((ResultData.LaterExecutions) fixture.applyCommand(new Command.QueryLaterExecutions(0))
+                        .data())
+                .journalIndex();
+        fixture.applyCommand(new Command.LoadPositionsAsOf(
+                List.of(new OpeningPosition("MAIN", "XYZ", quantity)),
+                List.of(),
+                0,
+                fixture.getState().getDayState() == EngineSummary.DayState.CLOSED,
+                new Command.Cutoff(fixture.wallClockNs, journalIndex, false)));
+        fixture.advanceTime(1000);
+    }
+
+    private long getPosition() {
+        return fixture.getExposure().positions().stream()
+                .mapToLong(ResultData.PositionExposure::position)
+                .sum();
     }
 
     private static List<String> describeEvents(List<Event> events) {

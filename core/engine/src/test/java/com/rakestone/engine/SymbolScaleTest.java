@@ -6,7 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.engine.api.Alarm;
 import com.rakestone.engine.api.Command;
+import com.rakestone.engine.api.ImportOutcome;
 import com.rakestone.engine.api.LimitValues;
+import com.rakestone.engine.api.ResultData;
+import com.rakestone.engine.api.SymbolCatalog;
 import com.rakestone.engine.risk.Amounts;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.FixedPoint;
@@ -31,6 +34,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -154,6 +158,32 @@ class SymbolScaleTest {
     }
 
     @Test
+    void previousDayKeepsItsScaleForReadersAndImports() {
+        openCoinOrder();
+        sendFill(COIN_SCALE, 2 * COIN, COIN_PRICE, 0);
+        fixture.applyCommand(new Command.CloseDay());
+        IntStream.rangeClosed(2, 4).forEach(venueId -> fixture.getVenue(venueId).confirmRequests());
+        venue.link.fireTimer(0);
+        venue.link.receive(InboundType.BUSTED, 1, venue.setTerms(81, 71, 0));
+        fixture.applyCommand(new Command.OpenDay(EngineFixture.FIRST_DAY + 1));
+        fixture.applyCommand(defineSymbol(COIN_PRICE, new Scale(2, 6)));
+        fixture.applyCommand(defineSymbol(COIN_PRICE, new Scale(2, 3)));
+
+        SymbolCatalog catalog = fixture.output.referenceData.catalog();
+        int symbolId = fixture.output.referenceData.symbols().findId("XYZ");
+        assertThat(catalog.getScale(symbolId, EngineFixture.FIRST_DAY)).isEqualTo(COIN_SCALE);
+        assertThat(catalog.getScale(symbolId, EngineFixture.FIRST_DAY + 1)).isEqualTo(new Scale(2, 3));
+        assertThat(queryFormerScales(EngineFixture.FIRST_DAY)).containsExactly(COIN_SCALE);
+        assertThat(queryFormerScales(EngineFixture.FIRST_DAY + 1)).isEmpty();
+        assertThat(new Importer(fixture)
+                        .importRows(
+                                Importer.createRow(1, 71, false, 2 * COIN, COIN_PRICE),
+                                Importer.createRow(1, 900, false, 5, COIN_PRICE)))
+                .containsExactly(ImportOutcome.Status.KNOWN, ImportOutcome.Status.FORMER_SCALE);
+        assertThat(fixture.getActiveAlarms()).doesNotContain(Alarm.Kind.VENUE_BREAK);
+    }
+
+    @Test
     void fixReportIsConvertedToTheScaleOfItsOrderEvenWithoutASymbol() {
         openCoinOrder();
 
@@ -208,6 +238,12 @@ class SymbolScaleTest {
             assertThat(Amounts.multiplyAndDivideUp(left, right, divisor))
                     .isEqualTo(expected.min(BigDecimal.valueOf(Long.MAX_VALUE)).longValueExact());
         }
+    }
+
+    private List<Scale> queryFormerScales(int tradingDay) {
+        return ((ResultData.SymbolRows) fixture.applyCommand(Command.QuerySymbols.selectFormerScales(tradingDay))
+                        .data())
+                .rows().stream().map(row -> row.getTerms().scale()).toList();
     }
 
     private void openCoinOrder() {

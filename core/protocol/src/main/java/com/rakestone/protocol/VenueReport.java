@@ -77,6 +77,9 @@ public final class VenueReport {
     /** In the bust and in the fill of a correction: the quantity of that bust. Otherwise 0. */
     public long correctedQuantity;
 
+    /** For a bust that only reverses provisional quantity, the time of that quantity's booking; otherwise 0. */
+    public long provisionalTimeNs;
+
     /** The message of a sequenced session that the report is made from, with the venue's IDs, time and text. */
     public @Nullable InboundMessage message;
 
@@ -112,8 +115,11 @@ public final class VenueReport {
         sideCode = getUnsignedByte(bytes, offset + ExecutionReportEntryDecoder.sideEncodingOffset());
     }
 
-    /** Returns the Unix time that the venue states, or 0. */
+    /** Returns the Unix time by which the execution counts toward a position's cutoff, or 0 if it has none. */
     public long getVenueTimeNs() {
+        if (provisionalTimeNs != 0) {
+            return provisionalTimeNs;
+        }
         return message == null ? 0 : Math.max(0, message.transactTimeNs);
     }
 

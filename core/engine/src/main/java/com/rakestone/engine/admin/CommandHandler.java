@@ -7,6 +7,7 @@ import com.rakestone.engine.api.KeyIdentity;
 import com.rakestone.engine.api.ResultData;
 import com.rakestone.engine.api.UnsupportedJournalException;
 import com.rakestone.engine.ledger.ImportQueue;
+import com.rakestone.engine.ledger.ProvisionalSettlement;
 import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.order.PositionCutoffs;
 import com.rakestone.engine.order.RiskNotifier;
@@ -71,9 +72,12 @@ public final class CommandHandler {
     private final QueryCommands queryCommands;
     private final RiskNotifier notifier;
     private final ImportQueue imports;
+    private final ProvisionalSettlement settlement;
     private final ImportedRows importedRows;
 
-    public CommandHandler(EngineServices services, LogonHandler logons, ImportQueue imports) {
+    public CommandHandler(
+            EngineServices services, LogonHandler logons, ImportQueue imports, ProvisionalSettlement settlement) {
+        this.settlement = settlement;
         this.imports = imports;
         importedRows = new ImportedRows(services.state().staging);
         this.services = services;
@@ -290,7 +294,8 @@ public final class CommandHandler {
             }
             case RESYNC_SESSIONS -> CommandEffect.ofCount(sessions.resyncSessions(entry.targetId()));
             case SETTLE_EXECUTIONS ->
-                CommandEffect.ofCount(new CutoffCommands(services).settleVenue(entry.targetId(), entry.targetName()));
+                CommandEffect.ofCount(
+                        new CutoffCommands(services).settleVenue(entry.targetId(), entry.targetName(), settlement));
             case DETACH_SESSIONS -> CommandEffect.ofCount(sessions.detachSessions(entry.targetId()));
             case SET_SEQUENCE_NUMBERS ->
                 CommandEffect.ofCount(sessions.setSequenceNumbers(entry.targetId(), entry.targetName()));

@@ -1,6 +1,7 @@
 package com.rakestone.engine.admin;
 
 import com.rakestone.engine.api.ResultData;
+import com.rakestone.engine.ledger.ProvisionalSettlement;
 import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.order.PositionCutoffs;
 import com.rakestone.engine.risk.Amounts;
@@ -93,11 +94,12 @@ final class CutoffCommands {
                         getAccountId(position), getSymbolId(position), lastIncludedDay, timeNs));
     }
 
-    /** Returns the number of the venue's unsettled reservations that remain. */
-    long settleVenue(int venueId, String cutoffText) {
+    /** Returns the number of the venue's unsettled reservations and provisional orders that remain. */
+    long settleVenue(int venueId, String cutoffText, ProvisionalSettlement settlement) {
         long cutoffNs = parseCutoffNs(cutoffText);
         requirePastTime(cutoffNs);
-        return carriedExposure.settleVenue(Validation.requireId("venueId", venueId), cutoffNs);
+        return settlement.settleVenue(Validation.requireId("venueId", venueId), cutoffNs)
+                + carriedExposure.settleVenue(venueId, cutoffNs);
     }
 
     static long parseCutoffNs(String cutoffText) {

@@ -13,6 +13,8 @@ import com.rakestone.protocol.sbe.HaltScope;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -24,6 +26,8 @@ public final class ListQueries {
     private static final int MAX_SCANNED_SYMBOL_COUNT = 1 << 16;
     private static final Pattern OPTION_MASK =
             Pattern.compile(Pattern.quote(Command.QuerySymbols.OPTION_MASK_PREFIX) + "(\\d{1,9})");
+    private static final Pattern FORMER_SCALE_DAY =
+            Pattern.compile(Pattern.quote(Command.QuerySymbols.FORMER_SCALE_PREFIX) + "(\\d{1,9})");
 
     private final State state;
 
@@ -65,6 +69,11 @@ public final class ListQueries {
         if (optionMask.matches()) {
             return listCustomizedSymbols(Integer.parseInt(optionMask.group(1)), cursor);
         }
+        Matcher formerScaleDay = FORMER_SCALE_DAY.matcher(symbol);
+        if (formerScaleDay.matches()) {
+            int tradingDay = Integer.parseInt(formerScaleDay.group(1));
+            return scanSymbols(id -> state.symbols.hasFormerScale(id, tradingDay), this::describeFormerScale, cursor);
+        }
         if (!symbol.isEmpty()) {
             return new ResultData.SymbolRows(
                     List.of(describeSymbol(Validation.requireKnownName("symbol", state.symbols, symbol))));
@@ -81,17 +90,20 @@ public final class ListQueries {
     }
 
     private ResultData listCustomizedSymbols(int optionMask, int cursor) {
+        return scanSymbols(id -> (state.symbols.findCustomOptions(id) & optionMask) != 0, this::describeSymbol, cursor);
+    }
+
+    private ResultData scanSymbols(IntPredicate filter, IntFunction<ResultData.SymbolRow> describer, int cursor) {
         SymbolTable symbols = state.symbols;
         Validation.requireRange("cursor", cursor, 0, symbols.size());
         int endId = Math.min(symbols.size(), cursor + MAX_SCANNED_SYMBOL_COUNT);
         int[] symbolIds = IntStream.range(cursor, endId)
-                .filter(symbolId ->
-                        !symbols.isPlaceholder(symbolId) && (symbols.findCustomOptions(symbolId) & optionMask) != 0)
+                .filter(symbolId -> !symbols.isPlaceholder(symbolId) && filter.test(symbolId))
                 .limit(MAX_ROW_COUNT)
                 .toArray();
         return createPage(
                 new ResultData.SymbolRows(
-                        IntStream.of(symbolIds).mapToObj(this::describeSymbol).toList()),
+                        IntStream.of(symbolIds).mapToObj(describer).toList()),
                 symbolIds.length == MAX_ROW_COUNT ? symbolIds[MAX_ROW_COUNT - 1] + 1 : endId,
                 symbols.size());
     }
@@ -115,6 +127,13 @@ public final class ListQueries {
                 orders.getFilledQuantity(order),
                 orders.get(order, OrderTable.PRICE),
                 !orders.isCancelable(order));
+    }
+
+    private ResultData.SymbolRow describeFormerScale(int symbolId) {
+        SymbolTable symbols = state.symbols;
+        Optional<SymbolTerms> terms = Optional.of(SymbolTerms.ofScale(symbols.getFormerScale(symbolId)));
+        return new ResultData.SymbolRow(
+                symbols.getName(symbolId), 0, 0, 0, 0, 0, symbols.getValuation(symbolId), 0, terms);
     }
 
     private ResultData.SymbolRow describeSymbol(int symbolId) {

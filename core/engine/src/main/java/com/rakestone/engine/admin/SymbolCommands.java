@@ -7,7 +7,6 @@ import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.order.PositionCutoffs;
 import com.rakestone.engine.state.AccountTable;
 import com.rakestone.engine.state.StagingTable;
-import com.rakestone.engine.state.SymbolExtensionTable;
 import com.rakestone.engine.state.SymbolTable;
 import com.rakestone.protocol.reference.Valuation;
 import com.rakestone.protocol.sbe.CommandEntryDecoder;
@@ -47,10 +46,8 @@ final class SymbolCommands {
         revalueOrders(rows, symbolRows, valuations, rescaledIds);
         rescaledIds.stream()
                 .filter(symbolId -> !symbols.isPlaceholder(symbolId))
-                .forEach(symbolId -> symbols.extensions.setValue(
-                        symbolId,
-                        SymbolExtensionTable.RESCALE_DAY,
-                        services.state().group.getTradingDay()));
+                .forEach(symbolId -> symbols.recordFormerScale(
+                        symbolId, services.state().group.getTradingDay()));
         for (int row : definitionRows) {
             rows.storeDefinition(row);
         }

@@ -196,7 +196,8 @@ public sealed interface Command {
 
     /**
      * Records that the venue's executions up to {@code cutoffNs} are booked, which releases the exposure of the orders that had
-     * ended by then with unknown fills. The affected count is the number of the venue's reservations that remain.
+     * ended by then with unknown fills, and busts the provisional quantity that they have not replaced. The affected count is the
+     * number of the venue's reservations and provisional orders that remain.
      */
     record SettleExecutions(int venueId, long cutoffNs) implements Command {}
 
@@ -342,6 +343,13 @@ public sealed interface Command {
 
         /** No symbol's name starts with it. */
         public static final String OPTION_MASK_PREFIX = LimitValues.ALL_SYMBOLS + " ";
+
+        public static final String FORMER_SCALE_PREFIX = OPTION_MASK_PREFIX + "day ";
+
+        /** Selects the symbols whose scale has changed since {@code tradingDay}. A row has only the name and the former scale. */
+        public static QuerySymbols selectFormerScales(int tradingDay) {
+            return new QuerySymbols(FORMER_SCALE_PREFIX + tradingDay);
+        }
 
         /** Selects the symbols in which a {@link SymbolOption} of {@code mask} is not the default. A group before version 5 refuses it. */
         public static QuerySymbols selectCustomized(int mask) {

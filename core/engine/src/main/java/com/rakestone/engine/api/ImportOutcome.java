@@ -45,6 +45,9 @@ public record ImportOutcome(
         /** A booked fill has the row's terms, and its ID but for leading zeros. */
         CHANGED_ID,
         /** A drop copy's bust names no booked fill. */
-        UNKNOWN_FILL
+        UNKNOWN_FILL,
+
+        /** It is new, and its symbol's scale has changed since its order's day. */
+        FORMER_SCALE
     }
 }

@@ -182,7 +182,9 @@ final class LostRequests {
             if (kind == RequestTable.REPLACE) {
                 // The venue may have applied it, so a statement can have fills up to its quantity.
                 events.indexNextEvent(
-                        orders.getInt(order, OrderTable.STRATEGY_ID), state.group.getTradingDay(), orders.get(order, OrderTable.ORDER_ID));
+                        orders.getInt(order, OrderTable.STRATEGY_ID),
+                        state.group.getTradingDay(),
+                        orders.get(order, OrderTable.ORDER_ID));
             }
             events.publishEvent(
                     orders.getInt(order, OrderTable.STRATEGY_ID),

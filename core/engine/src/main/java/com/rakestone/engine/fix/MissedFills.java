@@ -2,16 +2,16 @@ package com.rakestone.engine.fix;
 
 import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
-import com.rakestone.engine.venue.CarriedExposure;
-import com.rakestone.engine.state.ReplaceChainTable;
-import com.rakestone.engine.state.RequestTable;
 import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.state.DetachedOrderTable;
 import com.rakestone.engine.state.OrderTable;
+import com.rakestone.engine.state.ReplaceChainTable;
+import com.rakestone.engine.state.RequestTable;
 import com.rakestone.engine.state.RestoreStatus;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.state.SymbolTable;
+import com.rakestone.engine.venue.CarriedExposure;
 import com.rakestone.engine.venue.JournalRestore;
 import com.rakestone.engine.venue.ReportEntries;
 import com.rakestone.protocol.InboundMessage;
@@ -69,7 +69,8 @@ final class MissedFills {
             prepareReport(InboundType.REPLACED, report);
             applyReport(sessionId);
         }
-        if (quantity > 0) {
+        // An order whose CumQty stays unexplained keeps its reservation instead.
+        if (quantity > 0 && fix.ledger.hasProvisionalCapacity()) {
             bookFill(sessionId, report, quantity, worstCasePrice);
         }
     }

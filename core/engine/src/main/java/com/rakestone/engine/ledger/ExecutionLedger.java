@@ -4,6 +4,7 @@ import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
 import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.order.EventPublisher;
+import com.rakestone.engine.order.PositionCutoffs;
 import com.rakestone.engine.state.EntryContext;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.RestoreStatus;
@@ -13,6 +14,7 @@ import com.rakestone.engine.venue.ReportEntries;
 import com.rakestone.protocol.VenueReport;
 import com.rakestone.protocol.sbe.EventType;
 import java.util.Objects;
+import java.util.stream.IntStream;
 
 /**
  * The booking that sessions and imports share. Each source has ruled out its own repetitions. An import has also looked up
@@ -25,6 +27,7 @@ public final class ExecutionLedger {
     private final EventPublisher events;
     private final ReportEntries reports;
     private final ImportedExecutionTable imported;
+    private final PositionCutoffs cutoffs;
 
     public ExecutionLedger(EngineServices services, LedgerTables tables, ReportEntries reports) {
         this.tables = tables;
@@ -33,6 +36,7 @@ public final class ExecutionLedger {
         context = services.context();
         events = services.events();
         imported = tables.importedExecutions;
+        cutoffs = new PositionCutoffs(services);
     }
 
     /**
@@ -82,6 +86,30 @@ public final class ExecutionLedger {
 
     boolean awaitsStatement(int sessionId) {
         return RestoreStatus.awaitsStatement(state, sessionId);
+    }
+
+    /** Returns false if the ledger could not keep a record of another order's {@link ProvisionalFills}. */
+    public boolean hasProvisionalCapacity() {
+        return tables.provisionalOrders.hasCapacity(state.group);
+    }
+
+    /** Must precede the booking of a fill without an execution ID. */
+    void recordProvisionalFill(VenueReport fill, long orderId) {
+        if (hasProvisionalCapacity()) {
+            tables.provisionalOrders.addFill(
+                    fill, orderId, getVenueId(fill), state.group.getTradingDay(), cutoffs.getCountedTimeNs(fill));
+        }
+    }
+
+    /** Returns the venue's sessions that can report an execution. */
+    IntStream streamSessionIds(int venueId) {
+        return state.sessions
+                .streamIds()
+                .filter(id -> state.sessions.hasLayer(id) && state.sessions.get(id, SessionTable.VENUE_ID) == venueId);
+    }
+
+    boolean hasHeldExecutions(int sessionId) {
+        return state.layers.getSessionLayer(sessionId).getHeldExecutionCount(sessionId) > 0;
     }
 
     boolean hasImportCapacity() {

@@ -18,7 +18,6 @@ import com.rakestone.protocol.VenueReport;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.ImportLookupEntryDecoder;
 import com.rakestone.protocol.sbe.InboundType;
-import java.util.stream.IntStream;
 
 /** Decides a row of an import from the result of its lookup, and books it. */
 public final class ImportBooking {
@@ -108,7 +107,7 @@ public final class ImportBooking {
         // No record has the session of an ended order, and any session of its venue gives the same booking.
         report.sessionId = workingSessionId != 0
                 ? workingSessionId
-                : streamSessionIds(isLostOrder ? statedVenueId : result.venueId())
+                : ledger.streamSessionIds(isLostOrder ? statedVenueId : result.venueId())
                         .findFirst()
                         .orElse(0);
         return report.sessionId != 0 && state.sessions.hasLayer(report.sessionId);
@@ -132,6 +131,8 @@ public final class ImportBooking {
             return Status.KNOWN;
         } else if (!isFillBooked && result.hasPaddedId() != 0) {
             return Status.CHANGED_ID;
+        } else if (state.symbols.hasFormerScale(report.symbolId, report.tradingDay)) {
+            return Status.FORMER_SCALE;
         } else if (!state.hasRoute(report.accountId) || state.accounts.hasLeftGroup(report.accountId)) {
             return Status.ACCOUNT_MOVED;
         } else if (!isFillBooked && findWorkingSession() != 0 && !isPlainFill(message, result)) {
@@ -176,7 +177,12 @@ public final class ImportBooking {
         // A restore's replay can have booked a bust whose fill it has skipped.
         if ((message.type == InboundType.BUSTED && result.isBusted() == 0) || releasedQuantity > 0) {
             setTerms(message.executionId, message.quantity, message.price);
-            bookExecution(EventType.BUSTED);
+            if (releasedQuantity > 0) {
+                // The session's bust is booked with its own time, and this one stands for the provisional quantity.
+                provisionalFills.runReversal(report.orderId, () -> bookExecution(EventType.BUSTED));
+            } else {
+                bookExecution(EventType.BUSTED);
+            }
         }
         services.events().discardVenueDetails();
     }
@@ -193,32 +199,11 @@ public final class ImportBooking {
         report.correctedQuantity = correctedQuantity;
         if (correctedQuantity > 0) {
             provisionalFills.bookRelease(report.orderId, correctedQuantity, result.recoveredPrice());
-            updateProvisionalFills(result, result.recoveredQuantity() - correctedQuantity);
+            provisionalFills.putVenueQuantity(
+                    result.venueId(), result.recoveredQuantity() - correctedQuantity, result.recoveredPrice());
         }
         report.isCorrection = correctedQuantity > 0 || releasedQuantity > 0;
         bookExecution(EventType.FILLED);
-    }
-
-    /**
-     * Any session of the venue may have the order's row. One with held executions may also get it from a lookup that
-     * precedes this booking.
-     */
-    private void updateProvisionalFills(ImportLookupEntryDecoder result, long quantity) {
-        int bookingSessionId = report.sessionId;
-        for (int sessionId : streamSessionIds(result.venueId()).toArray()) {
-            report.sessionId = sessionId;
-            if (provisionalFills.findRow(report.orderId) != NO_ROW
-                    || state.layers.getSessionLayer(sessionId).getHeldExecutionCount(sessionId) > 0) {
-                provisionalFills.putQuantity(report.orderId, quantity, result.recoveredPrice(), 0);
-            }
-        }
-        report.sessionId = bookingSessionId;
-    }
-
-    private IntStream streamSessionIds(int venueId) {
-        return state.sessions
-                .streamIds()
-                .filter(id -> state.sessions.hasLayer(id) && state.sessions.get(id, SessionTable.VENUE_ID) == venueId);
     }
 
     private void setTerms(long executionId, long quantity, long price) {

@@ -21,6 +21,9 @@ final class ImportStatusTable extends ScalarTable {
     /** The executions that drop copies have delivered. */
     static final Column COPY_COUNT = LAYOUT.addLong("copy_count");
 
+    /** A row of the {@link ProvisionalOrderTable}. */
+    static final Column LAST_EVICTED_ORDER = LAYOUT.addRowNumber("last_evicted_order");
+
     ImportStatusTable() {
         super(LAYOUT);
     }

@@ -42,9 +42,7 @@ final class ImportedExecutionTable extends EvictingTable {
     /** Returns false if a new row would evict one that was booked on the current or the previous trading day. */
     boolean hasCapacity(GroupTable group) {
         int row = findEvictedRow();
-        return row == NO_ROW
-                || (getInt(row, BOOKING_DAY) != group.getTradingDay()
-                        && get(row, BOOKING_DAY) != group.get(GroupTable.PREVIOUS_TRADING_DAY));
+        return row == NO_ROW || !group.isRetainedDay(getInt(row, BOOKING_DAY));
     }
 
     /** If {@code orderId} or that of the row is 0, for an unknown order, the row must have the terms that {@code report} states. */

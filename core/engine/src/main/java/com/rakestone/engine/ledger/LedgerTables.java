@@ -14,6 +14,8 @@ public final class LedgerTables {
     /** Keyed by (session ID, 0): the drop copies that have had an ExecID of an order session. */
     final KeyedTable matchedDropCopies = new KeyedTable(KeyedTable.createKeyedLayout(), 0);
 
+    final ProvisionalOrderTable provisionalOrders = new ProvisionalOrderTable(importStatus);
+
     /** Adds the tables to the state's digest and snapshots. */
     public LedgerTables(State state) {
         recentExecutions = new RecentExecutionTable(state.group);
@@ -23,12 +25,14 @@ public final class LedgerTables {
                 .addTable("copied_executions", copiedExecutions)
                 .addTable("matched_drop_copies", matchedDropCopies)
                 .addTable("import_rows", importRows)
-                .addTable("imported_executions", importedExecutions);
+                .addTable("imported_executions", importedExecutions)
+                .addTable("provisional_orders", provisionalOrders);
     }
 
     /** Returns the heap of the full tables, which are not preallocated. */
     public long estimateHeapBytes() {
         return RecentExecutionTable.MAX_ROW_COUNT * recentExecutions.getBytesPerRow()
-                + ImportedExecutionTable.MAX_ROW_COUNT * importedExecutions.getBytesPerRow();
+                + ImportedExecutionTable.MAX_ROW_COUNT * importedExecutions.getBytesPerRow()
+                + ProvisionalOrderTable.MAX_ROW_COUNT * provisionalOrders.getBytesPerRow();
     }
 }

@@ -14,6 +14,7 @@ import com.rakestone.protocol.sbe.EventType;
 final class ProvisionalFills {
     private final ExecutionLedger ledger;
     private final RecentExecutionTable executions;
+    private final ProvisionalOrderTable orders;
     private final VenueReport report;
 
     /** {@code report} identifies the order and its session. */
@@ -21,6 +22,7 @@ final class ProvisionalFills {
         this.ledger = ledger;
         this.report = report;
         executions = ledger.tables.recentExecutions;
+        orders = ledger.tables.provisionalOrders;
     }
 
     /** Returns the row of the order with the first ID {@code orderId}, or {@code NO_ROW}. */
@@ -57,8 +59,38 @@ final class ProvisionalFills {
         }
     }
 
-    /** Books a bust with the execution ID 0. The caller updates the row. */
+    /**
+     * As {@link #putQuantity}, for the report's order in the whole venue. Any session may have its row. One with held
+     * executions may also get it from a lookup that precedes this booking.
+     */
+    void putVenueQuantity(int venueId, long quantity, long price) {
+        int bookingSessionId = report.sessionId;
+        for (int sessionId : ledger.streamSessionIds(venueId).toArray()) {
+            report.sessionId = sessionId;
+            if (findRow(report.orderId) != NO_ROW || ledger.hasHeldExecutions(sessionId)) {
+                putQuantity(report.orderId, quantity, price, 0);
+            }
+        }
+        report.sessionId = bookingSessionId;
+    }
+
+    /**
+     * Runs the {@code booking} of a bust that reverses provisional quantity. It has that quantity's time, so that a position's
+     * cutoff includes either both or neither.
+     */
+    void runReversal(long orderId, Runnable booking) {
+        report.provisionalTimeNs = orders.get(orders.findOrder(report, orderId), ProvisionalOrderTable.TIME_NS);
+        booking.run();
+        report.provisionalTimeNs = 0;
+    }
+
+    /** Reverses provisional quantity, by a bust with the execution ID 0. The caller updates the row. */
     void bookRelease(long orderId, long quantity, long price) {
+        runReversal(orderId, () -> bookBust(orderId, quantity, price));
+    }
+
+    /** As {@link #bookRelease}, for a bust that has happened at the report's own time. */
+    void bookBust(long orderId, long quantity, long price) {
         long executionId = report.executionId;
         long executionQuantity = report.quantity;
         long executionPrice = report.price;
@@ -67,6 +99,7 @@ final class ProvisionalFills {
         report.quantity = quantity;
         report.price = price;
         ledger.bookExecution(report, orderId);
+        orders.subtractRelease(report, orderId);
         report.executionId = executionId;
         report.quantity = executionQuantity;
         report.price = executionPrice;

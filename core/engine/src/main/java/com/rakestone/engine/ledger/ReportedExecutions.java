@@ -127,6 +127,7 @@ public final class ReportedExecutions {
 
     /** Books a fill without an execution ID. {@code fillAdjustment} is its order's. */
     public void bookProvisionalFill(long fillAdjustment) {
+        ledger.recordProvisionalFill(report, orderId);
         bookExecution(EventType.FILLED);
         long quantity = getProvisionalQuantity();
         provisionalFills.putQuantity(
@@ -252,11 +253,16 @@ public final class ReportedExecutions {
     }
 
     private void bookFillAndEarlyBust(boolean followsItsBust) {
+        boolean isReleased = followsItsBust && getReleasedQuantity() > 0;
         bookExecution(EventType.FILLED);
         if (followsItsBust) {
             report.isCorrection = false;
             report.correctedQuantity = 0;
-            bookExecution(EventType.BUSTED);
+            if (isReleased) {
+                provisionalFills.runReversal(orderId, () -> bookExecution(EventType.BUSTED));
+            } else {
+                bookExecution(EventType.BUSTED);
+            }
         }
     }
 
@@ -269,7 +275,8 @@ public final class ReportedExecutions {
      * row in the table of imported executions.
      */
     private int releaseReferencedExecution(long quantity) {
-        releaseQuantity(quantity);
+        provisionalFills.bookBust(orderId, quantity, getProvisionalPrice());
+        subtractProvisionalQuantity(quantity);
         report.quantity = quantity;
         int row = ledger.putImportedRow(report, orderId);
         imported.setFlag(row, ImportedExecutionTable.IS_BUST_REPORTED, true);
@@ -280,14 +287,13 @@ public final class ReportedExecutions {
     private void releaseForCorrection(long maxQuantity) {
         report.correctedQuantity = Math.max(0, Math.min(maxQuantity, getProvisionalQuantity()));
         if (report.correctedQuantity > 0) {
-            releaseQuantity(report.correctedQuantity);
+            provisionalFills.bookRelease(orderId, report.correctedQuantity, getProvisionalPrice());
+            subtractProvisionalQuantity(report.correctedQuantity);
         }
     }
 
-    private void releaseQuantity(long quantity) {
-        long price = getProvisionalPrice();
-        provisionalFills.bookRelease(orderId, quantity, price);
-        provisionalFills.putQuantity(orderId, getProvisionalQuantity() - quantity, price, 0);
+    private void subtractProvisionalQuantity(long quantity) {
+        provisionalFills.putQuantity(orderId, getProvisionalQuantity() - quantity, getProvisionalPrice(), 0);
         provisionalFills.addAdjustment(orderId, -quantity);
     }
 

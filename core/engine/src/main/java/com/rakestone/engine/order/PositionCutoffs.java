@@ -72,6 +72,13 @@ public final class PositionCutoffs {
         return isIncluded;
     }
 
+    /** Returns the execution's time. One without a time counts as later than its cutoff, whatever this primary's clock says. */
+    public long getCountedTimeNs(VenueReport report) {
+        return report.getVenueTimeNs() != 0
+                ? report.getVenueTimeNs()
+                : Math.max(services.context().wallClockNs, cutoffs.get(findCutoff(report), CutoffTable.TIME_NS) + 1);
+    }
+
     /** Returns whether the execution's time decides if its position includes it. */
     public boolean needsVenueTime(VenueReport report) {
         return findCutoff(report) != NO_ROW;

@@ -204,6 +204,11 @@ public final class GroupTable extends ScalarTable {
         return isSet(HAS_SUSPENDED_TIMERS) && !isHistoryInDoubt();
     }
 
+    /** Returns whether the event history has {@code tradingDay}, which is then the current or the previous one. */
+    public boolean isRetainedDay(int tradingDay) {
+        return tradingDay == getTradingDay() || tradingDay == get(PREVIOUS_TRADING_DAY);
+    }
+
     public int getTradingDay() {
         return getInt(TRADING_DAY);
     }

@@ -14,6 +14,9 @@ public final class SymbolExtensionTable extends RowTable {
     /** The trading day of the last change of the scale. The stored executions of earlier days are in another one. */
     public static final Column RESCALE_DAY = LAYOUT.addBits("rescale_day", Integer.SIZE);
 
+    /** The code of the scale that the symbol had before {@link #RESCALE_DAY}. */
+    public static final Column FORMER_SCALE = LAYOUT.addBits("former_scale", Byte.SIZE);
+
     SymbolExtensionTable() {
         super(LAYOUT, 1);
     }

@@ -19,6 +19,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -221,6 +222,34 @@ public final class SymbolTable extends NamedTable {
         distinctRules.clear();
     }
 
+    /** Must precede the change of a symbol's scale. The stored amounts of the earlier days keep the scale that they had. */
+    public void recordFormerScale(int symbolId, int tradingDay) {
+        if (extensions.getValue(symbolId, SymbolExtensionTable.RESCALE_DAY) != tradingDay) {
+            extensions.setValue(symbolId, SymbolExtensionTable.RESCALE_DAY, tradingDay);
+            extensions.setValue(symbolId, SymbolExtensionTable.FORMER_SCALE, getScaleCode(symbolId));
+        }
+    }
+
+    /** Returns whether the symbol's scale has changed since {@code tradingDay}. */
+    public boolean hasFormerScale(int symbolId, int tradingDay) {
+        return tradingDay < extensions.getValue(symbolId, SymbolExtensionTable.RESCALE_DAY);
+    }
+
+    public Scale getFormerScale(int symbolId) {
+        return Scale.ofCode((int) extensions.getValue(symbolId, SymbolExtensionTable.FORMER_SCALE));
+    }
+
+    private Map<Integer, SymbolCatalog.FormerScale> copyFormerScales() {
+        return IntStream.range(0, Math.min(size(), extensions.getRowLimit()))
+                .filter(symbolId -> hasFormerScale(symbolId, 0))
+                .boxed()
+                .collect(Collectors.toMap(
+                        symbolId -> symbolId,
+                        symbolId -> new SymbolCatalog.FormerScale(
+                                getFormerScale(symbolId),
+                                extensions.getInt(symbolId, SymbolExtensionTable.RESCALE_DAY))));
+    }
+
     SymbolCatalog copyCatalog() {
         if (hasUnindexedRules) {
             hasUnindexedRules = false;
@@ -230,7 +259,7 @@ public final class SymbolTable extends NamedTable {
             distinctRules.clear();
         }
         if (catalog == null) {
-            catalog = new SymbolCatalog(scaleCodes.clone(), rulesBySymbolId.clone());
+            catalog = new SymbolCatalog(scaleCodes.clone(), rulesBySymbolId.clone(), copyFormerScales());
         }
         return catalog;
     }

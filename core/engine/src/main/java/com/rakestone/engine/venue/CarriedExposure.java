@@ -3,8 +3,6 @@ package com.rakestone.engine.venue;
 import static com.rakestone.engine.state.CarriedExposureTable.NOTIONAL;
 import static com.rakestone.engine.state.CarriedExposureTable.QUANTITY;
 
-import org.agrona.collections.MutableLong;
-import com.rakestone.engine.state.ReplaceChainTable;
 import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.risk.Amounts;
 import com.rakestone.engine.state.AccountTable;
@@ -12,6 +10,7 @@ import com.rakestone.engine.state.CarriedExposureTable;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.OrderTable;
 import com.rakestone.engine.state.PositionTable;
+import com.rakestone.engine.state.ReplaceChainTable;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.state.SymbolTable;
@@ -21,6 +20,7 @@ import com.rakestone.protocol.Scale;
 import com.rakestone.protocol.VenueReport;
 import com.rakestone.protocol.sbe.Side;
 import java.util.stream.IntStream;
+import org.agrona.collections.MutableLong;
 
 /** Keeps the exposure of a detached session reserved after its orders are deleted. */
 public final class CarriedExposure {
@@ -60,7 +60,8 @@ public final class CarriedExposure {
         reportUnknownFills(sessionId, orders.getCurrentId(order), strategyId);
         if (orders.getCurrentId(order) != orders.get(order, OrderTable.ORDER_ID)) {
             // The final event has the ID of the last replace, whose quantity an import needs.
-            services.events().indexNextEvent(strategyId, state.group.getTradingDay(), orders.get(order, OrderTable.ORDER_ID));
+            services.events()
+                    .indexNextEvent(strategyId, state.group.getTradingDay(), orders.get(order, OrderTable.ORDER_ID));
         }
     }
 
@@ -119,7 +120,8 @@ public final class CarriedExposure {
                 state.isValuedAtBandTop(order) ? orders.getHighestBandTop(order, state.symbols) : 0));
         if (orders.getPendingReplaceCount(order) > 0) {
             state.replaceChainIndex.pending.forEachAlias(
-                    order, alias -> price.set(Math.max(price.get(), state.replaceChains.get(alias, ReplaceChainTable.PRICE))));
+                    order,
+                    alias -> price.set(Math.max(price.get(), state.replaceChains.get(alias, ReplaceChainTable.PRICE))));
         }
         return price.get();
     }

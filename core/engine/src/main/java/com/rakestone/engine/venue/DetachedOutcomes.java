@@ -274,7 +274,9 @@ public final class DetachedOutcomes {
             event.scaleCode = getScaleCode(row);
             if (rows.get(row, CURRENT_ID) != rows.getOrderId(row) && mayLackFills(row)) {
                 // An import needs the quantity of that replace, which is not indexed if it preceded every fill.
-                services.events().indexNextEvent(strategyId, rows.getInt(row, DetachedOutcomeTable.TRADING_DAY), rows.getOrderId(row));
+                services.events()
+                        .indexNextEvent(
+                                strategyId, rows.getInt(row, DetachedOutcomeTable.TRADING_DAY), rows.getOrderId(row));
             }
             services.events().publishEvent(strategyId, event);
         }

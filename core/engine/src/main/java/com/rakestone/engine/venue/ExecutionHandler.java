@@ -16,7 +16,6 @@ import com.rakestone.engine.state.PositionTable;
 import com.rakestone.engine.state.RestoreStatus;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
-import com.rakestone.engine.state.SymbolExtensionTable;
 import com.rakestone.engine.state.SymbolTable;
 import com.rakestone.engine.table.SlotTable;
 import com.rakestone.protocol.Event;
@@ -204,9 +203,7 @@ public final class ExecutionHandler {
 
     /** The stored terms of such an execution's order are in the former scale. */
     private boolean precedesScaleChange(VenueReport report) {
-        return report.symbolId >= 0
-                && report.tradingDay
-                        < state.symbols.extensions.getValue(report.symbolId, SymbolExtensionTable.RESCALE_DAY);
+        return report.symbolId >= 0 && state.symbols.hasFormerScale(report.symbolId, report.tradingDay);
     }
 
     /** A FIX execution of an unknown symbol keeps the scale of its message. */

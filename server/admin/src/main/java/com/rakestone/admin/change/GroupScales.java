@@ -24,6 +24,7 @@ public final class GroupScales implements SymbolScales {
 
     private final GroupRequests requests;
     private final Collection<Integer> groupIds;
+    private final Map<Integer, Map<String, Scale>> formerScalesByDay = new HashMap<>();
     private @Nullable Map<String, Scale> scalesBySymbol;
 
     public GroupScales(GroupRequests requests, Collection<Integer> groupIds) {
@@ -39,18 +40,29 @@ public final class GroupScales implements SymbolScales {
                 : getScalesBySymbol().getOrDefault(symbol, Scale.DEFAULT);
     }
 
+    /** Returns the scale of the amounts that the groups have stored on {@code tradingDay}. Each new day costs a query. */
+    public Scale getScale(String symbol, int tradingDay) {
+        return formerScalesByDay
+                .computeIfAbsent(tradingDay, day -> queryScales(Command.QuerySymbols.selectFormerScales(day)))
+                .getOrDefault(symbol, getScale(symbol));
+    }
+
     /** Returns the scales other than the default. */
     public Map<String, Scale> getScalesBySymbol() {
         if (scalesBySymbol == null) {
-            List<GroupResult> answers =
-                    groupIds.size() > 1 ? queryGroups(requests.limitTimeout(LOOKUP_TIMEOUT)) : List.of();
-            scalesBySymbol = mergeAnswers(answers.isEmpty() ? queryGroups(requests) : answers);
+            scalesBySymbol = queryScales(Command.QuerySymbols.SCALED);
         }
         return scalesBySymbol;
     }
 
-    private List<GroupResult> queryGroups(GroupRequests timedRequests) {
-        return timedRequests.queryGroups(groupIds, Command.QuerySymbols.SCALED).stream()
+    private Map<String, Scale> queryScales(Command.QuerySymbols query) {
+        List<GroupResult> answers =
+                groupIds.size() > 1 ? queryGroups(requests.limitTimeout(LOOKUP_TIMEOUT), query) : List.of();
+        return mergeAnswers(answers.isEmpty() ? queryGroups(requests, query) : answers);
+    }
+
+    private List<GroupResult> queryGroups(GroupRequests timedRequests, Command.QuerySymbols query) {
+        return timedRequests.queryGroups(groupIds, query).stream()
                 .filter(result -> result.outcome() != Outcome.UNKNOWN)
                 .toList();
     }

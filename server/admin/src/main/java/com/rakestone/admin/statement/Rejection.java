@@ -25,6 +25,7 @@ public record Rejection(long lineNumber, String column, String value, String pro
                 ofExecution(
                         row, "differs from that of a booked fill only in leading zeros; use the venue's original file");
             case ACCOUNT_MOVED -> ofOrder(row, "is of an account that has left its group; use 'positions set'");
+            case FORMER_SCALE -> ofOrder(row, "is of a day before its symbol's decimals changed; use 'positions set'");
             case TIME_UNKNOWN ->
                 ofExecution(
                         row,

@@ -137,7 +137,7 @@ public final class StatementImport {
 
     /**
      * Follows {@link #bookNewRows} for a statement that has every execution up to {@code cutoffNs}, and no rejected row. Returns
-     * the number of reservations for unknown fills that remain, because their orders have ended later.
+     * the number of reservations for unknown fills and of provisional fills that remain, because their orders have ended later.
      */
     public long settleVenues(long cutoffNs) {
         long remainingCount = 0;
@@ -236,7 +236,11 @@ public final class StatementImport {
     }
 
     private Scale getScale(StatementRow row) {
-        return scales.getScale(symbolsByVenueSymbol.getOrDefault(row.symbol(), row.symbol()));
+        return getScale(row, symbolsByVenueSymbol.getOrDefault(row.symbol(), row.symbol()));
+    }
+
+    private Scale getScale(StatementRow row, String symbol) {
+        return scales.getScale(symbol, ImportCalls.parseOrderId(row).getTradingDay());
     }
 
     private static boolean fitsLong(BigDecimal value, int decimalPlaces) {
@@ -328,7 +332,7 @@ public final class StatementImport {
         String symbol = getVenueSymbols(venue).getOrDefault(order.symbol(), order.symbol());
         if (!row.symbol().equals(symbol)) {
             return describeDifference(row, "symbol", row.symbol(), symbol);
-        } else if (!getScale(row).equals(scales.getScale(order.symbol()))) {
+        } else if (!getScale(row).equals(getScale(row, order.symbol()))) {
             return Optional.of(new Rejection(
                     row.lineNumber(), "symbol", row.symbol(), "has other decimals at another venue; name the venue"));
         } else if ((row.side() == Side.BUY) != order.isBuy()) {

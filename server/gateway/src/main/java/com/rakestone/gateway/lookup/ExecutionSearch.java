@@ -212,7 +212,7 @@ public final class ExecutionSearch {
         if (clientOrderId != 0
                 && clientOrderId != order.orderId
                 && orders.tryFindOutcome(message.tradingDay, order.strategyId, clientOrderId, ack)
- && ack.orderId == order.orderId) {
+                && ack.orderId == order.orderId) {
             order.raiseQuantity(ack.replaceQuantity);
         }
     }

@@ -277,7 +277,7 @@ final class EventStream {
                 : referenceData
                         .get()
                         .catalog()
-                        .getScale(OrderKeys.getSymbolId(ack.getOrderKey()))
+                        .getScale(OrderKeys.getSymbolId(ack.getOrderKey()), scope.tradingDay())
                         .getCode();
     }
 

@@ -2,9 +2,6 @@ package com.rakestone.gateway.lookup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Objects;
-import com.rakestone.protocol.sbe.ImportLookupEntryDecoder;
-import com.rakestone.protocol.sbe.ImportLookupEntryEncoder;
 import com.rakestone.engine.api.ExecutionLookup;
 import com.rakestone.eventstore.EventStore;
 import com.rakestone.eventstore.EventStoreContext;
@@ -19,11 +16,14 @@ import com.rakestone.protocol.VenueDetails;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.ExecutionLookupEntryDecoder;
 import com.rakestone.protocol.sbe.ExecutionLookupEntryEncoder;
+import com.rakestone.protocol.sbe.ImportLookupEntryDecoder;
+import com.rakestone.protocol.sbe.ImportLookupEntryEncoder;
 import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.protocol.sbe.Side;
 import com.rakestone.protocol.sbe.TimeInForce;
 import com.rakestone.storage.memory.MemoryDisk;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.agrona.concurrent.CachedNanoClock;

@@ -18,6 +18,7 @@ import com.rakestone.protocol.sbe.Side;
 import com.rakestone.protocol.sbe.TimeInForce;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -157,7 +158,7 @@ class RequestEncoderTest {
                 false,
                 5,
                 List.of(),
-                new SymbolCatalog(scaleCodes, new TradingRules[0])));
+                new SymbolCatalog(scaleCodes, new TradingRules[0], Map.of())));
         return encoder;
     }
 }
