@@ -10,6 +10,9 @@ import com.rakestone.protocol.sbe.Reason;
 
 /** Iterates over the events that {@link EventPageEncoder} wrote to a page. */
 final class EventPageDecoder {
+    private static final int QUANTITY_MASK = 1 << 1;
+    private static final int THIRD_VALUE_MASK = 1 << 3;
+
     private final Page page;
     private final VarintReader reader;
     private final VenueDetails venueDetails;
@@ -94,6 +97,26 @@ final class EventPageDecoder {
 
     boolean isOutcomeOf(long requestId) {
         return clientOrderId == requestId && isOutcome();
+    }
+
+    /** Returns the current event's client order ID, without the sign that an execution can have. */
+    long getRequestId() {
+        return Math.abs(clientOrderId);
+    }
+
+    /** Returns the {@link Event#orderId} that {@link #decodeEvent} would set. It consumes nothing. */
+    long peekOrderId() {
+        boolean isAmendmentAck = typeCode == EventRecord.ACKED && (detailMask & QUANTITY_MASK) == 0;
+        if ((detailMask & THIRD_VALUE_MASK) == 0 || !(isAmendmentAck || typeCode == EventRecord.REPLACED)) {
+            return 0;
+        }
+        int offset = reader.getOffset();
+        for (int mask = detailMask & (THIRD_VALUE_MASK - 1); mask != 0; mask &= mask - 1) {
+            reader.readSigned();
+        }
+        long value = reader.readSigned();
+        reader.setOffset(offset);
+        return isAmendmentAck ? clientOrderId - value : value;
     }
 
     /** Copies the current event into {@code event}. Valid once for each {@link #advance}. */

@@ -1,5 +1,7 @@
 package com.rakestone.eventstore;
 
+import org.agrona.collections.LongHashSet;
+
 import com.rakestone.protocol.Event;
 import java.util.function.Consumer;
 
@@ -10,6 +12,8 @@ public final class EventReader {
 
     /** A non-blocking reader would have to read the disk. */
     public static final int NOT_IN_MEMORY = -2;
+
+    private static final int LOADED = 1;
 
     private final StoredDays days;
     private final EpochReclaimer readers;
@@ -35,6 +39,53 @@ public final class EventReader {
      * @throws EventStoreCorruptedException if a page is damaged
      */
     public int read(int tradingDay, int strategyId, long firstSequence, int maxCount, Consumer<Event> handler) {
+        int result = loadPage(tradingDay, strategyId, firstSequence);
+        return result == LOADED ? deliverEvents(firstSequence, maxCount, handler) : result;
+    }
+
+    /**
+     * As {@link #read}, with the same result. It decodes and passes on only the events whose {@link Event#orderId}, or
+     * whose client order ID without its sign, is in {@code ids}. The handler may add to that set.
+     */
+    public int scan(
+            int tradingDay, int strategyId, long firstSequence, int maxCount, LongHashSet ids, Consumer<Event> handler) {
+        int result = loadPage(tradingDay, strategyId, firstSequence);
+        if (result != LOADED) {
+            return result;
+        }
+        int eventCount = 0;
+        long idMask = computeIdMask(ids);
+        decoder.rewind();
+        while (eventCount < maxCount && decoder.advance()) {
+            if (decoder.getSequence() >= firstSequence) {
+                eventCount++;
+                if (containsId(ids, idMask, decoder.getRequestId()) || containsId(ids, idMask, decoder.peekOrderId())) {
+                    handler.accept(decoder.decodeEvent(event));
+                    idMask = computeIdMask(ids);
+                }
+            }
+        }
+        return eventCount;
+    }
+
+    /** Returns a bit for the low six bits of each ID, which rules out most others without a mispredicted branch. */
+    private static long computeIdMask(LongHashSet ids) {
+        if (ids.size() > Long.SIZE) {
+            return -1;
+        }
+        long mask = 0;
+        for (LongHashSet.LongIterator iterator = ids.iterator(); iterator.hasNext(); ) {
+            mask |= 1L << iterator.nextValue();
+        }
+        return mask;
+    }
+
+    private static boolean containsId(LongHashSet ids, long idMask, long id) {
+        return (idMask >>> id & 1) != 0 && id != 0 && ids.contains(id);
+    }
+
+    /** Returns {@link #LOADED}, or the result of the read. */
+    private int loadPage(int tradingDay, int strategyId, long firstSequence) {
         if (firstSequence < 1) {
             throw new IllegalArgumentException("firstSequence=" + firstSequence + " is below 1");
         }
@@ -54,7 +105,7 @@ public final class EventReader {
         } finally {
             readers.exitSection(epoch);
         }
-        return deliverEvents(firstSequence, maxCount, handler);
+        return LOADED;
     }
 
     private int deliverEvents(long firstSequence, int maxCount, Consumer<Event> handler) {

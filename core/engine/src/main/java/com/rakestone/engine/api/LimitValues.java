@@ -1,5 +1,7 @@
 package com.rakestone.engine.api;
 
+import java.util.HashMap;
+
 import com.rakestone.protocol.reference.AccountLimits;
 import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.reference.SymbolLimits;
@@ -52,6 +54,12 @@ public record LimitValues(
     }
 
     public static LimitValues of(String account, String symbol, ToLongFunction<LimitType> limits) {
+        Map<LimitType, Long> optionalLimits = new HashMap<>();
+        for (LimitType type : LimitType.ALL) {
+            if (!type.isRequired() && limits.applyAsLong(type) != UNSET) {
+                optionalLimits.put(type, limits.applyAsLong(type));
+            }
+        }
         return new LimitValues(
                 account,
                 symbol,
@@ -61,9 +69,7 @@ public record LimitValues(
                 limits.applyAsLong(LimitType.MAX_ORDERS_PER_SECOND),
                 limits.applyAsLong(LimitType.MAX_ORDER_QUANTITY),
                 limits.applyAsLong(LimitType.MAX_ORDER_NOTIONAL),
-                LimitType.ALL.stream()
-                        .filter(type -> !type.isRequired() && limits.applyAsLong(type) != UNSET)
-                        .collect(Collectors.toUnmodifiableMap(type -> type, limits::applyAsLong)));
+                optionalLimits.isEmpty() ? Map.of() : Map.copyOf(optionalLimits));
     }
 
     public static LimitValues ofAccount(AccountLimits limits) {

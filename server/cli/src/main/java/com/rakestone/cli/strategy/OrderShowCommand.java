@@ -1,5 +1,8 @@
 package com.rakestone.cli.strategy;
 
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
 import com.rakestone.admin.AdminException;
 import com.rakestone.admin.AdminJson;
 import com.rakestone.admin.Outcome;
@@ -58,28 +61,54 @@ final class OrderShowCommand extends StrategyCommand {
 
     /** IDs are unique only within a group, so each group is searched separately. */
     private void printOrder(GroupRoute route) {
+        OrderPrinter printer = new OrderPrinter(route);
         long orderId;
         try {
-            orderId = printSelectedEvents(route);
+            replayEvents(buildOptions(List.of(route)).selectOrder(clientOrderId), printer, client -> {});
+            orderId = printer.orderId == 0 ? clientOrderId : printer.orderId;
         } catch (ClientTerminatedException termination) {
             if (termination.getReason() != TerminationReason.UNSUPPORTED_VERSION) {
                 throw termination;
             }
             orderId = printReplayedEvents(route);
         }
-        findOpenOrder(route, orderId).ifPresent(this::printOpenOrder);
+        printer.getImage().findOpenOrder(orderId).ifPresent(this::printOpenOrder);
     }
 
-    /** Returns the order's first ID, which its first event has. */
-    private long printSelectedEvents(GroupRoute route) {
-        Deque<Long> ids = new ArrayDeque<>();
-        ClientListener printer = (groupId, event) -> {
-            ids.add(event.orderId == 0 ? OrderEventSearch.getRequestId(event) : event.orderId);
+    /** During a long search it fetches the state image too, which is then no older than the events. */
+    private final class OrderPrinter implements ClientListener {
+        /** The order's first ID, which its first event has. */
+        long orderId;
+
+        private final GroupRoute route;
+        private @Nullable CompletableFuture<RecordingListener> earlyImage;
+
+        OrderPrinter(GroupRoute route) {
+            this.route = route;
+        }
+
+        @Override
+        public void onEvent(int groupId, Event event) {
+            if (orderId == 0) {
+                orderId = event.orderId == 0 ? OrderEventSearch.getRequestId(event) : event.orderId;
+            }
             hasEvent = true;
             printEvent(groupId, event);
-        };
-        replayEvents(buildOptions(List.of(route)).selectOrder(clientOrderId), printer, client -> {});
-        return ids.isEmpty() ? clientOrderId : ids.getFirst();
+        }
+
+        @Override
+        public void onSearchProgress(int groupId, long eventCount) {
+            if (earlyImage == null) {
+                earlyImage = CompletableFuture.supplyAsync(() -> fetchImage(route));
+            }
+        }
+
+        /** After a failure of the early fetch, the second attempt reports it. */
+        RecordingListener getImage() {
+            return earlyImage == null
+                    ? fetchImage(route)
+                    : earlyImage.handle((image, failure) -> Optional.ofNullable(image)).join().orElseGet(() -> fetchImage(route));
+        }
     }
 
     /** A gateway before release 0.5.0 cannot select an order. Returns the order's first ID. */
@@ -126,12 +155,12 @@ final class OrderShowCommand extends StrategyCommand {
         replayEvents(options.replayFromStartOfDay(), (groupId, event) -> consumer.accept(event), client -> {});
     }
 
-    private Optional<StateImage.OpenOrder> findOpenOrder(GroupRoute route, long orderId) {
+    private RecordingListener fetchImage(GroupRoute route) {
         RecordingListener listener = new RecordingListener((groupId, event) -> {});
         try (GatewayClient client = GatewayClient.connect(
                 buildOptions(List.of(route)).observer(true).build(), listener)) {
             awaitReady(client);
-            return listener.findOpenOrder(orderId);
+            return listener;
         }
     }
 

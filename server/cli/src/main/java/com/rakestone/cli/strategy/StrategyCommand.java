@@ -119,6 +119,7 @@ abstract class StrategyCommand extends BaseCommand {
             @Override
             public void onSearchProgress(int groupId, long remainingCount) {
                 eventCount.incrementAndGet();
+                listener.onSearchProgress(groupId, remainingCount);
                 progress.printIfDue(() -> "group " + groupId + " has " + remainingCount + " events left to search");
             }
         };

@@ -64,7 +64,7 @@ public final class OrderEventSearch {
                 return;
             }
             int maxCount = (int) Math.min(Integer.MAX_VALUE, lastSequence - nextSequence + 1);
-            int eventCount = reader.read(tradingDay, strategyId, nextSequence, maxCount, matcher);
+            int eventCount = reader.scan(tradingDay, strategyId, nextSequence, maxCount, requestIds, matcher);
             isDayReleased = eventCount <= 0;
             nextSequence += Math.max(0, eventCount);
         }

@@ -99,6 +99,12 @@ class OrderEventSearchTest {
     private static Event createEvent(EventType type, long clientOrderId, long orderId) {
         Event event = new Event().reset(type, clientOrderId);
         event.orderId = orderId;
+        if (type == EventType.REPLACED) {
+            event.quantity = 300;
+            event.price = 1_000_000;
+        } else if (orderId != 0) {
+            event.replaceQuantity = 300;
+        }
         return event;
     }
 
