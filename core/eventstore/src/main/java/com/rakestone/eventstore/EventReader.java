@@ -1,9 +1,8 @@
 package com.rakestone.eventstore;
 
-import org.agrona.collections.LongHashSet;
-
 import com.rakestone.protocol.Event;
 import java.util.function.Consumer;
+import org.agrona.collections.LongHashSet;
 
 /** Reads a day's events without affecting the event stage. An instance belongs to one thread. */
 public final class EventReader {
@@ -48,7 +47,12 @@ public final class EventReader {
      * whose client order ID without its sign, is in {@code ids}. The handler may add to that set.
      */
     public int scan(
-            int tradingDay, int strategyId, long firstSequence, int maxCount, LongHashSet ids, Consumer<Event> handler) {
+            int tradingDay,
+            int strategyId,
+            long firstSequence,
+            int maxCount,
+            LongHashSet ids,
+            Consumer<Event> handler) {
         int result = loadPage(tradingDay, strategyId, firstSequence);
         if (result != LOADED) {
             return result;

@@ -1,14 +1,12 @@
 package com.rakestone.engine.api;
 
-import java.util.HashMap;
-
 import com.rakestone.protocol.reference.AccountLimits;
 import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.reference.SymbolLimits;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.ToLongFunction;
-import java.util.stream.Collectors;
 
 /**
  * One row of limits. A row with a symbol has only the two position limits. Notional amounts are in units of 0.0001.

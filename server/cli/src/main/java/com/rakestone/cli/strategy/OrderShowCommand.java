@@ -1,8 +1,5 @@
 package com.rakestone.cli.strategy;
 
-import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
-
 import com.rakestone.admin.AdminException;
 import com.rakestone.admin.AdminJson;
 import com.rakestone.admin.Outcome;
@@ -17,16 +14,16 @@ import com.rakestone.client.TerminationReason;
 import com.rakestone.config.InvalidInputException;
 import com.rakestone.gateway.lookup.OrderEventSearch;
 import com.rakestone.protocol.Event;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import tools.jackson.databind.node.ObjectNode;
@@ -107,7 +104,10 @@ final class OrderShowCommand extends StrategyCommand {
         RecordingListener getImage() {
             return earlyImage == null
                     ? fetchImage(route)
-                    : earlyImage.handle((image, failure) -> Optional.ofNullable(image)).join().orElseGet(() -> fetchImage(route));
+                    : earlyImage
+                            .handle((image, failure) -> Optional.ofNullable(image))
+                            .join()
+                            .orElseGet(() -> fetchImage(route));
         }
     }
 
