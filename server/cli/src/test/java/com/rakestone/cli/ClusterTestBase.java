@@ -1,5 +1,8 @@
 package com.rakestone.cli;
 
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+
 import static org.awaitility.Awaitility.await;
 
 import com.rakestone.config.ClusterBuilder;
@@ -130,6 +133,15 @@ abstract class ClusterTestBase {
     Path writeFile(String name, String text) {
         TextFiles.write(directory.resolve(name), text);
         return directory.resolve(name);
+    }
+
+    /** A primary times each session's first order. All three replicas must be running. */
+    void awaitRoundTripSample(String venue) {
+        Pattern series = Pattern.compile("venue_round_trip_seconds_count\\{\\S*\"" + venue + "\"} [1-9]");
+        await().atMost(TIMEOUT)
+                .until(() -> IntStream.range(0, 3)
+                        .mapToObj(replicaId -> sendGet(cluster.getConfiguration().getPageUrl(1, replicaId) + "/metrics"))
+                        .anyMatch(response -> series.matcher(response.body()).find()));
     }
 
     HttpResponse<String> sendGet(String url, String... headers) {

@@ -54,6 +54,7 @@ class OrderTypeClusterTest extends ClusterTestBase {
     void eachTypeTradesThroughAFailover() {
         WAITING_ORDERS.forEach(terms -> submitOrder(terms).expectOutput("ACKED", "ACCEPTED"));
         FILLING_ORDERS.forEach(this::submitOrder);
+        awaitRoundTripSample("ALPHA");
 
         cluster.getGateway(1, awaitPrimaryId()).getChild().kill();
         cluster.awaitStatus(

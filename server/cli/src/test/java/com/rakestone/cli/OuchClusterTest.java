@@ -61,6 +61,7 @@ class OuchClusterTest extends ClusterTestBase {
         for (String venue : VENUES) {
             submitOrder(venue, 1, "95", "ACCEPTED");
             submitOrder(venue, 2, "100.05", "FILLED");
+            awaitRoundTripSample(venue);
         }
 
         LocalNode oldPrimary = cluster.getGateway(1, awaitPrimaryId());

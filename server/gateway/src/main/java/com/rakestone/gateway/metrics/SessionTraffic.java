@@ -35,7 +35,7 @@ public final class SessionTraffic {
     private final NanoClock clock;
     private final LatencyBuckets roundTrips = new LatencyBuckets(UPPER_BOUNDS_US);
     private final Map<Reject, MutableLong> rejectCounts = new EnumMap<>(Reject.class);
-    private boolean isSampleDue;
+    private boolean isSampleDue = true;
 
     /** 0 while no order is being timed. */
     private long timedOrderId;
@@ -72,15 +72,20 @@ public final class SessionTraffic {
         timedOrderId = 0;
     }
 
+    /** Ends the sample, if the venue has named its order. */
+    public void recordAnswer(int strategyId, long clientOrderId) {
+        if (clientOrderId == timedOrderId && timedOrderId != 0 && strategyId == timedStrategyId) {
+            roundTrips.addLatency(clock.nanoTime() - writeTimeNs, 1);
+            timedOrderId = 0;
+        }
+    }
+
     /** A resent message is ignored. */
     public void recordMessage(InboundMessage message) {
         if (message.isPossibleDuplicate) {
             return;
         }
-        if (message.clientOrderId == timedOrderId && timedOrderId != 0 && message.strategyId == timedStrategyId) {
-            roundTrips.addLatency(clock.nanoTime() - writeTimeNs, 1);
-            timedOrderId = 0;
-        }
+        recordAnswer(message.strategyId, message.clientOrderId);
         switch (message.type) {
             case REJECTED, DUPLICATE_ORDER -> countReject(Reject.ORDER);
             case CANCEL_REJECTED -> countReject(Reject.CANCEL);
@@ -105,7 +110,7 @@ public final class SessionTraffic {
         return new Totals(sessionId, venue, roundTrips.copyHistogram(), counts);
     }
 
-    private void countReject(Reject kind) {
+    public void countReject(Reject kind) {
         Objects.requireNonNull(rejectCounts.get(kind)).increment();
     }
 }

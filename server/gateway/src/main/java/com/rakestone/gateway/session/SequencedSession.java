@@ -70,7 +70,6 @@ public final class SequencedSession {
     public void poll(boolean isVenueClosed, long nowNs) {
         if (isServing() && journal.hasCapacity() && timer.pollTick(nowNs)) {
             updateReadMonitor();
-            journal.traffic.requestSample(nowNs);
             // A paused input already has the messages of the latest request.
             if (stream != null && hasCapacity() && resendRequests.pollTimeout()) {
                 reportRefusal();

@@ -22,7 +22,7 @@ import org.agrona.sbe.MessageEncoderFlyweight;
  * that state only by appending entries, which are journaled in the order of the calls.
  */
 public final class SessionJournal {
-    final SessionTraffic traffic;
+    public final SessionTraffic traffic;
 
     private final int sessionId;
     private final ChunkQueue entries;

@@ -57,6 +57,7 @@ final class VenueSession implements AutoCloseable {
         servingEpoch = epoch;
 
         downTickCount = 0;
+        journal.traffic.discardSample();
         adapter.setServingEpoch(getAdapterEpoch());
         if (epoch != 0 && journal.getState().pause() == VenueQueue.Pause.AWAITING_ENTRY) {
             journal.claimEntry(new SessionResumeEntryEncoder()).sessionId(endpoint.sessionId());
@@ -76,6 +77,7 @@ final class VenueSession implements AutoCloseable {
         if (downTimer.pollTick(nowNs)) {
             if (getAdapterEpoch() != 0) {
                 checkSessionDown();
+                journal.traffic.requestSample(nowNs);
             }
             if (adapter.isOutdated()) {
                 replaceAdapter(nowNs);

@@ -39,8 +39,6 @@ class ActivityMetricsTest {
 
     @Test
     void roundTripEndsWithTheFirstReportOfTheTimedOrder() throws IOException {
-        assertThat(traffic.isSampleDue()).isFalse();
-        traffic.requestSample(0);
         assertThat(traffic.isSampleDue()).isTrue();
         traffic.startSample(1, 5);
         clock.advance(1_000_000);

@@ -1,5 +1,7 @@
 package com.rakestone.gateway.adapters.ouch;
 
+import com.rakestone.gateway.metrics.SessionTraffic;
+
 import com.rakestone.engine.api.LoginState;
 import com.rakestone.gateway.session.SessionJournal;
 import com.rakestone.protocol.OuchReport;
@@ -48,6 +50,9 @@ final class OuchJournal {
 
     /** The caller may set the remaining fields of the result. */
     OuchControlEntryEncoder appendControl(OuchControlType type, long sequence) {
+        if (type == OuchControlType.DISCONNECT) {
+            journal.traffic.discardSample();
+        }
         flushReports();
         return journal.claimEntry(control)
                 .epoch(epoch)
@@ -62,6 +67,7 @@ final class OuchJournal {
     }
 
     void appendReport(long sequence, OuchReport report, VenueDetails details) {
+        recordTraffic(report);
         while (!run.tryAppendReport(sequence, report, details)) {
             flushReports();
         }
@@ -71,6 +77,18 @@ final class OuchJournal {
         if (!run.isEmpty()) {
             journal.appendEntry(OuchReportRunEntryEncoder.TEMPLATE_ID, run.getBytes(), run.getLength());
             run.clear();
+        }
+    }
+
+    /** A replace is rejected like a new order. The reject of a void order is intended. */
+    private void recordTraffic(OuchReport report) {
+        if (report.type == OuchReport.ACCEPTED || report.type == OuchReport.REJECTED) {
+            journal.traffic.recordAnswer(report.strategyId, report.clientOrderId);
+        }
+        if (report.type == OuchReport.REJECTED && report.strategyId != 0) {
+            journal.traffic.countReject(SessionTraffic.Reject.ORDER);
+        } else if (report.type == OuchReport.CANCEL_REJECTED) {
+            journal.traffic.countReject(SessionTraffic.Reject.CANCEL);
         }
     }
 }

@@ -92,6 +92,10 @@ final class RequestSender {
             skippedUserRefNum = userRefNum;
         } else {
             recordMessage(endOffset, kind == RequestRecord.NEW ? userRefNum : 0);
+            if (journal.traffic.isSampleDue() && kind == RequestRecord.NEW) {
+                journal.traffic.startSample(
+                        RequestRecord.getStrategyId(words, record), RequestRecord.getClientOrderId(words, record));
+            }
         }
         return true;
     }
