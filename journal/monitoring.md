@@ -61,3 +61,16 @@ in [performance-0.2.0.md](performance-0.2.0.md#the-kill-switch).
 Tried at 3,000 requests/s with each replica on a 300 MiB tmpfs: low space on the primary (handover), on all three (denials, which ended
 when space was freed), then no space on the primary (it stopped, with a 41 ms takeover, and rejoined once restarted). `verify` passed on all
 223,616 requests. `status` said `DEGRADED` while every new order was denied; it now says `NOT_TRADING`.
+
+## Each strategy, account and session
+
+The cost of these on the order path was not measured.
+
+| Measure | Source | Work for each order |
+|---|---|---|
+| A strategy's events | The primary's event stage. A standby would count replayed entries too. | One increment for each event |
+| Logons, open orders, limit use | The engine's tables, on a scrape | None |
+| The venue's round trip | The venue stage times one new order in each 50 ms, so no table of requests and no clock read is needed for the others. | One comparison for each request and report |
+
+A histogram for each of 512 sessions would be 7,680 series on each replica. So a venue has the histogram, and a session only the sum and the count.
+A pseudonym is of no use on a dashboard, so the account series have names, and need the view key.

@@ -1,8 +1,5 @@
 package com.rakestone.cli;
 
-import java.util.regex.Pattern;
-import java.util.stream.IntStream;
-
 import static org.awaitility.Awaitility.await;
 
 import com.rakestone.config.ClusterBuilder;
@@ -19,6 +16,8 @@ import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -140,7 +139,8 @@ abstract class ClusterTestBase {
         Pattern series = Pattern.compile("venue_round_trip_seconds_count\\{\\S*\"" + venue + "\"} [1-9]");
         await().atMost(TIMEOUT)
                 .until(() -> IntStream.range(0, 3)
-                        .mapToObj(replicaId -> sendGet(cluster.getConfiguration().getPageUrl(1, replicaId) + "/metrics"))
+                        .mapToObj(
+                                replicaId -> sendGet(cluster.getConfiguration().getPageUrl(1, replicaId) + "/metrics"))
                         .anyMatch(response -> series.matcher(response.body()).find()));
     }
 

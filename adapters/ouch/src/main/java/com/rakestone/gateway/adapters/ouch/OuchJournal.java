@@ -1,8 +1,7 @@
 package com.rakestone.gateway.adapters.ouch;
 
-import com.rakestone.gateway.metrics.SessionTraffic;
-
 import com.rakestone.engine.api.LoginState;
+import com.rakestone.gateway.metrics.SessionTraffic;
 import com.rakestone.gateway.session.SessionJournal;
 import com.rakestone.protocol.OuchReport;
 import com.rakestone.protocol.OuchRunWriter;
