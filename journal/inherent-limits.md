@@ -39,7 +39,6 @@ also among the README's known issues. Not every limit is inherent: a row says so
 | A FIX venue's reset discards a bust | See [discarded reports](bugs/fix-reset-discards-reports.md). | 1, and 3 through the wrong position |
 | A date that was mistyped too early, but was not past in UTC when it was opened, is corrected without `--correct-date` | Its commands and times equal those of a roll, which is what the operator has asked for. See [the correction](bugs/correction-to-later-date.md). | 3 |
 | A FIX venue loses an executed order's number and its report in a crash that delays no logon | It then sends what it would after a connection reset. See [the resend](bugs/fix-resend-after-hidden-crash.md). It breaks the documented requirement to keep its numbers and reports. | 2 |
-| A crossing post-only order gets `VENUE_REJECTED` at a FIX venue | OrdRejReason, CxlRejReason and ExecRestatementReason have no such value in QuickFIX/J's dictionaries of FIX 4.2 and 4.4, and Text is free-form. Labelling every unexplained reject of a post-only order would mislabel the others. The event has the venue's text. | The documented reason |
 | A FIX order leaves after its deadline or a halt, behind a full socket | A request counts as sent once it is encoded, and none is encoded while earlier bytes are unwritten, so at most 32 KiB wait. They follow the requests in the kernel's and the venue's buffers, which are as late, and which nothing can recall. | No; the deadline bounds the send, not the arrival |
 | A detached session with a break is reset only by a resync | A choice: a break means that the venue's answers contradict the journal, so they release nothing without an operator. The exposure stays reserved. | No |
 | A new session that reuses a removed one's CompID starts with a venue break | The venue expects a number that this session never assigned, exactly as after a lost journal. The session has no order yet, and `session resync` resets the numbers. | No |

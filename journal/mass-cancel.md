@@ -20,6 +20,8 @@ It must not end an order that nobody has canceled, and its report proves nothing
 The venue consumes each number once and in order, so a deposed primary's delayed copy cannot follow a later order. Only a sequence reset makes a number valid again,
 and such a slot is then skipped like a stale order's.
 
+A mass cancel that covers all sessions has no such order: the venue could read it after another session's later order. So only a kill of the firm or the venue uses it, and that kill's `resume` waits for its confirmation.
+
 A dropped cancel gets no answer, and answers are what release a throttled backlog. So each drop releases the next request, for up to 8,192 in one entry.
 
 ## A wrong guess

@@ -13,7 +13,8 @@ The sender paced requests evenly, at 97% of the throttle. The test venues have a
 | **Count a message from its write until a second after its confirmation** | Chosen. Message k + N is written a second after k is known to have arrived, so no delay can bring them closer. It costs nothing while the round trip is within the pace's 3%. |
 | Subtract the shortest round trip seen | Would recover the loss at distant venues. Not built. |
 
-A Heartbeat is confirmed only by the answer to a later message, so at most three quarters of the window count as unconfirmed. The engine numbers 32 requests plus a quarter of the throttle, which fits from 64 a second.
+A Heartbeat is confirmed only by the answer to a later message, so at most three quarters of the window count as unconfirmed. The engine numbers a quarter of the throttle plus 32 requests, or fewer if that would not fit.
+That alone still exceeded a throttle of 10, because a stalled session keeps adding TestRequests. A written TestRequest guarantees a confirmation, so nothing uncounted is written behind one.
 
 A new primary lacks the confirmation times.
 
@@ -22,7 +23,11 @@ A new primary lacks the confirmation times.
 | Wait a second | Breaks the one-second limit. |
 | Let each standby follow the confirmations | One that catches up sees them all as recent, and could not log on for a second. |
 | Journal samples of the confirmed number | Exact to 200 ms, for six more columns. Not built. |
-| **Assume the full, even rate, and take the unconfirmed messages from the journal** | Chosen. It misses only a burst that was confirmed in the second before the takeover. |
+| Assume the full, even rate, and take the unconfirmed messages from the journal | It misses a burst that was confirmed in the second before the takeover: a throttle of 60 had 61 messages in 681 ms. |
+| Always assume a full window's burst too | Delays every takeover by 0.25 to 0.75 s. |
+| **The same, and the adapter journals a backlog of over 3% before the input that confirms it** | Chosen. If that entry is lost, so are the confirmations, and the messages count as unconfirmed. |
+
+A test with a stall of 8 s still failed. The role had moved, and QuickFIX/J read the former primary's socket 2 s after the successor's logon. No sender can bound that, so the manual states it.
 
 ## Sharing it
 

@@ -147,6 +147,8 @@
       <validValue name="SESSION_MASS_CANCELS" description="The connection can cancel all orders of its session with one message">13</validValue>
       <validValue name="SYMBOL_MASS_CANCELS" description="The connection can cancel the orders of its session in one symbol with one message">14</validValue>
       <validValue name="DROP_COPY" description="The connection has copies of the reports of other sessions">15</validValue>
+      <validValue name="BURST" description="logonNumber is the number of throttled messages that may have reached the venue at once">16</validValue>
+      <validValue name="FIRM_MASS_CANCELS" description="The connection can cancel the orders of all sessions at its venue with one message">17</validValue>
     </enum>
     <!-- The messages of a sequenced session, in no wire encoding. The types from PENDING on name an order. -->
     <enum name="InboundType" encodingType="uint8">

@@ -39,6 +39,9 @@ final class IntendedChanges {
                     && outcome.hasAddedLine("connection,.*,RECOVERING,.*"),
             // Behind a throttle, a request waits for its turn before it gets its number.
             outcome -> outcome.hasBacklog() && outcome.hasRemovedLine("request .*"),
+            // A low throttle has a smaller window of slots, and needs a TestRequest sooner.
+            outcome -> outcome.hasLowThrottle()
+                    && (outcome.hasRemovedLine("slot,.*") || outcome.hasAddedLine("slot,.*,TEST_REQUEST,.*")),
             // A detached order's replace gets the venue's reject.
             outcome -> outcome.hasAddedLine("event,\\d+,REPLACE_REJECTED,.*")
                     && outcome.engine().getState().detachedOutcomes.size() > 0
@@ -73,6 +76,13 @@ final class IntendedChanges {
 
         boolean hasBacklog() {
             return engine.getState().sessions.streamIds().anyMatch(engine.getState().backlog::hasRequests);
+        }
+
+        boolean hasLowThrottle() {
+            SessionTable sessions = engine.getState().sessions;
+            return sessions.streamIds()
+                    .mapToLong(sessionId -> sessions.get(sessionId, SessionTable.MAX_REQUESTS_PER_SECOND))
+                    .anyMatch(throttle -> throttle > 0 && throttle < 66);
         }
 
         boolean isPooledSession() {

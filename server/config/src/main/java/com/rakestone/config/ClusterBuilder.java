@@ -219,7 +219,7 @@ public final class ClusterBuilder {
     /** A local acceptor has no schedule, so the gateway resets its sequence numbers. */
     private FixVenueSettings createFixSettings(String venueName) {
         return FixVenueSettings.create(venueName)
-                .withOverrides(List.of("sequence_reset=logon"))
+                .withOverrides(List.of("sequence_reset=logon", "post_only_reject_texts=['VENUE_POST_ONLY']"))
                 .withOverrides(fixOverrides);
     }
 

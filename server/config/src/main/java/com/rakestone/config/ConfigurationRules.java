@@ -135,6 +135,14 @@ final class ConfigurationRules {
                         "must be set if, and only if, venue " + session.venue() + " has a logon_signature");
                 checkSpare(session, keyPath + ".spare_for", sessions);
                 require(
+                        !venue.massCancelScopes().contains(FixVenueSettings.MassCancelScope.FIRM)
+                                || sessions.stream()
+                                        .noneMatch(other -> other.venue().equals(session.venue())
+                                                && other.group() != session.group()),
+                        "sessions[" + index + "].group",
+                        "venue " + session.venue()
+                                + " has the mass cancel scope \"firm\", so its sessions must be in one group");
+                require(
                         !session.isDropCopy()
                                 || (session.accounts().isEmpty() && !session.isStandby() && !session.draining()),
                         keyPath + ".drop_copy",

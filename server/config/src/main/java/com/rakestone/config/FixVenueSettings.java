@@ -32,7 +32,8 @@ import java.util.stream.Stream;
  * @param sendOrderId whether cancels, replaces and status requests have the venue's OrderID, which the state machine then stores
  * @param shortClientOrderIds whether ClOrdIDs have 16 characters in both letter cases, instead of 19 in upper case
  * @param omittedFields for a venue that rejects a field which it does not define
- * @param massCancelScopes the OrderMassCancelRequests that affect only the orders of their own session
+ * @param postOnlyRejectTexts a reject whose Text contains one of these is that of a crossing post-only order
+ * @param massCancelScopes what the venue's OrderMassCancelRequests cover
  * @param massCancelTags constant fields of an OrderMassCancelRequest
  * @param reportTimeoutMs how long a request that the venue has received may stay unanswered before its order is canceled
  * @param probeIntervalMs how often a replica without a logon opens and closes a TCP connection; 0 for never
@@ -68,6 +69,7 @@ public record FixVenueSettings(
         @Default("false") boolean sendOrderId,
         @Default("false") boolean shortClientOrderIds,
         @Default("[]") List<OptionalField> omittedFields,
+        @Default("[]") List<String> postOnlyRejectTexts,
         @Default("[]") List<MassCancelScope> massCancelScopes,
         @Default("[]") List<String> massCancelTags,
         @Default("2000") @Range(min = 200, max = 600_000) int reportTimeoutMs,
@@ -127,10 +129,16 @@ public record FixVenueSettings(
         checkFields("header_tags", headerTags, MAX_TAG_COUNT);
         checkFields("logon_tags", logonTags, MAX_TAG_COUNT);
         checkFields("order_tags", orderTags, MAX_ORDER_TAG_COUNT);
+        if (postOnlyRejectTexts.stream().anyMatch(String::isBlank)) {
+            throw new InvalidSettingException("post_only_reject_texts", "an empty text would match every reject");
+        }
         checkFields("mass_cancel_tags", massCancelTags, MAX_TAG_COUNT);
         if (hasTag(massCancelTags, MASS_CANCEL_REQUEST_TYPE)) {
             throw new InvalidSettingException(
                     "mass_cancel_tags", "tag " + MASS_CANCEL_REQUEST_TYPE + " is set by the gateway");
+        }
+        if (massCancelScopes.contains(MassCancelScope.FIRM) && massCancelScopes.size() > 1) {
+            throw new InvalidSettingException("mass_cancel_scopes", "\"firm\" excludes the scopes of a single session");
         }
         if (version.equals("4.2") && !massCancelScopes.isEmpty()) {
             throw new InvalidSettingException("mass_cancel_scopes", "FIX 4.2 has no OrderMassCancelRequest");
@@ -189,7 +197,9 @@ public record FixVenueSettings(
         /** MassCancelRequestType 7. */
         SESSION,
         /** MassCancelRequestType 1. */
-        SYMBOL
+        SYMBOL,
+        /** MassCancelRequestType 7, at a venue that applies it to all sessions. */
+        FIRM
     }
 
     /** When both sides restart their sequence numbers at 1. */

@@ -1,5 +1,6 @@
 package com.rakestone.fixvenue;
 
+import com.rakestone.config.FixVenueSettings;
 import com.rakestone.protocol.ShortOrderIds;
 import com.rakestone.protocol.reference.SymbolDefinition;
 import com.rakestone.protocol.sbe.Reason;
@@ -62,6 +63,7 @@ public final class FixMarket extends ApplicationAdapter {
     private final NanoClock clock;
     private final long reportLatencyNs;
     private final boolean hasShortIds;
+    private final boolean cancelsAllSessions;
     private final Ledger ledger;
     private final RequestProcessor processor;
     private final Market market;
@@ -80,6 +82,7 @@ public final class FixMarket extends ApplicationAdapter {
         this.ledger = ledger;
         this.clock = clock;
         hasShortIds = options.fix().shortClientOrderIds();
+        cancelsAllSessions = options.fix().massCancelScopes().contains(FixVenueSettings.MassCancelScope.FIRM);
 
         reportLatencyNs = TimeUnit.MICROSECONDS.toNanos(options.switches().reportLatencyUs());
         ReportEncoder encoder =
@@ -250,7 +253,7 @@ public final class FixMarket extends ApplicationAdapter {
             default -> throw new IncorrectTagValue(MassCancelRequestType.FIELD);
         };
         Objects.requireNonNull(senders.get(sessionId)).sendStatus(report);
-        applyChange(() -> processor.cancelOrders(sessionId, symbol));
+        applyChange(() -> processor.cancelOrders(cancelsAllSessions ? Market.ALL_SESSIONS : sessionId, symbol));
     }
 
     /** Takes the lock even if the queue is empty, because {@link #advanceTime} may hold a request that has no row yet. */

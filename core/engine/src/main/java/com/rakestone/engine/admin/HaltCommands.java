@@ -5,6 +5,7 @@ import com.rakestone.engine.api.ResultData;
 import com.rakestone.engine.api.ResultData.OpenOrders;
 import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.order.Kills;
+import com.rakestone.engine.order.MassCancels;
 import com.rakestone.engine.order.RiskNotifier;
 import com.rakestone.engine.state.HaltTable;
 import com.rakestone.engine.state.OrderTable;
@@ -23,6 +24,7 @@ final class HaltCommands {
     private final HaltTable halts;
     private final OrderTable orders;
     private final Kills kills;
+    private final MassCancels massCancels;
     private final RiskNotifier notifier;
 
     HaltCommands(EngineServices services) {
@@ -31,6 +33,7 @@ final class HaltCommands {
         halts = state.halts;
         orders = state.orders;
         kills = services.kills();
+        massCancels = services.massCancels();
         notifier = new RiskNotifier(services);
     }
 
@@ -54,6 +57,10 @@ final class HaltCommands {
         }
         if (halts.isSet(halt, HaltTable.NEXT_ORDER)) {
             throw CommandRefusal.ofTemporary("the kill of this target has not queued all its cancels yet");
+        }
+        if ((entry.scope() == HaltScope.FIRM || entry.scope() == HaltScope.VENUE)
+                && massCancels.isFirmCancelInTransit(resolveTargetId(entry))) {
+            throw CommandRefusal.ofTemporary("a venue has not confirmed a mass cancel, which could end later orders");
         }
         state.layers.forEachLayer(SessionLayer::recordHaltedRequests);
         notifier.notifyHalt(halt, false);

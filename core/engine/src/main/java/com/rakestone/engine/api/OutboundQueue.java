@@ -36,6 +36,9 @@ public interface OutboundQueue {
     /** Returns the number of the venue's message that is applied next. */
     long getNextInboundNumber();
 
+    /** Returns how many messages above the even pace the venue may have received in the last second. */
+    long getRecentBurstCount();
+
     /** Returns the slot of the connection's latest Logon. */
     long getLogonSlot();
 

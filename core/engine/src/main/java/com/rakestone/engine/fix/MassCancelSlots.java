@@ -32,20 +32,35 @@ final class MassCancelSlots {
         if (!isWaitingBulkCancel(sessionId, request) || layers.getPhase(sessionId) != Phase.OPEN) {
             return false;
         }
-        if (layers.get(sessionId, SequencedSessionTable.CONFIRMED_SLOT) >= layers.get(sessionId, MASS_CANCEL_SLOT)) {
-            massCancels.recordProcessing(sessionId);
-        }
+        checkConfirmation(sessionId);
         if (massCancels.isAwaitingVenue(sessionId)) {
             return true;
         }
         int target = massCancels.pollMassCancel(sessionId, request);
-        if (target == MassCancels.NONE) {
-            return false;
+        if (target != MassCancels.NONE) {
+            sendMassCancel(sessionId, target);
         }
+        return target != MassCancels.NONE;
+    }
+
+    /** Applies the timer of an open session. */
+    void applyTimer(int sessionId) {
+        checkConfirmation(sessionId);
+        if (massCancels.pollFirmCancel(sessionId)) {
+            sendMassCancel(sessionId, MassCancels.WHOLE_SESSION);
+        }
+    }
+
+    private void checkConfirmation(int sessionId) {
+        if (layers.get(sessionId, SequencedSessionTable.CONFIRMED_SLOT) >= layers.get(sessionId, MASS_CANCEL_SLOT)) {
+            massCancels.recordProcessing(sessionId);
+        }
+    }
+
+    private void sendMassCancel(int sessionId, int target) {
         assignMassCancel(sessionId, target);
         // An OrderMassCancelReport is optional, and precedes the orders' reports at some venues.
         slots.sendTestRequest(sessionId);
-        return true;
     }
 
     /** Also ends the orders that a restore has lost. No answer proves that, so the operator still confirms it. */

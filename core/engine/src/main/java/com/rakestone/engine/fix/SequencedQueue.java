@@ -100,6 +100,13 @@ final class SequencedQueue implements OutboundQueue {
     }
 
     @Override
+    public long getRecentBurstCount() {
+        return fix.services.context().journalTimeNs < layers.get(sessionId, SequencedSessionTable.BURST_END_TIME_NS)
+                ? layers.get(sessionId, SequencedSessionTable.BURST_COUNT)
+                : 0;
+    }
+
+    @Override
     public long getLogonSlot() {
         return layers.get(sessionId, SequencedSessionTable.LOGON_SLOT);
     }

@@ -220,6 +220,11 @@ public final class SequencedSessionTable extends SmallTable {
     /** The slot of the latest mass cancel in the current numbering, or 0. */
     static final Column MASS_CANCEL_SLOT = LAYOUT.addLong("mass_cancel_slot");
 
+    /** The messages of the latest burst that an adapter has reported, and the time until which they count. */
+    static final Column BURST_COUNT = LAYOUT.addLong("burst_count");
+
+    static final Column BURST_END_TIME_NS = LAYOUT.addLong("burst_end_time_ns");
+
     SequencedSessionTable() {
         super(LAYOUT, 0);
     }

@@ -18,6 +18,7 @@ import com.rakestone.protocol.sbe.ExecutionLookupEntryDecoder;
 import com.rakestone.protocol.sbe.SequenceResetPolicy;
 import com.rakestone.protocol.sbe.SessionControlEntryDecoder;
 import com.rakestone.protocol.sbe.SessionControlType;
+import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
 
 /**
@@ -25,6 +26,9 @@ import org.agrona.DirectBuffer;
  * numbers come from the journal, so every primary gives a message the same one. See journal/fix-sessions.md.
  */
 public final class SequencedSessions {
+    /** A throttle's second, and the interval in which an adapter repeats its report. */
+    private static final long BURST_VALIDITY_NS = TimeUnit.MILLISECONDS.toNanos(1200);
+
     private final InboundMessageCodec codec = new InboundMessageCodec();
     private final AnswerRunReader runReader = new AnswerRunReader();
     private final InboundMessage message = new InboundMessage();
@@ -88,6 +92,17 @@ public final class SequencedSessions {
                 layers.setFlag(sessionId, SequencedSessionTable.SENDS_ORDER_IDS, true);
                 layers.setFlag(sessionId, SequencedSessionTable.DELAYS_AMENDMENTS, true);
             }
+            case BURST -> {
+                layers.set(
+                        sessionId,
+                        SequencedSessionTable.BURST_COUNT,
+                        Math.max(0, Math.min(Integer.MAX_VALUE, entry.logonNumber())));
+                layers.set(
+                        sessionId,
+                        SequencedSessionTable.BURST_END_TIME_NS,
+                        fix.services.context().journalTimeNs + BURST_VALIDITY_NS);
+            }
+            case FIRM_MASS_CANCELS -> addMassCancelScope(sessionId, MassCancels.FIRM_SCOPE);
             case DROP_COPY -> {
                 layers.setFlag(sessionId, SequencedSessionTable.IS_DROP_COPY, true);
                 layers.setFlag(sessionId, SequencedSessionTable.HAS_COPIES, true);

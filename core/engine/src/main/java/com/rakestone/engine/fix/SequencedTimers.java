@@ -98,6 +98,7 @@ final class SequencedTimers {
             if (!hasBacklog && !isVenueSilent) {
                 sessionHandler.markSessionUp(sessionId);
             }
+            slots.massCancels.applyTimer(sessionId);
             expireRequests(sessionId);
             restorableQuantities.requestStatuses(sessionId);
             if (sessions.isSet(sessionId, SessionTable.IS_DETACHED)) {
@@ -124,7 +125,8 @@ final class SequencedTimers {
             }
             if (layers.getPhase(sessionId) == Phase.RECOVERING
                     || sessions.isSet(sessionId, UNANSWERED_COUNT)
-                    || slots.getUnconfirmedCount(sessionId) >= MAX_UNCONFIRMED_HEARTBEATS) {
+                    || slots.getUnconfirmedCount(sessionId)
+                            >= Math.min(MAX_UNCONFIRMED_HEARTBEATS, (slots.computeWindow(sessionId) + 1) / 2)) {
                 slots.sendTestRequest(sessionId);
             }
             connections.startRetryInterval(sessionId);

@@ -29,7 +29,7 @@ import java.util.stream.LongStream;
 
 /** Assigns, confirms and restarts the outbound numbers of the sequenced sessions. An order or replace gets one slot, ever. */
 final class Slots {
-    /** Leaves room for the session messages that an idle session has not confirmed yet. */
+    /** Leaves room for the session messages that an idle session has not confirmed yet. A low throttle gets less, so that the window and a TestRequest fit in three quarters of it. */
     private static final int MIN_THROTTLED_WINDOW = 32;
 
     /** Behind a throttle, a quarter of a second's requests have slots. */
@@ -461,12 +461,14 @@ final class Slots {
                 && !SessionTable.FIRST_UNKNOWN_NUMBER.isSet(words, SESSIONS.getOffset(sessionId));
     }
 
-    private long computeWindow(int sessionId) {
+    long computeWindow(int sessionId) {
         long requestsPerSecond =
                 SessionTable.MAX_REQUESTS_PER_SECOND.get(state.sessions.getWords(), SESSIONS.getOffset(sessionId));
         return requestsPerSecond == 0
                 ? MAX_UNCONFIRMED_COUNT
                 : Math.min(
-                        MAX_UNCONFIRMED_COUNT, MIN_THROTTLED_WINDOW + requestsPerSecond / THROTTLED_WINDOWS_PER_SECOND);
+                        MAX_UNCONFIRMED_COUNT,
+                        Math.max(1, Math.min(MIN_THROTTLED_WINDOW, requestsPerSecond / 2 - 1))
+                                + requestsPerSecond / THROTTLED_WINDOWS_PER_SECOND);
     }
 }

@@ -3,6 +3,7 @@ package com.rakestone.engine.order;
 import static com.rakestone.engine.state.MassCancelTable.EARLIEST_TIME_NS;
 import static com.rakestone.engine.state.MassCancelTable.SCOPES;
 import static com.rakestone.engine.state.MassCancelTable.START_TIME_NS;
+import static com.rakestone.engine.state.MassCancelTable.TRANSIT_DEADLINE_NS;
 import static com.rakestone.engine.state.MassCancelTable.WAIT_DEADLINE_NS;
 import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
@@ -30,6 +31,9 @@ public final class MassCancels {
     /** The venue can cancel the session's orders in one symbol. */
     public static final int SYMBOL_SCOPE = 2;
 
+    /** The venue cancels the orders of all the group's sessions there, which only a kill of the firm or the venue may do. */
+    public static final int FIRM_SCOPE = 4;
+
     // The results of pollMassCancel that are no symbol ID.
     public static final int WHOLE_SESSION = -1;
     public static final int NONE = -2;
@@ -43,6 +47,9 @@ public final class MassCancels {
     private static final long SUCCESS_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long RETRY_INTERVAL_NS = TimeUnit.SECONDS.toNanos(5);
     private static final long REFUSAL_INTERVAL_NS = TimeUnit.MINUTES.toNanos(1);
+
+    /** A venue rejects an older message. */
+    private static final long MAX_MESSAGE_AGE_NS = TimeUnit.MINUTES.toNanos(3);
 
     private final State state;
     private final MassCancelTable rows;
@@ -64,8 +71,11 @@ public final class MassCancels {
 
     /** Starts a connection, which has no scope. The venue may lack the previous connection's mass cancel. */
     public void clearScopes(int sessionId) {
-        if (findRow(sessionId) != NO_ROW) {
-            rows.deleteRow(findRow(sessionId));
+        int row = findRow(sessionId);
+        if (row != NO_ROW) {
+            rows.set(row, SCOPES, 0);
+            rows.set(row, WAIT_DEADLINE_NS, 0);
+            rows.set(row, EARLIEST_TIME_NS, 0);
         }
     }
 
@@ -75,7 +85,7 @@ public final class MassCancels {
     }
 
     public boolean isEnabled(int sessionId) {
-        return findRow(sessionId) != NO_ROW;
+        return rows.isSet(findRow(sessionId), SCOPES);
     }
 
     public boolean canCancelSession(int sessionId) {
@@ -118,11 +128,50 @@ public final class MassCancels {
         }
         int target = selectTarget(sessionId, row, cancel);
         if (target != NONE) {
-            rows.set(row, START_TIME_NS, context.journalTimeNs);
-            rows.set(row, WAIT_DEADLINE_NS, context.journalTimeNs + MAX_WAIT_NS);
-            rows.set(row, EARLIEST_TIME_NS, context.journalTimeNs + RETRY_INTERVAL_NS);
+            startMassCancel(row);
         }
         return target;
+    }
+
+    /**
+     * Returns whether the layer of an open session must number a mass cancel of {@link #WHOLE_SESSION} now, because it also
+     * ends the killed orders of a session that cannot send, such as one whose logon a frozen host keeps.
+     */
+    public boolean pollFirmCancel(int sessionId) {
+        int row = findRow(sessionId);
+        if (!hasScope(row, FIRM_SCOPE)
+                || context.journalTimeNs < rows.get(row, EARLIEST_TIME_NS)
+                || !isVenueKilled(sessionId)) {
+            return false;
+        }
+        SessionTable sessions = state.sessions;
+        boolean isNeeded = sessions.streamIds()
+                .anyMatch(
+                        id -> sessions.get(id, SessionTable.VENUE_ID) == sessions.get(sessionId, SessionTable.VENUE_ID)
+                                && sessions.isSet(id, SessionTable.OPEN_ORDER_COUNT)
+                                && !state.layers.getSessionLayer(id).isOpen(id));
+        if (isNeeded) {
+            startMassCancel(row);
+        }
+        return isNeeded;
+    }
+
+    /** Returns whether a venue may still get a mass cancel that would end another session's later orders. 0 is every venue. */
+    public boolean isFirmCancelInTransit(int venueId) {
+        return rows.streamRows()
+                .anyMatch(row -> context.journalTimeNs < rows.get(row, TRANSIT_DEADLINE_NS)
+                        && (venueId == 0
+                                || state.sessions.get(rows.getInt(row, MassCancelTable.OWNER), SessionTable.VENUE_ID)
+                                        == venueId));
+    }
+
+    private void startMassCancel(int row) {
+        rows.set(row, START_TIME_NS, context.journalTimeNs);
+        rows.set(row, WAIT_DEADLINE_NS, context.journalTimeNs + MAX_WAIT_NS);
+        rows.set(row, EARLIEST_TIME_NS, context.journalTimeNs + RETRY_INTERVAL_NS);
+        if (hasScope(row, FIRM_SCOPE)) {
+            rows.set(row, TRANSIT_DEADLINE_NS, context.journalTimeNs + MAX_MESSAGE_AGE_NS);
+        }
     }
 
     /** Returns whether the session's first unsent bulk cancel, and so each later request, must wait. */
@@ -132,8 +181,10 @@ public final class MassCancels {
 
     /** The venue has read the latest mass cancel. */
     public void recordProcessing(int sessionId) {
-        if (isAwaitingVenue(sessionId)) {
-            rows.set(findRow(sessionId), WAIT_DEADLINE_NS, 0);
+        int row = findRow(sessionId);
+        if (row != NO_ROW) {
+            rows.set(row, WAIT_DEADLINE_NS, 0);
+            rows.set(row, TRANSIT_DEADLINE_NS, 0);
         }
     }
 
@@ -160,13 +211,20 @@ public final class MassCancels {
 
     private int selectTarget(int sessionId, int row, int cancel) {
         int symbolId = state.getSymbolId(requests.getInt(cancel, RequestTable.ORDER));
-        if ((rows.get(row, SCOPES) & SESSION_SCOPE) != 0
-                && (isKilled(HaltScope.FIRM, 0)
-                        || isKilled(HaltScope.VENUE, state.sessions.getInt(sessionId, SessionTable.VENUE_ID))
-                        || hasOnlyCanceledOrders(sessionId, row, cancel))) {
+        if ((hasScope(row, SESSION_SCOPE | FIRM_SCOPE) && isVenueKilled(sessionId))
+                || (hasScope(row, SESSION_SCOPE) && hasOnlyCanceledOrders(sessionId, row, cancel))) {
             return WHOLE_SESSION;
         }
-        return (rows.get(row, SCOPES) & SYMBOL_SCOPE) != 0 && isKilled(HaltScope.SYMBOL, symbolId) ? symbolId : NONE;
+        return hasScope(row, SYMBOL_SCOPE) && isKilled(HaltScope.SYMBOL, symbolId) ? symbolId : NONE;
+    }
+
+    private boolean hasScope(int row, int scopes) {
+        return (rows.get(row, SCOPES) & scopes) != 0;
+    }
+
+    private boolean isVenueKilled(int sessionId) {
+        return isKilled(HaltScope.FIRM, 0)
+                || isKilled(HaltScope.VENUE, state.sessions.getInt(sessionId, SessionTable.VENUE_ID));
     }
 
     private boolean isKilled(HaltScope scope, int targetId) {

@@ -20,6 +20,9 @@ public final class MassCancelTable extends KeyedTable {
     /** No mass cancel starts before this time. */
     public static final Column EARLIEST_TIME_NS = LAYOUT.addLong("earliest_time_ns");
 
+    /** Until then, the venue may still get a mass cancel that covers other sessions; 0 once it has processed that. */
+    public static final Column TRANSIT_DEADLINE_NS = LAYOUT.addLong("transit_deadline_ns");
+
     MassCancelTable() {
         super(LAYOUT, 0);
     }

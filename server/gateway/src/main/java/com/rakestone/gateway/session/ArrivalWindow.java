@@ -13,6 +13,14 @@ public final class ArrivalWindow {
     /** The time after which a full window can have room again. */
     public static final long BUCKET_NS = WINDOW_NS / BUCKETS_PER_WINDOW;
 
+    private static final long REPORT_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    /** A burst counts for a second, from the last input that a report covers. */
+    private static final long BURST_VALIDITY_NS = WINDOW_NS + REPORT_INTERVAL_NS;
+
+    /** The even pace leaves this share of the window unused, which a smaller backlog can fill. */
+    private static final int SPARE_PERCENT = 3;
+
     private final long maxCount;
 
     /** A venue confirms some messages only by answering a later one, for which a quarter of the window remains. */
@@ -31,6 +39,23 @@ public final class ArrivalWindow {
     private long repeatedCount;
 
     private long repeatedEndNumber;
+    /** The latest TestRequest that the venue can answer without a further message; 0 for none. */
+    private long probeNumber;
+
+    /** The unconfirmed Heartbeats, which have no answer, up to {@link #heartbeatNumber}. */
+    private long heartbeatCount;
+
+    private long heartbeatNumber;
+
+    // The highest recent backlog, and the latest result of pollBurstCount.
+    private long peakCount;
+    private long peakTimeNs;
+    private long reportedCount;
+    private long reportTimeNs;
+
+    /** What the previous primary has reported with {@link #pollBurstCount}. */
+    private long inheritedBurstCount;
+
     private long takeoverTimeNs;
 
     /** The previous primary's unconfirmed messages; -1 before the first logon. */
@@ -51,11 +76,54 @@ public final class ArrivalWindow {
     public void recordTakeover(long nowNs) {
         takeoverTimeNs = nowNs;
         inheritedCount = -1;
+        inheritedBurstCount = 0;
         isInheritedConfirmed = false;
+    }
+
+    public void inheritBurst(long messageCount) {
+        inheritedBurstCount = messageCount;
+    }
+
+    /**
+     * Precedes the journaling of each inbound message. Returns how many more messages than the even pace the venue may
+     * receive in this second, if a successor must learn of that before it learns of their confirmation; otherwise 0.
+     */
+    public long pollBurstCount(long nowNs) {
+        long count = Math.min(maxCount, writtenNumber - confirmedNumber + repeatedCount - heartbeatCount);
+        if (count * 100 <= maxCount * SPARE_PERCENT
+                || (count <= reportedCount && nowNs - reportTimeNs < REPORT_INTERVAL_NS)) {
+            return 0;
+        }
+        if (count >= peakCount || nowNs - peakTimeNs >= BURST_VALIDITY_NS) {
+            peakCount = count;
+            peakTimeNs = nowNs;
+        }
+        // The margin spares a growing backlog a report for each message.
+        reportedCount = peakCount + peakCount / 16;
+        reportTimeNs = nowNs;
+        return reportedCount;
+    }
+
+    /** Follows {@link #recordWrite} for a Heartbeat. */
+    public void recordHeartbeat() {
+        heartbeatCount++;
+        heartbeatNumber = writtenNumber;
+    }
+
+    /** Follows {@link #recordWrite} for a message that the venue must answer. Until it does, no message exceeds the counted ones. */
+    public void recordProbe() {
+        probeNumber = writtenNumber;
+    }
+
+    /** The probe's answer may need further messages, such as a resend. */
+    public void abandonProbe() {
+        probeNumber = 0;
     }
 
     /** Precedes the write of a logon with {@code number}. The venue has confirmed the numbers up to {@code lastConfirmedNumber}. */
     public void startNumbering(long number, long lastConfirmedNumber) {
+        abandonProbe();
+        heartbeatCount = 0;
         if (inheritedCount < 0) {
             inheritedCount = Math.max(0, Math.min(maxUnconfirmedCount, number - 1 - lastConfirmedNumber));
             repeatedCount = 0;
@@ -83,6 +151,7 @@ public final class ArrivalWindow {
             return;
         }
         long messageCount = lastNumber - confirmedNumber;
+        heartbeatCount = lastNumber >= heartbeatNumber ? 0 : Math.max(0, heartbeatCount - messageCount);
         confirmedNumber = lastNumber;
         if (lastNumber >= repeatedEndNumber) {
             messageCount += repeatedCount;
@@ -92,6 +161,22 @@ public final class ArrivalWindow {
         messageCount = Math.min(messageCount, Math.max(1, maxUnconfirmedCount));
         buckets[bucketIndex] += (int) messageCount;
         confirmedCount += messageCount;
+        confirmInheritedMessages(nowNs);
+    }
+
+    /**
+     * Precedes the connection's resends. The earlier connections' messages then count for one more second, beside the
+     * resends, which could otherwise exceed the limit of the unconfirmed ones unnoticed.
+     */
+    public void recordLogonReply(long nowNs) {
+        expireBuckets(nowNs);
+        buckets[bucketIndex] += (int) repeatedCount;
+        confirmedCount += repeatedCount;
+        repeatedCount = 0;
+        confirmInheritedMessages(nowNs);
+    }
+
+    private void confirmInheritedMessages(long nowNs) {
         if (!isInheritedConfirmed) {
             isInheritedConfirmed = true;
             inheritedConfirmationTimeNs = nowNs;
@@ -100,20 +185,23 @@ public final class ArrivalWindow {
 
     public boolean hasRoom(long nowNs) {
         expireBuckets(nowNs);
-        return confirmedCount + countUnconfirmedMessages() + countPreviousMessages(nowNs) < maxCount;
+        long unconfirmedCount = countUnconfirmedMessages();
+        return confirmedCount + unconfirmedCount + countPreviousMessages(nowNs) < maxCount
+                && (unconfirmedCount < maxUnconfirmedCount || probeNumber <= confirmedNumber);
     }
 
     private long countUnconfirmedMessages() {
         return Math.min(maxUnconfirmedCount, writtenNumber - confirmedNumber + repeatedCount);
     }
 
-    /** The previous primary's last messages may arrive until the venue answers the logon. Its earlier ones were evenly spaced. */
+    /** The previous primary's last messages may arrive until the venue answers the logon. Its earlier ones were evenly spaced, but for its burst. */
     private long countPreviousMessages(long nowNs) {
         if (isInheritedConfirmed && nowNs - inheritedConfirmationTimeNs >= WINDOW_NS) {
             return 0;
         }
         long remainingNs = Math.max(0, WINDOW_NS - (nowNs - takeoverTimeNs));
-        long count = Math.max(inheritedCount, maxCount * remainingNs / WINDOW_NS);
+        long evenCount = remainingNs == 0 ? 0 : maxCount * remainingNs / WINDOW_NS + 1 + inheritedBurstCount;
+        long count = Math.max(inheritedCount, evenCount);
         // Without room, no logon could ever be repeated.
         return isInheritedConfirmed || remainingNs > 0
                 ? count

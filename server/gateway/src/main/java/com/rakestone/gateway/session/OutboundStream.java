@@ -48,6 +48,7 @@ final class OutboundStream {
     private volatile OutboundQueue.Phase phase = OutboundQueue.Phase.LOGON_SENT;
 
     private volatile long firstInboundNumber;
+    private volatile long burstCount;
 
     OutboundStream(long epoch, long logonNumber, boolean hasThrottle, Runnable producerWakeup) {
         capacity = hasThrottle ? THROTTLED_CAPACITY : UNTHROTTLED_CAPACITY;
@@ -69,6 +70,11 @@ final class OutboundStream {
     /** Returns the inbound number that the state machine expected at the connect entry; 0 until that is applied. */
     long getFirstInboundNumber() {
         return firstInboundNumber;
+    }
+
+    /** Returns {@link OutboundQueue#getRecentBurstCount} at the connect entry. */
+    long getBurstCount() {
+        return burstCount;
     }
 
     /** The result is at least as recent as the messages in the ring. */
@@ -113,6 +119,7 @@ final class OutboundStream {
             return false;
         }
         if (firstInboundNumber == 0) {
+            burstCount = queue.getRecentBurstCount();
             firstInboundNumber = queue.getNextInboundNumber();
         }
         positions.setRelease(CONFIRMED_SLOT, queue.getConfirmedSlot());

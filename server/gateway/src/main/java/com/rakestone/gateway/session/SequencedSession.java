@@ -145,6 +145,9 @@ public final class SequencedSession {
         resendRequests.startNumbering();
         readMonitor.reset();
         logouts.startConnection();
+        if (arrivals != null) {
+            arrivals.abandonProbe();
+        }
         journal.appendFeatures(settings.features());
         appendControl(SessionControlType.CONNECT, logonNumber);
         if (!settings.resendsOrders()) {
@@ -155,6 +158,9 @@ public final class SequencedSession {
         }
         if (settings.isDropCopy()) {
             appendControl(SessionControlType.DROP_COPY, 0);
+        }
+        if (settings.hasFirmMassCancel()) {
+            appendControl(SessionControlType.FIRM_MASS_CANCELS, 0);
         }
         if (settings.hasSessionMassCancel()) {
             appendControl(SessionControlType.SESSION_MASS_CANCELS, 0);
@@ -213,6 +219,9 @@ public final class SequencedSession {
             arrivals.recordConfirmation(stream.getConfirmedSlot(), nowNs);
         }
         OutboundMessage message = stream.peekMessage();
+        if (arrivals != null && message != null && message.getType() == OutboundMessage.Type.LOGON) {
+            arrivals.inheritBurst(stream.getBurstCount());
+        }
         if (message == null || (arrivals != null && (throttle.pollAllowance(nowNs) <= 0 || !arrivals.hasRoom(nowNs)))) {
             return null;
         }
@@ -237,6 +246,12 @@ public final class SequencedSession {
                 arrivals.startNumbering(message.getSequenceNumber(), stream.getConfirmedSlot());
             }
             arrivals.recordWrite(message.getSequenceNumber());
+            if (message.getType() == OutboundMessage.Type.HEARTBEAT) {
+                arrivals.recordHeartbeat();
+            } else if (message.getType() == OutboundMessage.Type.TEST_REQUEST
+                    && getPhase() == VenueAdapter.Phase.SENDING) {
+                arrivals.recordProbe();
+            }
             throttle.recordRequests(1);
         }
         if (isSentRequest(message) || message.getType() == OutboundMessage.Type.TEST_REQUEST) {
@@ -276,6 +291,9 @@ public final class SequencedSession {
                 // A later Logon restarts the numbers. Unless it has number 1, only the state machine knows the next.
                 long restartNumber = message.sequenceNumber == 1 ? 1 : 0;
                 reorderBuffer.restartAt(hasLogonReply ? restartNumber : stream.getFirstInboundNumber());
+                if (arrivals != null && !hasLogonReply) {
+                    arrivals.recordLogonReply(clock.nanoTime());
+                }
                 hasLogonReply = true;
             } else if (message.type == InboundType.LOGOUT) {
                 logouts.recordVenueLogout();
@@ -284,9 +302,12 @@ public final class SequencedSession {
             resendRequests.observeInput(message);
             reportRefusal();
             // The buffer reveals a skipped number itself, and only once.
-            boolean isDeferred = reorderBuffer.recordMessage(message)
-                    && message.isPossibleDuplicate
-                    && !ReorderBuffer.isAppliedAboveGap(message.type);
+            boolean isAboveGap = reorderBuffer.recordMessage(message);
+            if (arrivals != null) {
+                reportArrivals(arrivals, isAboveGap || message.type == InboundType.RESEND_REQUEST);
+            }
+            boolean isDeferred =
+                    isAboveGap && message.isPossibleDuplicate && !ReorderBuffer.isAppliedAboveGap(message.type);
             if (!isDeferred) {
                 journal.appendMessage(message);
             }
@@ -302,6 +323,16 @@ public final class SequencedSession {
             appendControl(SessionControlType.RESEND_DUE, 0);
         }
         return message != null;
+    }
+
+    private void reportArrivals(ArrivalWindow window, boolean hasGap) {
+        long burstCount = window.pollBurstCount(clock.nanoTime());
+        if (burstCount > 0) {
+            appendControl(SessionControlType.BURST, burstCount);
+        }
+        if (hasGap) {
+            window.abandonProbe();
+        }
     }
 
     private void reportRefusal() {

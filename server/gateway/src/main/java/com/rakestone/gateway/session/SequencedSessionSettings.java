@@ -22,5 +22,6 @@ public record SequencedSessionSettings(
         boolean sendsOrderIds,
         boolean hasSessionMassCancel,
         boolean hasSymbolMassCancel,
+        boolean hasFirmMassCancel,
         boolean isDropCopy,
         VenueFeatures features) {}

@@ -10,29 +10,32 @@ import com.rakestone.venue.ledger.LedgerRowType;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import quickfix.field.GapFillFlag;
 
 /** A saturated FIX session. Its venue fails the run if any second has more messages than the throttle. */
 class ThrottleScenarioTest extends ClusterScenario {
     private static final int THROTTLE = 400;
 
-    @BeforeEach
-    void saturateSession() {
+    private void saturateSession(int throttle) {
         options.limits = ClusterOptions::createAmpleLimits;
-        options.builder.fixVenues("ALPHA"::equals, List.of("max_requests_per_second=" + THROTTLE));
+        options.builder.fixVenues("ALPHA"::equals, List.of("max_requests_per_second=" + throttle));
         startCluster();
         sendOrders(Duration.ofMillis(1500));
     }
 
     @Test
     void undisturbedSessionReachesItsThrottle() {
+        saturateSession(THROTTLE);
         assertThat(sendOrders(Duration.ofSeconds(2))).isGreaterThan(2 * THROTTLE * 95 / 100);
     }
 
     @Test
     void burstAfterAStalledPathIsWithinTheThrottle() {
+        saturateSession(THROTTLE);
         cluster.getLink(primary, venue).setBlocked(true);
         sendOrders(Duration.ofMillis(400));
         cluster.getLink(primary, venue).setBlocked(false);
@@ -42,6 +45,7 @@ class ThrottleScenarioTest extends ClusterScenario {
 
     @Test
     void successorCountsTheBurstOfItsPredecessor() {
+        saturateSession(THROTTLE);
         cluster.getLink(primary, venue).setBlocked(true);
         sendOrders(Duration.ofMillis(400));
         cluster.getLink(primary, venue).setBlocked(false);
@@ -52,6 +56,7 @@ class ThrottleScenarioTest extends ClusterScenario {
 
     @Test
     void gapFillsOfAHaltAreWithinTheThrottle() {
+        saturateSession(THROTTLE);
         AtomicLong gapFillCount = countFrames(frame -> frame.schema() == WireFrame.Schema.FIX
                 && frame.getFixField(GapFillFlag.FIELD).equals("Y"));
         executeCommand(new Command.Halt(HaltTarget.ofStrategy(strategy.getStrategyId())));
@@ -59,6 +64,32 @@ class ThrottleScenarioTest extends ClusterScenario {
 
         assertThat(sendOrders(Duration.ofSeconds(2))).isGreaterThan(2 * THROTTLE * 90 / 100);
         assertThat(gapFillCount).hasPositiveValue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"10, 900", "10, 2000", "30, 900"})
+    void burstAfterAStalledPathIsWithinALowThrottle(int throttle, int stallMs) {
+        saturateSession(throttle);
+        cluster.getLink(primary, venue).setBlocked(true);
+        sendOrders(Duration.ofMillis(stallMs));
+        cluster.getLink(primary, venue).setBlocked(false);
+
+        assertThat(sendOrders(Duration.ofSeconds(4))).isGreaterThan(throttle);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {10, 60})
+    void successorCountsABurstThatItsPredecessorHasSeenConfirmed(int throttle) {
+        saturateSession(throttle);
+        cluster.getLink(primary, venue).setBlocked(true);
+        sendOrders(Duration.ofMillis(400));
+        cluster.getLink(primary, venue).setBlocked(false);
+        int arrivalCount = venue.getRows().size();
+        cluster.runUntil(() -> venue.getRows().size() > arrivalCount);
+        sendOrders(Duration.ofMillis(50));
+        primary.kill();
+
+        assertThat(sendOrders(Duration.ofSeconds(4))).isGreaterThan(throttle);
     }
 
     /** Offers 500 orders a second, and returns how many have arrived meanwhile. */

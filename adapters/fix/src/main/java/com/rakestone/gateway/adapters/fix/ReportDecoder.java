@@ -69,6 +69,7 @@ final class ReportDecoder {
     private final PassThroughTags passThroughTags;
     private final boolean hasConstantAccount;
     private final boolean hasShortIds;
+    private final String[] postOnlyTexts;
 
     /** In the order of the {@link FillAttributes}. */
     private final int[] fillAttributeTags;
@@ -99,6 +100,7 @@ final class ReportDecoder {
         };
         hasConstantAccount = !settings.sendsAccounts();
         hasShortIds = settings.shortClientOrderIds();
+        postOnlyTexts = settings.postOnlyRejectTexts().toArray(String[]::new);
     }
 
     /** Precedes {@link #decodeExecutionReport} and {@link #decodeCancelReject}. */
@@ -139,7 +141,7 @@ final class ReportDecoder {
         } else if (reasonCode == TOO_LATE_TO_CANCEL) {
             message.reason = Reason.TOO_LATE;
         } else {
-            message.reason = reasonCode == REPLACE_PRICE_EXCEEDS_BAND ? Reason.VENUE_PRICE_BAND : Reason.VENUE_REJECTED;
+            message.reason = reasonCode == REPLACE_PRICE_EXCEEDS_BAND ? Reason.VENUE_PRICE_BAND : findTextReason();
         }
         return switch (fields.getCode(FIX42Tags.CxlRejResponseTo)) {
             case '1' -> decodeId(InboundType.CANCEL_REJECTED, FIX42Tags.OrigClOrdID);
@@ -255,9 +257,30 @@ final class ReportDecoder {
             throw fields.createError(FIX42Tags.OrigClOrdID, "valid in the reject of a new order");
         }
         long reasonCode = fields.findCount(FIX42Tags.OrdRejReason);
-        message.reason = reasonCode == PRICE_EXCEEDS_BAND ? Reason.VENUE_PRICE_BAND : Reason.VENUE_REJECTED;
+        message.reason = reasonCode == PRICE_EXCEEDS_BAND ? Reason.VENUE_PRICE_BAND : findTextReason();
         return decodeId(
                 reasonCode == DUPLICATE_ORDER ? InboundType.DUPLICATE_ORDER : InboundType.REJECTED, FIX42Tags.ClOrdID);
+    }
+
+    /** FIX has no reject code for a crossing post-only order. */
+    private Reason findTextReason() {
+        CharSequence text = fields.getText(FIX42Tags.Text);
+        for (String expected : postOnlyTexts) {
+            for (int start = 0; start + expected.length() <= text.length(); start++) {
+                if (hasTextAt(text, start, expected)) {
+                    return Reason.VENUE_POST_ONLY;
+                }
+            }
+        }
+        return Reason.VENUE_REJECTED;
+    }
+
+    private static boolean hasTextAt(CharSequence text, int start, String expected) {
+        int index = 0;
+        while (index < expected.length() && text.charAt(start + index) == expected.charAt(index)) {
+            index++;
+        }
+        return index == expected.length();
     }
 
     private InboundType decodeCancel(Reason reason) throws InvalidFieldException {

@@ -94,6 +94,7 @@ record SessionProfile(
                 venue.sendOrderId(),
                 venue.massCancelScopes().contains(FixVenueSettings.MassCancelScope.SESSION),
                 venue.massCancelScopes().contains(FixVenueSettings.MassCancelScope.SYMBOL),
+                venue.massCancelScopes().contains(FixVenueSettings.MassCancelScope.FIRM) && dropCopy.isEmpty(),
                 dropCopy.isPresent(),
                 new VenueFeatures(
                         OrderTypeEncoder.computeFeatureMask(venue),

@@ -17,14 +17,14 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The order's state in a report, as the state machine reads it from the journal. */
 class OrderStateDecodingTest {
     private static final String GATEWAY_CANCEL_ID = FixOrderId.format(TRADING_DAY, FixOrderId.GATEWAY_STRATEGY_ID, 77);
     private static final String BUST = "150=H|11=" + GATEWAY_CANCEL_ID + "|17=B|19=A|";
 
-    private final MessageDecoder decoder = new MessageDecoder(CodecFixture.createProfile(), new AnswerTexts());
+    private final MessageDecoder decoder = new MessageDecoder(
+            CodecFixture.createProfile("post_only_reject_texts=['VENUE_POST_ONLY', 'would cross']"), new AnswerTexts());
 
     @Test
     void reportKeepsBothIdsAndTheOrderState() {
@@ -74,14 +74,14 @@ class OrderStateDecodingTest {
                 .isZero();
     }
 
-    /** This is the bundled FIX venue's reject. */
     @Test
-    @ExpectedToFail(
-            value = "FIX has no reject code for a crossing post-only order",
-            withExceptions = AssertionError.class)
     void rejectOfAPostOnlyOrderHasItsOwnReason() {
         assertThat(journalMessage("8", "150=8|39=8|11=#1|103=0|58=VENUE_POST_ONLY|", REFERENCE_DATA).reason)
                 .isEqualTo(Reason.VENUE_POST_ONLY);
+        assertThat(journalMessage("9", "434=2|39=0|11=#2|41=#1|102=2|58=Order would cross|", REFERENCE_DATA).reason)
+                .isEqualTo(Reason.VENUE_POST_ONLY);
+        assertThat(journalMessage("8", "150=8|39=8|11=#1|103=0|58=Order would cros|", REFERENCE_DATA).reason)
+                .isEqualTo(Reason.VENUE_REJECTED);
     }
 
     private static List<Long> listNumbers(InboundMessage message) {
