@@ -291,6 +291,7 @@ final class FixAcceptor {
         private boolean tryRefuseCancel(Message request, SessionID id) throws FieldNotFound {
             FixOrderId cancelId = new FixOrderId();
             if (!cluster.getOptions().refusesFixCancels
+                    || !request.isSetField(OrigClOrdID.FIELD)
                     || !cancelId.tryParse(request.getString(ClOrdID.FIELD))
                     || !cancelId.isGatewayCancelId()
                     || cluster.getRandom().nextInt(CANCEL_REFUSAL_INTERVAL) != 0
