@@ -24,6 +24,11 @@ A mass cancel that covers all sessions has no such order: the venue could read i
 
 A dropped cancel gets no answer, and answers are what release a throttled backlog. So each drop releases the next request, for up to 8,192 in one entry.
 
+## Result
+
+From the start of `kill --firm` to the client's last of 6,000 `CANCELED` events, at 500/s against QuickFIX/J: 1.3 s and 1.7 s with the scope `"session"`, and 13.1 s without.
+The first event took 0.7 s to 1.0 s in each run, including the command's JVM start. The host's load average was about 30.
+
 ## A wrong guess
 
 The order after a cancel-all was expected to wait one round trip. Behind over `max_throttle_wait_ms` of queued cancels it is denied, as before, until they are dropped. Admitting
