@@ -63,6 +63,9 @@ The outputs of `order show`, `events` and `drop-copy` were equal byte for byte. 
 So **an answer from the index has not been timed at 50 million requests**. It reads a few hash buckets for each file, of which there are about 540 instead of 112. At 10 million, that search was 16% of the main thread's time,
 and reading the configuration and finding the journals' ends was half.
 
+**One client over FIX**, on seven CPUs with its whole cluster, at a load average of 47: `python/examples/benchmark.py` at an offered 80,000 requests/s reached 45,500, 48,200 and 43,400, and with its cache 27,900, 24,000 and 26,300.
+One Java client of `load` at an offered 200,000 and 400,000 requests/s had 39% and 27% of them acked; the gateways shed most others. So that run does not show the Java client's limit.
+
 ## What stands in the way
 
 - Without an index, `order explain` and `audit export` replay as before. The first answer of a day therefore takes as long as the index's build, unless a timer keeps the index current.
