@@ -1,6 +1,7 @@
 package com.rakestone.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.rakestone.config.Address;
 import com.rakestone.config.ClusterBuilder;
@@ -102,7 +103,11 @@ class OuchClusterTest extends ClusterTestBase {
                         "--id=" + clientOrderId,
                         "--price=" + price)
                 .expectDone()
-                .expectOutput(expectedEvent);
+                .expectOutput("ACCEPTED");
+        // The command ends with the venue's first report, which the fill can follow.
+        await().atMost(TIMEOUT)
+                .untilAsserted(() -> run("order show", selectStrategy(venue), "--id=" + clientOrderId)
+                        .expectOutput(expectedEvent));
     }
 
     private static String selectStrategy(String venue) {
