@@ -52,7 +52,7 @@ on a shared Xeon whose load average was about 20. Identical runs differed by 30%
 
 The venue allocates 0.02 to 0.15 bytes a request on average. Idle sessions cost nothing measurable. With one request in a read, the two system calls
 dominate. An earlier pair of runs with the parallel collector gave 940 to 980 ns for one session, and 940 to 1,030 ns with 500 idle ones.
-**The aim of 1 µs is missed by about half on this machine.**
+Those figures precede the change below, which leaves the aim of 1 µs missed by a third on this machine.
 
 A profile put a fifth of the samples in `ArrayDeque.addLast` and the bucket store, and I guessed at G1's write barrier. Three alternating runs did not
 confirm that (32 sessions, 64 requests in a read; the median round of each run, in ns):
@@ -63,8 +63,14 @@ confirm that (32 sessions, 64 requests in a read; the median round of each run, 
 | A stack of free orders | 1,441 | 1,809 | 1,476 |
 | The same with slot numbers for references (kept) | 1,838 | 1,640 | 1,383 |
 
-The samples are more likely cache misses: a cancel of a random order touches a bucket, two objects and the book's record. The next step would be
-flat records and a prefetch pass over each read, as `RequestPrefetcher` does for the simulated protocol.
+The samples were cache misses. The directory had 29% of a later profile, and half of that was the removal of ended orders, which it kept only so that
+the ledger could name a late request's order. It now forgets an order at its end, and each read prefetches the targets of up to 64 cancels and replaces.
+The two changes were measured only together (8 sessions, 32 requests in a read, load average 21; the median round of each run, in ns):
+
+| Variant | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Before | 1,666 | 1,764 | 1,872 |
+| **After** | 1,306 | 1,242 | 1,339 |
 
 ## Tests
 

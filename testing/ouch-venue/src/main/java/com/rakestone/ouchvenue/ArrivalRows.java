@@ -52,13 +52,11 @@ final class ArrivalRows {
                         request.options.getValue(Appendage.POST_ONLY, 'N') == 'P' ? POST_ONLY : OrderInstructions.NONE);
     }
 
-    /** Starts the row of a request that names an order. {@code target} is null if the venue does not know that order. */
+    /** Starts the row of a request that names an order. {@code target} is null if that order is not live. */
     LedgerRow beginTargetRow(OuchAccount account, Request request, @Nullable OuchOrder target) {
         LedgerRow row = beginRow(account, request);
-        if (target != null && target.isLive()) {
+        if (target != null) {
             orders.copyIdentity(target.bookIndex, row);
-        } else if (target != null) {
-            row.setField(LedgerField.STRATEGY_ID, target.strategyId).setField(LedgerField.ORDER_ID, target.orderId);
         }
         return row;
     }

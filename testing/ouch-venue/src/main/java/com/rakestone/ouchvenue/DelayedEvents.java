@@ -153,7 +153,7 @@ final class DelayedEvents {
             return;
         }
         OuchOrder order = sessionState.directory.findOrder(event.sessionId, event.userRefNum);
-        if (order == null || !order.isLive()) {
+        if (order == null) {
             return;
         }
         switch (event.type) {

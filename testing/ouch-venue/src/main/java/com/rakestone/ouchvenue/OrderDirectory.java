@@ -8,30 +8,21 @@ import java.util.List;
 import org.agrona.BitUtil;
 import org.agrona.collections.Hashing;
 import org.agrona.collections.IntArrayList;
-import org.agrona.collections.IntArrayQueue;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Finds orders by UserRefNum and by their index in the book. It keeps the most recently ended ones too, so that the ledger
- * can name the order of a late cancel or replace. It allocates only when more orders exist than ever before.
- */
+/** Finds the live orders by UserRefNum and by their index in the book. It allocates only when more exist than ever before. */
 final class OrderDirectory {
     private static final int NO_SLOT = 0;
     private static final int MIN_BUCKET_COUNT = 1024;
-    private static final int MIN_ENDED_COUNT = 4096;
 
     private final List<OuchOrder> ordersBySlot = new ArrayList<>(List.of(new OuchOrder(NO_SLOT)));
     private final IntArrayList freeSlots = new IntArrayList();
-    private final IntArrayQueue endedSlots;
     private final int[] buckets;
-    private final int maxEndedCount;
     private int[] slotsByBookIndex;
 
     OrderDirectory(VenueSizes sizes) {
         int preallocatedCount = Math.max(1, sizes.expectedOrderCount() / 8);
         buckets = new int[BitUtil.findNextPositivePowerOfTwo(Math.max(MIN_BUCKET_COUNT, sizes.expectedOrderCount()))];
-        maxEndedCount = Math.max(MIN_ENDED_COUNT, 4 * sizes.historyCapacity());
-        endedSlots = new IntArrayQueue(maxEndedCount + 2, NO_SLOT);
         slotsByBookIndex = new int[preallocatedCount];
         while (freeSlots.size() < preallocatedCount) {
             addFreeSlot();
@@ -52,7 +43,7 @@ final class OrderDirectory {
         return bookIndex < slotsByBookIndex.length ? findInSlot(slotsByBookIndex[bookIndex]) : null;
     }
 
-    /** The caller sets the terms, and then calls {@link #bindOrder} or {@link #endOrder}. */
+    /** The caller sets the terms, and then calls {@link #bindOrder}. */
     OuchOrder addOrder(int sessionId, long userRefNum) {
         if (freeSlots.isEmpty()) {
             addFreeSlot();
@@ -81,22 +72,10 @@ final class OrderDirectory {
         slotsByBookIndex[bookIndex] = order.slot;
     }
 
+    /** The order keeps its terms until the next {@link #addOrder}. */
     void endOrder(OuchOrder order) {
-        if (order.isLive()) {
-            slotsByBookIndex[order.bookIndex] = NO_SLOT;
-            order.bookIndex = OrderTable.NO_ORDER;
-        }
-        endedSlots.addInt(order.slot);
-        trimEndedOrders(maxEndedCount);
-    }
-
-    void trimEndedOrders(int maxCount) {
-        while (endedSlots.size() > maxCount) {
-            removeOrder(ordersBySlot.get(endedSlots.pollInt()));
-        }
-    }
-
-    private void removeOrder(OuchOrder order) {
+        slotsByBookIndex[order.bookIndex] = NO_SLOT;
+        order.bookIndex = OrderTable.NO_ORDER;
         int bucket = getBucket(order.sessionId, order.userRefNum);
         if (buckets[bucket] == order.slot) {
             buckets[bucket] = order.nextSlotInBucket;
@@ -108,6 +87,26 @@ final class OrderDirectory {
             previous.nextSlotInBucket = order.nextSlotInBucket;
         }
         freeSlots.pushInt(order.slot);
+    }
+
+    /**
+     * Loads the orders with the first {@code count} of {@code userRefNums} into the cache, and overwrites those. The processor
+     * overlaps the misses of each short loop. The result is arbitrary.
+     */
+    long prefetchOrders(int sessionId, int[] userRefNums, int count, OrderTable orders) {
+        for (int index = 0; index < count; index++) {
+            userRefNums[index] = buckets[getBucket(sessionId, userRefNums[index])];
+        }
+        long sum = 0;
+        for (int index = 0; index < count; index++) {
+            OuchOrder order = ordersBySlot.get(userRefNums[index]);
+            userRefNums[index] = Math.max(0, order.bookIndex);
+            sum += order.userRefNum + order.nextSlotInBucket + order.clOrdId.clientOrderId;
+        }
+        for (int index = 0; index < count && orders.getIndexLimit() > 0; index++) {
+            sum += orders.getFilledQuantity(userRefNums[index]) + slotsByBookIndex[userRefNums[index]];
+        }
+        return sum;
     }
 
     private void addFreeSlot() {

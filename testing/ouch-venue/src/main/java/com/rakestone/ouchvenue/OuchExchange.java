@@ -40,6 +40,9 @@ public final class OuchExchange implements AutoCloseable {
     private final DelayedEvents events;
     private final RequestHandler handler;
 
+    /** Never read. Storing the loaded values keeps the compiler from removing the loads. */
+    long loadSink;
+
     /** Ignores the rows of the recovery, whose reports the ledger already has. */
     private Consumer<LedgerRow> rowObserver = row -> {};
 
@@ -220,6 +223,11 @@ public final class OuchExchange implements AutoCloseable {
         request.tradingDay = tradingDay;
         setTime(arrivalTimeNs);
         handler.processRequest(account, request, arrivalTimeNs);
+    }
+
+    void prefetchOrders(OuchAccount account, int[] userRefNums, int count) {
+        loadSink += sessionState.directory.prefetchOrders(
+                account.sessionId, userRefNums, count, state.getBook().getOrders());
     }
 
     void removeLogin(OuchLogin login) {

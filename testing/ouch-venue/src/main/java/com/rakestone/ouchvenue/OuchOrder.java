@@ -12,10 +12,6 @@ final class OuchOrder {
     /** The index in the book, or {@link OrderTable#NO_ORDER} after the end. */
     int bookIndex;
 
-    // The ledger's key of the replace chain, from the ClOrdID of its Enter Order.
-    int strategyId;
-    long orderId;
-
     int openQuantity;
 
     /** The chain's decrements by self match prevention, which a replace's quantity includes. */
@@ -39,14 +35,8 @@ final class OuchOrder {
         this.slot = slot;
     }
 
-    boolean isLive() {
-        return bookIndex != OrderTable.NO_ORDER;
-    }
-
     /** Copies what a replace cannot change. */
     void copyChainFrom(OuchOrder previous) {
-        strategyId = previous.strategyId;
-        orderId = previous.orderId;
         preventedQuantity = previous.preventedQuantity;
         symbol = previous.symbol;
         firm = previous.firm;

@@ -93,7 +93,7 @@ final class RequestHandler {
     }
 
     private boolean isIgnored(Request request, @Nullable OuchOrder target) {
-        if (target == null || !target.isLive()) {
+        if (target == null) {
             return true;
         }
         return switch (request.type) {

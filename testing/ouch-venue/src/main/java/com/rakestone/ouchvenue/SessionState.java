@@ -75,8 +75,7 @@ final class SessionState {
         switch (report.get(0)) {
             case 'A' -> applyAccepted(account, report);
             case 'U' -> applyReplaced(account, report);
-            case 'J' -> directory.endOrder(addChain(account, report, 15));
-            case 'X' -> account.consumeUserRefNum(Request.getUnsignedInt(report, 9));
+            case 'J', 'X' -> account.consumeUserRefNum(Request.getUnsignedInt(report, 9));
             case 'C', 'D', 'E' -> applyDecrement(getOrder(account, report), report);
             case 'M' -> {
                 OuchOrder order = getOrder(account, report);
@@ -103,7 +102,7 @@ final class SessionState {
     }
 
     private void applyAccepted(OuchAccount account, ByteBuffer report) {
-        OuchOrder order = addChain(account, report, 48);
+        OuchOrder order = addOrder(account, report, 9, 48);
         order.side = report.get(13);
         order.symbol = report.getLong(18);
         order.capacity = report.get(44);
@@ -130,13 +129,6 @@ final class SessionState {
         int decrement = report.getInt(13);
         order.preventedQuantity += report.get(0) == 'D' ? decrement : 0;
         setOpenQuantity(order, order.openQuantity - decrement);
-    }
-
-    private OuchOrder addChain(OuchAccount account, ByteBuffer report, int clOrdIdOffset) {
-        OuchOrder order = addOrder(account, report, 9, clOrdIdOffset);
-        order.strategyId = order.clOrdId.strategyId;
-        order.orderId = order.clOrdId.clientOrderId;
-        return order;
     }
 
     private OuchOrder addOrder(OuchAccount account, ByteBuffer report, int userRefNumOffset, int clOrdIdOffset) {

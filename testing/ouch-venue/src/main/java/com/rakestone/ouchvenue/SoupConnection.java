@@ -22,7 +22,8 @@ final class SoupConnection {
     /** SoupBinTCP sets no limit, but only a debug packet can be longer than a few hundred bytes. */
     static final int MAX_PACKET_LENGTH = 8192;
 
-    private static final int HEADER_LENGTH = 3;
+    private static final int HEADER_LENGTH = OuchFrames.HEADER_LENGTH;
+    private static final int PREFETCH_COUNT = 64;
     private static final int LOGIN_PAYLOAD_LENGTH = 46;
     private static final BigInteger MAX_SEQUENCE = BigInteger.valueOf(Long.MAX_VALUE);
 
@@ -39,6 +40,7 @@ final class SoupConnection {
 
     final Buffers buffers;
 
+    private final int[] targetNumbers = new int[PREFETCH_COUNT];
     private final Socket socket;
     private final ByteBuffer input;
     private final ByteBuffer output;
@@ -181,7 +183,11 @@ final class SoupConnection {
     private void processInput(long nowNs) throws MalformedInputException {
         int endIndex = input.position();
         int index = 0;
+        int prefetchedIndex = 0;
         while (!isClosed && !isClosing && endIndex - index >= Short.BYTES) {
+            if (login != null && index >= prefetchedIndex) {
+                prefetchedIndex = prefetchTargets(login.account, index, endIndex);
+            }
             int packetLength = input.clear().getChar(index);
             if (packetLength == 0 || packetLength > MAX_PACKET_LENGTH) {
                 throw new MalformedInputException(
@@ -196,6 +202,21 @@ final class SoupConnection {
             index = nextIndex;
         }
         input.limit(endIndex).position(index).compact();
+    }
+
+    /** Loads the orders that the next cancels and replaces name, and returns the index after the packets that it has read. */
+    private int prefetchTargets(OuchAccount account, int startIndex, int endIndex) {
+        input.clear();
+        int index = startIndex;
+        int count = 0;
+        while (count < targetNumbers.length && endIndex - index >= HEADER_LENGTH + 1 + Integer.BYTES) {
+            byte type = input.get(index + HEADER_LENGTH);
+            targetNumbers[count] = input.getInt(index + HEADER_LENGTH + 1);
+            count += type == Request.CANCEL || type == Request.REPLACE ? 1 : 0;
+            index += Short.BYTES + input.getChar(index);
+        }
+        exchange.prefetchOrders(account, targetNumbers, count);
+        return index;
     }
 
     private void processPacket(byte type, ByteBuffer payload, long nowNs) throws MalformedInputException {

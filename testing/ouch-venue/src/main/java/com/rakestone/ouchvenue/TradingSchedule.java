@@ -49,7 +49,6 @@ final class TradingSchedule {
         tradingDay = Integer.parseInt(fields[0]);
         phase = Phase.valueOf(fields[1]);
         if (phase == Phase.OPEN) {
-            sessionState.directory.trimEndedOrders(0);
             sessionState.getAccounts().forEach(OuchAccount::startDay);
         } else if (phase == Phase.SESSION_ENDED) {
             for (OuchAccount account : sessionState.getAccounts()) {

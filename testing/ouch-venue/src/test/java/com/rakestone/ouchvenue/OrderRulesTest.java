@@ -46,7 +46,7 @@ class OrderRulesTest {
                         "DISCARDED 9 105 0 50",
                         "CANCEL 9 0 105 0",
                         "CANCELED 9 105 0 100",
-                        "DISCARDED 9 0 0 0");
+                        "DISCARDED 0 0 0 0");
     }
 
     @Test
@@ -57,7 +57,7 @@ class OrderRulesTest {
                         encodeCancel(1, 0), encodeReplace(1, 2, 200, 0), encodeReplace(1, 2, 200, 0), encodeQuery()))
                 .containsExactly("Q 2");
         assertThat(venue.readOrderRows())
-                .endsWith("DISCARDED 9 0 0 0", "DISCARDED 9 102 0 200", "DISCARDED 9 102 0 200");
+                .endsWith("DISCARDED 0 0 0 0", "DISCARDED 9 102 0 200", "DISCARDED 9 102 0 200");
     }
 
     @ParameterizedTest
@@ -108,7 +108,7 @@ class OrderRulesTest {
     }
 
     @Test
-    void oldEndedOrderIsForgottenButOldLiveOrderIsNot() {
+    void liveOrderIsFoundAfterItsBucketHasBeenReused() {
         client.exchangeMessages(encodeRestingBuy(1));
         IntStream.rangeClosed(2, 6000)
                 .forEach(number -> client.exchangeMessages(encodeEnter(number, 'B', 1, 0, '0', "")));
@@ -116,7 +116,7 @@ class OrderRulesTest {
         assertThat(client.exchangeMessages(encodeCancel(2, 0), encodeCancel(2049, 0), encodeCancel(1, 0)))
                 .containsExactly("C 1 100 U");
         assertThat(venue.readOrderRows())
-                .endsWith("DISCARDED 0 0 0 0", "DISCARDED 9 0 0 0", "CANCEL 9 0 101 0", "CANCELED 9 101 0 100");
+                .endsWith("DISCARDED 0 0 0 0", "DISCARDED 0 0 0 0", "CANCEL 9 0 101 0", "CANCELED 9 101 0 100");
     }
 
     @Test
