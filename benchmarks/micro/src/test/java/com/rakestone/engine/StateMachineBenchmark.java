@@ -52,8 +52,8 @@ public class StateMachineBenchmark {
     @Param({"false", "true"})
     public boolean hasRandomIds;
 
-    @Param({"false", "true"})
-    public boolean usesFix;
+    @Param
+    public SyntheticProtocol protocol;
 
     private final RecordBuffer events = new DiscardingOutput().getEventRecords();
 
@@ -79,7 +79,7 @@ public class StateMachineBenchmark {
 
     @Setup
     public void generateJournal() {
-        journal = SyntheticJournal.generateBatches(journalEntryCount, workingOrderCount, hasRandomIds, usesFix);
+        journal = SyntheticJournal.generateBatches(journalEntryCount, workingOrderCount, hasRandomIds, protocol);
     }
 
     @Setup(Level.Iteration)
@@ -110,7 +110,7 @@ public class StateMachineBenchmark {
     }
 
     private void copyRequests(int sessionIndex) {
-        if (usesFix) {
+        if (protocol == SyntheticProtocol.FIX) {
             OutboundCursor cursor = cursors[sessionIndex];
             OutboundQueue queue = outboundQueues[sessionIndex];
             for (boolean hasMessage = cursor.hasNextMessage(queue);

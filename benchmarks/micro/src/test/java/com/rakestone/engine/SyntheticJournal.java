@@ -29,9 +29,9 @@ public final class SyntheticJournal implements SyntheticLoad.BatchListener {
     private SyntheticJournal() {}
 
     public static UnsafeBuffer generateBatches(
-            int entryCount, int workingOrderCount, boolean hasRandomIds, boolean usesFix) {
+            int entryCount, int workingOrderCount, boolean hasRandomIds, SyntheticProtocol protocol) {
         SyntheticJournal journal = new SyntheticJournal();
-        SyntheticLoad load = new SyntheticLoad(workingOrderCount, hasRandomIds, usesFix, journal);
+        SyntheticLoad load = new SyntheticLoad(workingOrderCount, hasRandomIds, protocol, journal);
         while (load.entryCount < entryCount) {
             load.runBatches(1, OLD_ORDER_PERCENT);
         }

@@ -23,6 +23,23 @@ class AllocationTest {
         assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(16_000);
     }
 
+    /** The ledger's cache of executions grows meanwhile, in a few large steps. */
+    @Test
+    void ouchSessionAllocatesNothingPerOrder() {
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        SyntheticLoad load = new SyntheticLoad(5000, false, SyntheticProtocol.OUCH, (timeNs, entries, length) -> {});
+        load.runBatches(1000, 50);
+        long minBytes = Long.MAX_VALUE;
+        for (int attempt = 0; attempt < 4; attempt++) {
+            long startBytes = threads.getCurrentThreadAllocatedBytes();
+            load.runBatches(200, 50);
+            minBytes = Math.min(minBytes, threads.getCurrentThreadAllocatedBytes() - startBytes);
+        }
+
+        // One object for each of about 320 fills would already take 5,000 bytes.
+        assertThat(minBytes).isLessThan(2500);
+    }
+
     /** Replays a journal, because the fixture itself allocates. The bounded tables are full at the start. */
     @Test
     void sequencedSessionAllocatesNothingPerOrder() {

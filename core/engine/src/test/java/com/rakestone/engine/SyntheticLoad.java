@@ -12,6 +12,7 @@ import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.InboundMessage;
 import com.rakestone.protocol.InboundMessageCodec;
 import com.rakestone.protocol.OrderTerms;
+import com.rakestone.protocol.OuchRunWriter;
 import com.rakestone.protocol.RequestRecord;
 import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.reference.ScopeLimitType;
@@ -23,6 +24,7 @@ import com.rakestone.protocol.sbe.ExecutionReportEntryEncoder;
 import com.rakestone.protocol.sbe.HaltScope;
 import com.rakestone.protocol.sbe.NewOrderEntryEncoder;
 import com.rakestone.protocol.sbe.OrderReportEntryEncoder;
+import com.rakestone.protocol.sbe.OuchReportRunEntryEncoder;
 import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.protocol.sbe.ReplaceEntryEncoder;
 import com.rakestone.protocol.sbe.Side;
@@ -51,6 +53,7 @@ final class SyntheticLoad extends DiscardingOutput {
     private static final long BATCH_INTERVAL_NS = 160_000;
     static final long PRICE = 1_000_000;
     static final long QUANTITY = 100;
+    static final long FILL_QUANTITY = 40;
 
     /** Receives each batch before it is applied. */
     @FunctionalInterface
@@ -75,6 +78,8 @@ final class SyntheticLoad extends DiscardingOutput {
     /** Empty unless the sessions speak FIX. */
     private final List<SyntheticFixVenue> fixVenues = new ArrayList<>();
 
+    private final List<SyntheticOuchVenue> ouchVenues = new ArrayList<>();
+
     private final AnswerRunWriter[] answerRuns = IntStream.rangeClosed(0, SESSION_COUNT)
             .mapToObj(AnswerRunWriter::new)
             .toArray(AnswerRunWriter[]::new);
@@ -98,12 +103,18 @@ final class SyntheticLoad extends DiscardingOutput {
     }
 
     SyntheticLoad(Capacities preallocation, int workingOrderCount, int activeStrategyCount) {
-        this(preallocation, workingOrderCount, activeStrategyCount, false, false, (timeNs, entries, length) -> {});
+        this(
+                preallocation,
+                workingOrderCount,
+                activeStrategyCount,
+                false,
+                SyntheticProtocol.SIMULATED,
+                (timeNs, entries, length) -> {});
     }
 
     /** This load also has a fill in one of ten steps, and a denied order in one of twenty. */
-    SyntheticLoad(int workingOrderCount, boolean hasRandomIds, boolean usesFix, BatchListener listener) {
-        this(Capacities.DEFAULTS, workingOrderCount, STRATEGY_COUNT, hasRandomIds, usesFix, listener);
+    SyntheticLoad(int workingOrderCount, boolean hasRandomIds, SyntheticProtocol protocol, BatchListener listener) {
+        this(Capacities.DEFAULTS, workingOrderCount, STRATEGY_COUNT, hasRandomIds, protocol, listener);
         hasFillsAndDenials = true;
     }
 
@@ -112,20 +123,23 @@ final class SyntheticLoad extends DiscardingOutput {
             int workingOrderCount,
             int activeStrategyCount,
             boolean hasRandomIds,
-            boolean usesFix,
+            SyntheticProtocol protocol,
             BatchListener listener) {
         this.hasRandomIds = hasRandomIds;
         this.listener = listener;
         this.activeStrategyCount = activeStrategyCount;
         engine = new Engine(preallocation, this, this);
-        for (EngineFixture.JournalEntry entry : createBootstrapJournal(usesFix)) {
+        for (EngineFixture.JournalEntry entry : createBootstrapJournal(protocol)) {
             listener.onBatch(entry.journalTimeNs(), entry.frame(), Frame.getFrameLength(entry.frame(), 0));
             entry.applyTo(engine);
         }
         queues = IntStream.rangeClosed(1, SESSION_COUNT)
                 .mapToObj(engine::getVenueQueue)
                 .toArray(VenueQueue[]::new);
-        if (usesFix) {
+        for (int sessionId = 1; protocol == SyntheticProtocol.OUCH && sessionId <= SESSION_COUNT; sessionId++) {
+            ouchVenues.add(new SyntheticOuchVenue(engine, sessionId, 2 * workingOrderCount, this::appendOuchRun));
+        }
+        if (protocol == SyntheticProtocol.FIX) {
             IntStream.rangeClosed(1, SESSION_COUNT)
                     .forEach(sessionId -> fixVenues.add(new SyntheticFixVenue(
                             engine.getOutboundQueue(sessionId), message -> appendMessage(sessionId, message))));
@@ -244,7 +258,10 @@ final class SyntheticLoad extends DiscardingOutput {
 
     private void appendFill(int index) {
         int sessionId = OrderTerms.getVenueId(workingAttributes[index]);
-        if (!fixVenues.isEmpty()) {
+        if (!ouchVenues.isEmpty()) {
+            ouchVenues.get(sessionId - 1).fillOrder(workingStrategyIds[index], workingOrderIds[index], getPrice(index));
+            return;
+        } else if (!fixVenues.isEmpty()) {
             fixVenues
                     .get(sessionId - 1)
                     .fillOrder(
@@ -252,7 +269,7 @@ final class SyntheticLoad extends DiscardingOutput {
                             workingOrderIds[index],
                             currentIds[index],
                             workingAttributes[index],
-                            40,
+                            FILL_QUANTITY,
                             getPrice(index));
             return;
         }
@@ -268,7 +285,7 @@ final class SyntheticLoad extends DiscardingOutput {
                 .account("A" + workingStrategyIds[index])
                 .symbol("S" + (OrderTerms.getSymbolId(workingAttributes[index]) - FIRST_SYMBOL_ID))
                 .side(OrderTerms.getSide(workingAttributes[index]))
-                .quantity(40)
+                .quantity(FILL_QUANTITY)
                 .price(getPrice(index));
     }
 
@@ -283,7 +300,9 @@ final class SyntheticLoad extends DiscardingOutput {
         applyTimeNs += System.nanoTime() - startNs;
         batchLength = 0;
         for (int sessionId = 1; sessionId <= queues.length; sessionId++) {
-            if (fixVenues.isEmpty()) {
+            if (!ouchVenues.isEmpty()) {
+                ouchVenues.get(sessionId - 1).answerRequests();
+            } else if (fixVenues.isEmpty()) {
                 appendAnswers(sessionId, queues[sessionId - 1]);
             } else {
                 fixVenues.get(sessionId - 1).answerRequests();
@@ -305,6 +324,13 @@ final class SyntheticLoad extends DiscardingOutput {
         int offset = Frame.putHeader(batch, batchLength, InboundMessageCodec.getEntryType(message), bodyLength);
         messageCodec.encodeBody(sessionId, message, batch, offset);
         batchLength = offset + bodyLength;
+    }
+
+    private void appendOuchRun(OuchRunWriter run) {
+        entryCount += run.getReportCount();
+        int offset = Frame.putHeader(batch, batchLength, OuchReportRunEntryEncoder.TEMPLATE_ID, run.getLength());
+        batch.putBytes(offset, run.getBytes(), 0, run.getLength());
+        batchLength = offset + run.getLength();
     }
 
     private void flushAnswers(int sessionId) {
@@ -385,7 +411,7 @@ final class SyntheticLoad extends DiscardingOutput {
         }
     }
 
-    private static List<EngineFixture.JournalEntry> createBootstrapJournal(boolean usesFix) {
+    private static List<EngineFixture.JournalEntry> createBootstrapJournal(SyntheticProtocol protocol) {
         EngineFixture fixture = new EngineFixture();
         fixture.applyCommand(new Command.ApplySymbols(IntStream.range(0, SYMBOL_COUNT)
                 .mapToObj(index -> new SymbolDefinition("S" + index, PRICE, 100, 100, 1000))
@@ -406,8 +432,12 @@ final class SyntheticLoad extends DiscardingOutput {
                 fixture.applyEntry(fixture.prepareLogon(strategyId));
             }
         }
-        for (int sessionId = 1; usesFix && sessionId <= SESSION_COUNT; sessionId++) {
-            new SequencedLink(fixture, sessionId).logOn();
+        for (int sessionId = 1; sessionId <= SESSION_COUNT; sessionId++) {
+            switch (protocol) {
+                case FIX -> new SequencedLink(fixture, sessionId).logOn();
+                case OUCH -> new OuchLink(fixture, sessionId).open(1);
+                case SIMULATED -> {}
+            }
         }
         return fixture.journal;
     }

@@ -34,6 +34,10 @@ public final class OuchRunWriter {
         return reportCount == 0;
     }
 
+    public int getReportCount() {
+ return reportCount;
+}
+
     /** The body starts at offset 0. */
     public byte[] getBytes() {
         return bytes;

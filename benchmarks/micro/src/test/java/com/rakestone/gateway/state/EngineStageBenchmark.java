@@ -3,6 +3,7 @@ package com.rakestone.gateway.state;
 import com.rakestone.engine.Engine;
 import com.rakestone.engine.ReplayTotals;
 import com.rakestone.engine.SyntheticJournal;
+import com.rakestone.engine.SyntheticProtocol;
 import com.rakestone.engine.api.Capacities;
 import com.rakestone.engine.api.VenueQueue;
 import com.rakestone.eventstore.EventStore;
@@ -89,7 +90,8 @@ public class EngineStageBenchmark {
     @Setup
     public void prepareJournal() {
         journal = dataDirectory.isEmpty()
-                ? SyntheticJournal.generateBatches(journalEntryCount, workingOrderCount, hasRandomIds, false)
+                ? SyntheticJournal.generateBatches(
+                        journalEntryCount, workingOrderCount, hasRandomIds, SyntheticProtocol.SIMULATED)
                 : loadJournal(new FileSystemDisk(Path.of(dataDirectory)));
     }
 

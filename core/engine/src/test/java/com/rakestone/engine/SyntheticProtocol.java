@@ -1,0 +1,8 @@
+package com.rakestone.engine;
+
+/** The venues' protocol in a {@link SyntheticLoad}. */
+public enum SyntheticProtocol {
+    SIMULATED,
+    FIX,
+    OUCH
+}
