@@ -86,7 +86,7 @@ public final class Engine {
         context.maxVersion = maxVersion;
         dispatcher = new EntryDispatcher(services);
         fix = dispatcher.getFixLayer();
-        prefetcher = new EntryPrefetcher(state);
+        prefetcher = new EntryPrefetcher(state, dispatcher.getOuchLayer());
         queries = new Queries(services);
         images = services.images();
         allocations = services.allocations();

@@ -6,6 +6,8 @@ import static com.rakestone.protocol.LittleEndian.getInt;
 import static com.rakestone.protocol.LittleEndian.getLong;
 import static com.rakestone.protocol.LittleEndian.getUnsignedShort;
 
+import com.rakestone.engine.ouch.OuchLayer;
+import com.rakestone.engine.ouch.OuchPrefetcher;
 import com.rakestone.engine.state.OrderTable;
 import com.rakestone.engine.state.OwnBookPrefetcher;
 import com.rakestone.engine.state.ReplaceChainTable;
@@ -17,6 +19,8 @@ import com.rakestone.engine.table.RowBatch;
 import com.rakestone.protocol.AnswerRunReader;
 import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.InboundMessageCodec;
+import com.rakestone.protocol.OuchReport;
+import com.rakestone.protocol.OuchRunReader;
 import com.rakestone.protocol.ReportRunReader;
 import com.rakestone.protocol.VenueReport;
 import com.rakestone.protocol.sbe.AnswerRunEntryDecoder;
@@ -26,6 +30,7 @@ import com.rakestone.protocol.sbe.ExecutionReportEntryDecoder;
 import com.rakestone.protocol.sbe.InboundMessageEntryDecoder;
 import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.NewOrderEntryDecoder;
+import com.rakestone.protocol.sbe.OuchReportRunEntryDecoder;
 import com.rakestone.protocol.sbe.ReplaceEntryDecoder;
 import com.rakestone.protocol.sbe.ReportRunEntryDecoder;
 
@@ -72,6 +77,9 @@ public final class EntryPrefetcher {
     private final RowBatch answeredRequests = new RowBatch(WINDOW_ENTRY_COUNT);
     private final RowBatch answeredOrders = new RowBatch(WINDOW_ENTRY_COUNT);
     private final OrderPrefetcher changedOrders;
+    private final OuchRunReader ouchReader = new OuchRunReader();
+    private final OuchPrefetcher ouchOrders;
+    private final RowBatch reportedOrders = new RowBatch(WINDOW_ENTRY_COUNT);
 
     /** The targets that are not order IDs. */
     private final LookupBatch targetAliases;
@@ -89,7 +97,8 @@ public final class EntryPrefetcher {
     @SuppressWarnings("UnusedVariable")
     private long loadedSum;
 
-    EntryPrefetcher(State state) {
+    EntryPrefetcher(State state, OuchLayer ouchLayer) {
+        ouchOrders = ouchLayer.createPrefetcher(WINDOW_ENTRY_COUNT);
         this.state = state;
         orders = state.orders;
         replaceChains = state.replaceChains;
@@ -125,6 +134,9 @@ public final class EntryPrefetcher {
         loadedSum += targets.loadFirstRows() + positions.loadFirstRows();
         loadedSum += targets.loadSecondRows() + positions.loadSecondRows();
         classifyTargets();
+        if (ouchOrders.isEnabled()) {
+            loadedSum += loadOuchOrders();
+        }
         loadedSum += loadAnsweredOrders() + loadAliases() + loadSymbols() + changedOrders.loadReferences();
         loadedSum += loadOwnBooks();
         symbolCount = 0;
@@ -173,6 +185,18 @@ public final class EntryPrefetcher {
         return answeredOrders.loadRows(orders);
     }
 
+    private long loadOuchOrders() {
+        for (int index = 0; index < targets.size(); index++) {
+            ouchOrders.addTarget(targets.getRow(index));
+        }
+        long sum = ouchOrders.loadRows(reportedOrders) + reportedOrders.loadRows(orders);
+        for (int index = 0; index < reportedOrders.size(); index++) {
+            changedOrders.addUnsearchedOrder(reportedOrders.getRow(index));
+        }
+        reportedOrders.clear();
+        return sum;
+    }
+
     private long loadOwnBooks() {
         for (int index = 0; index < bookCount; index++) {
             ownBooks.addBook(bookVenueIds[index], positions.getRow(bookPositionIndexes[index]));
@@ -209,6 +233,10 @@ public final class EntryPrefetcher {
             if (hasRequestBacklog()) {
                 addAnswers(bytes, offset, length);
             }
+        } else if (type == OuchReportRunEntryDecoder.TEMPLATE_ID && length >= OuchReportRunEntryDecoder.BLOCK_LENGTH) {
+            if (hasRequestBacklog() && ouchOrders.isEnabled()) {
+                addOuchReports(bytes, offset, length);
+            }
         } else if (type == ExecutionReportEntryDecoder.TEMPLATE_ID
                 && length >= ExecutionReportEntryDecoder.BLOCK_LENGTH) {
             addTarget(
@@ -236,6 +264,18 @@ public final class EntryPrefetcher {
             if (!answerReader.hasType(InboundType.ACCEPTED)) {
                 answerReader.readIds();
                 addTarget(answerReader.getStrategyId(), answerReader.getClientOrderId(), ENDS);
+                countEntry();
+            }
+        }
+    }
+
+    private void addOuchReports(byte[] bytes, int offset, int length) {
+        OuchReport report = ouchReader.report;
+        int sessionId = ouchReader.startRun(bytes, offset, length);
+        while (ouchReader.readReport(bytes)) {
+            if (report.type != OuchReport.ACCEPTED) {
+                ouchOrders.addReport(
+                        sessionId, report.type == OuchReport.REPLACED ? report.originalUserRefNum : report.userRefNum);
                 countEntry();
             }
         }

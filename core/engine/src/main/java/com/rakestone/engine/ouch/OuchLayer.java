@@ -55,6 +55,10 @@ public final class OuchLayer implements SessionLayer {
                 + HeldBustTable.MAX_ROW_COUNT * new HeldBustTable().getBytesPerRow();
     }
 
+    public OuchPrefetcher createPrefetcher(int capacity) {
+        return new OuchPrefetcher(tables.orders, capacity);
+    }
+
     public OuchEntries getEntries() {
         return entries;
     }

@@ -50,11 +50,24 @@ final class OuchOrderTable extends RowTable {
     }
 
     int findOrder(int sessionId, long userRefNum) {
-        int order = buckets[getBucket(sessionId, userRefNum)];
+        int order = getFirstOrder(sessionId, userRefNum);
         while (order != NO_ROW && (get(order, USER_REF_NUM) != userRefNum || get(order, SESSION_ID) != sessionId)) {
             order = nextRows[order];
         }
         return order;
+    }
+
+    int getFirstOrder(int sessionId, long userRefNum) {
+        return buckets[getBucket(sessionId, userRefNum)];
+    }
+
+    int getNextOrder(int order) {
+        return nextRows[order];
+    }
+
+    /** Reads the words of the index that removing {@code order} will read first. */
+    long touchLinks(int order) {
+        return (long) buckets[getBucket(order)] + nextRows[order];
     }
 
     void addOrder(int order, int sessionId, long userRefNum, long shares) {
