@@ -4,6 +4,7 @@ import static com.rakestone.engine.TestOrder.buy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.engine.api.Alarm;
+import com.rakestone.engine.api.Capacities;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.LoginState;
 import com.rakestone.engine.api.VenueQueue;
@@ -211,6 +212,7 @@ class OuchLoginTest {
                 applyRandomStep(randomLink, id, random);
                 randomLink.takeRequests();
             }
+            assertSameResultOnGeneralPath(randomLink.fixture);
             randomLink.venueSession = "LAST";
             randomLink.logIn();
             randomLink.logIn();
@@ -221,6 +223,17 @@ class OuchLoginTest {
                     .as("orders of seed %d", seed)
                     .isZero();
         }
+    }
+
+    /** An observer disables the plain path. */
+    private static void assertSameResultOnGeneralPath(EngineFixture fixture) {
+        RecordingOutput output = new RecordingOutput();
+        Engine engine = new Engine(Capacities.MINIMAL, new MemoryHistory(), output);
+        engine.setReportObserver(report -> {});
+        fixture.journal.forEach(entry -> entry.applyAsBatch(engine));
+
+        assertThat(output.events.toString()).isEqualTo(fixture.output.events.toString());
+        assertThat(engine.getDigest()).isEqualTo(fixture.engine.getDigest());
     }
 
     private static void applyRandomStep(OuchLink link, long id, SplittableRandom random) {

@@ -9,6 +9,7 @@ import com.rakestone.engine.order.OrderLifecycle;
 import com.rakestone.engine.state.OrderTable;
 import com.rakestone.engine.state.RequestTable;
 import com.rakestone.engine.state.State;
+import com.rakestone.engine.state.Strides;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Reason;
 import org.agrona.collections.LongArrayList;
@@ -43,8 +44,9 @@ final class Amendments {
             rejectRequest(request, Reason.TOO_LATE);
             return;
         }
-        long previous = orders.get(order, LAST_USER_REF_NUM);
-        if (previous != orders.get(order, USER_REF_NUM)) {
+        long row = OuchOrderTable.STRIDE.getOffset(order);
+        long previous = LAST_USER_REF_NUM.get(orders.getWords(), row);
+        if (previous != USER_REF_NUM.get(orders.getWords(), row)) {
             int previousRequest = requests.findRow(sessionId, sessions.toNumber(sessionId, previous));
             // Behind a throttle, a cancel overtakes its order's waiting replaces.
             if (requests.getInt(previousRequest, RequestTable.KIND) == RequestTable.CANCEL) {
@@ -53,15 +55,18 @@ final class Amendments {
             }
             requests.setLayerData(request, userRefNum - previous);
         }
-        orders.set(order, LAST_USER_REF_NUM, userRefNum);
+        orders.setLastUserRefNum(order, userRefNum);
     }
 
     /** Returns the UserRefNum that a linked request names. It stays the same for as long as the request is unanswered. */
     long getTarget(long userRefNum, int request, int order) {
-        long distance = requests.get(request, RequestTable.LAYER_DATA);
-        return distance != 0
-                ? userRefNum - distance
-                : orders.containsOrder(order) ? orders.get(order, USER_REF_NUM) : 0;
+        long distance = RequestTable.LAYER_DATA.get(requests.getWords(), Strides.REQUESTS.getOffset(request));
+        if (distance != 0) {
+            return userRefNum - distance;
+        }
+        return orders.containsOrder(order)
+                ? USER_REF_NUM.get(orders.getWords(), OuchOrderTable.STRIDE.getOffset(order))
+                : 0;
     }
 
     /** Returns the number of the order's sent cancel, or 0. */
@@ -93,7 +98,7 @@ final class Amendments {
      */
     void unlinkRequests(int sessionId, int order) {
         collectRequests(sessionId, order);
-        orders.set(order, LAST_USER_REF_NUM, orders.get(order, USER_REF_NUM));
+        orders.setLastUserRefNum(order, orders.get(order, USER_REF_NUM));
     }
 
     /** A replace may have been sent, so its content is final and it is rejected. A cancel consumes no number, and is sent again. */
@@ -111,7 +116,7 @@ final class Amendments {
     /** Precedes the answer to the order's cancel, if that leaves the order open. */
     void unlinkCancel(int sessionId, long number, int order) {
         long userRefNum = number - sessions.get(sessionId, OuchSessionTable.NUMBER_BASE);
-        orders.set(order, LAST_USER_REF_NUM, getTarget(userRefNum, requests.findRow(sessionId, number), order));
+        orders.setLastUserRefNum(order, getTarget(userRefNum, requests.findRow(sessionId, number), order));
     }
 
     /** Ends a request without a report. Its strategy gets no event if the order was never sent. Does nothing for {@code NO_ROW}. */

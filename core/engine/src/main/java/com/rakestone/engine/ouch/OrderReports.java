@@ -218,14 +218,9 @@ final class OrderReports {
     private void confirmCancel(int sessionId, long number, int order) {
         sessions.raiseValue(sessionId, ANSWERED_CANCEL_NUMBER, number);
         int request = requests.findRow(sessionId, number);
-        if (state.orders.get(order, OrderTable.UNANSWERED_COUNT) == 1) {
-            orders.removeOrder(order);
-            booking.confirmRequest(number, request, RequestTable.CANCEL, order);
-        } else {
-            amendments.removeOrder(sessionId, order);
-            booking.confirmRequest(number, request, RequestTable.CANCEL, order);
-            amendments.rejectCollectedRequests(sessionId);
-        }
+        amendments.removeOrder(sessionId, order);
+        booking.confirmRequest(number, request, RequestTable.CANCEL, order);
+        amendments.rejectCollectedRequests(sessionId);
     }
 
     /** An earlier copy of a cancel that waits to be sent again can end the order, and so can another user of the account. */
@@ -265,7 +260,7 @@ final class OrderReports {
     private void followUnknownReplace(int sessionId, int order) {
         amendments.unlinkRequests(sessionId, order);
         orders.setVersion(order, report.userRefNum, report.shares);
-        orders.set(order, OuchOrderTable.LAST_USER_REF_NUM, report.userRefNum);
+        orders.setLastUserRefNum(order, report.userRefNum);
         booking.disputeOrder(order, report.shares, report.price, "was replaced without a request");
         amendments.restartCollectedRequests(sessionId, Reason.VENUE_BREAK);
     }

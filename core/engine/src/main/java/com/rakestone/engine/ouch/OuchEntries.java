@@ -29,6 +29,7 @@ public final class OuchEntries {
     private final OuchRunReader run = new OuchRunReader();
     private final OrderBooking booking;
     private final OrderReports orderReports;
+    private final PlainReports plainReports;
     private final SessionEnds ends;
     private final PoolMoves poolMoves;
 
@@ -48,6 +49,7 @@ public final class OuchEntries {
         numbers = new RequestNumbers(services, tables, amendments);
         booking = new OrderBooking(services, tables, reports, amendments, run);
         orderReports = new OrderReports(services, tables, numbers, amendments, booking, restore, run.report);
+        plainReports = new PlainReports(services, tables, reports);
         executions = new Executions(services, tables, ledger, amendments, booking, run);
         ends = new SessionEnds(services, tables, numbers, amendments, restore);
         logins = new Logins(services, tables, numbers, ends, sessionHandler, restore);
@@ -90,13 +92,11 @@ public final class OuchEntries {
         boolean isCurrent = isOuchSession
                 && sessions.isLoggedIn(sessionId)
                 && run.getSequence() + 1 == sessions.get(sessionId, OuchSessionTable.NEXT_SEQUENCE);
-        booking.startRun(sessionId, bytes);
+        if (isCurrent) {
+            applyReports(sessionId, bytes);
+        }
         while (run.readReport(bytes)) {
-            isCurrent = isCurrent && tryApplyReport(sessionId);
-            if (isCurrent) {
-                services.events().discardVenueDetails();
-                sessions.raiseValue(sessionId, OuchSessionTable.NEXT_SEQUENCE, run.getSequence() + 1);
-            }
+            // The remaining records are only validated.
         }
         if (isOuchSession) {
             sendWaitingRequests(sessionId);
@@ -113,6 +113,22 @@ public final class OuchEntries {
         return isOwnLookup;
     }
 
+    private void applyReports(int sessionId, byte[] bytes) {
+        booking.startRun(sessionId, bytes);
+        long nextSequence = run.getSequence() + 1;
+        for (boolean isPlain = plainReports.isPlainSession(sessionId); run.readReport(bytes); nextSequence++) {
+            if (isPlain && plainReports.tryApplyReport(sessionId, run.report, bytes)) {
+                continue;
+            } else if (!tryApplyReport(sessionId)) {
+                break;
+            }
+            services.events().discardVenueDetails();
+            isPlain = plainReports.isPlainSession(sessionId);
+        }
+        sessions.raiseValue(sessionId, OuchSessionTable.NEXT_SEQUENCE, nextSequence);
+    }
+
+    /** Returns false if the report must be read again, on another connection. */
     private boolean tryApplyReport(int sessionId) {
         switch (run.report.type) {
             case OuchReport.ACCEPTED -> orderReports.applyAccepted(sessionId);

@@ -70,7 +70,7 @@ public final class OuchLayer implements SessionLayer {
 
     @Override
     public void sendQueuedRequests(int sessionId) {
-        entries.numbers.assignRequests(sessionId);
+        entries.numbers.assignQueuedRequests(sessionId);
     }
 
     @Override

@@ -4,6 +4,7 @@ import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
 import com.rakestone.engine.table.Column;
 import com.rakestone.engine.table.RowLayout;
+import com.rakestone.engine.table.RowStride;
 import com.rakestone.engine.table.RowTable;
 import org.agrona.BitUtil;
 
@@ -31,6 +32,9 @@ final class OuchOrderTable extends RowTable {
     /** A session's consecutive numbers are in consecutive buckets, so a new order rarely misses the cache. */
     private static final int SESSION_MULTIPLIER = 0x9E3779B9;
 
+    /** Checks no bounds, so it is only for a row that the table contains. */
+    static final RowStride STRIDE = new OuchOrderTable().getStride();
+
     private int[] buckets = new int[1];
     private int[] nextRows = new int[1];
 
@@ -46,12 +50,25 @@ final class OuchOrderTable extends RowTable {
     }
 
     boolean containsOrder(int order) {
-        return order < getRowLimit() && isSet(order, USER_REF_NUM);
+        return order < getRowLimit() && USER_REF_NUM.isSet(getWords(), STRIDE.getOffset(order));
+    }
+
+    /** Returns -1 for an order that the table lacks. */
+    long getOpenShares(int order) {
+        return containsOrder(order) ? OPEN_SHARES.get(getWords(), STRIDE.getOffset(order)) : -1;
+    }
+
+    void setLastUserRefNum(int order, long userRefNum) {
+        preserveRow(order);
+        endWrite(order, LAST_USER_REF_NUM.set(getWords(), STRIDE.getOffset(order), userRefNum));
     }
 
     int findOrder(int sessionId, long userRefNum) {
         int order = getFirstOrder(sessionId, userRefNum);
-        while (order != NO_ROW && (get(order, USER_REF_NUM) != userRefNum || get(order, SESSION_ID) != sessionId)) {
+        long[] words = getWords();
+        while (order != NO_ROW
+                && (USER_REF_NUM.get(words, STRIDE.getOffset(order)) != userRefNum
+                        || SESSION_ID.get(words, STRIDE.getOffset(order)) != sessionId)) {
             order = nextRows[order];
         }
         return order;
@@ -72,14 +89,12 @@ final class OuchOrderTable extends RowTable {
 
     void addOrder(int order, int sessionId, long userRefNum, long shares) {
         ensureRow(order);
-        long offset = beginWrite(order);
+        preserveRow(order);
+        long offset = STRIDE.getOffset(order);
         long[] words = getWords();
-        endWrite(
-                order,
-                USER_REF_NUM.add(words, offset, userRefNum)
-                        + LAST_USER_REF_NUM.add(words, offset, userRefNum)
-                        + SESSION_ID.add(words, offset, sessionId)
-                        + OPEN_SHARES.set(words, offset, shares));
+        USER_REF_NUM.setWord(words, offset, USER_REF_NUM.toBits(userRefNum) | LAST_USER_REF_NUM.toBits(userRefNum));
+        SESSION_ID.setWord(words, offset, SESSION_ID.toBits(sessionId) | OPEN_SHARES.toBits(shares));
+        endWrite(order, sumDigestTerms(words, offset));
         linkRow(order, getBucket(sessionId, userRefNum));
     }
 
@@ -94,15 +109,12 @@ final class OuchOrderTable extends RowTable {
 
     void removeOrder(int order) {
         unlinkRow(order);
-        long offset = beginWrite(order);
+        preserveRow(order);
+        long offset = STRIDE.getOffset(order);
         long[] words = getWords();
-        endWrite(
-                order,
-                USER_REF_NUM.set(words, offset, 0)
-                        + LAST_USER_REF_NUM.set(words, offset, 0)
-                        + SESSION_ID.set(words, offset, 0)
-                        + OPEN_SHARES.set(words, offset, 0)
-                        + IS_CANCEL_PENDING.set(words, offset, 0));
+        endWrite(order, -sumDigestTerms(words, offset));
+        USER_REF_NUM.setWord(words, offset, 0);
+        SESSION_ID.setWord(words, offset, 0);
     }
 
     @Override
@@ -114,6 +126,15 @@ final class OuchOrderTable extends RowTable {
                 linkRow(order, getBucket(order));
             }
         }
+    }
+
+    /** Must have a term for every column. The first two share one word, and the others the second. */
+    private static long sumDigestTerms(long[] words, long offset) {
+        return USER_REF_NUM.getDigestTerm(words, offset)
+                + LAST_USER_REF_NUM.getDigestTerm(words, offset)
+                + SESSION_ID.getDigestTerm(words, offset)
+                + OPEN_SHARES.getDigestTerm(words, offset)
+                + IS_CANCEL_PENDING.getDigestTerm(words, offset);
     }
 
     private void linkRow(int order, int bucket) {
@@ -135,7 +156,9 @@ final class OuchOrderTable extends RowTable {
     }
 
     private int getBucket(int order) {
-        return getBucket(getInt(order, SESSION_ID), get(order, USER_REF_NUM));
+        return getBucket(
+                SESSION_ID.getInt(getWords(), STRIDE.getOffset(order)),
+                USER_REF_NUM.get(getWords(), STRIDE.getOffset(order)));
     }
 
     private int getBucket(int sessionId, long userRefNum) {

@@ -4,6 +4,7 @@ import com.rakestone.engine.api.LoginState.Phase;
 import com.rakestone.engine.table.BytesColumn;
 import com.rakestone.engine.table.Column;
 import com.rakestone.engine.table.RowLayout;
+import com.rakestone.engine.table.RowStride;
 import com.rakestone.engine.table.SmallTable;
 import com.rakestone.protocol.sbe.OuchControlEntryDecoder;
 
@@ -68,12 +69,15 @@ final class OuchSessionTable extends SmallTable {
     static final BytesColumn VENUE_SESSION =
             LAYOUT.addBytes("venue_session", OuchControlEntryDecoder.venueSessionLength());
 
+    /** Checks no bounds, so it is only for an OUCH session. */
+    static final RowStride STRIDE = new OuchSessionTable().getStride();
+
     OuchSessionTable() {
         super(LAYOUT, 0);
     }
 
     Phase getPhase(int sessionId) {
-        return PHASES[getInt(sessionId, PHASE)];
+        return PHASES[PHASE.getInt(getWords(), STRIDE.getOffset(sessionId))];
     }
 
     @SuppressWarnings("EnumOrdinal") // The order is part of the snapshot format.
@@ -90,7 +94,7 @@ final class OuchSessionTable extends SmallTable {
     }
 
     long toNumber(int sessionId, long userRefNum) {
-        return get(sessionId, NUMBER_BASE) + userRefNum;
+        return NUMBER_BASE.get(getWords(), STRIDE.getOffset(sessionId)) + userRefNum;
     }
 
     /** The venue's session may outlast {@code tradingDay}, and report a broken trade of it. */
@@ -132,6 +136,7 @@ final class OuchSessionTable extends SmallTable {
     }
 
     void raiseValue(int sessionId, Column column, long value) {
-        column.set(getWords(), getOffset(sessionId), Math.max(value, get(sessionId, column)));
+        long offset = STRIDE.getOffset(sessionId);
+        column.set(getWords(), offset, Math.max(value, column.get(getWords(), offset)));
     }
 }

@@ -3,7 +3,9 @@ package com.rakestone.engine.ouch;
 import com.rakestone.engine.state.OrderTable;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
+import com.rakestone.engine.state.Strides;
 import com.rakestone.protocol.OrderKeys;
+import com.rakestone.protocol.OrderTerms;
 import com.rakestone.protocol.Scale;
 
 /** The tables of the OUCH layer. */
@@ -31,7 +33,8 @@ final class OuchTables {
     }
 
     Scale getScale(int order) {
-        return Scale.ofCode(state.symbols.getScaleCode(state.getSymbolId(order)));
+        long attributes = OrderTable.ATTRIBUTES.get(state.orders.getWords(), Strides.ORDERS.getOffset(order));
+        return state.symbols.getScale(OrderTerms.getSymbolId(attributes));
     }
 
     /** Keeps what a later report of {@code order} needs, if the order may still work at its venue. */

@@ -11,6 +11,7 @@ import com.rakestone.engine.state.OrderTable;
 import com.rakestone.engine.state.RequestTable;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
+import com.rakestone.engine.state.Strides;
 import com.rakestone.engine.venue.UnsentRequests;
 import com.rakestone.protocol.OrderTerms;
 import com.rakestone.protocol.OuchTerms;
@@ -56,6 +57,29 @@ final class RequestNumbers {
         }
     }
 
+    /**
+     * As {@link #assignRequests(int)}, for the end of an entry. Without a throttle, a single request has just passed
+     * admission, and the adapter checks it again before its write, so this does not.
+     */
+    void assignQueuedRequests(int sessionId) {
+        long[] words = sessions.getWords();
+        long layer = OuchSessionTable.STRIDE.getOffset(sessionId);
+        long[] sessionWords = state.sessions.getWords();
+        long session = Strides.SESSIONS.getOffset(sessionId);
+        long number = SessionTable.LAST_REQUEST_NUMBER.get(sessionWords, session);
+        long userRefNum = number - NUMBER_BASE.get(words, layer);
+        if (number != LAST_ASSIGNED_NUMBER.get(words, layer) + 1
+                || userRefNum > MAX_USER_REF_NUM - RESERVED_COUNT
+                || SessionTable.MAX_REQUESTS_PER_SECOND.isSet(sessionWords, session)
+                || SessionTable.IS_DETACHING.isSet(sessionWords, session)
+                || !sessions.isOpen(sessionId)) {
+            assignRequests(sessionId);
+            return;
+        }
+        LAST_ASSIGNED_NUMBER.setWord(words, layer, number);
+        assignRequest(sessionId, userRefNum, requests.locateRow(sessionId, number));
+    }
+
     /** After a cold start, a lost part of the journal may have sent the waiting requests, under the same numbers. */
     void assignPossiblySentRequests(int sessionId) {
         assignRequests(sessionId, getLastPossiblySentNumber(sessionId), false);
@@ -84,7 +108,7 @@ final class RequestNumbers {
 
     /** Adds to the record of an assigned request its UserRefNum and that of its target. */
     void completeRecord(int sessionId, int request, long[] words, int offset) {
-        long userRefNum = RequestRecord.getNumber(words, offset) - sessions.get(sessionId, NUMBER_BASE);
+        long userRefNum = RequestRecord.getNumber(words, offset) - sessions.toNumber(sessionId, 0);
         int kind = RequestRecord.getKind(words, offset);
         int order = RequestRecord.getOrderHandle(words, offset);
         long target = 0;
@@ -192,22 +216,18 @@ final class RequestNumbers {
             if (request == NO_ROW) {
                 long nextNumber = requests.findNextNumber(sessionId, number);
                 number = nextNumber == VenueQueue.NO_REQUEST ? lastNumber : nextNumber - 1;
-            } else {
-                assignRequest(sessionId, number - base, request, isProvenUnsent);
+            } else if (!isProvenUnsent || !unsentRequests.tryDropRequest(request)) {
+                assignRequest(sessionId, number - base, request);
             }
         }
     }
 
-    private void assignRequest(int sessionId, long userRefNum, int request, boolean isProvenUnsent) {
-        int kind = requests.getInt(request, RequestTable.KIND);
-        int order = requests.getInt(request, RequestTable.ORDER);
-        if (order == NO_ROW || (isProvenUnsent && unsentRequests.tryDropRequest(request))) {
-            return;
-        }
-        if (kind == RequestTable.NEW) {
-            long shares = OuchTerms.toShares(state.orders.get(order, OrderTable.QUANTITY), tables.getScale(order));
-            tables.orders.addOrder(order, sessionId, userRefNum, shares);
-        } else {
+    private void assignRequest(int sessionId, long userRefNum, int request) {
+        int order = RequestTable.ORDER.getInt(requests.getWords(), Strides.REQUESTS.getOffset(request));
+        if (RequestTable.KIND.get(requests.getWords(), Strides.REQUESTS.getOffset(request)) == RequestTable.NEW) {
+            long quantity = OrderTable.QUANTITY.get(state.orders.getWords(), Strides.ORDERS.getOffset(order));
+            tables.orders.addOrder(order, sessionId, userRefNum, OuchTerms.toShares(quantity, tables.getScale(order)));
+        } else if (order != NO_ROW) {
             amendments.linkRequest(sessionId, userRefNum, request, order);
         }
     }
