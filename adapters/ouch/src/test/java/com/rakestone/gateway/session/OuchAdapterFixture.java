@@ -185,6 +185,8 @@ public final class OuchAdapterFixture {
                         recordWriter.accept((long[]) arguments[1]);
                     } else if (method.getName().equals("findNextRequestNumber")) {
                         return (long) arguments[0] + 1;
+                    } else if (method.getName().equals("getPause")) {
+                        return VenueQueue.Pause.NONE;
                     }
                     return results.getOrDefault(
                             method.getName(), method.getReturnType() == boolean.class ? (Object) false : (Object) 0L);

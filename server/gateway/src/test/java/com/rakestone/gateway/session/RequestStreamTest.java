@@ -49,7 +49,7 @@ class RequestStreamTest {
                 VenueQueue.class.getClassLoader(),
                 new Class<?>[] {VenueQueue.class},
                 (proxy, method, arguments) -> switch (method.getName()) {
-                    case "getLastRequestNumber" -> REQUEST_COUNT;
+                    case "getLastRequestNumber", "getLastSendableNumber" -> REQUEST_COUNT;
                     case "findNextRequestNumber" ->
                         (long) arguments[0] < REQUEST_COUNT ? (long) arguments[0] + 1 : VenueQueue.NO_REQUEST;
                     case "copyRequest" -> {
