@@ -46,6 +46,13 @@ The lookup reads an order's own day and the current one. A row of a lost order i
 
 The engine lost 1,080 lines of inference, and gained 830 for the pause, the confirmations and the import of lost orders. Fifteen of the sixteen known issues are gone: most now wait for an input of the operator.
 
+| Found by | Fault |
+|---|---|
+| A directed test | Yesterday's date, opened today in a restore, passed for a wrong one, so today's opening continued its filled notional. |
+| The procedure runs, once they restored across a sequence reset | A session's correction missed the imported fill of a lost order, because it states other terms. |
+| The same, with scales | The revaluation multiplied each fill's rounding. |
+| The same, with OUCH | A bust of a lost order's imported fill was a break, and one after the statement's cutoff could be cleared with the replay's alarm. |
+
 ## Not covered
 
 - A restore of the only remaining group cannot know of a group that was added and removed since. A FIX statement has that group's fills, and a simulated venue has none.

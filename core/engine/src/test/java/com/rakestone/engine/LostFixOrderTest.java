@@ -69,6 +69,21 @@ class LostFixOrderTest {
     }
 
     @Test
+    void statementMustFollowAnExecutionThatOnlyItCanBook() {
+        ReportingVenue venue = startReplay();
+        venue.fixture.applyCommand(new Command.ConfirmCancels(1));
+        long cutoffNs = venue.fixture.wallClockNs;
+        finishReplay(venue);
+        venue.fixture.advanceTime(1);
+
+        venue.sendReport(InboundType.CORRECTED, 1, VenueOrderStatus.FILLED, 4, 0, venue.setTerms(72, 71, 4));
+
+        assertThat(sendStatement(venue, cutoffNs, 0).detail()).contains("precedes an unbooked execution");
+        assertThat(venue.fixture.engine.getSummary().sessions().get(0).hasBreak())
+                .isFalse();
+    }
+
+    @Test
     void reportOfAnUnopenedDateKeepsItsNumber() {
         ReportingVenue venue = startReplay();
         long number = venue.link.nextInboundNumber;

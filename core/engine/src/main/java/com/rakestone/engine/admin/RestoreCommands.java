@@ -41,7 +41,7 @@ final class RestoreCommands {
         long cutoffNs = CutoffCommands.parseCutoffNs(entry.targetName());
         if (cutoffNs != 0 || entry.type() == CommandType.RECONCILE_RESTORE) {
             new CutoffCommands(services).requirePastTime(cutoffNs);
-            sessionIds.forEach(sessionId -> requireCancels(sessionId, cutoffNs));
+            sessionIds.forEach(sessionId -> requireLateCutoff(sessionId, cutoffNs));
             RestoreStatus.findUnfinishedReplay(state, sessionIds::contains).ifPresent(obstacle -> {
                 throw new CommandRefusal("the restore " + obstacle);
             });
@@ -77,16 +77,18 @@ final class RestoreCommands {
     }
 
     /** A statement from before the cancels can lack an order's last fills. */
-    private void requireCancels(int sessionId, long cutoffNs) {
+    private void requireLateCutoff(int sessionId, long cutoffNs) {
         String session = state.sessions.describeSession(sessionId);
         long cancelTimeNs = state.restoredSessions.getValue(sessionId, RestoredSessionTable.CANCEL_TIME_NS);
         if (cancelTimeNs == 0) {
             throw new CommandRefusal(session + " may have working orders; run 'session confirm-cancels' first");
         }
-        if (cutoffNs < cancelTimeNs) {
-            throw new CommandRefusal("the statement as of " + CutoffCommands.formatTime(cutoffNs)
-                    + " precedes the confirmed cancels of " + session + "; use one as of "
-                    + CutoffCommands.formatTime(cancelTimeNs) + " or later");
+        long earliestNs = Math.max(
+                cancelTimeNs, state.restoredSessions.getValue(sessionId, RestoredSessionTable.UNBOOKED_TIME_NS));
+        if (cutoffNs < earliestNs) {
+            throw new CommandRefusal("the statement as of " + CutoffCommands.formatTime(cutoffNs) + " precedes "
+                    + (cutoffNs < cancelTimeNs ? "the confirmed cancels" : "an unbooked execution") + " of " + session
+                    + "; use one as of " + CutoffCommands.formatTime(earliestNs) + " or later");
         }
     }
 

@@ -71,9 +71,10 @@ public final class ImportQueue implements LookupQueue {
     public List<ExecutionLookup> listLookups() {
         return IntStream.rangeClosed(1, rows.size())
                 .filter(rows::isPending)
-                .mapToObj(row -> Lookups.createImportLookup(
+                .mapToObj(row -> Lookups.createRestorableLookup(
                         state,
                         rows.getLookupNumber(row),
+                        0,
                         rows.getInt(row, ImportRowTable.STATED_VENUE_ID),
                         rows.createMessage(row)))
                 .toList();

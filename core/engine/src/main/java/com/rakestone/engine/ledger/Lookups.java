@@ -18,9 +18,11 @@ public final class Lookups {
         return createLookup(state, number, venueId, message, false, 0);
     }
 
-    static ExecutionLookup createImportLookup(State state, long number, int statedVenueId, InboundMessage message) {
+    /** On a restored day, the search also finds an execution at {@code statedVenueId} whose order has no ack. */
+    public static ExecutionLookup createRestorableLookup(
+            State state, long number, int venueId, int statedVenueId, InboundMessage message) {
         boolean isRestoredDay = message.tradingDay <= state.group.getInt(GroupTable.LAST_RESTORED_DAY);
-        return createLookup(state, number, 0, message, isRestoredDay, statedVenueId);
+        return createLookup(state, number, venueId, message, isRestoredDay, statedVenueId);
     }
 
     private static ExecutionLookup createLookup(

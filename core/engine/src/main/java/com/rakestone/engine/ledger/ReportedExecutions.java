@@ -229,6 +229,7 @@ public final class ReportedExecutions {
         }
         if (ledger.isRestoring()) {
             alarms.raiseUnbookedExecution(
+                    report.sessionId,
                     problem + ", in order " + report.clientOrderId + " of strategy " + report.strategyId);
         }
     }

@@ -9,10 +9,12 @@ import com.rakestone.engine.ledger.Lookups;
 import com.rakestone.engine.ledger.RecentExecutionTable;
 import com.rakestone.engine.ledger.ReportedExecutions;
 import com.rakestone.engine.order.EngineServices;
+import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.OrderTable;
 import com.rakestone.engine.state.RestoreStatus;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
+import com.rakestone.engine.table.Column;
 import com.rakestone.protocol.FillAttributes;
 import com.rakestone.protocol.InboundMessage;
 import com.rakestone.protocol.OrderKeys;
@@ -30,6 +32,7 @@ import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.protocol.sbe.Side;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
@@ -135,6 +138,7 @@ final class Executions implements LookupQueue {
         heldBusts.set(row, HeldBustTable.MATCH_NUMBER, report.matchNumber);
         heldBusts.set(row, HeldBustTable.VENUE_TIME_NS, message.transactTimeNs);
         heldBusts.set(row, HeldBustTable.SEQUENCE, run.getSequence());
+
         tables.sessions.add(sessionId, OuchSessionTable.HELD_BUST_COUNT, 1);
         return true;
     }
@@ -145,6 +149,9 @@ final class Executions implements LookupQueue {
             return;
         }
         int row = heldBusts.findBust(result.number());
+        if (result.latestExecutionId() == 0 && tryLookUpOtherDay(row)) {
+            return;
+        }
         int sessionId = heldBusts.getInt(row, HeldBustTable.SESSION_ID);
         int tradingDay = heldBusts.getInt(row, HeldBustTable.TRADING_DAY);
         int strategyId = heldBusts.getInt(row, HeldBustTable.STRATEGY_ID);
@@ -193,6 +200,35 @@ final class Executions implements LookupQueue {
         return heldBusts.findBust(number) != NO_ROW;
     }
 
+    /** A restore does not know where a lost day's UserRefNums began. Within the venue's session, the match number is unique. */
+    private boolean tryLookUpOtherDay(int row) {
+        int tradingDay = heldBusts.getInt(row, HeldBustTable.TRADING_DAY);
+        if (tradingDay > state.group.getInt(GroupTable.LAST_RESTORED_DAY)
+                || heldBusts.isSet(row, HeldBustTable.IS_SECOND_LOOKUP)) {
+            return false;
+        }
+        List<Column> columns = List.of(
+                HeldBustTable.SESSION_ID,
+                HeldBustTable.STRATEGY_ID,
+                HeldBustTable.REASON,
+                HeldBustTable.CLIENT_ORDER_ID,
+                HeldBustTable.MATCH_NUMBER,
+                HeldBustTable.VENUE_TIME_NS,
+                HeldBustTable.SEQUENCE);
+        long[] values =
+                columns.stream().mapToLong(column -> heldBusts.get(row, column)).toArray();
+        heldBusts.removeFirstBust();
+        int newRow = heldBusts.appendBust();
+        IntStream.range(0, values.length).forEach(index -> heldBusts.set(newRow, columns.get(index), values[index]));
+        int currentDay = state.group.getTradingDay();
+        heldBusts.set(
+                newRow,
+                HeldBustTable.TRADING_DAY,
+                tradingDay == currentDay ? state.group.getInt(GroupTable.PREVIOUS_TRADING_DAY) : currentDay);
+        heldBusts.setFlag(newRow, HeldBustTable.IS_SECOND_LOOKUP, true);
+        return true;
+    }
+
     private ExecutionLookup createLookup(long number) {
         int row = heldBusts.findBust(number);
         InboundMessage bust =
@@ -203,7 +239,7 @@ final class Executions implements LookupQueue {
         bust.referencedExecutionId =
                 InboundMessage.toExecutionId(Long.toUnsignedString(heldBusts.get(row, HeldBustTable.MATCH_NUMBER)));
         int venueId = state.sessions.getInt(heldBusts.getInt(row, HeldBustTable.SESSION_ID), SessionTable.VENUE_ID);
-        return Lookups.createLookup(state, number, venueId, bust);
+        return Lookups.createRestorableLookup(state, number, venueId, venueId, bust);
     }
 
     private void fillDeletedOrder(int sessionId) {
@@ -328,7 +364,7 @@ final class Executions implements LookupQueue {
         String problem = subject + " with match number " + matchText + " is not booked; import the venue's statement";
         if (RestoreStatus.awaitsStatement(state, sessionId)) {
             // No count shows whether the statement has it, so the confirmation also waits for 'clear-breaks'.
-            services.alarms().raiseUnbookedExecution(subject + " with match number " + matchText);
+            services.alarms().raiseUnbookedExecution(sessionId, subject + " with match number " + matchText);
             return;
         }
         services.alarms().raiseBreak(sessionId, BreakCause.CONTRADICTORY_REPORT, message.sequenceNumber, problem);

@@ -25,6 +25,9 @@ final class HeldBustTable extends KeyedTable {
     static final Column VENUE_TIME_NS = LAYOUT.addLong("venue_time_ns");
     static final Column SEQUENCE = LAYOUT.addLong("sequence");
 
+    /** The lookup is the second one, on another day. */
+    static final Column IS_SECOND_LOOKUP = LAYOUT.addFlag("is_second_lookup");
+
     final ScalarTable status = new ScalarTable(STATUS_LAYOUT);
 
     HeldBustTable() {

@@ -83,7 +83,10 @@ public final class Alarms {
     }
 
     /** Emits an alarm for each execution, so that the log and {@code reconcile} list them all. */
-    public void raiseUnbookedExecution(String execution) {
+    public void raiseUnbookedExecution(int sessionId, String execution) {
+        if (RestoreStatus.awaitsStatement(state, sessionId)) {
+            state.restoredSessions.setValue(sessionId, RestoredSessionTable.UNBOOKED_TIME_NS, context.wallClockNs);
+        }
         raiseMalformedEntry(execution);
         emitBreakDetail("not booked: " + execution);
     }

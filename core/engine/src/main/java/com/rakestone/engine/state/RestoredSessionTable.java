@@ -14,7 +14,10 @@ public final class RestoredSessionTable extends KeyedTable {
     /** The wall-clock time at which an operator has confirmed that no order of the session works. */
     public static final Column CANCEL_TIME_NS = LAYOUT.addLong("cancel_time_ns");
 
-    /** The venue's statement as of a time after {@link #CANCEL_TIME_NS} is booked. */
+    /** The wall-clock time of the latest execution that only the statement can book. */
+    public static final Column UNBOOKED_TIME_NS = LAYOUT.addLong("unbooked_time_ns");
+
+    /** The venue's statement as of a time after both of those is booked. */
     public static final Column IS_RECONCILED = LAYOUT.addFlag("is_reconciled");
 
     RestoredSessionTable() {

@@ -234,7 +234,7 @@ public final class ExecutionHandler {
         if (report.message != null) {
             execution += ", in order " + report.clientOrderId + " of strategy " + report.strategyId;
         }
-        services.alarms().raiseUnbookedExecution(execution.replaceAll("\\P{Print}", "?"));
+        services.alarms().raiseUnbookedExecution(report.sessionId, execution.replaceAll("\\P{Print}", "?"));
         // The venue's statement will book the execution, and must not repeat its event.
         if (hasValidFields(report) && !RestoreStatus.awaitsStatement(state, report.sessionId)) {
             publishExecution(

@@ -9,6 +9,7 @@ import com.rakestone.protocol.FixOrderId;
 import com.rakestone.protocol.InboundMessage;
 import com.rakestone.protocol.OrderKeys;
 import com.rakestone.protocol.sbe.EventType;
+import com.rakestone.protocol.sbe.ExecutionLookupEntryEncoder;
 import com.rakestone.protocol.sbe.ImportLookupEntryEncoder;
 import com.rakestone.protocol.sbe.Reason;
 import java.util.ArrayList;
@@ -75,6 +76,15 @@ public final class ExecutionSearch {
         return history;
     }
 
+    public void encodeResult(ExecutionLookupEntryEncoder entry) {
+        if (history != null) {
+            history.encodeResult(entry);
+        }
+        if (restoredExecution != null) {
+            restoredExecution.encodeResult(entry, history);
+        }
+    }
+
     public void encodeResult(ImportLookupEntryEncoder entry) {
         if (history != null) {
             history.encodeResult(entry);
@@ -88,7 +98,7 @@ public final class ExecutionSearch {
         RestoredExecution execution = new RestoredExecution(message, history);
         restoredExecution = execution;
         long key = ExecutionLookup.computeIndexKey(
-                history == null ? lookup.statedVenueId() : history.venueId, message.executionId);
+                history == null ? lookup.statedVenueId() : history.venueId, execution.executionId);
         Runnable readCurrentDay = () -> {
             if (message.tradingDay != lookup.currentDay()) {
                 readRestoredDay(lookup.currentDay(), key, execution, () -> {});

@@ -90,6 +90,10 @@ public final class OrderHistory {
                 .unfilledQuantity(Math.max(0, maxQuantity - sums.netQuantity) + sums.recoveredQuantity);
     }
 
+    boolean hasReferencedExecution() {
+        return latestQuantity != 0;
+    }
+
     boolean hasFillOfMessage() {
         return sums.fillIndex != 0;
     }

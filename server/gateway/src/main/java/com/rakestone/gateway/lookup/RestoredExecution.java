@@ -4,6 +4,7 @@ import com.rakestone.protocol.Event;
 import com.rakestone.protocol.InboundMessage;
 import com.rakestone.protocol.OrderKeys;
 import com.rakestone.protocol.sbe.EventType;
+import com.rakestone.protocol.sbe.ExecutionLookupEntryEncoder;
 import com.rakestone.protocol.sbe.ImportLookupEntryEncoder;
 import com.rakestone.protocol.sbe.Side;
 import java.util.ArrayList;
@@ -17,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * replace. Under another ID of the order, only an event with the statement's terms is that execution.
  */
 final class RestoredExecution {
+    final long executionId;
+
     private final List<Event> events = new ArrayList<>();
     private final InboundMessage message;
     private final int symbolId;
@@ -25,6 +28,7 @@ final class RestoredExecution {
     /** {@code order} is null if the history lacks the ack of the ID that {@code message} names. */
     RestoredExecution(InboundMessage message, @Nullable OrderHistory order) {
         this.message = message;
+        executionId = isReportedBust() ? message.referencedExecutionId : message.executionId;
         symbolId = order == null ? message.symbolId : OrderKeys.getSymbolId(order.orderKey);
         isBuy = (order == null ? message.side : OrderKeys.getSide(order.orderKey)) == Side.BUY;
     }
@@ -32,15 +36,31 @@ final class RestoredExecution {
     boolean isMatch(Event event) {
         long orderKey = event.getOrderKey();
         return (event.type == EventType.FILLED || event.type == EventType.BUSTED)
-                && event.executionId == message.executionId
+                && event.executionId == executionId
                 && orderKey != OrderKeys.NONE
-                && OrderKeys.getSymbolId(orderKey) == symbolId
-                && (OrderKeys.getSide(orderKey) == Side.BUY) == isBuy
-                && (hasStatedId(event) || (event.quantity == message.quantity && event.price == message.price));
+                && (isReportedBust() || hasStatedTerms(event));
     }
 
     void addEvent(Event event) {
         events.add(event);
+    }
+
+    /** Writes the fill that a session's bust names. Both sides of a trade can have its ID, and then only the order's tells them apart. */
+    void encodeResult(ExecutionLookupEntryEncoder entry, @Nullable OrderHistory order) {
+        List<Event> fills =
+                events.stream().filter(event -> event.type == EventType.FILLED).toList();
+        Optional<Event> fill = fills.stream()
+                .filter(event -> fills.size() == 1 || hasStatedId(event))
+                .findFirst()
+                .filter(event -> order == null || !order.hasReferencedExecution());
+        fill.ifPresent(event -> entry.strategyId(message.strategyId)
+                .orderId(Math.abs(event.clientOrderId))
+                .currentId(Math.abs(event.clientOrderId))
+                .orderKey(event.getOrderKey())
+                .latestExecutionId(executionId)
+                .latestQuantity(event.quantity)
+                .latestPrice(event.price)
+                .isLatestBusted((short) (events.stream().anyMatch(bust -> isBustOf(bust, fill)) ? 1 : 0)));
     }
 
     /** Adds to what {@code order}, if it is not null, has written. */
@@ -68,6 +88,17 @@ final class RestoredExecution {
                 && (fill.filter(event -> hasSameId(event, bust)).isPresent()
                         || events.stream()
                                 .noneMatch(event -> event.type == EventType.FILLED && hasSameId(event, bust)));
+    }
+
+    /** An OUCH bust has only its fill's ID and its order's. */
+    private boolean isReportedBust() {
+        return message.referencedExecutionId != 0;
+    }
+
+    private boolean hasStatedTerms(Event event) {
+        return OrderKeys.getSymbolId(event.getOrderKey()) == symbolId
+                && (OrderKeys.getSide(event.getOrderKey()) == Side.BUY) == isBuy
+                && (hasStatedId(event) || (event.quantity == message.quantity && event.price == message.price));
     }
 
     private boolean hasStatedId(Event event) {

@@ -11,7 +11,6 @@ import com.rakestone.gateway.pipeline.StageChannels;
 import com.rakestone.protocol.sbe.ExecutionLookupEntryEncoder;
 import com.rakestone.protocol.sbe.ImportLookupEntryEncoder;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -69,7 +68,7 @@ final class ExecutionLookups {
         ExecutionLookupEntryEncoder entry = entries.claimMessage(new ExecutionLookupEntryEncoder());
         entry.buffer().setMemory(entry.offset(), ExecutionLookupEntryEncoder.BLOCK_LENGTH, (byte) 0);
         entry.number(search.getLookup().number());
-        Optional.ofNullable(search.getHistory()).ifPresent(history -> history.encodeResult(entry));
+        search.encodeResult(entry);
     }
 
     static void appendImportResult(ExecutionSearch search, ChunkQueue entries) {
