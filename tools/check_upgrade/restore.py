@@ -1,7 +1,7 @@
 """Checks that this build restores a release's backup, and continues a restore that the release has left unconfirmed."""
 
 import shutil
-from datetime import datetime, timezone
+from datetime import UTC, datetime
 from pathlib import Path
 
 from check_upgrade.build import Build, CheckError, require, require_fields, wait_until
@@ -80,7 +80,7 @@ class RestoreCheck(RestartCheck):
             venue = next(venue_directory.glob("fix-store/*.body")).name.split("-")[1]
             self.current.run_command(f"session confirm-cancels --venue {venue}")
             (self.directory / "statement.csv").write_text(read_statement(venue_directory))
-            cutoff = datetime.now(timezone.utc).strftime("%Y-%m-%dT%H:%M:%S.%fZ")
+            cutoff = datetime.now(UTC).strftime("%Y-%m-%dT%H:%M:%S.%fZ")
             self.current.run_command(f"executions import --as-of {cutoff} {venue}={{directory}}/statement.csv")
 
     def read_date(self) -> str:
