@@ -18,6 +18,9 @@ record NodeAffinity(BitSet allowedCpus, List<Integer> orderPathCpus, List<Intege
     /** Three sequencers, and the primary's engine, event, two venue and three strategy threads. */
     private static final int ORDER_PATH_CPU_COUNT = 10;
 
+    /** Further venues share these CPUs. Their threads spin, so a CPU for each would leave none for the gateways. */
+    private static final int MAX_VENUE_CPU_COUNT = 5;
+
     /** Returns nothing unless over half of the CPUs remain for the strategies and all other threads. A QuickFIX/J venue has no trading thread, so it is not in {@code venueCount}. */
     static Optional<NodeAffinity> planCpus(OptionalInt journalCpu, int venueCount) {
         List<Integer> cpus = Affinity.getAffinity().stream()
@@ -25,7 +28,7 @@ record NodeAffinity(BitSet allowedCpus, List<Integer> orderPathCpus, List<Intege
                 .boxed()
                 .toList();
         int orderPathStart = cpus.size() - ORDER_PATH_CPU_COUNT;
-        int venueStart = orderPathStart - venueCount;
+        int venueStart = orderPathStart - Math.min(venueCount, MAX_VENUE_CPU_COUNT);
         return venueStart > cpus.size() / 2
                 ? Optional.of(new NodeAffinity(
                         Affinity.getAffinity(),
@@ -47,8 +50,8 @@ record NodeAffinity(BitSet allowedCpus, List<Integer> orderPathCpus, List<Intege
         venueCpus.forEach(backgroundCpus::clear);
         for (int index = 0; index < venueProcessIds.size(); index++) {
             BitSet ownCpu = new BitSet();
-            if (index < venueCpus.size()) {
-                ownCpu.set(venueCpus.get(index));
+            if (!venueCpus.isEmpty()) {
+                ownCpu.set(venueCpus.get(index % venueCpus.size()));
             }
             setAffinity(venueProcessIds.get(index), name -> name.equals("venue") ? ownCpu : backgroundCpus);
         }
