@@ -24,6 +24,7 @@ Each entry gives the problem, the options with their measurements, and what fail
 - [FIX reports in runs, and the plain path](fix-report-runs.md)
 - [Implied FIX requests, and the count of instructions](implied-requests.md)
 - [The venue feed](venue-feed.md)
+- [The highest rate](highest-rate.md)
 - [Venue breaks and dead venues](venue-breaks.md)
 - [Loading positions, and correcting a day](position-load.md)
 - [Position rows of ended orders](position-rows.md)

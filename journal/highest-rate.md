@@ -1,0 +1,47 @@
+# The highest rate
+
+## Problem
+
+One group must carry 1,000,000 requests/s over a real protocol. The primary's engine thread saturates at about half of that, over FIX and over OUCH.
+At 500,000 requests/s over FIX it works 96% of the time, the sequencer 86% (nearly all of it in socket writes of small batches), and no other thread over 70%.
+
+## The limit is instructions on half a core
+
+The engine needs 0.9 µs for a FIX request in the microbenchmark and 2.0 µs in a cluster, with the same flat profile. The test hosts' 32 vCPUs are hardware threads.
+A loop of independent additions on one vCPU, beside 31 other threads, shows what that costs. It is the second of two rounds of half a second; other work disturbed the first.
+
+| The other 31 vCPUs | ns for an instruction, 5th percentile and median |
+|---|---|
+| Sleep, apart from other work | 0.076; 0.087 |
+| Run the same loop | 0.151; 0.151 |
+| Execute `pause` | 0.116; 0.116 |
+| Call `sched_yield` | 0.111; 0.111 |
+
+No single other vCPU slows the loop, so the host does not pair them in a fixed way, and the guest cannot leave the engine's sibling idle. On a host of its own, an operator can.
+A request has about 6,500 instructions, of which 17% are conditional branches, 12% spills, and 10% tests, most of them for null.
+
+## Options
+
+| Option | Result | Decision |
+|---|---|---|
+| [Flat records for the venue threads, and short visits](venue-feed.md) | See that file | Kept |
+| One write for a deleted order's identity | About 70 instructions fewer, by reading the code; not measured alone | Kept |
+| A search for an order's requests scans up to 2,048 before it stores them all, whatever the length of the queue | Not measured alone | Kept |
+| Idle threads park for 1 ns or 30 µs instead of yielding, so that the engine gets a whole core | The gateways used 9.5 cores instead of 16.5. But steal rose to 13,800 to 16,800 ms/s in all four runs, against 1,000 to 1,200 in two without, and p50 at 450,000/s was 56 to 162 ms against 5 to 9. A halted vCPU waits for the host. The host was also noisy then, so the two causes are not separated. | Rejected |
+| The JVM's default trap limits | 22% fewer instructions. In one quiet run at 450,000/s the engine worked 84% of the time, against 91 and 98%, but 215,000 orders were refused in the first seconds. | Rejected |
+| Trap limits of 1 | 16% fewer instructions, and 8% less time in the microbenchmark's best passes. At 500,000/s the engine still worked 96% of the time. Crashes at 200,000/s cost 121 and 126 ms, against 105 in one quiet run. | Rejected |
+| No compressed references | 9% fewer instructions and 8% less time with a heap of 3 GiB, but only 3% fewer with the default heap, whose references need no shift. The heap estimates assume 4 bytes. | Rejected |
+| Exceptions with stack traces | 4% more instructions | Rejected |
+| Row hints from another thread | It would replace 700 instructions of prefetching by about 250, by estimate. | Not built |
+| A fused kernel for plain orders | The floor shows that 2,500 instructions may be possible. It would repeat the risk checks and the order's lifecycle in a second form. | Not built |
+
+## Wrong guesses
+
+- **"The engine waits for memory."** Most methods have the same share of the time as of the instructions. The few that miss the cache have up to three times as much, and 6% of the time together.
+- **"A binary protocol is much cheaper for the engine."** The engine never sees text, so OUCH saves only the slots, and needs a row for each order's number instead.
+- **"The engine limits 512 sessions to 265,000 requests/s."** Sixteen spinning venue processes took 12 cores, `bench` then reserved no CPUs at all, and the engine waited for a CPU 24% of the time. The venues now share five CPUs.
+
+## Near saturation
+
+The admission windows shrink while the engine has a backlog, so the busiest strategy takes nearly all of the delay. At 500,000 requests/s, p50 was 6 ms while that strategy waited 900 ms and had orders refused.
+So the rate that holds without a refusal is well below the mean capacity.
