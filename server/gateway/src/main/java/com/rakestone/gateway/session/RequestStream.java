@@ -18,7 +18,11 @@ public final class RequestStream {
     private static final int HEAD = 8;
     private static final int TAIL = 24;
     private static final int FILLED_NUMBER = TAIL + 1;
-    private static final int POSITION_COUNT = TAIL + 16;
+
+    /** The producer's copy of HEAD, which spares it a cache miss in each visit while the ring has space. */
+    private static final int KNOWN_HEAD = TAIL + 16;
+
+    private static final int POSITION_COUNT = KNOWN_HEAD + 16;
 
     private final AtomicLongArray positions = new AtomicLongArray(POSITION_COUNT);
     private final int capacity;
@@ -80,7 +84,10 @@ public final class RequestStream {
             return false;
         }
         long tail = positions.getPlain(TAIL);
-        long endPosition = getHead() + capacity;
+        if (positions.getPlain(KNOWN_HEAD) + capacity - tail < lastNumber - previousNumber) {
+            positions.setPlain(KNOWN_HEAD, getHead());
+        }
+        long endPosition = positions.getPlain(KNOWN_HEAD) + capacity;
         long number = findNextNumber(queue, previousNumber, lastNumber);
         while (number != VenueQueue.NO_REQUEST && tail < endPosition) {
             long unwrappedCount = Math.min(endPosition - tail, capacity - (tail & (capacity - 1)));
