@@ -97,6 +97,9 @@ public final class SeedRun implements ClusterListener {
         if (protocol == VenueProtocolName.OUCH) {
             paths.countPath("protocols", RandomOptions.drawOuchVenues(optionsRandom, options));
             paths.countPath("second_login", options.ouchSwitches.get(0).replaceFirst(".*=", ""));
+            if (variant == Variant.IMPORTS) {
+                RandomOptions.addUnsolicitedExecutions(optionsRandom, options);
+            }
         }
         drawMemberCounts(seed, options);
         drawPools(seed, options);
@@ -190,7 +193,7 @@ public final class SeedRun implements ClusterListener {
                         .filter(name -> name.contains("SCHEDULED_RESET"))
                         .forEach(name -> run.paths.countPath("schedule", "SCHEDULED_RESET"));
             }
-            if (hasFixVenues && seed % SEEDS_PER_IMPORT_RUN == 3) {
+            if (protocol != VenueProtocolName.SIMULATED && seed % SEEDS_PER_IMPORT_RUN == 3) {
                 SeedRun importRun = new SeedRun(~seed, layout, protocol, Variant.IMPORTS);
                 importRun.runPhases();
                 importRun.paths.getCounts().keySet().stream()

@@ -82,6 +82,19 @@ class SimulatorTest {
                 .isEqualTo(SeedRun.runSeed(1, Layout.SHARED, VenueProtocolName.FIX));
     }
 
+    @Test
+    void fixedSeedsPassWithOuchVenues() {
+        SimulationSummary summary =
+                new Simulator(Layout.SHARED, VenueProtocolName.OUCH, THREAD_COUNT, 1).runSeeds(1, 12);
+
+        assertThat(summary.getFailuresBySeed()).isEmpty();
+        assertThat(summary.getPaths().keySet())
+                .contains("second_login.mirror", "second_login.evict", "second_login.refuse")
+                .containsAll(Stream.of("ABCDEJPQRSTU".split(""))
+                        .map(type -> "ouch_from_venue." + type)
+                        .toList());
+    }
+
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4})
     void seedDeterminesEveryByteOfItsRun(long seed) {

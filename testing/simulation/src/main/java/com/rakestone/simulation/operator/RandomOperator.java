@@ -80,7 +80,7 @@ public final class RandomOperator {
                 TimeUnit.MILLISECONDS.toNanos(probability == 0 ? 1000 : Choices.drawLogUniform(random, 40, 600));
     }
 
-    /** Follows each operation with the import of each FIX venue's statement. */
+    /** Follows each operation with the import of each FIX or OUCH venue's statement. */
     public void enableImports() {
         importsStatements = true;
     }
@@ -103,7 +103,7 @@ public final class RandomOperator {
             }
             if (importsStatements) {
                 cluster.getVenues().stream()
-                        .filter(VenueNode::isFix)
+                        .filter(venue -> !venue.hasSimulatedProtocol())
                         .forEach(new StatementImports(cluster, invariants.getHistory(), counter)::importStatement);
             }
         }

@@ -15,7 +15,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /**
- * Imports the latest executions in a FIX venue's ledger, shuffled and with repetitions, while its sessions may still report
+ * Imports the latest executions in a FIX or OUCH venue's ledger, shuffled and with repetitions, while its sessions may still report
  * them. The invariants then require that each has reached its strategy and its position exactly once.
  */
 final class StatementImports {
