@@ -98,16 +98,6 @@ final class DelayedEvents {
         event.clOrdId.copyFrom(order.clOrdId);
     }
 
-    /** A BUSTED row has the order's current client order ID, even if the order has ended by then. */
-    void onOrderReplaced(LedgerRow replaced) {
-        for (int index = 0; index < size; index++) {
-            LedgerRow fill = getEvent(index).fill;
-            if (fill.getOrderId() == replaced.getOrderId() && fill.getStrategyId() == replaced.getStrategyId()) {
-                fill.setField(LedgerField.CLIENT_ORDER_ID, replaced.getClientOrderId());
-            }
-        }
-    }
-
     void runDueEvents() {
         while (size > 0 && timeNs - getEvent(0).dueTimeNs >= 0) {
             runEvent(getEvent(0));
@@ -116,7 +106,12 @@ final class DelayedEvents {
         }
     }
 
+    /** The BUSTED row has the current client order ID of a live order, and otherwise the one that executed. */
     void bustFill(LedgerRow fill, long userRefNum, ClOrdId clOrdId) {
+        int bookIndex = orders.findOrder(fill);
+        fill.setField(
+                LedgerField.CLIENT_ORDER_ID,
+                bookIndex == OrderTable.NO_ORDER ? clOrdId.clientOrderId : orders.getClientOrderId(bookIndex));
         market.bustFill(fill, false);
         char reason = BUST_REASONS.charAt(sampler.random().nextInt(BUST_REASONS.length()));
         writer.writeBrokenTrade(fill.getSessionId(), userRefNum, fill.getExecutionId(), reason, clOrdId);

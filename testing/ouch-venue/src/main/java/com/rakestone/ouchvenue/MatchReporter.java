@@ -87,11 +87,7 @@ final class MatchReporter {
     /** The book does not include {@code row} yet. */
     void observeRow(LedgerRow row) {
         switch (row.getType()) {
-            case ACCEPTED -> bookIndex = row.getOrderIndex();
-            case REPLACED -> {
-                bookIndex = row.getOrderIndex();
-                events.onOrderReplaced(row);
-            }
+            case ACCEPTED, REPLACED -> bookIndex = row.getOrderIndex();
             case REJECTED, REPLACE_REJECTED -> {
                 isAnswerDue = false;
                 rejection = row.getReason();

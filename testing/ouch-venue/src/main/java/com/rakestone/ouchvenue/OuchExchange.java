@@ -188,7 +188,7 @@ public final class OuchExchange implements AutoCloseable {
     }
 
     /**
-     * Busts {@code fill}, a FILLED row of the current session with its order's current client order ID. It reads the whole
+     * Busts {@code fill}, a FILLED row of the current session. It reads the whole
      * ledger, and needs {@code shared_match_numbers} off.
      */
     public void bustFill(LedgerRow fill) {
@@ -205,7 +205,10 @@ public final class OuchExchange implements AutoCloseable {
             } else if (type == 'E' && report.getLong(26) == fill.getExecutionId()) {
                 long userRefNum = Request.getUnsignedInt(report, 9);
                 setTime(clock.nanoTime());
-                events.bustFill(fill, userRefNum, Objects.requireNonNull(idsByUserRefNum.get(userRefNum)));
+                events.bustFill(
+                        new LedgerRow().copyFrom(fill),
+                        userRefNum,
+                        Objects.requireNonNull(idsByUserRefNum.get(userRefNum)));
                 return;
             }
         }

@@ -254,7 +254,7 @@ class OrderRulesTest {
                         .map(report -> report.bytes().getLong(report.getType() == 'E' ? 26 : 13)))
                 .hasSize(4)
                 .containsOnly(3_000_000_000_001L);
-        assertThat(venue.readOrderRows()).contains("BUSTED 9 103 0 100", "BUSTED 9 102 0 100");
+        assertThat(venue.readOrderRows()).contains("BUSTED 9 101 0 100", "BUSTED 9 102 0 100");
         venue.forEachRow(row -> assertThat(row.getExecutionId()).isIn(0L, 3_000_000_000_001L));
     }
 
