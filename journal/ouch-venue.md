@@ -11,12 +11,12 @@ ledger, run in the seeded simulator, and cost about 1 µs a request.
 - **OUCH 5.0 of April 2023 has no Mass Cancel,** although the plan listed one. A later revision has it. Its layout came from the Open Markets
   Initiative's generated decoders, so its rules are less certain than the rest.
 - **A cancel has no ID:** 9 bytes, all in use. The ledger cannot name a strategy's cancel, so the checker cannot work unchanged. A debug packet
-  before each cancel could carry the ID, but the adapter would then send traffic that exists only for the test. The checker should instead match a
-  cancel without an ID to its order's acked cancels, and accept the gateway's own `CANCEL_REJECTED` for a late one.
+  before each cancel could carry the ID, but each would then cost traffic that exists only for the test. The checker instead requires that an acked
+  cancel ends its order, or is rejected once the order has ended.
 - **A strategy and a 64-bit ID do fit in ClOrdID.** They need 80 bits. Base 36 gives 14 characters 72 bits, but both letter cases are allowed,
   and base 62 gives 83. So no option is needed for them, and Group ID is free to carry the account.
-- **Both sides of a trade share a match number,** while the checker needs an execution ID for each side. The realistic behaviour is therefore a
-  switch. An adapter that identifies an execution by its match number alone loses a fill when two of the firm's orders trade.
+- **Both sides of a trade share a match number,** and with that switch also their execution ID in the ledger.
+  An adapter that identifies an execution by its match number alone loses a fill when two of the firm's orders trade.
 - **The size of a partial cancel is ambiguous** about earlier executions. The venue includes them, as a replace does.
 
 ## Replays and restarts
@@ -77,6 +77,40 @@ The two changes were measured only together (8 sessions, 32 requests in a read, 
 The property test compares a client's view, built only from report bytes, with the book that the ledger's rows yield, under every switch, repetitions and
 crashes. It also requires every kind of report in each seed. Seeds 143 and 156 of the first 200 produced no Cancel Reject, because most partial cancels
 asked for more than was open; the generator now draws smaller sizes. No seed, and none of 16,000 coverage-guided fuzz inputs, found a fault in the venue.
+
+## The ledger's trading day
+
+Client order IDs repeat each day, and no OUCH message has a date. The gateway's day need not end with the venue's session.
+
+| Option | Why not, or its cost |
+|---|---|
+| A command that starts the venue's next day | An operator who forgets it gets false breaks from `reconcile`, and no test could keep a session over a day roll. |
+| `day open` tells a local venue | A refused date would already have ended the venue's orders. |
+| The venue polls the gateways | It misses a roll between two polls, and then expires the new day's orders. |
+| The day in ClOrdID | Under 2 bits are free. |
+| **A debug packet before a connection's first order of a day** | One comparison for each order, and a key that is off for a real venue. It is exact for a deposed primary too. |
+
+## Late requests in the ledger
+
+The first ledger recorded a late cancel or replace as an arrival and a rejection, although the venue sends nothing. A replace that consumes no number
+can arrive twice, so the venue needed a table of such replaces, which a restart lost, and the checker would have had to wait for rejections that no
+gateway can read. These requests are now discarded rows. Every arrival then has an answer on the wire, and `DUPLICATE_ARRIVAL` needs no exception.
+
+## What the gateway's tests found
+
+The adapter's tester read none of its code. Of the first 330 seeds of the `shared` layout, no run without a restore lost, repeated or wrongly
+reserved an order. The faults were at the edges:
+
+| Finding | Seen as | Outcome |
+|---|---|---|
+| A table's unused rows were in every snapshot | A backup of an idle group took over 15 simulated seconds, so few seeds had ever loaded a snapshot | Fixed |
+| After a restore, the fills of orders that the backup lacked were not booked | Wrong positions without an alarm | A restore now needs the venue's statement |
+| The bust of a fill that this statement had booked found no fill | A break, or a wrong position after the confirmation | Fixed |
+| A bust two days after its fill, in one venue session | A break | The gateway now searches eight days |
+| The bust of an ended order has the ID that executed, not the last one | `DROPPED_FILL` | Documented; the ledger does the same |
+
+Wrong guesses: three seeds that ended with "not idle" hid an earlier mismatch behind a slow snapshot, so the procedure runs now report the last real one.
+The simulator first required one second at a mirroring venue even when every replica was cut off from some venue, which only a relay can serve.
 
 ## Not built
 
