@@ -42,3 +42,15 @@ After a site's outage the role stayed at the distant site, where a request took 
 **Wrong guess:** that ranking the due standbys was enough. When two returned together, the lower priority was due a millisecond earlier, and the role moved twice. A standby now waits for a fit one with a higher priority.
 
 A fifth of the simulator's seeds have random priorities, with a delay of 1 s.
+
+## A winner that still replays
+
+A restarted replica acknowledges entries long before it has applied them. If the primary then fails, it can be the only one with a committed entry, and so must win the election.
+
+| Option | Assessment |
+|---|---|
+| It acknowledges nothing until it has caught up | Every commit then depends on the other standby for the whole replay. |
+| The other standby copies the missing entries before it campaigns | A second way to extend a journal, outside any epoch. |
+| **It hands over as soon as the other standby has its entries** | A primary already sends them. It only waited 200 ms, as for a condition that may pass. |
+
+In `LagTest`, the time from the first election to the second fell from 203 ms to under 30 ms. It still costs an epoch.

@@ -61,6 +61,19 @@ class LagTest extends GroupFixture {
     }
 
     @Test
+    void replayingWinnerHandsOverAsSoonAsItHasSentItsEntries() {
+        standbyA.application.setStalled(true);
+        group.commitEntry();
+        group.runFor(700);
+        group.partition(primary, standbyB);
+        group.commitEntry();
+        primary.kill();
+        group.runUntil(() -> standbyA.getStatus().primaryId() == standbyA.id);
+
+        assertThat(group.runUntil(standbyB::isActivePrimary)).isLessThan(30);
+    }
+
+    @Test
     void laggingPrimaryHandsOver() {
         primary.application.setStalled(true);
         group.commitEntry();

@@ -222,7 +222,9 @@ public final class Handover {
         if (standby == null) {
             return;
         }
-        boolean isDue = (conditionDelay.isExpired() || impairmentDelay.isExpired()) && holdDown.isExpired();
+        // A primary that still replays has won only because of its longer journal, and serves no request yet.
+        boolean isDue = (primaryLag.isReplaying() || conditionDelay.isExpired() || impairmentDelay.isExpired())
+                && holdDown.isExpired();
         if (reason != null && (isDue || health.isShuttingDown())) {
             startAttempt(standby, reason);
         } else if (isDue && (standby.heartbeat.meanLagNs() < BUSY_MEAN_LAG_NS || busyStandbyDelay.isExpired())) {

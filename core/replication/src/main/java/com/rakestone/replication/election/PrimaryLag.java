@@ -45,6 +45,10 @@ final class PrimaryLag {
         }
     }
 
+    boolean isReplaying() {
+        return isReplaying;
+    }
+
     boolean isStateMachineSlow() {
         return lag.isLagging() && (isReplaying || lastPeriodEntryCount * MIN_SLOWDOWN_FACTOR <= maxPeriodEntryCount);
     }
