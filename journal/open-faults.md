@@ -95,7 +95,6 @@ All are from builds up to 0.3.0, at up to 200,000 requests/s. None lost or repea
 
 - The cancel of a FIX order that a bust reopens after 131,072 later ClOrdIDs lacks the tags that the bust does not echo. A venue that requires them leaves it working, with a break.
 - FIX seed 800059 of the `shared` layout failed with `SLOW_CANCEL` on commit c287dda0: a cancel in a flood with unordered IDs had no answer after 400 ms. `RequestBacklog.countMatches` is the suspect.
-- Each standby probes its venue once a second for each session, which is 512 connections a second with 512 sessions.
 - An opening burst of 180,000 orders or more still has 45 to 67% denied as too old on 7 CPUs, and none on 14.
 
 ## Gaps in the checks

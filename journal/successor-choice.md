@@ -54,3 +54,9 @@ A restarted replica acknowledges entries long before it has applied them. If the
 | **It hands over as soon as the other standby has its entries** | A primary already sends them. It only waited 200 ms, as for a condition that may pass. |
 
 In `LagTest`, the time from the first election to the second fell from 203 ms to under 30 ms. It still costs an epoch.
+
+## One probe for each address
+
+With 512 sessions, each standby opened 512 connections a second. The sessions of one venue thread now copy the results of the first one that probes their address, so the
+count is at most the addresses times the threads. One probe for the whole process would need a handoff between threads, for a factor of two to four. A session that moves to a backup
+address does so through a failed probe of its own, so no logon's choice of address depends on another session's.

@@ -26,6 +26,7 @@ import com.rakestone.gateway.sequencer.SequencerAgent;
 import com.rakestone.gateway.session.SessionContext;
 import com.rakestone.gateway.session.VenueFeed;
 import com.rakestone.gateway.session.VenueStages;
+import com.rakestone.gateway.session.link.SharedProbes;
 import com.rakestone.gateway.state.EngineAgent;
 import com.rakestone.gateway.state.HeapBudget;
 import com.rakestone.gateway.state.HistoryAgent;
@@ -263,7 +264,8 @@ public final class Gateway implements AutoCloseable {
                 options.replica().maxUnappliedEntries(),
                 options.replica().failureTimeoutNs(),
                 identity.listRelayAddresses(),
-                this::onVenueRefusal);
+                this::onVenueRefusal,
+                new SharedProbes());
     }
 
     private VersionedEngine createEngineStage() {

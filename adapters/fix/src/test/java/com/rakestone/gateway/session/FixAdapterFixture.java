@@ -8,6 +8,7 @@ import com.rakestone.engine.api.OutboundQueue;
 import com.rakestone.gateway.adapters.fix.CodecFixture;
 import com.rakestone.gateway.adapters.fix.FixProtocol;
 import com.rakestone.gateway.pipeline.PipelineFixture;
+import com.rakestone.gateway.session.link.SharedProbes;
 import com.rakestone.protocol.OutboundMessage;
 import com.rakestone.protocol.sbe.InboundMessageEntryDecoder;
 import com.rakestone.protocol.sbe.SessionControlEntryDecoder;
@@ -186,7 +187,8 @@ abstract class FixAdapterFixture {
                 1,
                 1,
                 List.of(),
-                epoch -> {});
+                epoch -> {},
+                new SharedProbes());
         channel.mayConnect = true;
         SessionEndpoint endpoint = new SessionEndpoint(
                 sessionId,

@@ -12,6 +12,7 @@ import com.rakestone.engine.api.VenueQueue;
 import com.rakestone.gateway.adapters.ouch.OuchProtocol;
 import com.rakestone.gateway.adapters.ouch.Packets;
 import com.rakestone.gateway.pipeline.PipelineFixture;
+import com.rakestone.gateway.session.link.SharedProbes;
 import com.rakestone.protocol.NameTable;
 import com.rakestone.protocol.OrderTerms;
 import com.rakestone.protocol.OuchRunReader;
@@ -69,7 +70,8 @@ public final class OuchAdapterFixture {
                 1,
                 1,
                 List.of(),
-                epoch -> {});
+                epoch -> {},
+                new SharedProbes());
         SessionEndpoint endpoint = new SessionEndpoint(
                 1,
                 "ALPHA",

@@ -10,6 +10,7 @@ import com.rakestone.engine.api.OutboundQueue;
 import com.rakestone.gateway.adapters.simulated.SimulatedAdapter;
 import com.rakestone.gateway.pipeline.PipelineFixture;
 import com.rakestone.gateway.pipeline.PipelineFixture.Message;
+import com.rakestone.gateway.session.link.SharedProbes;
 import com.rakestone.protocol.ReportRunReader;
 import com.rakestone.protocol.sbe.BreakCause;
 import com.rakestone.protocol.sbe.ReportRunEntryDecoder;
@@ -77,7 +78,8 @@ final class SessionFixture {
                 MAX_UNAPPLIED_REPORTS,
                 TimeUnit.MILLISECONDS.toNanos(100),
                 List.of(),
-                refusingEpochs::add);
+                refusingEpochs::add,
+                new SharedProbes());
         Credential credential = SECRET.deriveCredential(new Principal(Role.GROUP, 1, 1));
         SessionEndpoint endpoint = new SessionEndpoint(1, "VENUE", VenueProtocolName.SIMULATED, ADDRESS, credential);
         SessionJournal journal = new SessionJournal(

@@ -1,6 +1,7 @@
 package com.rakestone.gateway.session;
 
 import com.rakestone.gateway.pipeline.ChunkQueue;
+import com.rakestone.gateway.session.link.SharedProbes;
 import com.rakestone.transport.BufferSizes;
 import com.rakestone.transport.Poller;
 import com.rakestone.transport.TransportContext;
@@ -26,7 +27,8 @@ public record SessionContext(
         long maxUnappliedReports,
         long silenceTimeoutNs,
         List<InetSocketAddress> relayAddresses,
-        LongConsumer refusalHandler) {
+        LongConsumer refusalHandler,
+        SharedProbes probes) {
     /** Returns the context of one session, whose sockets are attached to {@code view}. */
     SessionContext withPoller(Poller view) {
         return new SessionContext(
@@ -37,6 +39,7 @@ public record SessionContext(
                 maxUnappliedReports,
                 silenceTimeoutNs,
                 relayAddresses,
-                refusalHandler);
+                refusalHandler,
+                probes);
     }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.rakestone.gateway.session.FencingModel;
 import com.rakestone.gateway.session.SessionContext;
 import com.rakestone.gateway.session.VenueProtocol;
+import com.rakestone.gateway.session.link.SharedProbes;
 import com.rakestone.protocol.Frame;
 import com.rakestone.transport.BufferSizes;
 import com.rakestone.transport.ClusterSecret;
@@ -93,7 +94,15 @@ public final class PipelineFixture {
     /** Returns the context of a venue stage that has no relay. */
     public static SessionContext createSessionContext(TransportContext transport, ChunkQueue entries) {
         return new SessionContext(
-                transport, transport.clock()::nanoTime, BUFFER_SIZES, entries, 1, 1, List.of(), epoch -> {});
+                transport,
+                transport.clock()::nanoTime,
+                BUFFER_SIZES,
+                entries,
+                1,
+                1,
+                List.of(),
+                epoch -> {},
+                new SharedProbes());
     }
 
     public long getTimeNs() {

@@ -78,6 +78,7 @@ final class FixAdapter implements VenueAdapter {
                 new LogonBackoff(heartbeatIntervalSeconds, profile.venue().maxLogonRetryIntervalMs(), clock.nanoTime());
         connector = new VenueConnector(
                 context.transport(),
+                context.probes(),
                 profile.venue(),
                 profile.tls(),
                 profile.selectAddress(endpoint.address()),

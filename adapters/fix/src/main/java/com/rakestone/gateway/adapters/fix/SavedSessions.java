@@ -1,6 +1,9 @@
 package com.rakestone.gateway.adapters.fix;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.rakestone.config.ClusterConfiguration;
+import com.rakestone.config.DurableFiles;
 import com.rakestone.config.InvalidInputException;
 import com.rakestone.config.SessionConfiguration;
 import com.rakestone.config.TextFiles;
@@ -10,6 +13,8 @@ import java.io.UncheckedIOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,12 +47,34 @@ public final class SavedSessions {
     public void saveSessions(IntPredicate isSelectedId) {
         String text = Toml.format(configuration, directory);
         try {
-            listFixSessions(configuration).stream()
-                    .filter(session -> isSelectedId.test(session.id()))
-                    .forEach(session -> TextFiles.write(getFile(session), text));
-        } catch (UncheckedIOException failure) {
+            writeFiles(
+                    listFixSessions(configuration).stream()
+                            .filter(session -> isSelectedId.test(session.id()))
+                            .map(this::getFile)
+                            .toList(),
+                    text);
+        } catch (IOException | UncheckedIOException failure) {
             LOG.warn("The settings of the FIX sessions are not saved: {}", failure.getMessage());
         }
+    }
+
+    /** The files are links to one text, whose length also grows with the session count. An unchanged one is not written. */
+    private void writeFiles(List<Path> files, String text) throws IOException {
+        if (files.isEmpty()) {
+            return;
+        }
+        Path first = files.get(0);
+        if (Files.notExists(first) || !Arrays.equals(Files.readAllBytes(first), text.getBytes(UTF_8))) {
+            TextFiles.write(first, text);
+        }
+        Path link = directory.resolve(".fix-session.tmp");
+        for (Path file : files) {
+            if (Files.notExists(file) || !Files.isSameFile(file, first)) {
+                Files.deleteIfExists(link);
+                Files.move(Files.createLink(link, first), file, StandardCopyOption.ATOMIC_MOVE);
+            }
+        }
+        DurableFiles.syncFile(first);
     }
 
     /** Returns the saved sessions that the configuration lacks, by session ID. */

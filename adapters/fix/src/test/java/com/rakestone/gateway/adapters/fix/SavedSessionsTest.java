@@ -55,6 +55,18 @@ class SavedSessionsTest {
     }
 
     @Test
+    void sessionsShareOneFileThatAnUnchangedStartDoesNotWrite() throws IOException {
+        Path first = directory.resolve("data/fix-session-1.toml");
+        Path link = Files.createLink(directory.resolve("link"), first);
+
+        createSavedSessions(original).saveSessions();
+
+        assertThat(Files.isSameFile(link, first)).isTrue();
+        assertThat(Files.isSameFile(link, first.resolveSibling("fix-session-2.toml")))
+                .isTrue();
+    }
+
+    @Test
     void fileOfAnotherClusterIsIgnored() {
         assertThat(createSavedSessions(buildConfiguration(2, "ALPHA")).loadRemovedSessions())
                 .isEmpty();

@@ -62,7 +62,8 @@ final class OuchAdapter implements VenueAdapter {
                 context.wallClock());
         features = RequestEncoder.computeFeatures(venue);
         backoff = new LogonBackoff(HOLD_INTERVAL_SECONDS, venue.maxLogonRetryIntervalMs(), nowNs);
-        connector = new VenueConnector(context.transport(), venue, profile.tls(), endpoint.address(), backoff);
+        connector = new VenueConnector(
+                context.transport(), context.probes(), venue, profile.tls(), endpoint.address(), backoff);
         logonFailures = new LogonFailures(HOLD_INTERVAL_SECONDS, nowNs);
         schedule = new VenueSchedule(venue.parseTradingHours(), context.wallClock());
         timer = new IntervalTimer(TIMER_INTERVAL_NS, nowNs);

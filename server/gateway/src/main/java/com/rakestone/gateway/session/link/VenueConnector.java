@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.agrona.CloseHelper;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +36,11 @@ public final class VenueConnector implements AutoCloseable {
     /** The retry interval is this fraction of the outage so far, so it adds little to the outage. */
     private static final int BACKOFF_DIVISOR = 16;
 
+    /** A session that has not polled its probes for this long is removed, or outside its trading hours. */
+    private static final long PROBER_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(250);
+
     private final TransportContext transport;
+    private final SharedProbes sharedProbes;
     private final Network logonNetwork;
     private final long probeIntervalNs;
     private final LogonBackoff backoff;
@@ -66,15 +71,19 @@ public final class VenueConnector implements AutoCloseable {
     private long attemptStartTimeNs;
     private long outageStartTimeNs;
     private long lastContactTimeNs;
+    private boolean isOwnProber;
+    private long lastProbePollTimeNs;
 
     public VenueConnector(
             TransportContext transport,
+            SharedProbes sharedProbes,
             VenueLinkSettings settings,
             TlsClient tls,
             @Nullable InetSocketAddress address,
             LogonBackoff backoff) {
         this.transport = transport;
         logonNetwork = tls.wrapContext(transport).network();
+        this.sharedProbes = sharedProbes;
         this.address = address;
         this.backoff = backoff;
         backupAddresses = settings.backupAddresses().stream()
@@ -116,9 +125,40 @@ public final class VenueConnector implements AutoCloseable {
     }
 
     public void probeVenue(long nowNs) {
-        if (probeIntervalNs > 0) {
-            CloseHelper.close(advanceAttempt(true, probeIntervalNs, nowNs));
+        if (probeIntervalNs == 0) {
+            return;
         }
+        VenueConnector prober = sharedProbes.selectProber(this, nowNs);
+        isOwnProber = prober.equals(this);
+        lastProbePollTimeNs = nowNs;
+        if (isOwnProber) {
+            CloseHelper.close(advanceAttempt(true, probeIntervalNs, nowNs));
+        } else {
+            copyResults(prober, nowNs);
+        }
+    }
+
+    boolean isProbing(long nowNs) {
+        return isOwnProber && isProbe && nowNs - lastProbePollTimeNs < PROBER_TIMEOUT_NS;
+    }
+
+    boolean isProbingFor(VenueConnector other, long nowNs) {
+        return isProbing(nowNs)
+                && addressIndex == other.addressIndex
+                && probeIntervalNs == other.probeIntervalNs
+                && Objects.equals(address, other.address)
+                && backupAddresses.equals(other.backupAddresses);
+    }
+
+    private void copyResults(VenueConnector prober, long nowNs) {
+        isProbe = true;
+        restartAttempts(nowNs);
+        consecutiveSuccessCount = prober.consecutiveSuccessCount;
+        lastFailure = prober.lastFailure;
+        if (prober.lastContactTimeNs - lastContactTimeNs > 0) {
+            lastContactTimeNs = prober.lastContactTimeNs;
+        }
+        isConfirmationPending &= prober.isConfirmationPending || prober.lastContactTimeNs - confirmationStartTimeNs < 0;
     }
 
     /** Records that the session is logged on. */
