@@ -175,3 +175,46 @@ They need 4 s for about 900 methods. Four busy loops beside a replay on three CP
 By the formula at the top, 5 s needs a start of 2 s and a replay of over a million entries a second from its first moment. The snapshot is 6 s old on average, so 10 s of traffic must be replayed.
 
 Not built: the three reads of the start in parallel, which would save up to 1 s; and a peer's snapshot on request, whose writing and transfer take about as long as the replay that it saves.
+
+## The phases over FIX, and what bounds them
+
+**The target of 5 s is still missed.** Each run is `bench --rate 200000 --working-orders 1000000 --strategy-processes 60 --venue-protocol fix --fix-acceptor lean` for 25 to 28 s, on a 32-vCPU host that
+ran nothing else. The primary was killed at 13 s and restarted 2 s later. Temporary log records gave the phases. **The two columns are from different hosts, and the second had far more steal.**
+
+| Phase, s | Before: six runs, steal under 80 ms/s where recorded | After: six runs, steal of 600 to 6,700 ms/s |
+|---|---|---|
+| The JVM, with its heap's pre-touch | 0.35 to 0.65 | 0.43 to 1.01 |
+| The command line | 0.42 to 0.62 | 0.47 to 0.75 |
+| The configuration, keys and TLS; afterwards also the affinity library | 0.51 to 0.76 | 0.48 to 0.94 |
+| The last segment | 0.18 to 0.42 | 0.11 to 0.36 |
+| Verifying the snapshot | 0.52 to 1.04 | **0.09 to 0.13** |
+| Allocating the tables and loading the snapshot | 1.19 to 1.72 | **0.63 to 0.95** |
+| Until the first duty cycle, in three runs before | 0.26 to 0.32 | 0.12 to 0.25 |
+| The whole start | 4.1 to 4.9 | 2.8 to 3.9 |
+| A transfer | None | None |
+| Entries after the snapshot at the crash, millions | 0.6 to 1.6 | 0.7 to 2.7 |
+| Replay until it first exceeds 400,000 entries/s | 1.0 to 1.5 | 1.5 to 5.5 |
+| Replay afterwards, entries/s; 260,000 arrive | 770,000 to 1,100,000 | 450,000 to 1,000,000 |
+| **Rejoin** | 13.5 and 15.4; 11.5 to 13.4 in four runs with a CPU for the engine | 10.5 to 14.9 |
+
+The 17 CPUs that no order path has were saturated, with about one idle, and each of the restarted JVM's threads waited for a CPU about as long as it ran.
+
+| Change | Evidence | Kept |
+|---|---|---|
+| A lagging standby's engine takes its sequencer's CPU | Its wait for a CPU fell from 2.3 s to 0.2 to 0.4 s | Yes |
+| The start runs on that CPU, and a generated snapshot gets the loader compiled first | The load's row above; the two were not separated. `StoredTable.readRow` had waited 1.6 s in C2's queue. | Yes |
+| The event file is hashed beside the load. A mismatch repeats the start in the former order. | The verification's row above | Yes |
+| The class archive's training starts a real gateway; it ran only `gateway --help` | No clear gain in a phase. picocli's 170 classes are still loaded from their jar. | Yes |
+| C2 skips the JDK's class loading and lambda linking | Those took about 1.9 of C2's 9 s in one compilation log | Yes |
+| C2 also skips the warm-up's own methods, which took 1.5 s | No gain in three starts on three busy CPUs. The second column has it. | No |
+| The engine's warm-up ends when the replay starts | In the second column it ran for another 1.8 to 3.3 s of CPU time, and the replay was slow until then. Three starts on three busy CPUs showed no difference. | Yes |
+| Eight or nine compiler threads | 11.5 against 12.0 s before; 10.5 and 14.1 against 12.8 and 14.9 after, with unequal snapshot ages | No |
+| `-XX:-AOTReplayTraining` | 13.4 s before, and 13.0 s after | No |
+| A snapshot every 700,000 entries | 12.6 s | No |
+| `-XX:InlineSmallCode=1000` | 4.2 to 4.9 s against 5.0 to 6.4 s on three busy CPUs. Its cost at the peak was not measured. | No |
+
+**Wrong guess: that a shorter start shortens the rejoin by as much.** C2 needs 13 to 20 s of CPU time on this host, for about 1,000 methods, and gets under two CPUs. Until it has finished, the replay barely
+outruns the new entries, so an earlier replay mostly waits longer for it.
+
+Even with compiled code from the first entry, a start of 3 s, a mean snapshot age of 1.1 million entries and 830,000 entries/s give 7.2 s by the formula at the top. So 5 s needs both a state that is not
+replayed, such as a peer's snapshot that is taken when the replica connects, and CPUs for the compiler, as on a host of its own. Neither was tried.

@@ -69,3 +69,9 @@ caused no election. Promises 1 to 4 held. The longest wait was 2,766 ms in the f
 - Only replicas 3 and 4 gain or lose a vote. To keep another host among three, move it to one of the first three IDs.
 - The gateways read the addresses at their start, so adding the two replicas takes a rolling restart.
 - A change that has started cannot be canceled, only completed and then reversed.
+
+## Retries
+
+The journal only records the command, and the primary continues the change at each repetition. So a retry with an old command ID undid a later change. The state now has the index of the latest
+change, and the engine refuses a retry of any other. Its first result would be wrong for an attempt that had timed out, since `DONE` promises the count. The primary journals a client's
+repetitions once in an epoch; one timeout had left 43 entries.

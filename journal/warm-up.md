@@ -95,3 +95,8 @@ So the limits cost about 5% of the engine's time and prevent stalls of half a se
 current standby, which sends nothing. The difference lies in the short batches of live traffic and in sharing physical cores; those two were not separated.
 
 Not built, since nothing was left for them to gain: `CompileCommand` directives, and a warm-up with the real cluster's mix.
+
+## Paths that stayed cold
+
+A profile of a primary's first 3 s at 450,000 requests/s showed unsolicited cancels and timers in the interpreter, and fills and a snapshot's copy-on-write in C1's code. The generated
+requests now include IOC orders, complete fills, long batches, timers and snapshots, and the full warm-up repeats them for 2 s before its cluster starts. The effect on that profile was not measured.

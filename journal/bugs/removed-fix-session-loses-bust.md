@@ -13,4 +13,4 @@ Journaling the CompID was rejected: the logon also needs the venue's table, cred
 
 **Remaining.** A replica with a new disk lacks the file, and hands over to one that has it. A session that was removed before the upgrade has no file.
 
-**Cost.** One small synced file for each FIX session at a start. **Test.** `SavedSessionsTest`.
+**Cost.** One synced file at a start with a changed configuration, and a hard link for each FIX session. A copy for each had written 52 MB with 512 sessions. **Test.** `SavedSessionsTest`.

@@ -5,7 +5,9 @@ import static com.rakestone.protocol.Arguments.requirePowerOfTwo;
 import static com.rakestone.protocol.Arguments.requireRange;
 
 import com.rakestone.storage.journal.Batch;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Sizes and rates of a replica's storage. Set them before {@link Storage#open}. */
 public final class StorageOptions {
@@ -21,6 +23,7 @@ public final class StorageOptions {
     private long lowDiskSpaceBytes = 1024L * MIB;
     private long retentionIntervalNs = TimeUnit.MILLISECONDS.toNanos(100);
     private int snapshotBufferLength = MIB;
+    private @Nullable Executor verificationExecutor;
 
     private StorageOptions() {}
 
@@ -139,6 +142,19 @@ public final class StorageOptions {
 
     public int getSnapshotBufferLength() {
         return snapshotBufferLength;
+    }
+
+    /**
+     * Hashes the latest snapshot's changed files while its state is loaded, instead of in {@link Storage#open}. The caller
+     * must then use {@link com.rakestone.storage.snapshot.SnapshotStore#awaitVerification}. See journal/restart-time.md.
+     */
+    public StorageOptions verificationExecutor(@Nullable Executor value) {
+        verificationExecutor = value;
+        return this;
+    }
+
+    public @Nullable Executor getVerificationExecutor() {
+        return verificationExecutor;
     }
 
     void validate(int sectorLength) {

@@ -50,6 +50,10 @@ public final class StorageFixture implements AutoCloseable {
         storage = Storage.open(context, IDENTITY, options);
     }
 
+    public StorageOptions getOptions() {
+        return options;
+    }
+
     public void setArchiveStalled(boolean isStalled) {
         isArchiveStalled = isStalled;
     }

@@ -18,6 +18,7 @@ import com.rakestone.storage.Storage;
 import com.rakestone.storage.disk.Disk;
 import com.rakestone.storage.disk.FileSystemDisk;
 import com.rakestone.storage.metadata.SyncMarker;
+import com.rakestone.storage.snapshot.SnapshotRejectedException;
 import com.rakestone.transport.AgentThread;
 import com.rakestone.transport.TransportContext;
 import com.rakestone.transport.boringssl.BoringSsl;
@@ -83,10 +84,31 @@ public final class GatewayProcess implements AutoCloseable {
                 GatewayOptions.create(identity).storage());
     }
 
+    /** {@code loadListener} runs when the latest snapshot is loaded, just before the replay begins. */
     public static GatewayProcess start(
-            ClusterConfiguration configuration, int groupId, int replicaId, VenueProtocolSelector venueProtocols) {
+            ClusterConfiguration configuration,
+            int groupId,
+            int replicaId,
+            VenueProtocolSelector venueProtocols,
+            Runnable loadListener) {
         GatewayIdentity identity = loadIdentity(configuration, groupId, replicaId);
         KeyedTable.setHashSeed(new SecureRandom().nextLong());
+        try {
+            return tryStart(identity, venueProtocols, loadListener, true);
+        } catch (SnapshotRejectedException rejection) {
+            LOG.warn("Starting again, because the latest snapshot is unusable: {}", rejection.getMessage());
+            return tryStart(identity, venueProtocols, loadListener, false);
+        }
+    }
+
+    private static GatewayProcess tryStart(
+            GatewayIdentity identity,
+            VenueProtocolSelector venueProtocols,
+            Runnable loadListener,
+            boolean isVerificationConcurrent) {
+        ClusterConfiguration configuration = identity.configuration();
+        int groupId = identity.groupId();
+        int replicaId = identity.replicaId();
         NodeTls tls = new NodeTls(
                 configuration,
                 NodeTls.Node.ofGateway(configuration, groupId, replicaId),
@@ -99,7 +121,12 @@ public final class GatewayProcess implements AutoCloseable {
         MonitoringServer monitoring = null;
         try {
             GatewayEnvironment environment = openEnvironment(identity, threads, venueProtocols, certificates);
-            gateway = Gateway.open(identity, GatewayOptions.create(identity), environment);
+            GatewayOptions options = GatewayOptions.create(identity);
+            if (isVerificationConcurrent) {
+                options.storage().verificationExecutor(task -> threads.startBackgroundThread("verifier", task));
+            }
+            gateway = threads.callOnOwnCpu(() -> Gateway.open(identity, options, environment));
+            loadListener.run();
             monitoring =
                     MonitoringServer.bindPort(gateway.createMonitoringOptions(LIVENESS_TIMEOUT, tls, certificates));
             GatewayProcess process = new GatewayProcess(identity, gateway, threads, monitoring, environment.disk());

@@ -21,11 +21,13 @@ import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.agrona.ErrorHandler;
 import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.SystemNanoClock;
+import org.jspecify.annotations.Nullable;
 
 /** Assigns a gateway's stages to threads. */
 final class GatewayThreads implements StageThreads, AutoCloseable {
@@ -45,11 +47,32 @@ final class GatewayThreads implements StageThreads, AutoCloseable {
     private final GatewayIdentity identity;
 
     private final NodeTls tls;
+    private final @Nullable OrderPathCpus cpus;
 
     GatewayThreads(GatewayIdentity identity, NodeTls tls) {
         this.tls = tls;
         tuning = identity.getTuning();
         this.identity = identity;
+        List<Integer> hostCpus = tuning.settings().orderPathCpus();
+        cpus = hostCpus.isEmpty() ? null : OrderPathCpus.reserveCpus(hostCpus, identity.selectOrderPathCpus());
+    }
+
+    /** Calls {@code task} on this replica's first CPU of the order path, if it has one. That is free until {@link #start}. */
+    <T> T callOnOwnCpu(Supplier<T> task) {
+        return cpus == null ? task.get() : cpus.callOnFirstCpu(task);
+    }
+
+    void startBackgroundThread(String name, Runnable task) {
+        Thread thread = new Thread(
+                () -> {
+                    if (cpus != null) {
+                        cpus.unpinCurrentThread();
+                    }
+                    task.run();
+                },
+                name);
+        thread.setDaemon(true);
+        thread.start();
     }
 
     @Override
@@ -154,25 +177,32 @@ final class GatewayThreads implements StageThreads, AutoCloseable {
                                 () -> monitor.isLoadLow() || scaler.isMerged(index)));
     }
 
-    /** A standby pins only its sequencer, so that the replicas of one host can share the other CPUs. */
+    /**
+     * A standby pins only one thread, so that the replicas of one host can share the other CPUs. That is its sequencer, or
+     * while it lags, its engine, which otherwise waits behind the compiler's threads. See journal/restart-time.md.
+     */
     private Map<String, Agent> createPinningAgents(StageChannels channels) {
         Map<String, Agent> agentsByThread = new HashMap<>();
-        List<Integer> hostCpus = tuning.settings().orderPathCpus();
-        if (!hostCpus.isEmpty()) {
-            OrderPathCpus cpus = OrderPathCpus.reserveCpus(hostCpus, identity.selectOrderPathCpus());
-            // The other threads are rarely active, and a list may end with CPUs that the gateway must only keep off.
-            List<String> names = Stream.of(
-                            listMainThreads().stream(),
-                            listThreads(Stage.STRATEGY).stream().skip(1).limit(1),
-                            listThreads(Stage.VENUE).stream().skip(1).limit(1),
-                            listThreads(Stage.STRATEGY).stream().skip(2).limit(1))
-                    .flatMap(Function.identity())
-                    .toList();
-            for (String name : names) {
-                boolean isSequencer = name.equals(getThreadName(Stage.SEQUENCER, 0));
-                cpus.createPinningAgent(name, () -> isSequencer || channels.engine().servingEpoch != 0)
-                        .ifPresent(agent -> agentsByThread.put(name, agent));
-            }
+        if (cpus == null) {
+            return agentsByThread;
+        }
+        // The other threads are rarely active, and a list may end with CPUs that the gateway must only keep off.
+        List<String> names = Stream.of(
+                        listMainThreads().stream(),
+                        listThreads(Stage.STRATEGY).stream().skip(1).limit(1),
+                        listThreads(Stage.VENUE).stream().skip(1).limit(1),
+                        listThreads(Stage.STRATEGY).stream().skip(2).limit(1))
+                .flatMap(Function.identity())
+                .toList();
+        for (String name : names) {
+            boolean isSequencer = name.equals(getThreadName(Stage.SEQUENCER, 0));
+            boolean isEngine = name.equals(getThreadName(Stage.ENGINE, 0));
+            cpus.createPinningAgent(
+                            name,
+                            () -> channels.engine().servingEpoch != 0,
+                            () -> (isSequencer && isEngine)
+                                    || (channels.sequencer().isLagging ? isEngine : isSequencer))
+                    .ifPresent(agent -> agentsByThread.put(name, agent));
         }
         return agentsByThread;
     }

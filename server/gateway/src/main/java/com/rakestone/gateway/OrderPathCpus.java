@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 import net.openhft.affinity.Affinity;
 import net.openhft.affinity.impl.LinuxHelper;
 import org.agrona.concurrent.Agent;
@@ -19,10 +21,14 @@ import org.slf4j.LoggerFactory;
 final class OrderPathCpus {
     private static final Logger LOG = LoggerFactory.getLogger(OrderPathCpus.class);
 
+    private static final int NO_CPU = -1;
+
+    private final List<Integer> ownCpus;
     private final Iterator<Integer> freeCpus;
     private final BitSet backgroundCpus;
 
     private OrderPathCpus(List<Integer> ownCpus, BitSet backgroundCpus) {
+        this.ownCpus = ownCpus;
         freeCpus = ownCpus.iterator();
         this.backgroundCpus = backgroundCpus;
     }
@@ -64,26 +70,50 @@ final class OrderPathCpus {
         }
     }
 
-    /** Returns an agent that pins its thread to the next CPU while {@code shouldPin} is true, if a CPU is left. */
-    Optional<Agent> createPinningAgent(String threadName, BooleanSupplier shouldPin) {
+    /** The threads that {@code task} starts inherit its CPU, and leave it when it ends. */
+    <T> T callOnFirstCpu(Supplier<T> task) {
+        if (ownCpus.isEmpty()) {
+            return task.get();
+        }
+        Affinity.setAffinity(ownCpus.get(0));
+        try {
+            return task.get();
+        } finally {
+            restrictAllThreads(backgroundCpus);
+        }
+    }
+
+    void unpinCurrentThread() {
+        Affinity.setAffinity(backgroundCpus);
+    }
+
+    /**
+     * Returns an agent that pins its thread to the next CPU while {@code isPrimary} is true, if a CPU is left. Otherwise the
+     * thread has the first CPU, which no other replica shares, while {@code usesStandbyCpu} is true.
+     */
+    Optional<Agent> createPinningAgent(String threadName, BooleanSupplier isPrimary, BooleanSupplier usesStandbyCpu) {
         if (!freeCpus.hasNext()) {
             LOG.warn("gateway.order_path_cpus has no CPU left for thread {}", threadName);
             return Optional.empty();
         }
         int cpuIndex = freeCpus.next();
+        int standbyCpuIndex = ownCpus.get(0);
         LOG.info("Thread {} has CPU {}", threadName, cpuIndex);
-        return Optional.of(new PinningAgent(cpuIndex, shouldPin));
+        return Optional.of(new PinningAgent(() -> {
+            if (isPrimary.getAsBoolean()) {
+                return cpuIndex;
+            }
+            return usesStandbyCpu.getAsBoolean() ? standbyCpuIndex : NO_CPU;
+        }));
     }
 
     private final class PinningAgent implements Agent {
-        private final int cpuIndex;
-        private final BooleanSupplier shouldPin;
+        private final IntSupplier cpuSelector;
         private @Nullable Thread ownThread;
-        private boolean isPinned;
+        private int cpuIndex = NO_CPU;
 
-        PinningAgent(int cpuIndex, BooleanSupplier shouldPin) {
-            this.cpuIndex = cpuIndex;
-            this.shouldPin = shouldPin;
+        PinningAgent(IntSupplier cpuSelector) {
+            this.cpuSelector = cpuSelector;
         }
 
         @Override
@@ -94,12 +124,13 @@ final class OrderPathCpus {
         /** While its thread is merged, this runs on another one, whose CPU must not change. */
         @Override
         public int doWork() {
-            if (shouldPin.getAsBoolean() != isPinned && Thread.currentThread().equals(ownThread)) {
-                isPinned = !isPinned;
-                if (isPinned) {
+            int selectedIndex = cpuSelector.getAsInt();
+            if (selectedIndex != cpuIndex && Thread.currentThread().equals(ownThread)) {
+                cpuIndex = selectedIndex;
+                if (cpuIndex != NO_CPU) {
                     Affinity.setAffinity(cpuIndex);
                 } else {
-                    Affinity.setAffinity(backgroundCpus);
+                    unpinCurrentThread();
                 }
             }
             return 0;

@@ -50,8 +50,8 @@ class GatewayProcessTest {
                 List.of(replica.strategyAddress(), replica.replicationAddress(), replica.adminAddress());
         freeAddresses.forEach(address -> CloseHelper.close(reservedPorts.remove(address)));
 
-        assertThatThrownBy(() ->
-                        GatewayProcess.start(configuration, 1, 0, protocol -> PipelineFixture.UNUSED_VENUE_PROTOCOL))
+        assertThatThrownBy(() -> GatewayProcess.start(
+                        configuration, 1, 0, protocol -> PipelineFixture.UNUSED_VENUE_PROTOCOL, () -> {}))
                 .hasMessageContaining(":" + replica.httpAddress().port());
 
         for (Address address : freeAddresses) {

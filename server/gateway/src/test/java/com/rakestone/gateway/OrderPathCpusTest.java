@@ -35,8 +35,10 @@ class OrderPathCpusTest {
         int cpuIndex = allowedCpus.nextSetBit(0);
         OrderPathCpus cpus = OrderPathCpus.reserveCpus(List.of(cpuIndex), List.of(cpuIndex));
         AtomicBoolean shouldPin = new AtomicBoolean(true);
-        Agent agent = cpus.createPinningAgent("engine", shouldPin::get).orElseThrow();
-        assertThat(cpus.createPinningAgent("venue", shouldPin::get)).isEmpty();
+        Agent agent =
+                cpus.createPinningAgent("engine", shouldPin::get, () -> false).orElseThrow();
+        assertThat(cpus.createPinningAgent("venue", shouldPin::get, () -> false))
+                .isEmpty();
         assertThat(Affinity.getAffinity().stream()).doesNotContain(cpuIndex);
 
         agent.onStart();
@@ -46,6 +48,36 @@ class OrderPathCpusTest {
         shouldPin.set(false);
         agent.doWork();
         assertThat(Affinity.getAffinity().stream()).doesNotContain(cpuIndex).hasSize(allowedCpus.cardinality() - 1);
+    }
+
+    @Test
+    void standbysThreadUsesTheFirstCpuInsteadOfOneThatThePrimaryHas() throws Exception {
+        assumeTrue(allowedCpus.cardinality() > 2);
+        List<Integer> ownCpus = allowedCpus.stream().limit(2).boxed().toList();
+        OrderPathCpus cpus = OrderPathCpus.reserveCpus(ownCpus, ownCpus);
+        AtomicBoolean isPrimary = new AtomicBoolean();
+        assertThat(cpus.createPinningAgent("sequencer", isPrimary::get, () -> false))
+                .isPresent();
+        Agent agent =
+                cpus.createPinningAgent("engine", isPrimary::get, () -> true).orElseThrow();
+
+        agent.onStart();
+        agent.doWork();
+        assertThat(Affinity.getAffinity().stream()).containsExactly(ownCpus.get(0));
+
+        isPrimary.set(true);
+        agent.doWork();
+        assertThat(Affinity.getAffinity().stream()).containsExactly(ownCpus.get(1));
+    }
+
+    @Test
+    void startUsesTheFirstCpuOnlyUntilItEnds() {
+        assumeTrue(allowedCpus.cardinality() > 1);
+        int cpuIndex = allowedCpus.nextSetBit(0);
+        OrderPathCpus cpus = OrderPathCpus.reserveCpus(List.of(cpuIndex), List.of(cpuIndex));
+
+        assertThat(cpus.callOnFirstCpu(Affinity::getAffinity).stream()).containsExactly(cpuIndex);
+        assertThat(Affinity.getAffinity().stream()).doesNotContain(cpuIndex);
     }
 
     @Test

@@ -11,6 +11,7 @@ import com.rakestone.protocol.RequestRecord;
 import com.rakestone.protocol.TextView;
 import com.rakestone.protocol.sbe.AnswerRunEntryEncoder;
 import com.rakestone.protocol.sbe.InboundType;
+import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.protocol.sbe.SequenceResetPolicy;
 import com.rakestone.protocol.sbe.SessionControlEntryEncoder;
 import com.rakestone.protocol.sbe.SessionControlType;
@@ -29,6 +30,7 @@ final class FixReplayVenue implements ReplayVenue {
     private final OutboundQueue queue;
     private final AnswerRunWriter run;
     private final OutboundCursor cursor = new OutboundCursor(WarmUpEngine.EPOCH, LOGON_NUMBER);
+    private final SessionControlEntryEncoder control = new SessionControlEntryEncoder();
     private final OutboundMessage request = new OutboundMessage();
     private final InboundMessage message = new InboundMessage();
     private final InboundMessageCodec codec = new InboundMessageCodec();
@@ -40,12 +42,7 @@ final class FixReplayVenue implements ReplayVenue {
         this.sessionId = sessionId;
         queue = target.engine.getOutboundQueue(sessionId);
         run = new AnswerRunWriter(sessionId);
-        target.appendEntry(new SessionControlEntryEncoder())
-                .logonNumber(LOGON_NUMBER)
-                .heartbeatIntervalMs(HEARTBEAT_INTERVAL_MS)
-                .sessionId(sessionId)
-                .type(SessionControlType.CONNECT)
-                .resetPolicy(SequenceResetPolicy.NEVER);
+        appendControl(SessionControlType.CONNECT);
         target.applyBatch();
         while (cursor.hasNextMessage(queue)) {
             appendAnswers();
@@ -69,6 +66,20 @@ final class FixReplayVenue implements ReplayVenue {
         appendRun();
     }
 
+    @Override
+    public void appendTimer() {
+        appendControl(SessionControlType.TIMER);
+    }
+
+    private void appendControl(SessionControlType type) {
+        target.appendEntry(control)
+                .logonNumber(LOGON_NUMBER)
+                .heartbeatIntervalMs(HEARTBEAT_INTERVAL_MS)
+                .sessionId(sessionId)
+                .type(type)
+                .resetPolicy(SequenceResetPolicy.NEVER);
+    }
+
     private void appendSessionMessage(InboundType type, long argument) {
         message.reset(type, ++lastSequenceNumber, false).argument = argument;
         appendMessage();
@@ -77,7 +88,8 @@ final class FixReplayVenue implements ReplayVenue {
     private void acceptOrder() {
         startReport(InboundType.ACCEPTED, 0);
         appendMessage();
-        long filledQuantity = getFilledQuantity();
+        long orderId = message.clientOrderId;
+        long filledQuantity = ReplayVenue.isFilledCompletely(orderId) ? message.orderQuantity : getFilledQuantity();
         if (filledQuantity > 0) {
             long attributes = RequestRecord.getAttributes(request.getWords(), request.getOffset());
             startReport(InboundType.FILLED, filledQuantity);
@@ -87,6 +99,13 @@ final class FixReplayVenue implements ReplayVenue {
             message.side = OrderTerms.getSide(attributes);
             message.accountId = RequestRecord.getAccountId(request.getWords(), request.getOffset());
             message.symbolId = OrderTerms.getSymbolId(attributes);
+            message.orderStatus = message.leavesQuantity == 0 ? VenueOrderStatus.FILLED : VenueOrderStatus.WORKING;
+            appendMessage();
+        } else if (ReplayVenue.isImmediate(orderId)) {
+            startReport(InboundType.CANCELED, 0);
+            message.reason = Reason.IOC_EXPIRED;
+            message.orderStatus = VenueOrderStatus.CANCELED;
+            message.leavesQuantity = 0;
             appendMessage();
         }
     }

@@ -61,6 +61,10 @@ final class OuchReplayVenue implements ReplayVenue {
         report.price = RequestRecord.getPrice(request, 0);
         report.originalUserRefNum = original;
         report.code = kind == RequestRecord.CANCEL ? Reason.CANCEL_REQUESTED.value() : 'L';
+        if (kind == RequestRecord.NEW && ReplayVenue.isImmediate(report.clientOrderId)) {
+            endImmediateOrder(userRefNum);
+            return;
+        }
         long previousShares = openShares.remove(original);
         long filled = kind == RequestRecord.NEW
                 ? ReplayVenue.getFilledQuantity(report.clientOrderId)
@@ -81,6 +85,18 @@ final class OuchReplayVenue implements ReplayVenue {
         if (filled > 0 && kind == RequestRecord.NEW) {
             report.matchNumber = lastSequence;
             appendReport(OuchReport.EXECUTED, userRefNum, filled);
+        }
+    }
+
+    private void endImmediateOrder(long userRefNum) {
+        long shares = RequestRecord.getQuantity(request, 0);
+        appendReport(OuchReport.ACCEPTED, userRefNum, shares);
+        if (ReplayVenue.isFilledCompletely(report.clientOrderId)) {
+            report.matchNumber = lastSequence;
+            appendReport(OuchReport.EXECUTED, userRefNum, shares);
+        } else {
+            report.code = Reason.IOC_EXPIRED.value();
+            appendReport(OuchReport.CANCELED, userRefNum, shares);
         }
     }
 

@@ -8,6 +8,7 @@ import com.rakestone.protocol.sbe.CancelEntryEncoder;
 import com.rakestone.protocol.sbe.NewOrderEntryEncoder;
 import com.rakestone.protocol.sbe.ReplaceEntryEncoder;
 import com.rakestone.protocol.sbe.Side;
+import com.rakestone.protocol.sbe.TickEntryEncoder;
 import com.rakestone.protocol.sbe.TimeInForce;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,6 +23,10 @@ final class ReplayWarmUp {
     private static final int LOGON_NUMBER = 1;
     private static final int MAX_WORKING_ORDERS = 1024;
     private static final int MAX_REQUESTS_PER_BATCH = 16;
+    private static final int MAX_REQUESTS_PER_BACKLOG = 256;
+    private static final int BATCHES_PER_BACKLOG = 32;
+    private static final int BATCHES_PER_TIMER = 8;
+    private static final int BATCHES_PER_SNAPSHOT = 1024;
     private static final int MAX_QUANTITY = 100;
 
     private final WarmUpEngine target;
@@ -30,6 +35,7 @@ final class ReplayWarmUp {
     private final NewOrderEntryEncoder newOrder = new NewOrderEntryEncoder();
     private final CancelEntryEncoder cancel = new CancelEntryEncoder();
     private final ReplaceEntryEncoder replace = new ReplaceEntryEncoder();
+    private final TickEntryEncoder tick = new TickEntryEncoder();
     private final List<ReplayVenue> venues = new ArrayList<>();
 
     /** The ID of the order at each index, or 0. */
@@ -54,19 +60,25 @@ final class ReplayWarmUp {
     /** Applies at least {@code requestCount} requests, each with its answer. */
     void applyRequests(int requestCount) {
         while (lastClientOrderId < requestCount) {
-            for (int remainingCount = random.nextInt(MAX_REQUESTS_PER_BATCH); remainingCount >= 0; remainingCount--) {
+            int maxCount = random.nextInt(BATCHES_PER_BACKLOG) == 0 ? MAX_REQUESTS_PER_BACKLOG : MAX_REQUESTS_PER_BATCH;
+            for (int remainingCount = random.nextInt(maxCount); remainingCount >= 0; remainingCount--) {
                 appendRequest(random.nextInt(MAX_WORKING_ORDERS));
+            }
+            if (random.nextInt(BATCHES_PER_TIMER) == 0) {
+                target.appendEntry(tick);
+                venues.forEach(ReplayVenue::appendTimer);
             }
             target.applyBatch();
             venues.forEach(ReplayVenue::appendAnswers);
             target.applyBatch();
+            target.continueSnapshot(random.nextInt(BATCHES_PER_SNAPSHOT) == 0);
         }
     }
 
     private void appendRequest(int index) {
         long clientOrderId = ++lastClientOrderId;
         if (orderIds[index] == 0) {
-            orderIds[index] = clientOrderId;
+            orderIds[index] = ReplayVenue.isImmediate(clientOrderId) ? 0 : clientOrderId;
             appendNewOrder(clientOrderId);
         } else if (random.nextInt(7) == 0) {
             target.appendEntry(replace)
@@ -101,6 +113,6 @@ final class ReplayWarmUp {
                 .symbolId(referenceData.symbols().findId(symbol))
                 .venueId(1 + random.nextInt(venues.size()))
                 .side(random.nextBoolean() ? Side.BUY : Side.SELL)
-                .timeInForce(TimeInForce.DAY);
+                .timeInForce(ReplayVenue.isImmediate(clientOrderId) ? TimeInForce.IOC : TimeInForce.DAY);
     }
 }

@@ -44,7 +44,9 @@ final class SimulatedReplayVenue implements ReplayVenue {
 
     private void acceptOrder() {
         appendReport(EventType.ACCEPTED);
-        report.quantity = ReplayVenue.getFilledQuantity(report.orderId);
+        report.quantity = ReplayVenue.isFilledCompletely(report.orderId)
+                ? RequestRecord.getQuantity(request, 0)
+                : ReplayVenue.getFilledQuantity(report.orderId);
         if (report.quantity > 0) {
             long attributes = RequestRecord.getAttributes(request, 0);
             report.clientOrderId = report.orderId;
@@ -54,6 +56,9 @@ final class SimulatedReplayVenue implements ReplayVenue {
             report.accountId = RequestRecord.getAccountId(request, 0);
             report.symbolId = OrderTerms.getSymbolId(attributes);
             appendReport(EventType.FILLED);
+        } else if (ReplayVenue.isImmediate(report.orderId)) {
+            report.requestNumber = 0;
+            appendReport(EventType.CANCELED);
         }
     }
 

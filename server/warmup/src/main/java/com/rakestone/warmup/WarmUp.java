@@ -20,6 +20,8 @@ public final class WarmUp {
     public static final String THREAD_NAME = "warm-up";
 
     private static final int REPLAY_REQUEST_COUNT = 200_000;
+    private static final int REPLAY_DURATION_DIVISOR = 4;
+    private static final int REQUESTS_PER_POLL = 1000;
     private static final int PRICE_UPDATE_COUNT = 700;
     private static final int REQUESTS_PER_PRICE_UPDATE = 64;
     private static final long FAULT_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(400);
@@ -45,14 +47,29 @@ public final class WarmUp {
                 () -> runFor(duration, layout, protocols, hasFixClients, isSuspended), WarmUp::startThread);
     }
 
-    /** Applies entries to a private state machine on a daemon thread, which takes about 0.5 s in a cold JVM. */
-    public static CompletableFuture<Void> startReplay(Set<VenueProtocolName> protocols) {
-        return CompletableFuture.runAsync(() -> runReplay(protocols), WarmUp::startThread);
+    /** Applies entries to a private state machine on a daemon thread, for about a second or until {@code isDone} is true. */
+    public static CompletableFuture<Void> startReplay(Set<VenueProtocolName> protocols, BooleanSupplier isDone) {
+        return CompletableFuture.runAsync(() -> runReplay(protocols, isDone), WarmUp::startThread);
     }
 
-    private static void runReplay(Set<VenueProtocolName> protocols) {
+    private static void runReplay(Set<VenueProtocolName> protocols, BooleanSupplier isDone) {
         try (WarmUpEngine engine = new WarmUpEngine()) {
-            new ReplayWarmUp(engine, protocols).applyRequests(REPLAY_REQUEST_COUNT);
+            ReplayWarmUp requests = new ReplayWarmUp(engine, protocols);
+            for (int count = 0; count < REPLAY_REQUEST_COUNT && !isDone.getAsBoolean(); count += REQUESTS_PER_POLL) {
+                requests.applyRequests(count + REQUESTS_PER_POLL);
+            }
+        }
+    }
+
+    /**
+     * The JVM drops a queued compilation whose method is no longer called, so the calls must last until C2 has caught up. Each
+     * repetition has a new engine, which bounds the memory of its event store.
+     */
+    private static void repeatReplay(long durationNs, Set<VenueProtocolName> protocols, BooleanSupplier isSuspended) {
+        long deadlineNs = System.nanoTime() + durationNs;
+        BooleanSupplier isDone = () -> System.nanoTime() - deadlineNs >= 0 || isSuspended.getAsBoolean();
+        while (!isDone.getAsBoolean()) {
+            runReplay(protocols, isDone);
         }
     }
 
@@ -83,6 +100,7 @@ public final class WarmUp {
                 continue;
             }
             runOptionalLimits(protocols, isSuspended);
+            repeatReplay(remainingNs / REPLAY_DURATION_DIVISOR, protocols, isSuspended);
             try (WarmUpCluster cluster = new WarmUpCluster(layout, protocols, hasFixClients)) {
                 awaitFirstOrder(cluster, isSuspended);
                 long deadlineNs = System.nanoTime() + remainingNs;

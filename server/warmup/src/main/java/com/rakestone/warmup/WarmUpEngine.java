@@ -10,6 +10,7 @@ import com.rakestone.engine.api.CommandResult;
 import com.rakestone.engine.api.EngineOutput;
 import com.rakestone.engine.api.ReferenceSnapshot;
 import com.rakestone.engine.api.Topology;
+import com.rakestone.engine.table.SnapshotCursor;
 import com.rakestone.eventstore.EventStore;
 import com.rakestone.eventstore.EventStoreContext;
 import com.rakestone.gateway.admin.InitialData;
@@ -28,6 +29,7 @@ import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.agrona.sbe.MessageEncoderFlyweight;
+import org.jspecify.annotations.Nullable;
 
 /** A private state machine and event store with an open day, one session for each venue and one logged-on strategy. */
 final class WarmUpEngine implements EngineOutput, AutoCloseable {
@@ -36,12 +38,15 @@ final class WarmUpEngine implements EngineOutput, AutoCloseable {
 
     private static final long BATCH_INTERVAL_NS = 100_000;
     private static final int MAX_BATCH_LENGTH = 64 << 10;
+    private static final int SNAPSHOT_CHUNK_LENGTH = 1024;
 
     final Engine engine;
 
     private final RecordBuffer events = new RecordBuffer(EventRecord.WORD_COUNT);
     private final UnsafeBuffer batch = new UnsafeBuffer(new byte[MAX_BATCH_LENGTH]);
     private final EventStore eventStore;
+    private final UnsafeBuffer snapshotChunk = new UnsafeBuffer(new byte[SNAPSHOT_CHUNK_LENGTH]);
+    private @Nullable SnapshotCursor snapshot;
     private int batchLength;
     private long journalTimeNs;
     private boolean isCommandIncomplete;
@@ -89,6 +94,18 @@ final class WarmUpEngine implements EngineOutput, AutoCloseable {
         eventStore.appendRecords(events.getWords(), 0, events.getWordCount());
         events.removeWords(events.getWordCount());
         eventStore.getAgent().doWork();
+    }
+
+    /** Discards the next part of the snapshot in progress. Without one, starts one if {@code isDue}. */
+    void continueSnapshot(boolean isDue) {
+        if (snapshot == null) {
+            snapshot = isDue ? engine.startSnapshot() : null;
+        } else if (snapshot.isComplete()) {
+            snapshot.close();
+            snapshot = null;
+        } else {
+            snapshot.read(snapshotChunk, 0, SNAPSHOT_CHUNK_LENGTH);
+        }
     }
 
     @Override

@@ -1,15 +1,22 @@
 package com.rakestone.warmup;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import com.rakestone.config.VenueProtocolName;
 import com.rakestone.engine.api.VenueQueue;
 import java.util.List;
 import java.util.Set;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class ReplayWarmUpTest {
+    @Test
+    void generatedSnapshotLoads() {
+        assertThatNoException().isThrownBy(SnapshotWarmUp::loadSnapshots);
+    }
+
     @ParameterizedTest
     @EnumSource
     void nearlyEveryRequestIsAdmittedAndAnsweredWithoutAnAlarm(VenueProtocolName protocol) {

@@ -12,7 +12,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Selects the snapshots that a starting replica keeps. It changes no file. */
-record CatalogLoader(Disk disk, Manifest.Owner owner, Predicate<LogPosition> isOwnPosition) {
+record CatalogLoader(Disk disk, Manifest.Owner owner, Predicate<LogPosition> isOwnPosition, boolean verifiesDigests) {
     private static final Logger LOG = LoggerFactory.getLogger(CatalogLoader.class);
 
     SnapshotCatalog loadCatalog() {
@@ -25,7 +25,9 @@ record CatalogLoader(Disk disk, Manifest.Owner owner, Predicate<LogPosition> isO
                 requireOwner(manifest, kept.isEmpty());
                 if (kept.isEmpty()) {
                     files.verify(manifest.snapshot());
-                    files.verifyChangedFiles(manifest.snapshot());
+                    if (verifiesDigests) {
+                        files.verifyChangedFiles(manifest.snapshot());
+                    }
                 }
                 kept.add(manifest.snapshot());
             } catch (IOException e) {

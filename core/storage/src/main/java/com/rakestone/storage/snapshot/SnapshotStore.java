@@ -7,9 +7,14 @@ import com.rakestone.storage.StorageOptions;
 import com.rakestone.storage.disk.BytePipe;
 import com.rakestone.storage.disk.ChunkVerifier;
 import com.rakestone.storage.disk.Disk;
+import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.agrona.concurrent.Agent;
@@ -17,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A replica's latest two snapshots and the derived files that they list. Thread-safe, except that one thread begins
- * all snapshots. Only {@link #open}, {@link #invalidateSnapshots} and the stream of {@link #openState} block.
+ * all snapshots. Only {@link #open}, {@link #awaitVerification}, {@link #invalidateSnapshots} and the stream of {@link #openState} block.
  */
 public final class SnapshotStore implements AutoCloseable {
 
@@ -31,6 +36,7 @@ public final class SnapshotStore implements AutoCloseable {
 
     private volatile Function<String, ChunkVerifier> verifierFactory = name -> ChunkVerifier.NONE;
     private @Nullable SnapshotWriter writer;
+    private CompletableFuture<Void> verification = CompletableFuture.completedFuture(null);
 
     private SnapshotStore(SnapshotContext context, Runnable wakeAgent) {
         this.context = context;
@@ -52,14 +58,41 @@ public final class SnapshotStore implements AutoCloseable {
             StorageOptions options,
             Predicate<LogPosition> isOwnPosition) {
         Manifest.Owner owner = Manifest.Owner.fromIdentity(identity);
-        SnapshotCatalog catalog = new CatalogLoader(environment.disk(), owner, isOwnPosition).loadCatalog();
+        Executor verifier = options.getVerificationExecutor();
+        SnapshotCatalog catalog =
+                new CatalogLoader(environment.disk(), owner, isOwnPosition, verifier == null).loadCatalog();
         SnapshotStore store = new SnapshotStore(
                 new SnapshotContext(environment.disk(), environment.clock(), options, catalog, owner),
                 environment.wakeups().background());
         // A manifest that the previous process renamed must be durable before older snapshots are deleted.
         environment.disk().syncDirectory();
         store.agent.collectGarbage();
+        Snapshot latest = catalog.getLatest();
+        if (verifier != null && latest != null) {
+            store.verification = CompletableFuture.runAsync(() -> store.verifyChangedFiles(latest), verifier);
+        }
         return store;
+    }
+
+    /**
+     * Blocks until {@link StorageOptions#verificationExecutor} has finished. No derived file may be used before that.
+     *
+     * @throws SnapshotRejectedException if one does not match the snapshot, or is unreadable
+     */
+    public void awaitVerification() {
+        try {
+            verification.join();
+        } catch (CompletionException failure) {
+            throw new SnapshotRejectedException(failure);
+        }
+    }
+
+    private void verifyChangedFiles(Snapshot snapshot) {
+        try {
+            new SnapshotFiles(context.disk()).verifyChangedFiles(snapshot);
+        } catch (IOException cause) {
+            throw new UncheckedIOException(cause);
+        }
     }
 
     /** Returns the kept snapshots, latest first. */

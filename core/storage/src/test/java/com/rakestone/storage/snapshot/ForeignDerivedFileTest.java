@@ -74,6 +74,23 @@ class ForeignDerivedFileTest {
     }
 
     @Test
+    void concurrentVerificationRejectsAForeignFileAndTheNextStartUsesTheOlderSnapshot() throws IOException {
+        DerivedFile otherFile = replica.createFile("other.run", OWN_SEED);
+        Snapshot older = replica.advanceAndSnapshot(otherFile);
+        replica.advanceAndSnapshot(otherFile, file);
+        replica.storage.getOptions().verificationExecutor(Runnable::run);
+        overwriteFirstBytes();
+
+        replica.storage.reopen();
+
+        assertThatThrownBy(replica.getStore()::awaitVerification)
+                .isInstanceOf(SnapshotRejectedException.class)
+                .hasMessageContaining(FILE_NAME);
+        replica.storage.getOptions().verificationExecutor(null);
+        assertThat(replica.restartAndVerify()).isEqualTo(older.position().index());
+    }
+
+    @Test
     void startDetectsAForeignFileWithoutADigest() {
         takeSnapshotWithoutDigests();
         replica.createFile(FILE_NAME, FOREIGN_SEED);

@@ -238,6 +238,7 @@ final class ReplicatedState implements AutoCloseable {
 
         try (InputStream input = snapshots.openState(snapshot)) {
             engine.loadSnapshot(input);
+            snapshots.awaitVerification();
             return EventStore.open(context, input.readAllBytes());
         } catch (IOException cause) {
             throw new UncheckedIOException(

@@ -63,8 +63,11 @@ public final class GatewayCommand extends NodeCommand {
         VenueProtocol fixProtocol = FixProtocol.create(profiles, fixLog.orElse(null));
         CompletableFuture<GatewayProcess> startedGateway = new CompletableFuture<>();
         OuchProtocol ouchProtocol = new OuchProtocol(configuration.get(), groupId);
-        GatewayProcess gateway =
-                GatewayProcess.start(configuration.get(), groupId, replicaId, new VenueProtocolSelector() {
+        GatewayProcess gateway = GatewayProcess.start(
+                configuration.get(),
+                groupId,
+                replicaId,
+                new VenueProtocolSelector() {
                     @Override
                     public VenueProtocol selectProtocol(VenueProtocolName name) {
                         return switch (name) {
@@ -95,7 +98,8 @@ public final class GatewayCommand extends NodeCommand {
                         }
                         return sessionIds;
                     }
-                });
+                },
+                this::onStateLoaded);
         startedGateway.complete(gateway);
         savedSessions.saveSessions();
         Optional<AgentRunner> fixLogThread = fixLog.map(MessageLog::startThread);

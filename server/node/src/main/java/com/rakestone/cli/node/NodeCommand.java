@@ -39,6 +39,13 @@ abstract class NodeCommand extends BaseCommand {
             description = "Finish the JIT warm-up before starting. By default it runs once the node has rejoined.")
     boolean isWarmUpFirst;
 
+    private volatile boolean isStateLoaded;
+
+    /** Ends the engine's warm-up. Two threads that run the same profiled code contend for its counters. */
+    final void onStateLoaded() {
+        isStateLoaded = true;
+    }
+
     /** Returns an address of the node, which identifies its host. */
     abstract Address getNodeAddress();
 
@@ -70,7 +77,7 @@ abstract class NodeCommand extends BaseCommand {
             System.gc();
         } else if (!warmUpDuration.isZero() && hasStateMachine()) {
             // Compiles the engine while the snapshot is loaded or copied. See journal/catch-up.md.
-            var unused = logFailure(WarmUp.startReplay(getVenueProtocols()));
+            var unused = logFailure(WarmUp.startReplay(getVenueProtocols(), () -> isStateLoaded));
         }
         RunningNode node = startNode();
         if (!isWarmUpFirst) {
