@@ -43,6 +43,9 @@ import org.slf4j.LoggerFactory;
 public final class ProcedureRun implements ClusterListener {
     private static final Logger LOG = LoggerFactory.getLogger(ProcedureRun.class);
 
+    /** Each failover repeats an import's lookups, and the other groups' fills lengthen the later statements. */
+    private static final Duration MAX_RESTORE_ACTIVITY_DURATION = Duration.ofSeconds(8);
+
     private enum Procedure {
         DAY_ROLL,
         DATE_CORRECTION,
@@ -71,6 +74,7 @@ public final class ProcedureRun implements ClusterListener {
     private final boolean hasContradictions;
     private final long maxFaultIntervalNs;
     private long nextFaultTimeNs = Long.MAX_VALUE;
+    private long activityEndTimeNs = Long.MAX_VALUE;
 
     /** {@code counter} gets the name of each procedure and of each change that a venue makes. */
     public ProcedureRun(
@@ -123,6 +127,9 @@ public final class ProcedureRun implements ClusterListener {
     /** Restarts a primary or a venue, or resets the connections between them. */
     @Override
     public void onStep() {
+        if (cluster.getTimeNs() >= activityEndTimeNs) {
+            setActive(false);
+        }
         if (cluster.getTimeNs() >= nextFaultTimeNs) {
             nextFaultTimeNs = cluster.getTimeNs() + random.nextLong(maxFaultIntervalNs);
             VenueNode venue = Choices.pickElement(random, cluster.getVenues());
@@ -198,6 +205,7 @@ public final class ProcedureRun implements ClusterListener {
     private void setActive(boolean isActive) {
         traders.forEach(trader -> trader.setTrading(isActive));
         venueChanges.setEnabled(isActive);
+        activityEndTimeNs = Long.MAX_VALUE;
         nextFaultTimeNs = isActive ? cluster.getTimeNs() + random.nextLong(maxFaultIntervalNs) : Long.MAX_VALUE;
     }
 
@@ -304,6 +312,7 @@ public final class ProcedureRun implements ClusterListener {
         LOG.info("Restoring group {}", group.id());
         group.replicas().forEach(GatewayNode::losePower);
         notionals.recordRestore();
+        activityEndTimeNs = cluster.getTimeNs() + MAX_RESTORE_ACTIVITY_DURATION.toNanos();
         GroupRestores.restoreGroups(cluster, List.of(group), Map.of(group.id(), backup));
         operator.executeCommand(group.id(), new Command.ApplySymbols(cluster.getSymbols()));
         RestoredVenues venues = new RestoredVenues(cluster, group);
