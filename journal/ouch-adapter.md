@@ -57,6 +57,17 @@ A Broken Trade has no side, and both sides of a trade can be in one session. The
 An evicted fill is found in the event history by that ClOrdID, so no table maps the numbers of ended orders. The trading day follows from the last number of each of eight earlier days.
 The first version kept one day, and a simulated bust after a date correction and a roll was not booked.
 
+After a restore, the search also finds an imported fill by its match number. A bust that precedes the import is not booked, and the restore then needs a statement from after it.
+
+The bust of an ended order has the executed version's ID. The order's last ID would need a search for each such bust, which delays the position's correction.
+
+## Speed
+
+Before the changes below, one group on a quiet host acked 486,000 of 550,000 offered requests/s, with the engine thread at 98% (FIX: 450,000). The target of 1,000,000 is not met.
+
+`OuchPrefetcher` and `PlainReports` followed. `StateMachineBenchmark` then gave 863 ns a request with 20,000 working orders (FIX: 925), and 1,194 ns with 1,000,000 (FIX: 1,089).
+Those are single runs on JDK 17 at a load average of 43, so they show no gain beyond the noise. Measure again on a quiet host.
+
 ## Mistakes
 
 - The order rows were reserved by making the last one addressable. Every snapshot then scanned a million empty rows, and three simulated backups timed out.

@@ -25,6 +25,7 @@ import com.rakestone.engine.api.VenueQueue;
 import com.rakestone.engine.fix.FixLayer;
 import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.order.StateImages;
+import com.rakestone.engine.ouch.OuchLayer;
 import com.rakestone.engine.state.DetachedHeapEstimate;
 import com.rakestone.engine.state.EntryContext;
 import com.rakestone.engine.state.GroupTable;
@@ -305,6 +306,10 @@ public final class Engine {
     /** Returns the most heap that the extra fields of {@code orderCount} orders take. */
     public static long estimateExtraFieldBytes(long orderCount) {
         return HeapEstimate.computeExtraFieldBytes(orderCount);
+    }
+
+    public static long estimateOuchTableBytes(Capacities capacities) {
+        return OuchLayer.estimateHeapBytes(capacities);
     }
 
     /** Returns the most heap of the shed ranges and permissions once {@code topology} replaces that of {@code current}. */

@@ -35,8 +35,8 @@ public final class OuchRunWriter {
     }
 
     public int getReportCount() {
- return reportCount;
-}
+        return reportCount;
+    }
 
     /** The body starts at offset 0. */
     public byte[] getBytes() {

@@ -148,7 +148,7 @@ public final class Gateway implements AutoCloseable {
                         identity.getSessionCount(),
                         identity.listFixSessionIds().size(),
                         0,
-                        HeapBudget.estimateExtraFieldBytes(identity.configuration()))
+                        HeapBudget.estimateProtocolBytes(identity.configuration(), heap.preallocation()))
                 .ifPresent(shortage -> {
                     throw new InvalidInputException(shortage);
                 });

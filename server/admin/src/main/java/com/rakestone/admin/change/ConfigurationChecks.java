@@ -136,7 +136,7 @@ record ConfigurationChecks(GroupRequests requests, GroupStates states) {
             for (int sessionId : addedIds) {
                 Optional<String> problem = findMissingFixSupport(status, sessionId);
                 if (problem.isPresent()) {
-                    refuseChange("FIX session " + sessionId + " cannot be added: replica " + replicaId + " of group "
+                    refuseChange("session " + sessionId + " cannot be added: replica " + replicaId + " of group "
                             + groupId + " " + problem.get());
                 }
             }
@@ -151,7 +151,7 @@ record ConfigurationChecks(GroupRequests requests, GroupStates states) {
                         new AdminRequest.LoadSessions(AdminRequest.LoadSessions.Mode.ADD),
                         requests.timeout());
         if (reply.outcome() != Outcome.DONE) {
-            refuseChange("replica " + replicaId + " of group " + groupId + " cannot load the added FIX sessions: "
+            refuseChange("replica " + replicaId + " of group " + groupId + " cannot load the added sessions: "
                     + reply.message());
         }
         return requests.client().getReplicaStatus(groupId, replicaId, requests.timeout());

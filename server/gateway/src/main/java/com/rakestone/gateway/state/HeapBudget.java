@@ -97,14 +97,24 @@ public record HeapBudget(Capacities preallocation, long maxHeapBytes) {
                             sessions.size(),
                             fixSessionCount,
                             countSharingGroups(topology),
-                            estimateExtraFieldBytes(configuration));
+                            estimateProtocolBytes(configuration, topology.capacities()));
             maxBytes = Math.max(maxBytes, groupBytes);
         }
         return maxBytes;
     }
 
+    /** An OUCH session counts as a FIX session, whose tables are larger, so the OUCH tables add only to a mix of both. */
+    public static long estimateProtocolBytes(ClusterConfiguration configuration, Capacities capacities) {
+        boolean hasBothProtocols =
+                configuration.venues().stream().anyMatch(venue -> venue.fix().isPresent())
+                        && configuration.venues().stream()
+                                .anyMatch(venue -> venue.ouch().isPresent());
+        return estimateExtraFieldBytes(configuration)
+                + (hasBothProtocols ? Engine.estimateOuchTableBytes(capacities) : 0);
+    }
+
     /** Returns 0 unless a venue permits extra fields. */
-    public static long estimateExtraFieldBytes(ClusterConfiguration configuration) {
+    private static long estimateExtraFieldBytes(ClusterConfiguration configuration) {
         return Engine.estimateExtraFieldBytes(configuration.venues().stream()
                 .flatMap(venue -> venue.fix().stream())
                 .mapToInt(settings -> settings.extraTags().isEmpty() ? 0 : settings.maxOrdersWithExtraFields())
