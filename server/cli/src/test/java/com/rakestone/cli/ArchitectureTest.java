@@ -23,6 +23,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ArchitectureTest {
     private static final JavaClasses CLASSES = new ClassFileImporter()
             .withImportOption(new ImportOption.DoNotIncludeTests())
+            // From the phase "package" on, another module's test classes come in a jar, which that option includes.
+            .withImportOption(location -> !location.contains("-tests.jar"))
             .importPackages("com.rakestone");
 
     @ParameterizedTest
