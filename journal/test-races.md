@@ -68,3 +68,22 @@ change left the standby at index 41 and the primary at 42. It now compares them 
 release 0.4.0: 69 MiB before the images and 84 MiB with them. Under G1, 93 MiB failed once and passed once, and release 0.4.0 failed with it too.
 With the serial collector and a young generation of 4 MiB, both builds fail with 86 MiB and pass with 88. The test now uses that collector and 90 MiB,
 which keeps the margin of 2 MiB that it was given under G1.
+
+## A condition that holds too early
+
+Each of these waited, but for a condition that could hold before the one that the next step needs.
+
+| Test | It waited for | That also holds | Observed | Now |
+|---|---|---|---|---|
+| `GoldenClusterTest` | Every session of the primary to trade | While the primary converts an earlier version's state, and lists no session. `cluster start` had the same fault. | Yes | `isEveryNodeUp` requires the journaled sessions |
+| `OuchClusterTest` | The end of `order submit --wait`, and then expected the fill | After the venue's first report, the acceptance | Yes | `awaitOrderEvent` |
+| `BackupTest` | The same, and then counted the fills of an export | The same | No | `awaitOrderEvent` |
+| `OuchClusterTest` | `allMatch(isTrading)` of a new primary's sessions | For an empty list, and before the journal has the session as up | No | `failOverPrimary` requires the state `UP` of each configured session |
+| `OrderTypeClusterTest` | A primary without `SESSION_DOWN` | In the second before that alarm, and until the killed process has exited | No | `failOverPrimary` |
+
+So wait for a positive statement about each expected item, never for `allMatch` of a reported list or for the absence of an alarm.
+
+## A failure that depends on the Maven phase
+
+`ArchitectureTest` passed with `mvn test` and failed with `mvn verify`. From the phase `package` on, another module's test classes come in a jar, and ArchUnit's
+`DoNotIncludeTests` recognizes only their directory. The test now excludes those jars.

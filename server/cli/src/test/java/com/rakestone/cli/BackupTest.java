@@ -58,6 +58,7 @@ class BackupTest extends ClusterTestBase {
         run(CROSSING_ORDER.replace("--id 2", "--id 4")).expectRefusal("POSITION_LIMIT");
         run(CROSSING_ORDER.replace("--id 2", "--id 5").replace("SYM1", "SYM2") + " --wait 30")
                 .expectDone();
+        awaitOrderEvent(1, 5, "FILLED");
 
         cluster.getGateways().forEach(gateway -> copyArchives(lostArchives, gateway.getDataDirectory()));
         Path trail = directory.resolve("audit.csv");

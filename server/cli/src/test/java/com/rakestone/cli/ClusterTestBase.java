@@ -1,11 +1,14 @@
 package com.rakestone.cli;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.rakestone.admin.status.SessionState;
 import com.rakestone.config.ClusterBuilder;
 import com.rakestone.config.KeyDirectory;
 import com.rakestone.config.TextFiles;
 import com.rakestone.protocol.TradingDays;
+import com.rakestone.supervisor.ChildProcess;
 import com.rakestone.supervisor.LocalCluster;
 import com.rakestone.supervisor.LocalNode;
 import com.rakestone.supervisor.ReferenceData;
@@ -127,6 +130,31 @@ abstract class ClusterTestBase {
                 .findPrimary(1)
                 .orElseThrow()
                 .replicaId();
+    }
+
+    /** Waits until group 1 has a primary on which every configured session takes new orders. */
+    void awaitSessionsUp() {
+        cluster.awaitStatus(
+                status -> status.findPrimary(1)
+                        .filter(primary -> cluster.getConfiguration().sessions().stream()
+                                .allMatch(session -> primary.getSessionState(session.id()) == SessionState.UP))
+                        .isPresent(),
+                TIMEOUT);
+    }
+
+    /** Kills the primary of group 1, and waits until its successor trades on every session. */
+    void failOverPrimary() {
+        ChildProcess primary = cluster.getGateway(1, awaitPrimaryId()).getChild();
+        primary.kill();
+        assertThat(primary.getProcess().onExit()).succeedsWithin(TIMEOUT);
+        awaitSessionsUp();
+    }
+
+    /** {@code order submit} ends with the venue's first report, which the fill can follow. */
+    void awaitOrderEvent(int strategyId, long clientOrderId, String eventType) {
+        await().atMost(TIMEOUT)
+                .untilAsserted(() -> run("order show", "--strategy=" + strategyId, "--id=" + clientOrderId)
+                        .expectOutput(eventType));
     }
 
     Path writeFile(String name, String text) {

@@ -56,11 +56,7 @@ class OrderTypeClusterTest extends ClusterTestBase {
         FILLING_ORDERS.forEach(this::submitOrder);
         awaitRoundTripSample("ALPHA");
 
-        cluster.getGateway(1, awaitPrimaryId()).getChild().kill();
-        cluster.awaitStatus(
-                status ->
-                        status.findPrimary(1).isPresent() && !status.toString().contains("SESSION_DOWN"),
-                TIMEOUT);
+        failOverPrimary();
 
         run("order show --strategy 1 --id 1").expectOutput("price=110", "order_type=STOP stop_price=109");
         for (int orderId = 1; orderId <= WAITING_ORDERS.size(); orderId++) {

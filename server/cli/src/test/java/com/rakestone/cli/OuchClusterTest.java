@@ -1,8 +1,5 @@
 package com.rakestone.cli;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
-
 import com.rakestone.config.Address;
 import com.rakestone.config.ClusterBuilder;
 import com.rakestone.config.SymbolsFile;
@@ -13,7 +10,6 @@ import com.rakestone.ouchvenue.OuchExchange;
 import com.rakestone.ouchvenue.OuchVenueOptions;
 import com.rakestone.protocol.TradingDays;
 import com.rakestone.storage.disk.FileSystemDisk;
-import com.rakestone.supervisor.LocalNode;
 import com.rakestone.venue.VenueSizes;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -65,14 +61,7 @@ class OuchClusterTest extends ClusterTestBase {
             awaitRoundTripSample(venue);
         }
 
-        LocalNode oldPrimary = cluster.getGateway(1, awaitPrimaryId());
-        oldPrimary.getChild().kill();
-        assertThat(oldPrimary.getChild().getProcess().onExit()).succeedsWithin(TIMEOUT);
-        cluster.awaitStatus(
-                status -> status.findPrimary(1)
-                        .filter(primary -> primary.sessions().stream().allMatch(session -> session.isTrading()))
-                        .isPresent(),
-                TIMEOUT);
+        failOverPrimary();
 
         for (String venue : VENUES) {
             run("order replace --id 3 --orig-id 1 --quantity 20 --price 94 --wait 30", selectStrategy(venue))
@@ -90,6 +79,7 @@ class OuchClusterTest extends ClusterTestBase {
 
         // Nassau ignores the packet that names the day, so only ALPHA's ledger has the second one.
         openNextDay();
+        awaitSessionsUp();
         submitOrder("ALPHA", 5, "100.05", "FILLED");
         run("day close").expectDone();
         run("reconcile").expectDone();
@@ -104,14 +94,15 @@ class OuchClusterTest extends ClusterTestBase {
                         "--price=" + price)
                 .expectDone()
                 .expectOutput("ACCEPTED");
-        // The command ends with the venue's first report, which the fill can follow.
-        await().atMost(TIMEOUT)
-                .untilAsserted(() -> run("order show", selectStrategy(venue), "--id=" + clientOrderId)
-                        .expectOutput(expectedEvent));
+        awaitOrderEvent(getStrategyId(venue), clientOrderId, expectedEvent);
+    }
+
+    private static int getStrategyId(String venue) {
+        return 1 + VENUES.indexOf(venue);
     }
 
     private static String selectStrategy(String venue) {
-        return "--strategy=" + (1 + VENUES.indexOf(venue));
+        return "--strategy=" + getStrategyId(venue);
     }
 
     private NassauServer startNassau(VenueConfiguration venue) {
