@@ -95,7 +95,7 @@ final class FixStrategyReplay {
         control.incrementCounter(strategyId, Counter.ANSWERED);
     }
 
-    private static Message createMessage(TraceRow row) {
+    static Message createMessage(TraceRow row) {
         Message message = new Message();
         message.getHeader()
                 .setString(

@@ -81,6 +81,13 @@ public final class StrategyProcess {
                 .getStrategy(job.threads().get(threadIndex).get(0).id())
                 .fix()
                 .isPresent()) {
+            if (threadIndex == 0) {
+                // Its strategies are not ready before that, so the run waits for it.
+                new InitiatorWarmUp()
+                        .exchangeOrders(job.threads().get(0).stream()
+                                .mapToLong(TraceSummary.Strategy::requestCount)
+                                .sum());
+            }
             sendLag.addAll(new FixStrategies(job, threadIndex, spool, configuration, control).runStrategies());
             return;
         }
