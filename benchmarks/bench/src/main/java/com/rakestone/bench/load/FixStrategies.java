@@ -30,6 +30,8 @@ import quickfix.SocketInitiator;
 final class FixStrategies extends ApplicationAdapter {
     private static final long PARK_NS = TimeUnit.MICROSECONDS.toNanos(50);
 
+    private static final boolean IS_LEAN = Boolean.getBoolean("rakestone.bench.leanFix");
+
     private final StrategyJob job;
     private final Spool spool;
     private final ClusterConfiguration configuration;
@@ -50,7 +52,7 @@ final class FixStrategies extends ApplicationAdapter {
     /** Runs until the stop, writes the strategies' histories, and returns the send lag. */
     @SuppressWarnings("ThreadPriorityCheck") // The yield lets the initiator's threads run.
     LatencyHistogram runStrategies() {
-        SocketInitiator initiator = startInitiator();
+        SocketInitiator initiator = IS_LEAN ? null : startInitiator();
         FixStrategyReplay[] strategies = replays.values().toArray(FixStrategyReplay[]::new);
         while (!control.isStopRequested()) {
             int requestCount = 0;
@@ -63,7 +65,9 @@ final class FixStrategies extends ApplicationAdapter {
                 LockSupport.parkNanos(PARK_NS);
             }
         }
-        initiator.stop(true);
+        if (initiator != null) {
+ initiator.stop(true);
+ }
         replays.values().parallelStream().forEach(replay -> replay.writeHistory(configuration));
         return sendLag;
     }
@@ -75,7 +79,7 @@ final class FixStrategies extends ApplicationAdapter {
 
     @Override
     public void fromApp(Message message, SessionID sessionId) throws FieldNotFound {
-        Objects.requireNonNull(replays.get(sessionId)).recordReport(message);
+        Objects.requireNonNull(replays.get(sessionId)).recordReport(message, System.nanoTime());
     }
 
     private SocketInitiator startInitiator() {
@@ -124,6 +128,10 @@ final class FixStrategies extends ApplicationAdapter {
                     "SocketConnectPort" + suffix,
                     addresses.get(index).port());
         }
-        replays.put(sessionId, new FixStrategyReplay(strategy.id(), sessionId, spool, job.names(), control));
+        FixStrategyReplay replay = new FixStrategyReplay(strategy.id(), sessionId, spool, job.names(), control);
+        if (IS_LEAN) {
+            replay.lean = new LeanFixSession(replay, fix.clientCompId(), addresses.get(Integer.getInteger("rakestone.bench.fixReplica", 0)), new KeyDirectory(configuration).loadStrategyKey(strategy.id()).format());
+        }
+        replays.put(sessionId, replay);
     }
 }
