@@ -29,11 +29,6 @@
     </dependency>
     <dependency>
       <groupId>com.rakestone</groupId>
-      <artifactId>rakestone-fix</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>com.rakestone</groupId>
       <artifactId>rakestone-supervisor</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -30,8 +30,6 @@ import quickfix.SocketInitiator;
 final class FixStrategies extends ApplicationAdapter {
     private static final long PARK_NS = TimeUnit.MICROSECONDS.toNanos(50);
 
-    private static final boolean IS_LEAN = Boolean.getBoolean("rakestone.bench.leanFix");
-
     private final StrategyJob job;
     private final Spool spool;
     private final ClusterConfiguration configuration;
@@ -52,7 +50,7 @@ final class FixStrategies extends ApplicationAdapter {
     /** Runs until the stop, writes the strategies' histories, and returns the send lag. */
     @SuppressWarnings("ThreadPriorityCheck") // The yield lets the initiator's threads run.
     LatencyHistogram runStrategies() {
-        SocketInitiator initiator = IS_LEAN ? null : startInitiator();
+        SocketInitiator initiator = startInitiator();
         FixStrategyReplay[] strategies = replays.values().toArray(FixStrategyReplay[]::new);
         while (!control.isStopRequested()) {
             int requestCount = 0;
@@ -65,9 +63,7 @@ final class FixStrategies extends ApplicationAdapter {
                 LockSupport.parkNanos(PARK_NS);
             }
         }
-        if (initiator != null) {
- initiator.stop(true);
- }
+        initiator.stop(true);
         replays.values().parallelStream().forEach(replay -> replay.writeHistory(configuration));
         return sendLag;
     }
@@ -79,7 +75,7 @@ final class FixStrategies extends ApplicationAdapter {
 
     @Override
     public void fromApp(Message message, SessionID sessionId) throws FieldNotFound {
-        Objects.requireNonNull(replays.get(sessionId)).recordReport(message, System.nanoTime());
+        Objects.requireNonNull(replays.get(sessionId)).recordReport(message);
     }
 
     private SocketInitiator startInitiator() {
@@ -128,10 +124,6 @@ final class FixStrategies extends ApplicationAdapter {
                     "SocketConnectPort" + suffix,
                     addresses.get(index).port());
         }
-        FixStrategyReplay replay = new FixStrategyReplay(strategy.id(), sessionId, spool, job.names(), control);
-        if (IS_LEAN) {
-            replay.lean = new LeanFixSession(replay, fix.clientCompId(), addresses.get(Integer.getInteger("rakestone.bench.fixReplica", 0)), new KeyDirectory(configuration).loadStrategyKey(strategy.id()).format());
-        }
-        replays.put(sessionId, replay);
+        replays.put(sessionId, new FixStrategyReplay(strategy.id(), sessionId, spool, job.names(), control));
     }
 }

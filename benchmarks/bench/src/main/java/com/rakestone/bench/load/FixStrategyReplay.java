@@ -26,12 +26,11 @@ final class FixStrategyReplay {
     private final List<String> names;
     private final ControlFile control;
     private final RequestReader requests;
-    private final LongHashSet sentIds = new LongHashSet(1 << 20);
+    private final LongHashSet sentIds = new LongHashSet();
     private @Nullable TraceRow nextRequest;
-    @Nullable LeanFixSession lean;
 
     // Guarded by this.
-    private final LongHashSet answeredIds = new LongHashSet(1 << 20);
+    private final LongHashSet answeredIds = new LongHashSet();
     private final List<FixReport> reports = new ArrayList<>();
 
     FixStrategyReplay(int strategyId, SessionID sessionId, Spool spool, List<String> names, ControlFile control) {
@@ -60,17 +59,6 @@ final class FixStrategyReplay {
                 break;
             }
             sendLag.recordNs(lagNs);
-            if (lean != null) {
-                boolean isRetry = !sentIds.add(nextRequest.clientOrderId);
-                lean.putRequest(nextRequest, isRetry);
-                if (isRetry) {
-                    countAnswer();
-                }
-                control.incrementCounter(strategyId, Counter.SENT);
-                nextRequest = requests.readRow();
-                requestCount++;
-                continue;
-            }
             Message message = createMessage(nextRequest);
             if (!sentIds.add(nextRequest.clientOrderId)) {
                 // A retry may share the original's answer, so only the checker counts its own.
@@ -82,21 +70,11 @@ final class FixStrategyReplay {
             nextRequest = requests.readRow();
             requestCount++;
         }
-        if (lean != null) {
- lean.poll();
- }
         return requestCount;
     }
 
-    void recordAnswer(long traceId) {
-        control.incrementCounter(strategyId, Counter.ORDER_EVENTS);
-        if (answeredIds.add(traceId)) {
-            countAnswer();
-        }
-    }
-
-    synchronized void recordReport(Message message, long timeNs) throws FieldNotFound {
-        FixReport report = FixReport.decode(message, timeNs, reports.size());
+    synchronized void recordReport(Message message) throws FieldNotFound {
+        FixReport report = FixReport.decode(message, System.nanoTime(), reports.size());
         reports.add(report);
         control.incrementCounter(
                 strategyId, report.kind() == FixReport.Kind.FILLED ? Counter.FILLS : Counter.ORDER_EVENTS);
@@ -110,9 +88,6 @@ final class FixStrategyReplay {
 
     synchronized void writeHistory(ClusterConfiguration configuration) {
         requests.close();
- if (lean != null) {
- lean.decodeReports();
- }
         new FixHistory(strategyId, reports).writeFiles(configuration, spool, names);
     }
 
