@@ -26,7 +26,7 @@ Heartbeat, is first committed as a `NOTE` event. A deposed or frozen replica can
   seeded hash and compares the text, so a collision is only a longer chain.
 - **Every replica listens, and its client follows the primary.** QuickFIX/J returns to its first address after any TCP connection, so a replica that cannot
   serve closes its port, and the watchdog also kills a frozen standby. An earlier prototype listened only on the primary, and took 2 to 4 s after a crash.
-- **Messages are stored as varints in direct memory.** Rendered bodies take four times as much. A mapped file has no limit, but its writeback would share the
+- **Messages are stored as varints in direct memory.** Rendered bodies would take about four times as much. A mapped file has no limit, but its writeback would share the
   journal's disk, and a full disk is a SIGBUS.
 - **An unauthenticated Logon gets no Logout.** A client that expects that number consumes it, and the gateway's next message is then too low.
 - **ResetSeqNumFlag after the first order is refused by default.** `ResetOnLogon=Y` is a common setting, and it silently drops the fills of each outage.
@@ -50,3 +50,22 @@ had their reports once, in order.
 
 The other replicas' ports stay open, so the time until the Logon is the client's reconnect timer, after the watchdog's 150 ms for a freeze. A port that is open only on
 the primary was not built for comparison: it would turn the first two rows into disconnects too.
+
+## Speed
+
+`bench --rate 50000 --duration 12 --strategies 12`, on one host of 32 cores, three alternating runs. Every run held its rate and passed every check. The lean initiator is
+the commit "Measure the FIX port with a lean initiator". It writes and reads on the sending thread, so it shows the gateway's part. Times are in µs.
+
+| Strategies | To venue, p50 | p99 | To ack, p50 | p99 | Steal, in ticks |
+|---|---|---|---|---|---|
+| Native | 423, 414, 367 | 803, 762, 743 | 448, 443, 386 | 870, 786, 767 | 191, 31, 12 |
+| Lean FIX | 1,576, 882, 712 | 9,818, 2,994, 2,152 | 3,306, 1,409, 1,071 | 15,629, 5,808, 3,706 | 156, 24, 15 |
+| QuickFIX/J | 2,842, 1,291, 1,360 | 23,552, 10,669, 19,533 | 6,458, 2,696, 2,808 | 43,187, 19,469, 35,712 | 1,287, 26, 29 |
+
+**The aim of 100 µs over the native protocol is missed:** the port adds 345 to 1,153 µs to the venue, and about twice that to the ack. Its one thread had work in
+every duty cycle. It was not profiled. The likely cause is that a cycle visits all 12 sessions with up to four system calls each, two of them for the loopback hop to its own
+gateway, and that a request and its ack each wait for a cycle. Next: a profile, then sessions spread over several threads, then an in-process queue for that hop.
+The other replicas' port threads used 51 to 88% of a core to follow the events, because each write wakes them.
+
+A wrong guess: a cycle first read up to 256 requests and wrote one buffer, which holds the reports of about 60. From a cold start at 20,000 requests/s on seven CPUs,
+p99 was 0.57 s to the venue and 1.74 s to the ack. A cycle now writes up to eight buffers; that change and the port's warm-up were not measured alone.
