@@ -123,17 +123,20 @@ final class Importer {
                 .wrap(new UnsafeBuffer(new byte[ImportLookupEntryEncoder.BLOCK_LENGTH]), 0)
                 .number(lookup.number());
         long recoveredQuantity = 0;
+        // As in the gateway's lookup, an order without an ack has no execution until its fill is booked.
+        boolean hasAckOrFill = false;
         for (Event event : fixture.output.events) {
             boolean isFill = event.type == EventType.FILLED;
             if (Math.abs(event.clientOrderId) != message.clientOrderId) {
                 continue;
             }
+            hasAckOrFill |= isFill || event.type == EventType.ACKED;
             if (event.type == EventType.ACKED) {
                 result.orderId(event.clientOrderId)
                         .versionId(event.clientOrderId)
                         .orderKey(event.getOrderKey())
                         .venueId(event.venueId);
-            } else if (event.executionId == message.executionId) {
+            } else if (hasAckOrFill && event.executionId == message.executionId) {
                 result.quantity(event.quantity).price(event.price).isBusted((short) (isFill ? 0 : 1));
             } else if (event.executionId == 0 && (isFill || event.type == EventType.BUSTED)) {
                 recoveredQuantity += isFill ? event.quantity : -event.quantity;

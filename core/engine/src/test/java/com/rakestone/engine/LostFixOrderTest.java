@@ -136,6 +136,20 @@ class LostFixOrderTest {
         assertThat(venue.fixture.getExposure().filledNotional()).isEqualTo(80);
     }
 
+    @Test
+    void bustThatPrecedesItsImportedFillLeavesNoFilledNotional() {
+        ReportingVenue venue = startReplay();
+        venue.sendReport(InboundType.BUSTED, 1, VenueOrderStatus.CANCELED, 0, 0, venue.setTerms(72, 71, 10));
+
+        new Importer(venue.fixture).importRows(createRow(EngineFixture.FIRST_DAY, 1, "MAIN"));
+
+        assertThat(venue.fixture.output.events)
+                .filteredOn(event -> event.executionId != 0)
+                .extracting(event -> event.type)
+                .containsExactly(EventType.BUSTED, EventType.FILLED);
+        assertThat(venue.fixture.getExposure().filledNotional()).isZero();
+    }
+
     @ParameterizedTest
     @CsvSource({"20270107, MAIN", "20270115, MAIN", "20270108, ''", "20270108, ABSENT"})
     void rowOfADayOrAnAccountThatTheRestoreLacksIsNotBooked(int tradingDay, String account) {

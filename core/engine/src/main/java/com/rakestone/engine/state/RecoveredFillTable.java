@@ -20,12 +20,20 @@ public final class RecoveredFillTable extends KeyedTable {
     /** The position's change by busts, which may have followed a lost move of the account. */
     public static final Column BUST_CHANGE = LAYOUT.addLong("bust_change");
 
+    /** Only in an account's own row: what its busts have exceeded its filled notional by, because their fills are missing. */
+    public static final Column EXCESS_BUST_NOTIONAL = LAYOUT.addLong("excess_bust_notional");
+
     RecoveredFillTable() {
         super(LAYOUT, 0);
     }
 
     public int findOrAddRow(int tradingDay, int accountId, int symbolId) {
         return findOrInsertRow(accountId, ((long) tradingDay << Integer.SIZE) | symbolId);
+    }
+
+    /** Returns the account's own row, which has the trading day 0. */
+    public int findOrAddAccountRow(int accountId) {
+        return findOrAddRow(0, accountId, 0);
     }
 
     public int getTradingDay(int row) {
@@ -42,6 +50,9 @@ public final class RecoveredFillTable extends KeyedTable {
 
     /** Follows the reset of every account's filled notional. */
     public void resetDailyAmounts() {
-        streamRows().forEach(row -> set(row, BOOKED_NOTIONAL, 0));
+        streamRows().forEach(row -> {
+            set(row, BOOKED_NOTIONAL, 0);
+            set(row, EXCESS_BUST_NOTIONAL, 0);
+        });
     }
 }

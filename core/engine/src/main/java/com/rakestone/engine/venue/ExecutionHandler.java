@@ -90,7 +90,8 @@ public final class ExecutionHandler {
         // The opening quantity has every execution that is not the current day's, so that a load replaces them.
         long openingChange = !isPartOfCurrentDay && state.isEndedDay(report.tradingDay) ? positionChange : 0;
         long loadedChange = isInLoadedPosition ? revertLoadedExecution(report, sign * quantity, isTransferred) : 0;
-        services.exposure().bookExecution(position, positionChange - loadedChange, sign * notional);
+        long notionalChange = recoveredFills.offsetExcessBusts(report.accountId, sign * notional);
+        services.exposure().bookExecution(position, positionChange - loadedChange, notionalChange);
         if (openingChange != loadedChange) {
             state.positions.add(position, PositionTable.OPENING_QUANTITY, openingChange - loadedChange);
         }

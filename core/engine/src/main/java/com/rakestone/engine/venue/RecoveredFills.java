@@ -6,6 +6,7 @@ import static com.rakestone.engine.state.RecoveredFillTable.BOOKED_NOTIONAL;
 import com.rakestone.engine.api.Alarm;
 import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.risk.Amounts;
+import com.rakestone.engine.state.AccountTable;
 import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.RecoveredFillTable;
 import com.rakestone.engine.state.SessionTable;
@@ -49,6 +50,22 @@ public final class RecoveredFills {
         }
     }
 
+    /**
+     * Returns what {@code change} adds to the account's filled notional, which is never negative. A replay can book a bust
+     * before the statement books its fill, so what the bust cannot release is subtracted from the next fills.
+     */
+    long offsetExcessBusts(int accountId, long change) {
+        if (!state.group.isSet(GroupTable.IS_RESTORE_UNCONFIRMED)) {
+            return change;
+        }
+        int row = fills.findOrAddAccountRow(accountId);
+        long filledNotional = state.accounts.get(accountId, AccountTable.FILLED_NOTIONAL);
+        long total =
+                Amounts.addSaturated(filledNotional - fills.get(row, RecoveredFillTable.EXCESS_BUST_NOTIONAL), change);
+        fills.set(row, RecoveredFillTable.EXCESS_BUST_NOTIONAL, -Math.max(-Long.MAX_VALUE, Math.min(0, total)));
+        return Math.max(0, total) - filledNotional;
+    }
+
     /** Precedes the erasure of outdated accounts. No journal shows whether their new holders have the recovered busts. */
     public void reportLateExecutions(BitSet accountIds) {
         fills.streamRows()
@@ -85,15 +102,16 @@ public final class RecoveredFills {
                 .multiply(BigInteger.valueOf(report.price).abs())
                 .add(BigInteger.valueOf(fills.get(row, AMOUNT)).multiply(divisor))
                 .add(BigInteger.valueOf(fills.get(row, RecoveredFillTable.REMAINDER)))
-                .max(BigInteger.ZERO)
+                .max(BigInteger.valueOf(getMinAmount(row)))
                 .divideAndRemainder(divisor);
         fills.set(row, AMOUNT, parts[0].min(BigInteger.valueOf(Long.MAX_VALUE)).longValue());
         fills.set(row, RecoveredFillTable.REMAINDER, parts[1].longValue());
     }
 
     private void raiseNotional(int row) {
-        long notional = state.symbols.convertPrice(fills.getSymbolId(row), SymbolTable.FACTOR, fills.get(row, AMOUNT));
-        if (notional > fills.get(row, BOOKED_NOTIONAL)) {
+        long amount = Math.max(0, fills.get(row, AMOUNT));
+        long notional = state.symbols.convertPrice(fills.getSymbolId(row), SymbolTable.FACTOR, amount);
+        if (amount > 0 && notional > fills.get(row, BOOKED_NOTIONAL)) {
             bookNotional(row, notional);
         }
     }
@@ -110,8 +128,12 @@ public final class RecoveredFills {
         return state.positions.findOrAddPosition(fills.getAccountId(row), fills.getSymbolId(row));
     }
 
-    /** A bust may be of a fill in the backup, which no row has. */
     private void addAmount(int row, Column column, long change) {
-        fills.set(row, column, Math.max(0, Amounts.addSaturated(fills.get(row, column), change)));
+        fills.set(row, column, Math.max(getMinAmount(row), Amounts.addSaturated(fills.get(row, column), change)));
+    }
+
+    /** A bust may be of a fill in the backup, which no row has. On a lost day, it can only precede its fill. */
+    private long getMinAmount(int row) {
+        return state.dates.isLostDay(fills.getTradingDay(row)) ? -Long.MAX_VALUE : 0;
     }
 }
