@@ -112,6 +112,33 @@ reserved an order. The faults were at the edges:
 Wrong guesses: three seeds that ended with "not idle" hid an earlier mismatch behind a slow snapshot, so the procedure runs now report the last real one.
 The simulator first required one second at a mirroring venue even when every replica was cut off from some venue, which only a relay can serve.
 
+## OUCH beside FIX, and takeovers
+
+Commit 47ad79fd on a 32-core AMD EPYC VM, with `bench --sessions 17`, four venues and the lean FIX acceptor. Each row is **one short run**, so a small
+difference proves nothing. Latency is to the venue. Steal is in milliseconds per second, over all cores.
+
+| Protocol | Requests/s | Seconds | p50, µs | p99, µs | Refused | Longest wait, ms | Steal |
+|---|---|---|---|---|---|---|---|
+| FIX | 200,000 | 10 | 880 | 7,174 | 0 | 20 | 79 |
+| OUCH | 200,000 | 10 | 724 | 3,507 | 0 | 25 | 112 |
+| FIX | 1,000,000 | 8 | 20,134 | 425,984 | 1,680,639 | 1,097 | 115 |
+| OUCH | 1,000,000 | 8 | 7,718 | 326,861 | 532,272 | 1,168 | 14 |
+| OUCH, 16 venues and 512 sessions | 1,000,000 | 6 | 29,542 | 601,702 | 1,690,513 | At least 1,425 | Not recorded |
+
+**Neither protocol held 1,000,000 requests/s in these runs,** and each of the three failed the one-second limit. They were not profiled, so they do not
+show whether the gateway or the busiest venue, which gets 48% of the requests, was the limit.
+
+With `--rate 200000 --duration 45 --chaos`, no check found a violation and no order was refused:
+
+| `--second-login` | Faults | Rise of the epoch | Longest wait, ms | Discarded repetitions | Steal |
+|---|---|---|---|---|---|
+| `mirror` | 10 | 11 | 618 (`STALL_THEN_PAUSE`) | 62,770 | 442 |
+| `evict` | 9 | 6 | 510 (`SLOW`) | 0 | 108 |
+| `refuse` | 9 | 6 | 386 (`PAUSE`) | 0 | 202 |
+
+That is 28 faults, not the intended 100 takeovers in each mode. No fault of `bench` loses a host for longer than 600 ms, so only the simulator shows a
+refusing venue that holds a login until its timeout.
+
 ## Not built
 
 Auctions, market and pegged orders, expiry times, real self match prevention, and `report_latency_us`. The first four need support in the book.
