@@ -93,6 +93,9 @@ All are from builds up to 0.3.0, at up to 200,000 requests/s. None lost or repea
 
 ## Faults without a test
 
+- Three of 600 OUCH seeds failed on commit 47ad79fd. In `per-account`, 1089 has `NO_PROGRESS` in a procedure run, and in 1166 a closed group refuses the next day; neither is analysed.
+  In `per-venue`, 1067 has `DROPPED_FILL` for a bust that was delivered, but with another client order ID than the ledger's.
+- OUCH seed 296 waited 1.5 s on commit 672d8f79, when the primary's requests were blocked but the venues' heartbeats arrived. The seed passes on 47ad79fd, but no directed test shows that it is fixed.
 - The cancel of a FIX order that a bust reopens after 131,072 later ClOrdIDs lacks the tags that the bust does not echo. A venue that requires them leaves it working, with a break.
 - FIX seed 800059 of the `shared` layout failed with `SLOW_CANCEL` on commit c287dda0: a cancel in a flood with unordered IDs had no answer after 400 ms. `RequestBacklog.countMatches` is the suspect.
 - An opening burst of 180,000 orders or more still has 45 to 67% denied as too old on 7 CPUs, and none on 14.
