@@ -39,6 +39,8 @@ The restored group is silent until its venues' fills are counted. It then discar
 starts a new numbering of the messages in both directions. Each side repeats what it has: the home group its grants, a member its holdings
 and any usage above them. So the healthy side's books do not change, and two restored sides start from their usage alone. A restored home
 group grants nothing until the confirmation, because its limits may be outdated; the members trade within what they hold.
+A restored member gives nothing back until then. At first it did as soon as its replay had ended, when it still lacks the statement's fills and its
+lost working orders. A procedure run with OUCH venues showed the home group spending that allocation a second time.
 
 A new division of the limit among all groups was rejected: it freezes the healthy ones, for as long as any group is down.
 

@@ -8,6 +8,7 @@ import static com.rakestone.engine.table.SlotTable.NO_ROW;
 import com.rakestone.engine.risk.Exposure;
 import com.rakestone.engine.state.AccountTable;
 import com.rakestone.engine.state.AllocationTable;
+import com.rakestone.engine.state.GroupTable;
 import com.rakestone.engine.state.Limits;
 import com.rakestone.engine.state.PositionTable;
 import com.rakestone.engine.state.State;
@@ -19,6 +20,7 @@ final class Balances {
     /** The most of a limit that is allocated. The rest of the range keeps sums of signed allocations exact. */
     private static final long MAX_LIMIT = Long.MAX_VALUE / 4;
 
+    private final GroupTable group;
     private final AccountTable accounts;
     private final Limits limits;
     private final PositionTable positions;
@@ -28,6 +30,7 @@ final class Balances {
 
     Balances(State state, Exposure exposure) {
         this.exposure = exposure;
+        group = state.group;
         accounts = state.accounts;
         limits = state.limits;
         positions = state.positions;
@@ -112,6 +115,14 @@ final class Balances {
 
     long getUnused(int row) {
         return getUnused(allocations.getAccountId(row), allocations.getType(row), allocations.getSymbolId(row));
+    }
+
+    /**
+     * Returns what a member may give back to the home group. An unconfirmed restore can lack fills and working orders that
+     * use the allocation, so it gives back nothing.
+     */
+    long getReleasable(int accountId, LimitType type, int symbolId) {
+        return group.isSet(GroupTable.IS_RESTORE_UNCONFIRMED) ? 0 : Math.max(0, getUnused(accountId, type, symbolId));
     }
 
     /** A frozen base row freezes every symbol. */

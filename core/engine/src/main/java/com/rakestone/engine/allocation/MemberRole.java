@@ -115,7 +115,9 @@ final class MemberRole implements GroupRole {
     }
 
     private void releaseUnused(int row, int divisor) {
-        long amount = Math.max(0, balances.getUnused(row)) / divisor;
+        long amount = balances.getReleasable(
+                        allocations.getAccountId(row), allocations.getType(row), allocations.getSymbolId(row))
+                / divisor;
         if (allocations.isBaseRow(row) && amount > 0) {
             retainUsage(row, amount);
         }

@@ -135,8 +135,8 @@ final class WideRecalls {
 
     /** If a grant crosses the release and falls short, its orders ask again. */
     private void releaseSymbol(int accountId, LimitType type, int symbolId) {
-        long unused = balances.getUnused(accountId, type, symbolId);
-        if (unused <= 0) {
+        long unused = balances.getReleasable(accountId, type, symbolId);
+        if (unused == 0) {
             return;
         }
         int row = allocations.findOrAddAllocation(accountId, type, symbolId);

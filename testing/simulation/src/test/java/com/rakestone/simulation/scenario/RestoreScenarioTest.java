@@ -44,6 +44,7 @@ import com.rakestone.simulation.cluster.StrategyNode;
 import com.rakestone.simulation.cluster.VenueNode;
 import com.rakestone.simulation.operator.ConfigurationEdit;
 import com.rakestone.simulation.procedure.GroupRestores;
+import com.rakestone.simulation.procedure.RestoredVenues;
 import com.rakestone.storage.memory.MemoryDisk;
 import com.rakestone.transport.Principal;
 import java.time.Duration;
@@ -261,6 +262,33 @@ class RestoreScenarioTest extends ClusterScenario {
 
         assertThat(next.submitOrder(6, lostVenue, RESTING_PRICE).type).isEqualTo(EventType.ACKED);
         assertThat(next.submitOrder(7, lostVenue, RESTING_PRICE).reason).isEqualTo(Reason.NOTIONAL_LIMIT);
+    }
+
+    /** The restored member does not know its lost order, which works until the operator has the venue cancel it. */
+    @Test
+    void unconfirmedMemberKeepsTheAllocationOfItsLostOrder() {
+        options.builder
+                .layout(Layout.PER_VENUE)
+                .fixVenues("BRAVO"::equals, List.of("sequence_reset=never", "mass_cancel_scopes=[]"));
+        options.limits = account -> new AccountLimits(account, 2 * ORDER_NOTIONAL, 1000, 1000, 1000, 1000, 1L << 40);
+        startWithoutStrategies();
+        group = cluster.getGroup(2);
+        Backup backup = cluster.getOperator().takeBackup(group.replicas().get(0));
+        Instance lost = new Instance(ResumePoint.START_OF_DAY);
+        lost.submitOrder(1, otherVenue, RESTING_PRICE);
+        cluster.runUntil(() -> lost.hasEvent(EventType.ACCEPTED));
+
+        restoreGroup(backup);
+        cluster.runFor(Duration.ofSeconds(3));
+        Instance next = new Instance(ResumePoint.START_OF_DAY);
+        next.submitOrder(2, venue, RESTING_PRICE);
+        assertThat(next.submitOrder(3, venue, RESTING_PRICE).type).isEqualTo(EventType.DENIED);
+
+        RestoredVenues venues = new RestoredVenues(cluster, group);
+        venues.cancelOrders();
+        venues.importStatements(true);
+        cluster.getOperator().confirmRestore(2);
+        assertThat(next.submitOrder(4, venue, RESTING_PRICE).type).isEqualTo(EventType.ACKED);
     }
 
     @Test
