@@ -12,6 +12,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Cancels during a recovery whose inbound gap stays open. */
 class RecoveryCancelTest {
@@ -63,15 +65,17 @@ class RecoveryCancelTest {
         assertThat(venue.takeRequests()).isEmpty();
     }
 
-    @Test
-    void cancelsBeyondTheWindowFollowAHeartbeatAboveTheGap() {
-        link.maxRequestsPerSecond = 4;
+    /** The throttles have windows of 33, 2 and 1 slots. The unconfirmed Logon fills the last one in the first tick. */
+    @ParameterizedTest
+    @CsvSource({"46, 3", "4, 80", "1, 81"})
+    void cancelsBeyondTheWindowFollowAHeartbeatAboveTheGap(int maxRequestsPerSecond, int maxTickCount) {
+        link.maxRequestsPerSecond = maxRequestsPerSecond;
         IntStream.rangeClosed(1, 80).forEach(id -> venue.openOrder(id, 1));
         startRecovery();
         fixture.applyCommand(new Command.Kill(HaltTarget.FIRM));
         List<String> requests = new ArrayList<>();
 
-        for (int tickCount = 0; tickCount < 3; tickCount++) {
+        for (int tickCount = 0; tickCount < maxTickCount; tickCount++) {
             link.fireTimer(200);
             requests.addAll(venue.takeRequests());
             link.confirmSlots();
