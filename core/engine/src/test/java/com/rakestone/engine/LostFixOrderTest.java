@@ -136,6 +136,21 @@ class LostFixOrderTest {
         assertThat(venue.fixture.getExposure().filledNotional()).isEqualTo(80);
     }
 
+    @ParameterizedTest
+    @CsvSource({"BUSTED, 10, 0", "CORRECTED, 4, 80"})
+    void changeWithoutAccountOfAnImportedFillIsBookedToItsAccount(InboundType type, long quantity, long notional) {
+        ReportingVenue venue = startReplay();
+        new Importer(venue.fixture).importRows(createRow(EngineFixture.FIRST_DAY, 2, "MAIN"));
+
+        venue.link.receive(type, 1, venue.setTerms(72, 71, quantity).andThen(message -> {
+            message.strategyId = 2;
+            message.accountId = InboundMessage.UNKNOWN_ID;
+        }));
+
+        assertThat(venue.fixture.getExposure().filledNotional()).isEqualTo(notional);
+        assertThat(venue.fixture.getActiveAlarms()).doesNotContain(Alarm.Kind.MALFORMED_ENTRY);
+    }
+
     @Test
     void bustThatPrecedesItsImportedFillLeavesNoFilledNotional() {
         ReportingVenue venue = startReplay();

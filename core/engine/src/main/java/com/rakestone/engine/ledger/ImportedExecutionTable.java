@@ -21,6 +21,10 @@ final class ImportedExecutionTable extends EvictingTable {
 
     private static final RowLayout LAYOUT = createKeyedLayout();
     private static final Column BOOKING_DAY = LAYOUT.addBits("booking_day", Integer.SIZE);
+
+    /** The account ID plus one; 0 if no source has stated it. */
+    private static final Column ACCOUNT_NUMBER = LAYOUT.addRowNumber("account_number");
+
     private static final Column ORDER_ID = LAYOUT.addLong("order_id");
     static final Column QUANTITY = LAYOUT.addLong("quantity");
     static final Column PRICE = LAYOUT.addLong("price");
@@ -94,7 +98,15 @@ final class ImportedExecutionTable extends EvictingTable {
         set(row, QUANTITY, report.quantity);
         set(row, PRICE, report.price);
         set(row, BOOKING_DAY, bookingDay);
+        if (report.accountId >= 0) {
+            set(row, ACCOUNT_NUMBER, report.accountId + 1);
+        }
         return row;
+    }
+
+    /** Returns a negative number if the execution's account is unknown. */
+    int getAccountId(int row) {
+        return getInt(row, ACCOUNT_NUMBER) - 1;
     }
 
     /** {@code key} is mixed first, because small execution IDs and order IDs would otherwise offset each other. */

@@ -339,9 +339,12 @@ public final class ReportedExecutions {
     /** Returns the new row of an execution whose state the table of imported ones has, or {@code NO_ROW}. */
     private int copyImportedExecution() {
         int importedRow = findImportedRow();
-        if (!isImportedFill() && !isBustReported()) {
+        // A bust need not name its account, and an order that a restore has lost has no other record of it.
+        int accountId = report.accountId < 0 ? imported.getAccountId(importedRow) : report.accountId;
+        if ((!isImportedFill() && !isBustReported()) || accountId < 0) {
             return NO_ROW;
         }
+        report.accountId = accountId;
         report.quantity = imported.get(importedRow, ImportedExecutionTable.QUANTITY);
         report.price = imported.get(importedRow, ImportedExecutionTable.PRICE);
         int row = putExecution();
