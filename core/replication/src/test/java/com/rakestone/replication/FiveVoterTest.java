@@ -45,6 +45,16 @@ class FiveVoterTest {
     }
 
     @Test
+    void oneVoteElectsNoSuccessor() {
+        cutLinks(primary, 1, 2);
+
+        for (int stepCount = 0; stepCount < 2000; stepCount++) {
+            group.runStep();
+            assertThat(listNodes(1, 2)).noneMatch(node -> node.getRole() == ReplicaRole.PRIMARY);
+        }
+    }
+
+    @Test
     void secondVoterOfUnknownAgeIsNoRecoverySource() {
         cutLinks(primary, 3, 4);
         long index = group.commitEntry();
