@@ -18,6 +18,7 @@ and [missed targets](missed-targets.md) has the speed targets.
 | After `promote`, the former site can still trade at a FIX venue until the sessions' logon credentials are replaced. | No test. [The promotion's design](promotion.md) describes a simulated run. |
 | With `durability = "memory"`, two overlapping crashes stop the group until `force-join`, which can lose acked orders. | `OpenDeliveryIssuesScenarioTest.ackedOrderIsServedAfterTwoCrashesWithMemoryDurability` |
 | A restore silently lacks an account's fills in a group that was both added and removed since the backup, if no other group has remained or the backup predates version 4. | `AccountHolderScenarioTest.restoreFromBeforeARoundTripThroughATemporaryGroupIsRefused` |
+| A restore of an account's new group silently lacks the busts that the former group had transferred since that backup, if the former group has meanwhile been restored from before the move. | `AccountHolderScenarioTest.restoredHolderRegainsATransferredBustAfterARestoreOfTheFormerGroup` |
 
 ## Limits that can be exceeded
 
@@ -93,7 +94,8 @@ All are from builds up to 0.3.0, at up to 200,000 requests/s. None lost or repea
 
 ## Faults without a test
 
-- Three of 600 OUCH seeds failed on commit 47ad79fd. In `per-account`, 1089 has `NO_PROGRESS` in a procedure run, and in 1166 a closed group refuses the next day; neither is analysed.
+- Three of 600 OUCH seeds failed on commit 47ad79fd. In `per-account`, 1089 has `NO_PROGRESS` in a procedure run, which is not analysed and passes on aecb37b0.
+  In 1166, a group that shows `CLOSED` refuses the next day 1 ms after its detached session has logged in again, because that session has not confirmed the end of the day.
   In `per-venue`, 1067 has `DROPPED_FILL` for a bust that was delivered, but with another client order ID than the ledger's.
 - OUCH seed 296 waited 1.5 s on commit 672d8f79, when the primary's requests were blocked but the venues' heartbeats arrived. The seed passes on 47ad79fd, but no directed test shows that it is fixed.
 - The cancel of a FIX order that a bust reopens after 131,072 later ClOrdIDs lacks the tags that the bust does not echo. A venue that requires them leaves it working, with a break.

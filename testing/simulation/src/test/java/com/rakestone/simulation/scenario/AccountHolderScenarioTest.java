@@ -293,6 +293,29 @@ class AccountHolderScenarioTest extends GroupChangeScenario {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "only the former group's journal records the transfer, and its own restore has lost that",
+            withExceptions = AssertionError.class)
+    void restoredHolderRegainsATransferredBustAfterARestoreOfTheFormerGroup() {
+        startUncheckedCluster();
+        fillOrder(venue);
+        closeDay();
+        Backup formerBackup = takeBackup(1);
+        moveAccount(2);
+        Backup holderBackup = takeBackup(2);
+        venue.bustFill(venue.listRows(LedgerRowType.FILLED).get(0));
+        cluster.runUntil(() -> queryPosition(2) == 0);
+        restoreFirstGroup(formerBackup);
+        moveAccount(2);
+        cluster.getOperator().confirmRestore(1, true);
+
+        restoreGroup(2, holderBackup);
+        moveAccount(2);
+
+        assertThat(queryPosition(2)).as("the position after both restores").isZero();
+    }
+
+    @Test
     void bustOfALaterStayInTheRestoredGroupIsNotRepeated() {
         startUncheckedCluster();
         fillOrder(venue);
