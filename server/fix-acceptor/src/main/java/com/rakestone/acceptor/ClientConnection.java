@@ -156,9 +156,12 @@ final class ClientConnection implements AutoCloseable {
     private void decideLogon(long nowNs) {
         isLogonDecided = true;
         SessionState state = link.getState();
-        long generation = link.getClient().getResumePoint(link.getGroupId()).journalGeneration();
+        long generation = link.getJournalGeneration();
         String refusal = logon.findRefusal(state, options.settings().allowSequenceReset(), generation);
-        if (refusal == null) {
+        if (refusal == null && link.isManual()) {
+            // The refusal was expected from a stale state. The client's next Logon finds the current one.
+            closeReason = "the session's state changed during the Logon";
+        } else if (refusal == null) {
             logonNoteId = rules.acceptLogon(logon, state.getNextInboundNumber(), generation, nowNs);
         } else {
             rules.refuseLogon(refusal, state.getNextInboundNumber());

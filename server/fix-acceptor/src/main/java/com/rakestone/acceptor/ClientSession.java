@@ -89,7 +89,9 @@ final class ClientSession implements AutoCloseable {
         resources.submitter().clear();
         resources.buffers().clear();
         resources.buffers().getInput().clear().put(input).flip();
-        link.startTrading(credential);
+        String expectedRefusal = logon.findRefusal(
+                link.getState(), options.settings().allowSequenceReset(), link.getJournalGeneration());
+        link.startTrading(credential, expectedRefusal != null);
         connection = new ClientConnection(socket, logon, options, context, link, resources);
         LOG.info(
                 "FIX client {} has connected from {} with MsgSeqNum {}",

@@ -14,6 +14,7 @@ import com.rakestone.transport.Principal;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +34,7 @@ final class GroupLink implements ClientListener, AutoCloseable {
     private @Nullable GatewayClient client;
     private @Nullable ClientTerminatedException termination;
     private boolean isTrading;
+    private boolean isManual;
     private int eventCount;
 
     GroupLink(SessionOptions options, AcceptorContext context, IdHasher hasher) {
@@ -52,10 +54,20 @@ final class GroupLink implements ClientListener, AutoCloseable {
         isTrading = false;
     }
 
-    void startTrading(Credential credential) {
-        ClientOptions.Builder builder =
-                ClientOptions.builder(credential, List.of(options.route())).maxPendingRequests(MAX_PENDING_REQUESTS);
-        options.settings().cancelOnDisconnectMs().map(Duration::ofMillis).ifPresent(builder::cancelOnDisconnect);
+    /**
+     * A refused Logon needs an instance too, to commit its Logout. With {@code expectsRefusal} that instance is manual, so
+     * that the client's retries do not restart the grace period of cancel-on-disconnect.
+     */
+    void startTrading(Credential credential, boolean expectsRefusal) {
+        Optional<Duration> gracePeriod =
+                options.settings().cancelOnDisconnectMs().map(Duration::ofMillis);
+        isManual = expectsRefusal && gracePeriod.isPresent();
+        ClientOptions.Builder builder = ClientOptions.builder(credential, List.of(options.route()))
+                .maxPendingRequests(MAX_PENDING_REQUESTS)
+                .manual(isManual);
+        if (!isManual) {
+            gracePeriod.ifPresent(builder::cancelOnDisconnect);
+        }
         startClient(builder);
         isTrading = true;
     }
@@ -88,6 +100,10 @@ final class GroupLink implements ClientListener, AutoCloseable {
         return options.route().groupId();
     }
 
+    long getJournalGeneration() {
+        return (client == null ? resumePoint : client.getResumePoint(getGroupId())).journalGeneration();
+    }
+
     long getUsedBytes() {
         return arena.getUsedBytes();
     }
@@ -98,6 +114,11 @@ final class GroupLink implements ClientListener, AutoCloseable {
 
     boolean isTrading() {
         return isTrading && client != null;
+    }
+
+    /** Returns whether the last trading instance leaves the grace period running, and so must accept no Logon. */
+    boolean isManual() {
+        return isManual;
     }
 
     /** Returns whether the state has every event that preceded the logon at the current primary. */

@@ -20,6 +20,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The application messages of a strategy's FIX session. */
 class FixOrderEntryScenarioTest extends FixClientScenario {
@@ -264,6 +266,31 @@ class FixOrderEntryScenarioTest extends FixClientScenario {
         assertThat(logOn(standbyA, "108=30")).containsEntry(34, "5");
         peer.send("2", "7=4|16=4");
         peer.expect("8", "34=4|43=Y|150=4|58=STRATEGY_DISCONNECTED");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"108=30", "108=30|141=Y"})
+    void refusedLogonsDoNotRestartTheGracePeriod(String logonFields) {
+        fixSettings.add("cancel_on_disconnect_ms=500");
+        startSession();
+        placeOrder("A", RESTING);
+        for (int attempt = 0; attempt < 6; attempt++) {
+            peer.close();
+            cluster.runFor(Duration.ofMillis(100));
+            peer.nextNumber = 1;
+            sendLogon(attempt % 2 == 0 ? primary : standbyA, logonFields);
+            peer.expect("5", "");
+        }
+        assertThat(venue.listRows(LedgerRowType.CANCELED)).hasSize(1);
+
+        peer.close();
+        peer.nextNumber = 3;
+        logOn(standbyA, "108=30");
+        placeOrder("B", RESTING);
+        cluster.runFor(Duration.ofMillis(600));
+        assertThat(venue.listRows(LedgerRowType.CANCELED)).hasSize(1);
+        peer.close();
+        cluster.runUntil(() -> venue.listRows(LedgerRowType.CANCELED).size() == 2);
     }
 
     @Test
