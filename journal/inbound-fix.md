@@ -29,6 +29,8 @@ Heartbeat, is first committed as a `NOTE` event. A deposed or frozen replica can
 - **Messages are stored as varints in direct memory.** Rendered bodies would take about four times as much. A mapped file has no limit, but its writeback would share the
   journal's disk, and a full disk is a SIGBUS.
 - **An unauthenticated Logon gets no Logout.** A client that expects that number consumes it, and the gateway's next message is then too low.
+- **A Logon that the observed state refuses gets a manual native logon.** Its Logout needs a note, and so an instance. An ordinary one restarted the grace period of
+  cancel-on-disconnect, so a client that retried each second kept its orders working. If that state was stale, the connection closes; a refusal that it missed restarts the period once.
 - **ResetSeqNumFlag after the first order is refused by default.** `ResetOnLogon=Y` is a common setting, and it silently drops the fills of each outage.
 - **The first Logon of a day may have a number up to 100.** Failed attempts raise it. Without a bound, a client with yesterday's numbers would be refused by its own engine at
   first, but each attempt raises the gateway's number until the two agree.

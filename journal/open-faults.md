@@ -100,6 +100,8 @@ All are from builds up to 0.3.0, at up to 200,000 requests/s. None lost or repea
 - OUCH seed 296 waited 1.5 s on commit 672d8f79, when the primary's requests were blocked but the venues' heartbeats arrived. The seed passes on 47ad79fd, but no directed test shows that it is fixed.
 - The cancel of a FIX order that a bust reopens after 131,072 later ClOrdIDs lacks the tags that the bust does not echo. A venue that requires them leaves it working, with a break.
 - FIX seed 800059 of the `shared` layout failed with `SLOW_CANCEL` on commit c287dda0: a cancel in a flood with unordered IDs had no answer after 400 ms. `RequestBacklog.countMatches` is the suspect.
+- The FIX port's bust of an earlier day's fill has the ExecRefID `0-3-2` for the ExecID `1799603892-3-2`, and the OrderID 3, which the new day reuses. The prefix is the second of the order's arrival,
+  which `SessionState` discards at `day open`, and a client's event does not state the order's day. A fix needs that day in the event, and in both IDs.
 - An opening burst of 180,000 orders or more still has 45 to 67% denied as too old on 7 CPUs, and none on 14.
 
 ## Gaps in the checks

@@ -6,7 +6,7 @@ import com.rakestone.protocol.VenueDetails;
 
 /** An outbound message: the values that its notes lack. An instance is reused. */
 final class Message {
-    private static final int NUMBER_COUNT = 18;
+    private static final int NUMBER_COUNT = 19;
 
     /** MsgType. */
     char type;
@@ -40,6 +40,9 @@ final class Message {
     long lastPrice;
     long executionId;
 
+    /** With executionId 0: the number of earlier such fills and busts of that orderId. */
+    long executionIndex;
+
     private final byte[] detailBytes = new byte[VenueDetails.MAX_LENGTH];
 
     /** The venue's IDs and Text. */
@@ -70,6 +73,7 @@ final class Message {
         lastQuantity = 0;
         lastPrice = 0;
         executionId = 0;
+        executionIndex = 0;
         details.setValues("", "", 0, "");
         return this;
     }
@@ -103,6 +107,7 @@ final class Message {
         putNumber(lastQuantity);
         putNumber(lastPrice);
         putNumber(executionId);
+        putNumber(executionIndex);
         return length + details.copyTo(bytes, length);
     }
 
@@ -127,6 +132,7 @@ final class Message {
         lastQuantity = reader.readSigned();
         lastPrice = reader.readSigned();
         executionId = reader.readSigned();
+        executionIndex = reader.readSigned();
         setDetails(storedDetails.setOffset(reader.getOffset()));
         return this;
     }

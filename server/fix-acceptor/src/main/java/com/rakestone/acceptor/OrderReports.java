@@ -21,6 +21,7 @@ import static com.rakestone.acceptor.RequestRows.UNANSWERED;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Reason;
+import org.agrona.collections.Long2LongCounterMap;
 
 /** Applies an order's events to its row, and appends the reports that they cause. */
 final class OrderReports {
@@ -29,6 +30,9 @@ final class OrderReports {
     private final MessageStore messages;
     private final Message message = new Message();
     private final Note note = new Note();
+
+    /** By order ID. Every recovered fill, and each partial bust of one, has the executionId 0. */
+    private final Long2LongCounterMap recoveredExecutionCounts = new Long2LongCounterMap(0);
 
     OrderReports(RequestRows rows, NoteStore notes, MessageStore messages) {
         this.rows = rows;
@@ -205,6 +209,9 @@ final class OrderReports {
         report.lastQuantity = event.quantity;
         report.lastPrice = event.price;
         report.executionId = event.executionId;
+        if (event.executionId == 0) {
+            report.executionIndex = recoveredExecutionCounts.getAndIncrement(report.orderId);
+        }
         appendReport(report, event);
     }
 

@@ -145,6 +145,9 @@ final class ReportEncoder {
             writer.putText(FIX42Tags.ExecRefID, value);
             value.append('B');
         }
+        if (report.executionIndex != 0) {
+            value.append('-').append(report.executionIndex);
+        }
         writer.putText(FIX42Tags.ExecID, report.executionType == Fix.ORDER_STATUS ? "0" : value);
         if (!isFix42) {
             putOptionalText(Fix.SECONDARY_EXEC_ID, venueExecutionId);

@@ -89,6 +89,21 @@ class SessionStateTest {
         assertThat(formatMessage(5)).contains("|11=A|", "|151=7|14=3|6=3|");
     }
 
+    @Test
+    void recoveredFillsAndTheirPartialBustsHaveUniqueExecIds() {
+        long orderId = applyOrder("A", Note.SUBMITTED);
+        applyEvent(EventType.ACKED, orderId, Reason.NONE, 0, 0);
+        applyEvent(EventType.FILLED, orderId, Reason.NONE, 4, 10_000);
+        applyEvent(EventType.BUSTED, orderId, Reason.NONE, 1, 10_000);
+        applyEvent(EventType.BUSTED, -orderId, Reason.CORRECTION, 3, 10_000);
+        applyEvent(EventType.FILLED, orderId, Reason.NONE, 2, 10_000);
+
+        assertThat(formatMessage(2)).contains("|17=0-1-0|");
+        assertThat(formatMessage(3)).contains("|19=0-1-0|17=0-1-0B-1|");
+        assertThat(formatMessage(4)).contains("|19=0-1-0|17=0-1-0B-2|");
+        assertThat(formatMessage(5)).contains("|17=0-1-0-3|");
+    }
+
     private static Note createOrder(String clientId) {
         Note note = new Note().reset(Fix.NEW_ORDER);
         note.clientId.append(clientId);
