@@ -102,6 +102,7 @@ All are from builds up to 0.3.0, at up to 200,000 requests/s. None lost or repea
 - FIX seed 800059 of the `shared` layout failed with `SLOW_CANCEL` on commit c287dda0: a cancel in a flood with unordered IDs had no answer after 400 ms. `RequestBacklog.countMatches` is the suspect.
 - The FIX port's bust of an earlier day's fill has the ExecRefID `0-3-2` for the ExecID `1799603892-3-2`, and the OrderID 3, which the new day reuses. The prefix is the second of the order's arrival,
   which `SessionState` discards at `day open`, and a client's event does not state the order's day. A fix needs that day in the event, and in both IDs.
+- The applied replace of a FIX order that ended before its resync's cancel is reported as rejected if a sequence reset has discarded its confirmation.
 - An opening burst of 180,000 orders or more still has 45 to 67% denied as too old on 7 CPUs, and none on 14.
 
 ## Gaps in the checks

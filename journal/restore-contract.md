@@ -39,6 +39,7 @@ If a venue reuses IDs so that two rows match one event, the second is rejected.
 
 An ordinary import refuses new rows that would overfill their order, which is what stops a statement with other IDs than the ExecIDs from doubling every fill. A lost order has no known quantity. Instead the group
 counts the fills that it has booked since the restore, the client counts the rows that match them, and nothing is booked unless the statement has them all. That also refuses an empty file.
+The same holds for an order of the backup, whose quantity a lost replace may have raised. While the restore has booked no fill of that venue and day, a completely filled order keeps its bound, since the count then proves nothing.
 
 The lookup reads an order's own day and the current one. A row of a lost order is therefore accepted only while no other day can have its events. Version 4's events have no index, and are scanned for each such row.
 
@@ -58,4 +59,5 @@ The engine lost 1,080 lines of inference, and gained 830 for the pause, the conf
 - A restore of the only remaining group cannot know of a group that was added and removed since. A FIX statement has that group's fills, and a simulated venue has none.
 - A lost order without a fill, whose reports a reset has discarded, fences no ID. Its retry reaches the venue again, and trades once.
 - A lost FIX order works until the mass cancel or the operator ends it. Version 4 canceled those that it saw within a second of the replay.
+- A statement with other IDs than the ExecIDs doubles the backup's fills if the restore has booked none, and no order in the file was completely filled.
 - The count proves that the statement has the replayed fills, and not that it has the others.

@@ -123,6 +123,7 @@ final class Importer {
                 .wrap(new UnsafeBuffer(new byte[ImportLookupEntryEncoder.BLOCK_LENGTH]), 0)
                 .number(lookup.number());
         long recoveredQuantity = 0;
+        long unfilledQuantity = 0;
         // As in the gateway's lookup, an order without an ack has no execution until its fill is booked.
         boolean hasAckOrFill = false;
         for (Event event : fixture.output.events) {
@@ -131,6 +132,9 @@ final class Importer {
                 continue;
             }
             hasAckOrFill |= isFill || event.type == EventType.ACKED;
+            if (event.type == EventType.ACKED || isFill || event.type == EventType.BUSTED) {
+                unfilledQuantity += isFill ? -event.quantity : event.quantity;
+            }
             if (event.type == EventType.ACKED) {
                 result.orderId(event.clientOrderId)
                         .versionId(event.clientOrderId)
@@ -146,6 +150,6 @@ final class Importer {
                 result.hasBust((short) 1);
             }
         }
-        return StagedRows.toFrame(result);
+        return StagedRows.toFrame(result.unfilledQuantity(Math.max(0, unfilledQuantity) + recoveredQuantity));
     }
 }

@@ -8,6 +8,7 @@ import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.CommandResult;
 import com.rakestone.engine.api.ImportOutcome;
 import com.rakestone.engine.api.KeyIdentity;
+import com.rakestone.engine.api.ResultData;
 import com.rakestone.engine.fix.SequencedSessionTable;
 import com.rakestone.protocol.InboundMessage;
 import com.rakestone.protocol.sbe.EventType;
@@ -248,6 +249,44 @@ class LostFixOrderTest {
                 .filteredOn(event -> event.executionId != 0)
                 .extracting(event -> event.type + " " + event.executionId)
                 .containsExactly("FILLED 70", "FILLED 71", "BUSTED 70");
+    }
+
+    @Test
+    void fillAboveTheBackupsQuantityIsBookedOnce() {
+        ReportingVenue venue = new ReportingVenue();
+        venue.openOrder(1, 10);
+        finishReplay(startReplay(venue));
+        venue.fixture.applyCommand(new Command.ConfirmCancels(1));
+        Command.ImportedExecution row = Importer.createRow(1, 71, false, 35, 20);
+
+        assertThat(queryUnfilledQuantity(venue, row)).isEqualTo(ImportOutcome.UNKNOWN_QUANTITY);
+        assertThat(new Importer(venue.fixture).importRows(row)).containsExactly(ImportOutcome.Status.BOOKED);
+        assertThat(new Importer(venue.fixture).importRows(row)).containsExactly(ImportOutcome.Status.KNOWN);
+        assertThat(venue.fixture.getExposure().positions().get(0).position()).isEqualTo(35);
+        assertThat(queryUnfilledQuantity(venue, Importer.createRow(1, 72, false, 5, 20)))
+                .isEqualTo(ImportOutcome.UNKNOWN_QUANTITY);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 4, 6", "true, 10, 0"})
+    void orderWithoutAPossiblyLostReplaceKeepsItsUnfilledQuantity(
+            boolean isRestored, long filledQuantity, long expectedQuantity) {
+        ReportingVenue venue = new ReportingVenue();
+        venue.openOrder(1, 10);
+        venue.sendFill(1, 70, filledQuantity, filledQuantity, expectedQuantity);
+        if (isRestored) {
+            startReplay(venue);
+        }
+
+        assertThat(queryUnfilledQuantity(venue, Importer.createRow(1, 71, false, 35, 20)))
+                .isEqualTo(expectedQuantity);
+    }
+
+    private static long queryUnfilledQuantity(ReportingVenue venue, Command.ImportedExecution row) {
+        venue.fixture.applyCommand(new Command.ImportExecutions(List.of(row), true));
+        new Importer(venue.fixture).finishImport();
+        ResultData data = venue.fixture.applyCommand(new Command.QueryImport()).data();
+        return ((ResultData.ImportProgress) data).rows().get(0).unfilledQuantity();
     }
 
     private static ReportingVenue startReplay() {

@@ -5,7 +5,8 @@ package com.rakestone.engine.api;
  *
  * @param orderId the order's first ID
  * @param isWorking whether the order still has a reservation
- * @param unfilledQuantity by how much the order's identified fills, less its busts, were below its highest known quantity
+ * @param unfilledQuantity by how much the order's identified fills, less its busts, were below its highest known quantity,
+ *     or {@link #UNKNOWN_QUANTITY}
  * @param mayHaveRoundedId whether a booked fill has the row's terms, and an ID that a spreadsheet would round to the row's
  * @param isLostOrder whether a restore has lost the order, so that {@code orderId} is the ID under which the fill is booked
  * @param isRecovered whether the row's fill has been booked since the unconfirmed restore
@@ -22,6 +23,9 @@ public record ImportOutcome(
         boolean mayHaveRoundedId,
         boolean isLostOrder,
         boolean isRecovered) {
+    /** The {@code unfilledQuantity} of an order whose ack or replace the unconfirmed restore may have lost. */
+    public static final long UNKNOWN_QUANTITY = Long.MAX_VALUE;
+
     /** The state stores the index of a constant, so append new ones. */
     public enum Status {
         PENDING,

@@ -2,6 +2,7 @@ package com.rakestone.engine.ledger;
 
 import static com.rakestone.engine.table.SlotTable.NO_ROW;
 
+import com.rakestone.engine.api.ImportOutcome;
 import com.rakestone.engine.api.ImportOutcome.Status;
 import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.order.PositionCutoffs;
@@ -69,8 +70,9 @@ public final class ImportBooking {
             return;
         }
         rows.set(row, ImportRowTable.ORDER_KEY, OrderKeys.packKey(report.accountId, report.symbolId, report.getSide()));
-        rows.set(row, ImportRowTable.VENUE_ID, state.sessions.get(report.sessionId, SessionTable.VENUE_ID));
-        rows.set(row, ImportRowTable.UNFILLED_QUANTITY, isLostOrder ? Long.MAX_VALUE : result.unfilledQuantity());
+        int venueId = state.sessions.getInt(report.sessionId, SessionTable.VENUE_ID);
+        rows.set(row, ImportRowTable.VENUE_ID, venueId);
+        rows.set(row, ImportRowTable.UNFILLED_QUANTITY, getUnfilledQuantity(result, venueId));
         rows.setFlag(row, ImportRowTable.IS_LOST_ORDER, isLostOrder);
         rows.setFlag(row, ImportRowTable.IS_WORKING, findWorkingSession() != 0);
         rows.setFlag(row, ImportRowTable.MAY_HAVE_ROUNDED_ID, result.hasUnroundedId() != 0);
@@ -84,6 +86,17 @@ public final class ImportBooking {
         rows.setFlag(
                 row, ImportRowTable.IS_RECOVERED, isRecovered && state.importableDays.containsId(report.tradingDay));
         rows.completeRow(row, status);
+    }
+
+    /**
+     * A replace that the unconfirmed restore has lost may have raised the order's quantity. An order that was completely filled
+     * in the backup keeps its bound, which detects a statement with other execution IDs if the restore has no fill to count.
+     */
+    private long getUnfilledQuantity(ImportLookupEntryDecoder result, int venueId) {
+        boolean mayHaveLostReplace = state.importableDays.containsId(report.tradingDay)
+                && (result.unfilledQuantity() > 0
+                        || state.recoveredCounts.getFillCount(venueId, report.tradingDay) > 0);
+        return isLostOrder || mayHaveLostReplace ? ImportOutcome.UNKNOWN_QUANTITY : result.unfilledQuantity();
     }
 
     /** Returns false if the order is unknown, or its venue has no session that can repeat an execution. */

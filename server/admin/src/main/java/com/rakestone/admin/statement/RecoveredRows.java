@@ -14,14 +14,15 @@ import org.agrona.collections.LongHashSet;
 final class RecoveredRows {
     private final LongHashSet recoveredFills = new LongHashSet();
     private final Long2LongHashMap clientOrderIdsByLostFill = new Long2LongHashMap(0);
-    private boolean hasNewLostRow;
+    private boolean hasNewUnboundedRow;
 
     /** Counts the row's fill if the restore has booked it. */
     void addRow(StatementRow row, ImportOutcome outcome) {
         if (outcome.isRecovered()) {
             recoveredFills.add(hashFill(row, outcome.orderId()));
         }
-        hasNewLostRow |= outcome.isLostOrder() && outcome.status() == ImportOutcome.Status.NEW;
+        hasNewUnboundedRow |= outcome.unfilledQuantity() == ImportOutcome.UNKNOWN_QUANTITY
+                && outcome.status() == ImportOutcome.Status.NEW;
     }
 
     /**
@@ -42,8 +43,9 @@ final class RecoveredRows {
         return recoveredFills.size();
     }
 
-    boolean hasNewLostRow() {
-        return hasNewLostRow;
+    /** No order quantity bounds such a row, so only the count of recovered fills detects other execution IDs. */
+    boolean hasNewUnboundedRow() {
+        return hasNewUnboundedRow;
     }
 
     private static long hashFill(StatementRow row, long orderId) {

@@ -117,7 +117,7 @@ public final class StatementImport {
      */
     public void checkRestores(long cutoffNs) {
         recoveredRowsByGroupId.forEach((groupId, rows) -> {
-            if (cutoffNs != 0 || rows.hasNewLostRow()) {
+            if (cutoffNs != 0 || rows.hasNewUnboundedRow()) {
                 reconcileRestore(groupId, cutoffNs, true);
             }
         });
