@@ -36,6 +36,9 @@ Heartbeat, is first committed as a `NOTE` event. A deposed or frozen replica can
   first, but each attempt raises the gateway's number until the two agree.
 - **The drop copy is a session whose notes are other strategies' executions.** Their streams have no common order, so the connection's replica chooses one and commits
   it. It sends TradeCaptureReports: an ExecutionReport needs CumQty, and so every working order of every strategy a second time in the gateway's memory.
+- **A restore loses the notes that map ClOrdIDs to native IDs,** so the engine's fence of lost IDs does not cover a FIX resend. On a restored day, a resent order or replace
+  with an unknown ClOrdID is therefore refused. Order entry waits for `confirm-restore`: an earlier session took the lost orders' native IDs, and got their fills under
+  its own orders. That refusal has no Logout, whose note would take two IDs too.
 - **An exception restarts only its session.** The fold is deterministic, so a bug in it would otherwise stop all replicas at one event.
 
 ## Faults, with QuickFIX C++

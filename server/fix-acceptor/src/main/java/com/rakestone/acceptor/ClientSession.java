@@ -2,6 +2,7 @@ package com.rakestone.acceptor;
 
 import com.rakestone.client.ClientTerminatedException;
 import com.rakestone.client.TerminationReason;
+import com.rakestone.engine.api.ReferenceSnapshot;
 import com.rakestone.fix.SocketBuffers;
 import com.rakestone.transport.Credential;
 import com.rakestone.transport.Socket;
@@ -71,6 +72,8 @@ final class ClientSession implements AutoCloseable {
             return "this replica lacks the session's current state";
         } else if (isOverfull(link, options)) {
             return "the session's messages have exceeded max_memory_mib";
+        } else if (!options.settings().dropCopy() && isRestoreUnconfirmed()) {
+            return "the group was restored from a backup, and awaits confirm-restore";
         }
         return connection == null || connection.isLoggingOut() ? null : "the session has another connection";
     }
@@ -118,6 +121,15 @@ final class ClientSession implements AutoCloseable {
     public void close() {
         closeConnection("the gateway stops");
         link.close();
+    }
+
+    /**
+     * Until the confirmation, a note or request could take the native ID of a lost order. A replica with an earlier generation
+     * than the primary's has not applied the restore yet.
+     */
+    private boolean isRestoreUnconfirmed() {
+        ReferenceSnapshot referenceData = context.referenceData().get();
+        return referenceData.isRestoreUnconfirmed() || referenceData.journalGeneration() < link.getJournalGeneration();
     }
 
     private int pollConnection(long nowNs) {

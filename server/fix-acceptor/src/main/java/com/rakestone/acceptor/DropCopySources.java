@@ -123,6 +123,7 @@ final class DropCopySources implements AutoCloseable {
             note.orderId = Math.abs(event.clientOrderId);
             note.sourceStrategyId = strategyId;
             note.sourceSequence = event.sequence;
+            note.sourceGeneration = link.getJournalGeneration();
             note.executionId = event.executionId;
             note.executionTimeNs = link.getState().toWallClockTime(event.journalTimeNs);
             note.text.append(tradingDay);

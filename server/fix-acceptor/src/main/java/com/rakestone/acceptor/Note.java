@@ -8,7 +8,7 @@ import com.rakestone.protocol.VenueDetails;
  *
  * <pre>kind|nextInboundNumber|flags|side|orderType|timeInForce|account|symbol|scaleCode|stopPrice|orderId|termsHash|reasonCode|text</pre>
  *
- * The four fields of a {@link #COPY} precede its text, which is the trading day.
+ * The five fields of a {@link #COPY} precede its text, which is the trading day.
  */
 final class Note {
     static final int MAX_ID_LENGTH = 64;
@@ -25,6 +25,9 @@ final class Note {
 
     /** The Logon has ResetSeqNumFlag. */
     static final int RESET = 4;
+
+    /** A restore may have lost an earlier use of the request's ClOrdID, so the request is not a first use. */
+    static final int MAY_BE_LOST = 8;
 
     /** The MsgType of the request, or of the session message to send. */
     char kind;
@@ -62,6 +65,7 @@ final class Note {
     // Of a COPY.
     int sourceStrategyId;
     long sourceSequence;
+    long sourceGeneration;
     long executionId;
     long executionTimeNs;
 
@@ -139,6 +143,7 @@ final class Note {
         if (kind == COPY) {
             putNumber(sourceStrategyId);
             putNumber(sourceSequence);
+            putNumber(sourceGeneration);
             putNumber(executionId);
             putNumber(executionTimeNs);
         }
@@ -168,6 +173,7 @@ final class Note {
         if (kind == COPY) {
             sourceStrategyId = (int) readNumber();
             sourceSequence = readNumber();
+            sourceGeneration = readNumber();
             executionId = readNumber();
             executionTimeNs = readNumber();
         }

@@ -88,13 +88,15 @@ final class ReportEncoder {
     void putTradeCaptureReport(Note copy) {
         Scale scale = Scale.ofCode(copy.scaleCode);
         value.setLength(0);
-        writer.putText(
-                Fix.TRADE_REPORT_ID,
-                value.append(copy.text)
-                        .append('-')
-                        .append(copy.sourceStrategyId)
-                        .append('-')
-                        .append(copy.sourceSequence));
+        value.append(copy.text)
+                .append('-')
+                .append(copy.sourceStrategyId)
+                .append('-')
+                .append(copy.sourceSequence);
+        if (copy.sourceGeneration != 0) {
+            value.append('-').append(copy.sourceGeneration);
+        }
+        writer.putText(Fix.TRADE_REPORT_ID, value);
         writer.putCount(Fix.TRADE_REPORT_TRANS_TYPE, copy.orderType == Fix.TRADE ? 0 : 1);
         writer.putCode(FIX42Tags.ExecType, copy.orderType);
         writer.putCount(FIX42Tags.ExecID, copy.executionId & Long.MAX_VALUE);

@@ -3,9 +3,11 @@ package com.rakestone.acceptor;
 import com.paritytrading.philadelphia.fix42.FIX42Tags;
 import com.rakestone.client.GatewayClient;
 import com.rakestone.client.SendResult;
+import com.rakestone.engine.api.ReferenceSnapshot;
 import com.rakestone.protocol.Scale;
 import com.rakestone.protocol.VenueDetails;
 import com.rakestone.protocol.sbe.Reason;
+import java.util.function.Supplier;
 import org.agrona.concurrent.EpochNanoClock;
 
 /** Sends the notes of a connection, and after the note of a new and valid request, that request. */
@@ -17,6 +19,7 @@ final class RequestSubmitter {
     private final SessionOptions options;
     private final GroupLink link;
     private final EpochNanoClock wallClock;
+    private final Supplier<ReferenceSnapshot> referenceData;
     private final UncommittedRequests uncommitted;
     private final OrderDecoder decoder;
     private final Note request = new Note();
@@ -37,6 +40,7 @@ final class RequestSubmitter {
         this.options = options;
         this.link = link;
         wallClock = context.wallClock();
+        referenceData = context.referenceData();
         uncommitted = new UncommittedRequests(hasher);
         decoder = new OrderDecoder(message, request, options, new SymbolScales(context.referenceData())::getScale);
         anyVenue = options.route().venueIds().keySet().iterator().next();
@@ -86,11 +90,16 @@ final class RequestSubmitter {
         if (message.hasFlag(FIX42Tags.PossDupFlag) || message.hasFlag(FIX42Tags.PossResend)) {
             request.flags |= Note.RESENT;
         }
-        if ((request.kind == Fix.NEW_ORDER || request.kind == Fix.REPLACE)
-                && link.getUsedBytes() > options.getMaxBytes()) {
+        boolean canTrade = request.kind == Fix.NEW_ORDER || request.kind == Fix.REPLACE;
+        if ((request.kind == Fix.STATUS_REQUEST || (canTrade && request.hasFlag(Note.RESENT)))
+                && referenceData.get().isRestoredDay()) {
+            request.flags |= Note.MAY_BE_LOST;
+        }
+        if (canTrade && link.getUsedBytes() > options.getMaxBytes()) {
             decoder.refuseRequest(Reason.CAPACITY, "the session's messages have reached max_memory_mib");
         }
         boolean isFirstUse = request.kind != Fix.STATUS_REQUEST
+                && !request.hasFlag(Note.MAY_BE_LOST)
                 && link.getState().rows.findByText(request.clientId) == Arena.NONE
                 && uncommitted.findByText(request.clientId) == UncommittedRequests.NO_SLOT;
         if (isFirstUse && request.reasonCode == 0) {

@@ -167,6 +167,9 @@ final class SessionState {
         if (usedRow != Arena.NONE) {
             answerUsedId(address, usedRow);
             return;
+        } else if (note.hasFlag(Note.MAY_BE_LOST)) {
+            answerLostId(address);
+            return;
         }
         int row = rows.addRow(lastNoteId - 1, note, address);
         if (!note.hasFlag(Note.SUBMITTED)) {
@@ -201,8 +204,20 @@ final class SessionState {
         }
     }
 
+    /** It gets no row, which would make later answers state that the order was rejected. */
+    private void answerLostId(int address) {
+        int namedOrder = note.kind == Fix.REPLACE ? rows.findOrder(note.orderId) : Arena.NONE;
+        Message refusal = reports.prepareRefusal(address, note.kind, namedOrder, DUPLICATE_ID);
+        refusal.details.setValues("", "", 0, "a restore may have lost this ClOrdID; ask the venue whether it traded");
+        messages.appendMessage(refusal);
+    }
+
     private void applyStatusRequest(int address) {
         int row = rows.findByText(note.clientId);
+        if (row == Arena.NONE && note.hasFlag(Note.MAY_BE_LOST)) {
+            answerLostId(address);
+            return;
+        }
         int order = row == Arena.NONE ? Arena.NONE : rows.getInt(row, ORDER);
         messages.appendMessage(
                 order == Arena.NONE

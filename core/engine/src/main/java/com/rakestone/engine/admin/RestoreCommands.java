@@ -73,6 +73,7 @@ final class RestoreCommands {
         group.setFlag(GroupTable.IS_RESTORE_UNCONFIRMED, false);
         group.setFlag(GroupTable.IS_NEXT_DAY_RESTORED, !group.isSet(GroupTable.IS_DAY_OPEN));
         services.allocations().reviewAllLimits();
+        services.output().onReferenceDataChanged(state.copyReferenceData());
         return 1;
     }
 

@@ -14,6 +14,7 @@ import java.util.List;
  * @param adminKeys empty until a list of keys is journaled
  * @param journalGeneration 0 until the first restore
  * @param hasStaleKeys whether the keys are those of a backup
+ * @param isRestoredDay whether a restore may have lost requests of {@code tradingDay}
  */
 public record ReferenceSnapshot(
         int tradingDay,
@@ -27,7 +28,9 @@ public record ReferenceSnapshot(
         boolean hasStaleKeys,
         int activeVersion,
         List<Permission> permissions,
-        SymbolCatalog catalog) {
+        SymbolCatalog catalog,
+        boolean isRestoredDay,
+        boolean isRestoreUnconfirmed) {
     /** An empty {@code account} stands for any account that the strategy may have lost in the trading day. */
     public record Permission(int strategyId, String account) {}
 
@@ -80,7 +83,9 @@ public record ReferenceSnapshot(
                 hasStaleKeys,
                 activeVersion,
                 List.of(),
-                SymbolCatalog.EMPTY);
+                SymbolCatalog.EMPTY,
+                false,
+                false);
     }
 
     /** Returns the default scale for an unknown name. */

@@ -338,6 +338,8 @@ public final class State {
                 group.isSet(GroupTable.HAS_STALE_KEYS),
                 group.getActiveVersion(),
                 permissions.listPermissions(formerPermissions, strategies, accounts),
-                symbols.copyCatalog());
+                symbols.copyCatalog(),
+                group.getTradingDay() != 0 && group.getTradingDay() <= group.getInt(GroupTable.LAST_RESTORED_DAY),
+                group.isSet(GroupTable.IS_RESTORE_UNCONFIRMED));
     }
 }

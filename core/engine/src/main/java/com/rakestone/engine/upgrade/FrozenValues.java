@@ -22,6 +22,10 @@ final class FrozenValues {
     static final Map<String, Object> ADDED_COMPONENTS = Map.of(
             "ReferenceSnapshot.catalog",
             SymbolCatalog.EMPTY,
+            "ReferenceSnapshot.isRestoredDay",
+            false,
+            "ReferenceSnapshot.isRestoreUnconfirmed",
+            false,
             "OpenOrder.scaleCode",
             Scale.DEFAULT_CODE,
             "SymbolRow.terms",

@@ -38,7 +38,9 @@ class PermissionHeapTest {
                 listAccounts(1001).stream()
                         .map(account -> new ReferenceSnapshot.Permission(1, account))
                         .toList(),
-                empty.catalog());
+                empty.catalog(),
+                false,
+                false);
 
         assertThat(estimateBytes(1, 1001, current)).isEqualTo(estimateBytes(1, 1001, empty));
         assertThat(estimateBytes(1, 1, current) - estimateBytes(1, 1, empty)).isGreaterThan(1000 * ROW_BYTES);

@@ -158,7 +158,9 @@ class RequestEncoderTest {
                 false,
                 5,
                 List.of(),
-                new SymbolCatalog(scaleCodes, new TradingRules[0], Map.of())));
+                new SymbolCatalog(scaleCodes, new TradingRules[0], Map.of()),
+                false,
+                false));
         return encoder;
     }
 }
