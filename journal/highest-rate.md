@@ -5,6 +5,23 @@
 One group must carry 1,000,000 requests/s over a real protocol. The primary's engine thread saturates at about half of that, over FIX and over OUCH.
 At 500,000 requests/s over FIX it works 96% of the time, the sequencer 86% (nearly all of it in socket writes of small batches), and no other thread over 70%.
 
+## What holds
+
+Runs of 60 s with a million working orders, 60 strategies in four processes, and 17 sessions, on 32 vCPUs. Every answer was checked, and only waits broke a promise.
+
+| Requests/s | Steal, ms/s | Engine's working time, % | p50, ms | p99, ms | Refused | Waits over 1 s |
+|---|---|---|---|---|---|---|
+| **300,000 over FIX** | 250; 766; 13 | 65; 69; 66 | 1.2; 1.5; 1.2 | 4.0; 5.5; 7.2 | 0; 0; 0 | None |
+| 400,000 over FIX | 174; 198; 2,119 | 92; 89; 96 | 2.3; 6.0; 7.5 | 286; 298; 323 | 155,454; 71,151; 788,588 | In each run |
+| 450,000 over OUCH | 370; 2,280; 1,458 | 95; 98; 98 | 4.5; 13; 7.9 | 513; 261; 203 | 401,696; 2,242,003; 1,690,254 | In each run |
+
+**Short runs mislead:** one of 20 s at 400,000 over FIX refused nothing, with the engine at 80%. No lower rate was run over OUCH for 60 s.
+
+With 600 strategies and 512 sessions of 5,000/s, one run of 10 s at 300,000 refused 240,735 orders, with waits of 1.4 s in its first second and under 80 ms in its last three.
+
+**Simulated venues are about 13% slower than in release 0.4.0.** At 800,000 requests/s for 10 s, alternating, 0.4.0 refused 240,573 and 0 orders, at steals of 4,575 and 302, and this build
+823,198 and 353,333, at 6,593 and 224. In the quiet pair, the engines worked 92% and 97% of the time for 7.9 and 7.3 million acks. The likely cost is that of scales, order types, pools and layers; it was not separated.
+
 ## The limit is instructions on half a core
 
 The engine needs 0.9 µs for a FIX request in the microbenchmark and 2.0 µs in a cluster, with the same flat profile. The test hosts' 32 vCPUs are hardware threads.
@@ -24,7 +41,7 @@ A request has about 6,500 instructions, of which 17% are conditional branches, 1
 
 | Option | Result | Decision |
 |---|---|---|
-| [Flat records for the venue threads, and short visits](venue-feed.md) | See that file | Kept |
+| [Flat records for the venue threads, and short visits](venue-feed.md) | Not measured alone in a cluster; the saturated rate rose by no more than the noise | Kept |
 | One write for a deleted order's identity | About 70 instructions fewer, by reading the code; not measured alone | Kept |
 | A search for an order's requests scans up to 2,048 before it stores them all, whatever the length of the queue | Not measured alone | Kept |
 | Idle threads park for 1 ns or 30 µs instead of yielding, so that the engine gets a whole core | The gateways used 9.5 cores instead of 16.5. But steal rose to 13,800 to 16,800 ms/s in all four runs, against 1,000 to 1,200 in two without, and p50 at 450,000/s was 56 to 162 ms against 5 to 9. A halted vCPU waits for the host. The host was also noisy then, so the two causes are not separated. | Rejected |

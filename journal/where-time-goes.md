@@ -1,8 +1,54 @@
 # Where the time goes
 
-**Over FIX, the peak holds:** three runs refused no order, and no wait exceeded 440 ms. The typical request takes 2 to 2.8 times the limit; the slowest 1% is far from it.
+**Over FIX, the peak holds on a quiet host:** two runs refused no order, and no wait exceeded 368 ms. In a third, with two CPUs stolen, the freeze cost 1.1 s and refused orders.
+The typical request takes about twice the limit; the slowest 1% takes four times its own.
 
-## The main job at full size
+## The main job with the flat venue feed
+
+The job of the next section, on commit ac72b676. These three runs did not alternate with an older build.
+
+| By run | ac72b676 | Limit or target |
+|---|---|---|
+| Steal, ms/s | 1,998; 22; 68 | |
+| p50 to the venue, ms | 1.9; 1.05; 1.07 | 0.57 |
+| p90, ms | 4.3; 1.5; 1.6 | |
+| p99, with the faults, ms | **15**; 3.9; 4.0 | |
+| The median second's p99 before the faults, ms | 6.2; 1.9; 2.1 | About 1 |
+| Longest wait before the faults, ms | 138; 40; 44 | |
+| Longest wait in the crash, ms | **199**; 83; 81 | 100 |
+| Longest wait in the freeze, ms | **1,109**; 368; 313 | 500 |
+| The crashed replica rejoins after, s | **19; 14; 15** | 5 |
+| Orders refused | **24,254**; 0; 0 | 0 |
+| Bytes that a replica writes for a request | 311; 330; 331 | |
+
+| Stage, µs | The request is | Second run: p50 | p99 | Slowest | First run: p50 | p99 | Slowest |
+|---|---|---|---|---|---|---|---|
+| `send_lag` | Waiting in the strategy | 94 | 738 | 561 | 122 | 2,688 | 1,250 |
+| `ingress` | Sent, and waiting for admission | 110 | 637 | 4,931 | 155 | 3,667 | **136,018** |
+| `sequence` | Computed | 11 | 72 | 48 | 12 | 239 | 64 |
+| `replicate` | Sent | 16 | 67 | 2,028 | 17 | 98 | 310 |
+| `write_queue` | Waiting for the disk | 168 | 645 | 599 | 288 | 2,992 | 488 |
+| `sync` | On the disk | 326 | 772 | 583 | 459 | 2,970 | 595 |
+| `acknowledge`; `commit` | Sent | 2; 19 | 24; 81 | 68; 44 | 2; 21 | 45; 152 | 10; 36 |
+| `apply_queue` | Waiting for the engine | 30 | 472 | 2,291 | 143 | 2,970 | 8,789 |
+| `apply` | Computed | 13 | 93 | 81 | 22 | 329 | 517 |
+| `egress` | Waiting for a venue thread or the venue | 121 | 609 | **22,382** | 173 | 2,264 | **93,737** |
+
+Of the second run's medians, 54% is the disk, 25% the waits for the strategy and venue threads, 10% the strategy, 3% the wait for the engine, and 7% sending and computing.
+The slowest 1% wait in `egress` and `ingress`, probably during the two takeovers.
+
+Runs of 28 s with one crash did alternate, between e7a22159 and a build shortly before this one:
+
+| By run | e7a22159 | With the new feed, start and warm-up |
+|---|---|---|
+| Steal, ms/s | 321; 56; 7 | 758; 5; 4 |
+| p50, ms | 1.44; 1.23; 1.06 | 1.89; 1.03; 1.00 |
+| Longest wait in the crash, ms | 94; 128; 57 | 97; 71; 87 |
+| Rejoin, s | 19.5; 21.3; 13.5 | 18.1; 10.7; 10.8 |
+
+[highest-rate.md](highest-rate.md) has the higher rates.
+
+## The main job with implied requests
 
 31 million requests at 200,000/s from 60 processes, with a million working orders, a crash at 125 s and a freeze at 146 s; [the command](#the-first-rebuild) is below.
 Commits 197a891f and e44aa386 alternated on one 32-vCPU AMD EPYC host, both with the lean acceptor. No run broke a promise that `bench` checks.
