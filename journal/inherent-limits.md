@@ -3,7 +3,7 @@
 Reviewed independently, by reading.
 
 Each row is a case in which the gateway does less than a literal reading of a promise. The arguments are from reading the design. A case that still breaks a promise is
-also among the README's known issues. Not every limit is inherent: a row says so if it is a choice, or if a fix is possible and not built.
+also among the [known issues](../docs/known-issues.md). Not every limit is inherent: a row says so if it is a choice, or if a fix is possible and not built.
 
 | Case | Argument | Breaks a promise |
 |---|---|---|

@@ -1,6 +1,6 @@
 # Open faults
 
-The README's known issues, with their tests. Each JUnit test has `@ExpectedToFail`. [Limits of the design](inherent-limits.md) says which cannot be fixed,
+The [known issues](../docs/known-issues.md), with their tests. Each JUnit test has `@ExpectedToFail`. [Limits of the design](inherent-limits.md) says which cannot be fixed,
 and [missed targets](missed-targets.md) has the speed targets.
 
 ## Lost or doubled executions and orders

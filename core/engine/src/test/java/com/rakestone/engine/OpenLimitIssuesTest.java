@@ -11,7 +11,7 @@ import com.rakestone.protocol.sbe.EventType;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** The README's known issues about limits and IDs. journal/inherent-limits.md explains why each is open. */
+/** Known issues about limits and IDs. journal/inherent-limits.md explains why each is open. */
 class OpenLimitIssuesTest {
     private static final int MEMBER = 2;
 
