@@ -40,6 +40,7 @@ Each entry gives the problem, the options with their measurements, and what fail
 - [Pacing writes on a saturated network](write-pacing.md)
 - [Two million requests a second in four groups](scale.md)
 - [Packet loss, and the runs on separate machines](packet-loss.md)
+- [The peak, five voters and a learner on separate machines](separate-machines.md)
 
 ## The state machine
 
