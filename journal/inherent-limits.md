@@ -21,7 +21,9 @@ also among the [known issues](../docs/known-issues.md). Not every limit is inher
 | A forward step of the primary's clock ends queued requests | A choice: a suspension of a host with all three replicas [looks the same](withheld-orders.md), and correcting that would send stale orders. Asking a standby on another host is possible, and is not built. | Exactly once. Promise 2, at most once, holds |
 | An acked order ends unsent at a halt | A halt must stop it. The strategy gets a final event. | No |
 | An acked order ends unsent after 3 s of outage | A choice of default: sending it later would trade a stale order. The strategy gets a final event, and `send_deadline_ms = 0` turns the deadline off. | Exactly once. Promise 2, at most once, holds |
-| An ID's scope is one group and one day | Groups share no journal, so a check across them would put a round trip on each order. The day is a choice that lets strategies restart their IDs: [no check can tell](bugs/retry-after-day-roll.md) a retry from the same order on the next day. | 2 and 5, if a strategy reuses an ID in another group, or a new instance without a resume point retries after the roll |
+| An ID can be used once in each group | It is no retry: its venue or account differs, so these are two orders, and each reaches its venue once. Released programs may have a counter for each group, so no rule may refuse it. Groups share no journal, so a check would also put a round trip on each order, and deny all of them in a partition. | No; promise 2 states the scope |
+| A retry without a resume point is a new order if the group no longer has its day, or never had its account then | A group [refuses the previous day's](retries.md#a-retry-after-a-day-roll). No bounded store has every earlier day. Without the stored fields, the only rule is to refuse each ID below the strategy's highest, which stops every program that restarts its IDs. Clients before 0.5.0 get no check, because their manual makes the same request a new order. | No; the manual requires a resume point |
+| The first start after an upgrade accepts another group's `derived-*` file under a manifest without digests | Such a manifest has only names and lengths, and the files name no group. The activation's snapshot ends that. It takes an operator's copy, which is outside the fault model. | No |
 | A retry whose symbol or account collides with the original's gets the original outcome instead of `ID_CONFLICT` | Only for an outcome that version 1 stored on the same day, whose fingerprint has 31 bits of each name's hash. Nothing is sent twice. | None of the five; the documented conflict check |
 | A `per-venue` order that fits is denied with `ALLOCATION_UNAVAILABLE` | Promise 5 allows a refusal only during a failover, for one second. This one also follows a slow transfer with every group reachable, and lasts throughout a partition. In a partition, promise 3 forces it. Otherwise it is the cost of [the 200 ms wait limit](allocations.md#the-wait-limit). | 5, outside a failover |
 | A divergent primary acks for up to 250 ms, plus a standby's lag | Detecting it before each ack is possible if a standby applies the entry first, at a cost in latency, and is not built. The cause is a memory fault or a nondeterministic bug, neither of which is in the fault model. | No |

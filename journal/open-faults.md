@@ -13,8 +13,8 @@ and [missed targets](missed-targets.md) has the speed targets.
 | A FIX execution without Account, of an order from before the previous trading day, is a venue break and is not booked if its strategy traded several accounts on that session and day, or before version 4 or a restore. | `EarlierOrderReportTest.fillWithoutAccountOfAnOldOrderIsBookedIfItsStrategyTradedSeveral`, `ExecutionByOrderTest.fillWithoutAccountOfAnOrderThatTheHistoryLacksIsBooked` |
 | A removed FIX session gets no busts, with an alarm, while no replica that can be primary has its saved settings, as after disk replacements or a removal before 0.4.0. | `FixAdapterTest.removedSessionConnectsFromAReplicaWithANewDisk` |
 | A late fill or bust for which the venue states no time counts as later than the cutoff of `positions load`, with an alarm. If the file includes it, it counts twice. The simulated protocol states no times. | `PositionCutoffTest.bustWithoutATimeThatALoadIncludesIsCountedOnce` |
-| A new client instance without a resume point that retries after the day has rolled trades again, as does an ID that is reused in another group. | `OpenDeliveryIssuesScenarioTest.newInstancesRetryAfterADayRollDoesNotReachTheVenue`, `OpenLimitIssuesTest.idThatAnotherGroupHasAckedIsNotAckedAgain` |
-| A start does not detect another group's `derived-*` file that was copied over its own if an earlier release wrote the manifest without digests, or if the files differ only after a digest that lags. Retries can then trade twice. | `ForeignDerivedFileTest.startDetectsAForeignFileUnderAnEarlierReleasesManifest`, `ForeignDerivedFileTest.startDetectsAForeignFileThatDiffersOnlyAfterItsDigestedPrefix` |
+| An ID is a new order if it is sent with a venue or account of another group, or without a resume point after two day rolls or its account's move. | `OpenLimitIssuesTest.idThatAnotherGroupHasAckedIsNotAckedAgain` |
+| A start does not detect another group's `derived-*` file that was copied over its own if an earlier release wrote the manifest without digests. Retries can then trade twice. | `ForeignDerivedFileTest.startDetectsAForeignFileUnderAnEarlierReleasesManifest` |
 | After `promote`, the former site can still trade at a FIX venue until the sessions' logon credentials are replaced. | No test. [The promotion's design](promotion.md) describes a simulated run. |
 | With `durability = "memory"`, two overlapping crashes stop the group until `force-join`, which can lose acked orders. | `OpenDeliveryIssuesScenarioTest.ackedOrderIsServedAfterTwoCrashesWithMemoryDurability` |
 | A restore silently lacks an account's fills in a group that was both added and removed since the backup, if no other group has remained or the backup predates version 4. | `AccountHolderScenarioTest.restoreFromBeforeARoundTripThroughATemporaryGroupIsRefused` |

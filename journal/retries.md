@@ -193,3 +193,20 @@ The rate is still at or above the state machine's capacity. Equal shares then pu
 
 **Wrong guess: the class archive's method profiles differ between builds, and with them the state machine's speed.** In series 1, one build was faster without retries in all three
 runs, although the change could not affect them. In series 2 neither was, and `-XX:-AOTReplayTraining` changed nothing: the engine was 94 to 99% busy without the profiles, and 93 to 98% with them.
+
+## A retry after a day roll
+
+A new instance without a resume point sends Monday's order on Tuesday. [Nothing tells](bugs/retry-after-day-roll.md) that retry from a program that opens each day with
+the same order. One of the two must fail, and a refused order costs less than a doubled one. The options were compared by reading.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| What is refused | The ID and fields of an order that the retained day acked | Every ID up to that day's highest: it stops each program that restarts its IDs. |
+| Who asks for the check | The client, with one message in each logon, once the program has chosen an ID | The gateway, for every logon without a day: released clients' manual makes that request a new order, and an allocated ID 1 would be refused whenever a program repeats its first order. A flag in each order: it costs every order a test and a mask. |
+| When it ends | At the first order whose ID the retained day has with other fields, which no retrying program sends | Never: a program that restarts its IDs would need a disk read for each order. |
+| Where it runs | In the retry filter's lookup, so no entry, table or event changes | In the state machine, which makes no lookup |
+
+An order costs one more comparison. IDs that continue above the previous day's need no lookup. Random IDs never end the check, so each probes the retained day's
+filters on the lookup thread; that was not measured, and a resume point avoids it.
+
+**Wrong guess: ending the check at the dispatch suffices.** The lookups of the orders behind that one had already started, and refused them. `PreviousDayCheck` now also judges their results.

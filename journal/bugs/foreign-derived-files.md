@@ -13,13 +13,13 @@ Three changes close the cases that this left:
 - **An equal last sector.** A start compares the whole digest of each file whose ctime is not before the manifest's mtime. No copy can preserve a ctime.
   Comparing every file was rejected, because a start would read the whole day's events.
 - **No digest before version 3.** Every snapshot computes digests. Before version 3 they follow the manifest's owner, where no release reads them, because 0.3.0 would hard-link files by them.
-- **No digest while the digests lag.** A snapshot digests each file's first chunk even beyond its bound of 1,024 chunks.
+- **A digest that lags.** A snapshot read at most 1,024 chunks, so that a merge would not delay it. The bound is gone: the first snapshot after a merge reads up to 2.5 GB, which the merge has just
+  written. That delay was not measured. Discarding a snapshot whose changed file has a partial digest was rejected, because a `chown` would then discard it on all three replicas.
 
 **Cost.** A start reads one sector of each derived file, and the last event file, up to 256 MiB. After a `chown`, a copy of the directory or an installation that reused files, it reads all of them until the next snapshot.
 `snapshot verify`, `backup` and `restore` read the files twice. These durations were not measured.
 
 **Still open.** A manifest that an earlier release wrote without digests holds only names and lengths, and the files name no group, so nothing distinguishes a foreign file. The first snapshot of this build ends that.
-A lagging digest does not cover the rest of its file; an unbounded one would delay snapshots, and so pruning, by gigabytes of reads after a merge.
 The ctime shows nothing if the manifest was copied after the foreign file, or the clock was set back; only the last sector is compared then.
 
-**Test.** `ForeignDerivedFileTest`, whose two expected failures show the first two open cases.
+**Test.** `ForeignDerivedFileTest`, whose expected failure shows the first open case.

@@ -1,6 +1,6 @@
 # A new instance's retry traded again after a day roll
 
-**Found** by an independent review of the documents against the promises. Fixed only for a client with a resume point.
+**Found** by an independent review of the documents against the promises. The fix below covers a client with a resume point, and [a later check](../retries.md#a-retry-after-a-day-roll) the others.
 
 **Cause.** IDs restart each day. A resume point bound only its own group to its day. A group without one started on the current day, and took the queued retries as new
 orders. In Python that included every group of a strategy that had moved, because the former group's resume point was ignored.
@@ -9,13 +9,13 @@ orders. In Python that included every group of a strategy that had moved, becaus
 
 **Test.** `ResumedDayTest` and python/tests/test_resumed_day.py.
 
-## Why no rule covers a client without a resume point
+## Why no rule serves every client without a resume point
 
 Take two programs that the manual permits. One numbers its orders from 1 each day, and opens Monday and Tuesday with the same order. The other sends that order on Monday,
 crashes, and retries it on Tuesday. Both start from a state image, and call the client with the same arguments, so the client and the gateway see the same input.
 The first must trade and the second must not. Only the program knows the day of its ID, and a resume point is how it states that.
 
-Each of these trades one program's failure for the other's. Only the second was built.
+Each of these trades one program's failure for the other's. The second was built and reverted, and the first is now in force.
 
 | Option | Assessment |
 |---|---|

@@ -335,6 +335,8 @@ class BaseClient:
                     raise BackPressureError(f"group {session.group_id} has {len(session.pending)} pending requests")
             for session in sessions:
                 session.pending.add_request(request_id, frame)
+                if client_order_id is not None and message_type is MessageType.NEW_ORDER:
+                    session.has_chosen_order_id = True
                 if session.stream.cache and update_cache:
                     update_cache(session.stream.cache.orders, request_id)
             self._highest_client_order_id = max(self._highest_client_order_id, request_id)

@@ -22,6 +22,7 @@ from .options import PREVIOUS_DAY, ClientOptions, ResumePoint
 
 # At least 200 ms of answers, which a client exceeds only if the gateway's denials do not keep up with it.
 _MAX_PENDING_WINDOW_COUNT = 16
+_PREVIOUS_DAY_CHECK_VERSION = 5
 
 
 class GroupSession:
@@ -60,6 +61,12 @@ class GroupSession:
         self._logon_connection: ReplicaConnection | None = None
         self._is_logon_accepted = False
         self._send_window = 0
+        self.has_chosen_order_id = False
+        # A resume point with a day binds the client to that day, so its IDs cannot be of another.
+        self._checks_previous_day = options.check_previous_day and not any(
+            point.trading_day for point in (options.resume_points or {}).values()
+        )
+        self._is_previous_day_check_due = False
 
     @property
     def needs_back_pressure(self) -> bool:
@@ -123,6 +130,10 @@ class GroupSession:
             frames = self.pending.take_unsent_frames(primary.free_capacity)
             if not frames:
                 break
+            if self._is_previous_day_check_due and self.has_chosen_order_id:
+                self._is_previous_day_check_due = False
+                if primary.protocol_version >= _PREVIOUS_DAY_CHECK_VERSION:
+                    primary.write(_wire.encode_frame(MessageType.PREVIOUS_DAY_CHECK, b""))
             primary.write(frames)
             primary.flush()
 
@@ -194,6 +205,7 @@ class GroupSession:
             if message_type == MessageType.LOGON_ACCEPTED and self.stream.accept_logon(self._epochs[connection], body):
                 self._is_logon_accepted = True
                 self._send_window = 0
+                self._is_previous_day_check_due = self._checks_previous_day
                 self.pending.mark_all_unsent()
                 self.rule_queries.mark_all_unsent()
                 self._paths.handle_answer()

@@ -52,6 +52,11 @@ class ClientOptions:
     journal/order-cache.md has its cost.
     """
 
+    check_previous_day: bool = True
+    """Without a dated resume point, an order with a `client_order_id` gets ID_CONFLICT if the previous trading day has
+    acked the same order under that ID. Turn it off only in a program that never retries an earlier instance's orders.
+    """
+
     def __post_init__(self) -> None:
         if self.cache and (self.is_observer or self.resume_points is not None):
             raise ValueError(

@@ -279,6 +279,9 @@
     <field name="clientOrderId" id="1" type="int64" description="Of the order, or of an acked cancel or replace of it"/>
   </sbe:message>
 
+  <!-- From protocol version 5. The logon's later new orders may be retries of the previous trading day's. -->
+  <sbe:message name="PreviousDayCheck" id="214"/>
+
   <!-- The progress of the search for an OrderSelection. -->
   <sbe:message name="OrderSearchStatus" id="213">
     <field name="remainingCount" id="1" type="int64" description="The events left to scan; 0 after the order's last event"/>

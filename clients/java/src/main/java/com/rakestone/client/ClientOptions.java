@@ -35,7 +35,8 @@ public record ClientOptions(
         boolean observesOrders,
         boolean isYielding,
         long selectedOrderId,
-        boolean namesExecutions) {
+        boolean namesExecutions,
+        boolean checksPreviousDay) {
     private static final int PENDING_REQUESTS_LIMIT = 1 << 22;
     private static final int MIN_BUFFER_CAPACITY = 512;
 
@@ -91,7 +92,8 @@ public record ClientOptions(
                 observesOrders,
                 isYielding,
                 0,
-                false);
+                false,
+                true);
     }
 
     /** Creates options whose key alone decides whether an observer's events have their orders. */
@@ -182,6 +184,7 @@ public record ClientOptions(
         private boolean isObserver;
         private boolean observesOrders;
         private boolean namesExecutions;
+        private boolean checksPreviousDay = true;
         private boolean isManual;
         private boolean isYielding;
         private long selectedOrderId;
@@ -261,6 +264,16 @@ public record ClientOptions(
             return this;
         }
 
+        /**
+         * By default, a client without a dated resume point gets ID_CONFLICT for an order that the previous trading day
+         * has acked under the same ID, unless it has allocated that ID. Turn that off only in a program that never retries
+         * an earlier instance's orders.
+         */
+        public Builder checkPreviousDay(boolean checksPreviousDay) {
+            this.checksPreviousDay = checksPreviousDay;
+            return this;
+        }
+
         /** Sets each group's window of requests, counted from the oldest unanswered one. The default is 131,072. */
         public Builder maxPendingRequests(int maxPendingRequests) {
             this.maxPendingRequests = maxPendingRequests;
@@ -307,7 +320,8 @@ public record ClientOptions(
                     observesOrders,
                     isYielding,
                     selectedOrderId,
-                    namesExecutions);
+                    namesExecutions,
+                    checksPreviousDay);
         }
     }
 }

@@ -60,6 +60,8 @@ public final class GatewayClient implements AutoCloseable {
 
     private long highestClientOrderId;
     private long highestSubmittedId;
+    private long firstAllocatedId = Long.MAX_VALUE;
+    private long lastAllocatedId;
     private boolean hasIdGap;
 
     /** Creates a client on the caller's network. Clients can share a context; the caller polls and closes its poller. */
@@ -114,6 +116,9 @@ public final class GatewayClient implements AutoCloseable {
         SendResult result = checkCapacity(route.session(), order.getClientOrderId(), false);
         if (result == SendResult.QUEUED) {
             route.session().cacheOrder(order);
+            if (order.getClientOrderId() < firstAllocatedId || order.getClientOrderId() > lastAllocatedId) {
+                route.session().previousDayCheck.onChosenId();
+            }
         }
         if (result == SendResult.QUEUED
                 && (route.session().getShedder().hasRoomForOrder()
@@ -261,6 +266,8 @@ public final class GatewayClient implements AutoCloseable {
             highestClientOrderId = Math.max(highestClientOrderId, session.getHighestClientOrderId());
         }
         highestClientOrderId = Math.incrementExact(highestClientOrderId);
+        firstAllocatedId = Math.min(firstAllocatedId, highestClientOrderId);
+        lastAllocatedId = highestClientOrderId;
         return highestClientOrderId;
     }
 

@@ -40,6 +40,7 @@ final class GroupSession implements AutoCloseable {
     }
 
     final RuleQueries ruleQueries = new RuleQueries();
+    final PreviousDayCheck previousDayCheck;
 
     private final GroupRoute route;
     private final NanoClock clock;
@@ -72,6 +73,7 @@ final class GroupSession implements AutoCloseable {
         identity =
                 new SessionIdentity(options, route.groupId(), context.random().nextLong(1, Long.MAX_VALUE));
         pendingRequests = new PendingRequests(options.maxPendingRequests());
+        previousDayCheck = new PreviousDayCheck(options);
         shedder = new LoadShedder(pendingRequests);
         writePacer = new WritePacer(context.clock());
         cache = options.cache()
@@ -107,7 +109,7 @@ final class GroupSession implements AutoCloseable {
 
     /** Sends what the sockets accept, and returns the number of writes. */
     int flush(long nowNs) {
-        if (state == State.READY && logonLink != null) {
+        if (state == State.READY && logonLink != null && previousDayCheck.offerMessage(logonLink.getConnection())) {
             int requestCount = pendingRequests.sendFrames(logonLink.getConnection());
             if (requestCount > 0) {
                 writePacer.onRequests(requestCount);
@@ -382,6 +384,7 @@ final class GroupSession implements AutoCloseable {
         highestClientOrderId = reply.highestClientOrderId();
         pendingRequests.rewindSendPosition();
         ruleQueries.rewindQueries();
+        previousDayCheck.onLogonAccepted();
         writePacer.discardRequests();
         if (identity.needsStateImage()) {
             state = State.RECEIVING_IMAGE;

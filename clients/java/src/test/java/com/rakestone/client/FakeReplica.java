@@ -13,6 +13,7 @@ import com.rakestone.protocol.sbe.LogonDecoder;
 import com.rakestone.protocol.sbe.LogoutEncoder;
 import com.rakestone.protocol.sbe.LogoutReason;
 import com.rakestone.protocol.sbe.NewOrderDecoder;
+import com.rakestone.protocol.sbe.PreviousDayCheckDecoder;
 import com.rakestone.protocol.sbe.ReplaceOrderDecoder;
 import com.rakestone.protocol.sbe.RoleAnnouncementEncoder;
 import com.rakestone.protocol.sbe.ShedRunDecoder;
@@ -40,6 +41,7 @@ final class FakeReplica {
     final List<Long> creationTimesNs = new ArrayList<>();
     long heartbeatTimeNs;
     int heartbeatCount;
+    int previousDayCheckCount;
     int connectionCount;
     ClusterSecret secret;
     Connection connection;
@@ -133,6 +135,7 @@ final class FakeReplica {
                 heartbeatTimeNs =
                         new StrategyHeartbeatDecoder().wrap(body, 0, length, 0).sendTimeNs();
             }
+            case PreviousDayCheckDecoder.TEMPLATE_ID -> previousDayCheckCount++;
             case LogonDecoder.TEMPLATE_ID -> logons.add(new LogonDecoder().wrap(body, 0, length, 0));
             default -> requests.add(renderRequest(type, body));
         }

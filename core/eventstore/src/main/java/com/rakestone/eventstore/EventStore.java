@@ -167,13 +167,12 @@ public final class EventStore implements EventHistory, AutoCloseable {
     }
 
     public OutcomeLookup createLookup() {
-        return new OutcomeLookup(resources, days::getCurrentDay, index, createLoader(PageLoader.Mode.MEMORY_ONLY));
+        return new OutcomeLookup(resources, days, index, createLoader(PageLoader.Mode.MEMORY_ONLY));
     }
 
     public OrderLookup createOrderLookup() {
         PageLoader loader = createLoader(PageLoader.Mode.READ_ONCE);
-        return new OrderLookup(
-                resources, days, index, loader, new OutcomeLookup(resources, days::getCurrentDay, index, loader));
+        return new OrderLookup(resources, days, index, loader, new OutcomeLookup(resources, days, index, loader));
     }
 
     /**

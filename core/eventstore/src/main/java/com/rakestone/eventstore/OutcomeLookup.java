@@ -3,7 +3,6 @@ package com.rakestone.eventstore;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.EventHistory;
 import java.util.List;
-import java.util.function.Supplier;
 import org.agrona.collections.LongArrayList;
 
 /**
@@ -11,7 +10,7 @@ import org.agrona.collections.LongArrayList;
  * that happened before the call. Off the event stage, a found outcome is final but an absent one may be in flight.
  */
 public final class OutcomeLookup {
-    private final Supplier<DayHistory> currentDay;
+    private final StoredDays days;
     private final SecondaryIndex secondaryIndex;
     private final EpochReclaimer readers;
     private final PageLoader loader;
@@ -23,12 +22,8 @@ public final class OutcomeLookup {
     @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the prefetching loads.
     private int prefetchSink;
 
-    OutcomeLookup(
-            StoreResources resources,
-            Supplier<DayHistory> currentDay,
-            SecondaryIndex secondaryIndex,
-            PageLoader loader) {
-        this.currentDay = currentDay;
+    OutcomeLookup(StoreResources resources, StoredDays days, SecondaryIndex secondaryIndex, PageLoader loader) {
+        this.days = days;
         this.secondaryIndex = secondaryIndex;
         this.loader = loader;
         readers = resources.readers;
@@ -38,8 +33,15 @@ public final class OutcomeLookup {
 
     /** Returns false only for an unused ID. Reads only the heap, so it takes no page fault on a mapped filter. */
     public boolean mayBeUsed(int strategyId, long clientOrderId) {
-        StrategyHistory history = currentDay.get().findHistory(strategyId);
+        StrategyHistory history = days.getCurrentDay().findHistory(strategyId);
         return history != null && mayBeUsed(history, clientOrderId);
+    }
+
+    /** Returns the strategy's highest ID of the retained day, or 0. Reads only the heap. */
+    public long getHighestRetainedId(int strategyId) {
+        DayHistory day = days.getRetainedDay();
+        StrategyHistory history = day == null ? null : day.findHistory(strategyId);
+        return history == null ? 0 : history.getHighWaterMark();
     }
 
     /** Returns whether a search may read a mapped filter. Increasing IDs never cause one to be written. */
@@ -72,7 +74,7 @@ public final class OutcomeLookup {
      * @throws EventStoreCorruptedException if a page or a filter is damaged
      */
     public SearchResult searchOutcome(int tradingDay, int strategyId, long clientOrderId, boolean mayReadDisk) {
-        DayHistory day = currentDay.get();
+        DayHistory day = days.getCurrentDay();
         StrategyHistory history = day.findHistory(strategyId);
         if (history == null || day.tradingDay != tradingDay || !mayBeUsed(history, clientOrderId)) {
             return SearchResult.ABSENT;
@@ -80,9 +82,21 @@ public final class OutcomeLookup {
         int epoch = readers.enterSection();
         try {
             // The files of a day that ended before the section began may be closed already.
-            return day.equals(currentDay.get()) && !readers.isClosed()
-                    ? searchBothIndexes(history, clientOrderId, mayReadDisk)
+            return day.equals(days.getCurrentDay()) && !readers.isClosed()
+                    ? searchBothIndexes(history, clientOrderId, false, mayReadDisk)
                     : SearchResult.ABSENT;
+        } finally {
+            readers.exitSection(epoch);
+        }
+    }
+
+    /** As {@link #searchOutcome}, in the retained day. */
+    public SearchResult searchRetainedOutcome(int strategyId, long clientOrderId, boolean mayReadDisk) {
+        int epoch = readers.enterSection();
+        try {
+            DayHistory day = days.getRetainedDay();
+            StrategyHistory history = day == null || readers.isClosed() ? null : day.findHistory(strategyId);
+            return history == null ? SearchResult.ABSENT : searchBothIndexes(history, clientOrderId, true, mayReadDisk);
         } finally {
             readers.exitSection(epoch);
         }
@@ -94,9 +108,10 @@ public final class OutcomeLookup {
                         || !secondaryIndex.isRuledOutBySummary(IdHash.compute(history.strategyId, clientOrderId)));
     }
 
-    private SearchResult searchBothIndexes(StrategyHistory history, long clientOrderId, boolean mayReadDisk) {
+    private SearchResult searchBothIndexes(
+            StrategyHistory history, long clientOrderId, boolean isRetained, boolean mayReadDisk) {
         loader.setMode(mayReadDisk ? PageLoader.Mode.READ_ONCE : PageLoader.Mode.MEMORY_ONLY);
-        if (!collectCandidates(IdHash.compute(history.strategyId, clientOrderId), mayReadDisk)) {
+        if (!collectCandidates(IdHash.compute(history.strategyId, clientOrderId), isRetained, mayReadDisk)) {
             return SearchResult.NOT_IN_MEMORY;
         }
         return searchEvents(history, clientOrderId, candidateSequences, mayReadDisk);
@@ -118,12 +133,14 @@ public final class OutcomeLookup {
                 : SearchResult.ABSENT;
     }
 
-    private boolean collectCandidates(long hash, boolean mayReadDisk) {
+    private boolean collectCandidates(long hash, boolean isRetained, boolean mayReadDisk) {
         candidateSequences.clear();
-        boolean isInSummary = secondaryIndex.summary.mayContain(hash);
+        // The summary has only the current day's IDs.
+        boolean isInSummary = isRetained || secondaryIndex.summary.mayContain(hash);
         List<Memtable> memtables = secondaryIndex.getMemtables();
-        List<IndexRun> runs =
-                isInSummary ? secondaryIndex.runSet.getRuns() : secondaryIndex.runSet.getUnsummarizedRuns();
+        List<IndexRun> runs = isRetained
+                ? secondaryIndex.runSet.listStoredRuns()
+                : isInSummary ? secondaryIndex.runSet.getRuns() : secondaryIndex.runSet.getUnsummarizedRuns();
         // Only a loop this short lets the processor overlap the cache misses. See journal/order-id-index.md.
         for (int i = 0; i < runs.size(); i++) {
             prefetchSink += runs.get(i).prefetchFilterBlock(hash);

@@ -22,6 +22,11 @@ final class StoredDays {
     }
 
     @Nullable
+    DayHistory getRetainedDay() {
+        return retainedDay;
+    }
+
+    @Nullable
     DayHistory findDay(int tradingDay) {
         // A day is retained before it stops being current, so this order of reads cannot miss it.
         DayHistory day = currentDay;

@@ -76,6 +76,10 @@ final class StrategyHistory {
         }
     }
 
+    long getHighWaterMark() {
+        return highWaterMark;
+    }
+
     boolean isAboveHighWaterMark(long clientOrderId) {
         return clientOrderId > highWaterMark;
     }

@@ -64,6 +64,7 @@ final class GroupLink implements ClientListener, AutoCloseable {
         isManual = expectsRefusal && gracePeriod.isPresent();
         ClientOptions.Builder builder = ClientOptions.builder(credential, List.of(options.route()))
                 .maxPendingRequests(MAX_PENDING_REQUESTS)
+                .checkPreviousDay(false)
                 .manual(isManual);
         if (!isManual) {
             gracePeriod.ifPresent(builder::cancelOnDisconnect);

@@ -113,6 +113,7 @@ public final class StrategyProcess {
         ClientOptions.Builder options = StrategyClients.buildOptions(
                         strategy.id() % 2 == 0 ? configuration : oddStrategyConfiguration, strategy.id())
                 .tls(tls)
+                .checkPreviousDay(false)
                 .maxPendingRequests((int) Math.min(MAX_PENDING_REQUESTS, Math.max(MIN_PENDING_REQUESTS, rate)));
         if (!hasEarlierRequests(strategy.id())) {
             // A SESSION_DOWN can precede the first logon. Without it the day is partial, which disables checks.

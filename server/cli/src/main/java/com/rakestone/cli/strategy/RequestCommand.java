@@ -88,6 +88,7 @@ abstract class RequestCommand extends StrategyCommand {
         long minAllocatedId = requestId == null ? findNextIdOfOtherGroups() : 1;
         try (GatewayClient client = GatewayClient.connect(
                 buildOptions(selectRoutes())
+                        .checkPreviousDay(false) // RetryDayCheck has done that, and respects --day.
                         .manual(true)
                         .yielding(!supersedesInstance)
                         .build(),

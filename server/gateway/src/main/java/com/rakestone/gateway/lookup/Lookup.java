@@ -10,6 +10,11 @@ public final class Lookup {
     final Runnable stageWakeup;
     final Event outcome = new Event();
     long clientOrderId;
+
+    /** Whether the previous day is searched for an ID that the current one lacks. */
+    boolean includesPreviousDay;
+
+    boolean isOfPreviousDay;
     private long fingerprint;
     private volatile boolean isComplete;
     private volatile boolean isCanceled;
@@ -29,6 +34,11 @@ public final class Lookup {
         return fingerprint;
     }
 
+    /** Returns whether the current day lacks the ID, and the result is the previous day's. */
+    public boolean isOfPreviousDay() {
+        return isOfPreviousDay;
+    }
+
     public Event getOutcome() {
         return outcome;
     }
@@ -42,8 +52,9 @@ public final class Lookup {
         return isCanceled;
     }
 
-    void reset(long clientOrderId) {
+    void reset(long clientOrderId, boolean includesPreviousDay) {
         this.clientOrderId = clientOrderId;
+        this.includesPreviousDay = includesPreviousDay;
         isComplete = false;
     }
 

@@ -22,7 +22,7 @@ final class LookupExecutor {
     /** As {@link #tryExecute}, but also returns false if the search could take a page fault. */
     boolean tryExecuteInHeap(Lookup lookup) {
         refreshStore();
-        return outcomes != null && !outcomes.hasMappedFilters() && tryExecute(lookup);
+        return outcomes != null && !outcomes.hasMappedFilters() && !lookup.includesPreviousDay && tryExecute(lookup);
     }
 
     /** Returns false if {@code lookup} needs a disk read that this instance may not make. */
@@ -34,6 +34,10 @@ final class LookupExecutor {
         }
         SearchResult result =
                 outcomes.searchOutcome(lookup.tradingDay, lookup.strategyId, lookup.clientOrderId, mayReadDisk);
+        lookup.isOfPreviousDay = result == SearchResult.ABSENT && lookup.includesPreviousDay;
+        if (lookup.isOfPreviousDay) {
+            result = outcomes.searchRetainedOutcome(lookup.strategyId, lookup.clientOrderId, mayReadDisk);
+        }
         if (result == SearchResult.NOT_IN_MEMORY) {
             return false;
         }

@@ -52,8 +52,8 @@ public final class MemoryLookups {
     }
 
     /** Completes {@code lookup} from the heap, or starts it at the next {@link #publish}. Strategy stage only. */
-    public void submitLookup(Lookup lookup, long clientOrderId) {
-        lookup.reset(clientOrderId);
+    public void submitLookup(Lookup lookup, long clientOrderId, boolean includesPreviousDay) {
+        lookup.reset(clientOrderId, includesPreviousDay);
         if (++inlineLookupCount > MAX_INLINE_LOOKUPS_PER_CYCLE || !inlineExecutor.tryExecuteInHeap(lookup)) {
             unpublishedLookups.add(lookup);
         }

@@ -7,6 +7,8 @@ import org.jspecify.annotations.Nullable;
 /** A request that a {@link RetryFilter} has neither journaled nor answered yet. */
 final class QueuedRequest extends Request {
     final Lookup lookup;
+    private final FingerprintMatcher matcher;
+    private final PreviousDayCheck previousDayCheck;
 
     /** False if the ID was known to be unused without {@link #lookup}. */
     boolean hasLookup;
@@ -20,8 +22,10 @@ final class QueuedRequest extends Request {
     @Nullable
     QueuedRequest nextDuplicate;
 
-    QueuedRequest(Lookup lookup) {
+    QueuedRequest(Lookup lookup, FingerprintMatcher matcher, PreviousDayCheck previousDayCheck) {
+        this.previousDayCheck = previousDayCheck;
         this.lookup = lookup;
+        this.matcher = matcher;
     }
 
     boolean isLookupPending() {
@@ -30,6 +34,15 @@ final class QueuedRequest extends Request {
 
     /** Valid unless {@link #isLookupPending}. */
     boolean isIdUsed() {
+        return hasOutcome() && (!lookup.isOfPreviousDay() || previousDayCheck.isRetry(this));
+    }
+
+    /** Returns whether {@code completedLookup} has found a request with the same fields. */
+    boolean matchesOutcome(Lookup completedLookup) {
+        return matcher.matchesRequest(completedLookup.getFingerprint(), type, body, getExtraFields());
+    }
+
+    boolean hasOutcome() {
         return hasLookup && lookup.getFingerprint() != EventHistory.NOT_FOUND;
     }
 }

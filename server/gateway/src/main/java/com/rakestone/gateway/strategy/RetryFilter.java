@@ -57,6 +57,9 @@ final class RetryFilter {
     private final Queue<QueuedRequest> overtakenRequests = new ArrayDeque<>();
 
     private final Deque<QueuedRequest> freeRequests = new ArrayDeque<>();
+    private final FingerprintMatcher matcher = new FingerprintMatcher();
+    private final PreviousDayCheck previousDayCheck = new PreviousDayCheck();
+
     private int queuedCount;
     private int queueCapacity = RESERVED_QUEUE_CAPACITY;
 
@@ -72,6 +75,11 @@ final class RetryFilter {
     /** A cancel may have to wait behind {@link #orderedRequests}, so they are limited to what one round trip journals. */
     boolean isFull() {
         return queuedCount == queueCapacity || orderedRequests.size() >= stage.inFlightLimit.getLimit();
+    }
+
+    /** From now on, a new order that the previous day has acked under the same ID gets ID_CONFLICT. */
+    void enablePreviousDayCheck() {
+        previousDayCheck.enableCheck(outcomes.getHighestRetainedId(scope.strategyId()));
     }
 
     boolean hasQueuedRequests() {
@@ -177,7 +185,8 @@ final class RetryFilter {
     }
 
     private boolean needsLookup(Request request) {
-        return !request.hasHighestId && outcomes.mayBeUsed(scope.strategyId(), request.getClientOrderId());
+        return (!request.hasHighestId && outcomes.mayBeUsed(scope.strategyId(), request.getClientOrderId()))
+                || previousDayCheck.coversRequest(request);
     }
 
     private boolean tryDispatchOrDefer(QueuedRequest request) {
@@ -234,6 +243,7 @@ final class RetryFilter {
         if (request.isIdUsed()) {
             unansweredRetries.add(request);
         } else {
+            previousDayCheck.onNewRequest(request);
             journal.appendRequest(request);
             freeRequest(request);
         }
@@ -264,7 +274,7 @@ final class RetryFilter {
         request.hasLookup = needsLookup;
         request.enqueueTimeNs = stage.cycleTimeNs;
         if (needsLookup) {
-            lookups.submitLookup(request.lookup, request.getClientOrderId());
+            lookups.submitLookup(request.lookup, request.getClientOrderId(), previousDayCheck.coversRequest(request));
         }
         orderedRequests.add(request);
     }
@@ -276,7 +286,8 @@ final class RetryFilter {
             queueCapacity++;
         }
         QueuedRequest request = freeRequests.isEmpty()
-                ? new QueuedRequest(lookups.createLookup(scope.tradingDay(), scope.strategyId()))
+                ? new QueuedRequest(
+                        lookups.createLookup(scope.tradingDay(), scope.strategyId()), matcher, previousDayCheck)
                 : freeRequests.pop();
         request.copyFrom(source);
         return request;

@@ -5,6 +5,7 @@ import com.rakestone.gateway.lookup.Lookup;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.EventCodec;
 import com.rakestone.protocol.sbe.EventType;
+import com.rakestone.protocol.sbe.Reason;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -14,7 +15,6 @@ final class RetryResponder {
     private final LogonScope scope;
     private final FrameOutbox outbox;
     private final EventStream events;
-    private final FingerprintMatcher matcher = new FingerprintMatcher();
     private final Event answer = new Event();
     private final UnsafeBuffer frame = new UnsafeBuffer(new byte[EventCodec.MAX_FRAME_LENGTH]);
 
@@ -35,7 +35,7 @@ final class RetryResponder {
 
     /** An answer must follow the original outcome, because a client assigns answers to requests in order. */
     boolean isOutcomeSent(Lookup lookup) {
-        return events.hasSent(lookup.getOutcome().sequence);
+        return lookup.isOfPreviousDay() || events.hasSent(lookup.getOutcome().sequence);
     }
 
     /** An amendment under a shed run's last ID is no retry if it names an open order, which only the state machine knows. */
@@ -53,29 +53,29 @@ final class RetryResponder {
     boolean trySendDeferredAnswer(long clientOrderId, EventType type) {
         Event outcome = deferredOutcomes.isEmpty() ? null : deferredOutcomes.remove(clientOrderId);
         if (outcome != null) {
-            sendAnswerFrame(outcome, type != EventType.ID_CONFLICT);
+            sendAnswerFrame(outcome, type != EventType.ID_CONFLICT, Reason.NONE);
         }
         return outcome != null;
     }
 
     void sendAnswer(QueuedRequest request, Lookup lookup) {
         Event outcome = lookup.getOutcome();
-        boolean isRetry =
-                matcher.matchesRequest(lookup.getFingerprint(), request.type, request.body, request.getExtraFields());
+        boolean isRetry = !lookup.isOfPreviousDay() && request.matchesOutcome(lookup);
         if (isRetry) {
             retryCount++;
         } else {
             conflictCount++;
             lastConflictId = outcome.clientOrderId;
         }
-        sendAnswerFrame(outcome, isRetry);
+        sendAnswerFrame(outcome, isRetry, lookup.isOfPreviousDay() ? Reason.PREVIOUS_DAY : Reason.NONE);
     }
 
-    private void sendAnswerFrame(Event outcome, boolean isRetry) {
+    private void sendAnswerFrame(Event outcome, boolean isRetry, Reason conflictReason) {
         if (isRetry) {
             answer.copyFrom(outcome).sequence = 0;
         } else {
             answer.reset(EventType.ID_CONFLICT, outcome.clientOrderId);
+            answer.reason = conflictReason;
             answer.journalIndex = outcome.journalIndex;
             answer.journalTimeNs = outcome.journalTimeNs;
         }

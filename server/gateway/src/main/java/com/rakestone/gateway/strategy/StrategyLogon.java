@@ -165,6 +165,10 @@ final class StrategyLogon implements RetryFilter.Journal {
         writePacer.onRequests(1);
     }
 
+    void enablePreviousDayCheck() {
+        retryFilter.enablePreviousDayCheck();
+    }
+
     /** The strategy has no room for another range of shed IDs. It must precede the first send window. */
     void forbidShedding() {
         mayShed = false;

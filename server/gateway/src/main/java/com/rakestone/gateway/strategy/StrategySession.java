@@ -20,6 +20,7 @@ import com.rakestone.protocol.sbe.LogoutDecoder;
 import com.rakestone.protocol.sbe.LogoutReason;
 import com.rakestone.protocol.sbe.NoteDecoder;
 import com.rakestone.protocol.sbe.OrderSelectionDecoder;
+import com.rakestone.protocol.sbe.PreviousDayCheckDecoder;
 import com.rakestone.protocol.sbe.RefusalReason;
 import com.rakestone.protocol.sbe.RemovedGroupNoticeDecoder;
 import com.rakestone.protocol.sbe.RiskStatusEndDecoder;
@@ -270,6 +271,10 @@ final class StrategySession implements FrameHandler, AutoCloseable {
         } else if (type == OrderSelectionDecoder.TEMPLATE_ID && length == OrderSelectionDecoder.BLOCK_LENGTH) {
             selectedOrderId =
                     new OrderSelectionDecoder().wrap(buffer, offset, length, 0).clientOrderId();
+        } else if (type == PreviousDayCheckDecoder.TEMPLATE_ID && length == PreviousDayCheckDecoder.BLOCK_LENGTH) {
+            if (acceptsRequests()) {
+                Objects.requireNonNull(logon).enablePreviousDayCheck();
+            }
         } else if (type == SymbolQueryDecoder.TEMPLATE_ID && length == SymbolQueryDecoder.BLOCK_LENGTH) {
             ScaledFrames.sendRules(outbox, stage.context.referenceData().get(), buffer, offset);
         } else {

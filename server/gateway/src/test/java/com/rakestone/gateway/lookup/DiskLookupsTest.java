@@ -49,7 +49,7 @@ class DiskLookupsTest {
     private void submitLookups(int lookupCount) {
         for (int clientOrderId = 1; clientOrderId <= lookupCount; clientOrderId++) {
             Lookup lookup = new Lookup(2027_01_08, 1, () -> {});
-            lookup.reset(clientOrderId);
+            lookup.reset(clientOrderId, false);
             lookups.submitLookup(lookup);
         }
     }
