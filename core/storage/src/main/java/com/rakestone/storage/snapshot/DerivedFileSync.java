@@ -11,15 +11,11 @@ import java.util.stream.Collectors;
 
 /** Syncs the derived files of a new snapshot, and extends their digests from those of the previous snapshot. */
 final class DerivedFileSync {
-    /** Bounds the duration of a snapshot that lists a long new file. The next snapshot continues its digest. */
-    private static final int MAX_DIGESTED_CHUNKS = 1024;
-
     private final Disk derivedDisk;
     private final DigestReader digestReader;
     private final List<DerivedFile> files = new ArrayList<>();
     private final List<DerivedFile> unsyncedFiles = new ArrayList<>();
     private int digestedFileCount;
-    private int digestedChunkCount;
 
     DerivedFileSync(
             Disk derivedDisk,
@@ -53,14 +49,11 @@ final class DerivedFileSync {
         return List.copyOf(files);
     }
 
-    /** A file's first chunk is exempt from the bound, so that every file has a digest that identifies it. */
     private boolean digestNextChunk() {
         for (; digestedFileCount < files.size(); digestedFileCount++) {
             DerivedFile file = files.get(digestedFileCount);
-            long digestedLength = file.digest().length();
-            if (digestedLength < file.length() && (digestedChunkCount < MAX_DIGESTED_CHUNKS || digestedLength == 0)) {
+            if (file.digest().length() < file.length()) {
                 files.set(digestedFileCount, file.withDigest(digestReader.extendDigest(file, file.digest())));
-                digestedChunkCount++;
                 return true;
             }
         }

@@ -99,7 +99,7 @@ class ForeignDerivedFileTest {
     }
 
     @Test
-    void startDetectsAForeignFileBeyondTheDigestBoundOfOneSnapshot() {
+    void startDetectsAForeignFileThatFollowsALongFile() {
         int length = 1025 * replica.disk.getChunkLength();
         try (DiskFile handle = replica.derivedDisk.open("long.run", OpenMode.WRITE)) {
             handle.write(0, ByteBuffer.allocate(length));
@@ -157,8 +157,7 @@ class ForeignDerivedFileTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a lagging digest covers only a prefix of its file", withExceptions = AssertionError.class)
-    void startDetectsAForeignFileThatDiffersOnlyAfterItsDigestedPrefix() {
+    void startDetectsAForeignFileThatDiffersOnlyAtTheEndOfALongFile() {
         int digestedLength = 1024 * replica.disk.getChunkLength();
         try (DiskFile handle = replica.derivedDisk.open("long.run", OpenMode.WRITE)) {
             handle.write(0, ByteBuffer.allocate(digestedLength + 1));
