@@ -98,12 +98,8 @@ All are from builds up to 0.3.0, at up to 200,000 requests/s. None lost or repea
   In 1166, a group that shows `CLOSED` refuses the next day 1 ms after its detached session has logged in again, because that session has not confirmed the end of the day.
   In `per-venue`, 1067 has `DROPPED_FILL` for a bust that was delivered, but with another client order ID than the ledger's.
 - OUCH seed 296 waited 1.5 s on commit 672d8f79, when the primary's requests were blocked but the venues' heartbeats arrived. The seed passes on 47ad79fd, but no directed test shows that it is fixed.
-- After a restore, the FIX port reports no execution of a lost order or replace, because `OrderReports.applyEvent` finds no row for its native ID. A status report's CumQty lacks them too.
-  The drop copy repeats the executions since the backup with 570=N, because the restore has lost the notes that had copied them.
 - The cancel of a FIX order that a bust reopens after 131,072 later ClOrdIDs lacks the tags that the bust does not echo. A venue that requires them leaves it working, with a break.
 - FIX seed 800059 of the `shared` layout failed with `SLOW_CANCEL` on commit c287dda0: a cancel in a flood with unordered IDs had no answer after 400 ms. `RequestBacklog.countMatches` is the suspect.
-- The FIX port's bust of an earlier day's fill has the ExecRefID `0-3-2` for the ExecID `1799603892-3-2`, and the OrderID 3, which the new day reuses. The prefix is the second of the order's arrival,
-  which `SessionState` discards at `day open`, and a client's event does not state the order's day. A fix needs that day in the event, and in both IDs.
 - The applied replace of a FIX order that ended before its resync's cancel is reported as rejected if a sequence reset has discarded its confirmation.
 - An opening burst of 180,000 orders or more still has 45 to 67% denied as too old on 7 CPUs, and none on 14.
 

@@ -282,6 +282,12 @@
   <!-- From protocol version 5. The logon's later new orders may be retries of the previous trading day's. -->
   <sbe:message name="PreviousDayCheck" id="214"/>
 
+  <!-- From protocol version 5. It applies to the Logon that follows. -->
+  <sbe:message name="EventOptions" id="215">
+    <field name="writeIntervalUs" id="1" type="uint16" description="The minimum time between two writes of live events"/>
+    <field name="namesExecutions" id="2" type="uint8" description="1 for every execution as a NamedExecutionEvent"/>
+  </sbe:message>
+
   <!-- The progress of the search for an OrderSelection. -->
   <sbe:message name="OrderSearchStatus" id="213">
     <field name="remainingCount" id="1" type="int64" description="The events left to scan; 0 after the order's last event"/>

@@ -6,6 +6,7 @@ import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.WireProtocol;
 import com.rakestone.protocol.sbe.Role;
 import com.rakestone.transport.Credential;
+import com.rakestone.transport.WritePacer;
 import com.rakestone.transport.tls.TlsClient;
 import java.time.Duration;
 import java.util.HashMap;
@@ -36,7 +37,8 @@ public record ClientOptions(
         boolean isYielding,
         long selectedOrderId,
         boolean namesExecutions,
-        boolean checksPreviousDay) {
+        boolean checksPreviousDay,
+        Duration eventWriteInterval) {
     private static final int PENDING_REQUESTS_LIMIT = 1 << 22;
     private static final int MIN_BUFFER_CAPACITY = 512;
 
@@ -60,6 +62,7 @@ public record ClientOptions(
         requireValidRoutes(routes, resumePoints.keySet());
         requireRange("maxPendingRequests", maxPendingRequests, 1, PENDING_REQUESTS_LIMIT);
         requireRange("bufferCapacity", bufferCapacity, MIN_BUFFER_CAPACITY, Frame.MAX_BODY_LENGTH);
+        requireRange("eventWriteInterval in nanoseconds", eventWriteInterval.toNanos(), 0, WritePacer.MAX_INTERVAL_NS);
         cancelOnDisconnectGracePeriod.ifPresent(
                 period -> requireRange("gracePeriod in milliseconds", period.toMillis(), 0, Integer.MAX_VALUE));
     }
@@ -93,7 +96,8 @@ public record ClientOptions(
                 isYielding,
                 0,
                 false,
-                true);
+                true,
+                Duration.ZERO);
     }
 
     /** Creates options whose key alone decides whether an observer's events have their orders. */
@@ -185,6 +189,7 @@ public record ClientOptions(
         private boolean observesOrders;
         private boolean namesExecutions;
         private boolean checksPreviousDay = true;
+        private Duration eventWriteInterval = Duration.ZERO;
         private boolean isManual;
         private boolean isYielding;
         private long selectedOrderId;
@@ -233,9 +238,15 @@ public record ClientOptions(
             return this;
         }
 
-        /** Gives each of an observer's executions its account, symbol and side, without keeping any order in memory. */
+        /** Gives each execution its account, symbol and side, without keeping any order in memory. */
         public Builder nameExecutions() {
             namesExecutions = true;
+            return this;
+        }
+
+        /** Lets the gateway collect events for up to 10 ms between two writes, which saves both ends system calls. */
+        public Builder eventWriteInterval(Duration interval) {
+            eventWriteInterval = interval;
             return this;
         }
 
@@ -321,7 +332,8 @@ public record ClientOptions(
                     isYielding,
                     selectedOrderId,
                     namesExecutions,
-                    checksPreviousDay);
+                    checksPreviousDay,
+                    eventWriteInterval);
         }
     }
 }

@@ -2,6 +2,7 @@ package com.rakestone.client;
 
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.EventCodec;
+import com.rakestone.protocol.ExecutionOrigins;
 import com.rakestone.protocol.TradingDays;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.LogonAcceptedDecoder;
@@ -495,7 +496,9 @@ final class GroupSession implements AutoCloseable {
     }
 
     private static boolean isAnswer(Event event) {
-        return event.isOutcome() || event.type == EventType.ID_CONFLICT || event.type == EventType.NOTE;
+        return event.isOutcome()
+                || event.type == EventType.ID_CONFLICT
+                || (event.type == EventType.NOTE && !ExecutionOrigins.isOrigin(event));
     }
 
     private void advanceSequence(long sequence) {

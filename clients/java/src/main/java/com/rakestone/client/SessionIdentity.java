@@ -1,6 +1,7 @@
 package com.rakestone.client;
 
 import com.rakestone.protocol.Frame;
+import com.rakestone.protocol.sbe.EventOptionsEncoder;
 import com.rakestone.protocol.sbe.JournalGenerationEncoder;
 import com.rakestone.protocol.sbe.LogonAcceptedDecoder;
 import com.rakestone.protocol.sbe.LogonEncoder;
@@ -8,10 +9,13 @@ import com.rakestone.protocol.sbe.OrderSelectionEncoder;
 import com.rakestone.transport.Connection;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** What a client instance carries from one logon in a group to the next, and the Logon message that states it. */
 final class SessionIdentity {
+    private static final int EVENT_OPTIONS_VERSION = 5;
+
     private final LogonEncoder encoder = new LogonEncoder();
     private final ClientOptions options;
     private final long instanceId;
@@ -72,6 +76,15 @@ final class SessionIdentity {
             }
             connection.claimMessage(new OrderSelectionEncoder()).clientOrderId(options.selectedOrderId());
         }
+        if (hasEventOptions() && connection.getProtocolVersion() >= EVENT_OPTIONS_VERSION) {
+            if (connection.getSendSpace() < Frame.HEADER_LENGTH + EventOptionsEncoder.BLOCK_LENGTH) {
+                return false;
+            }
+            connection
+                    .claimMessage(new EventOptionsEncoder())
+                    .writeIntervalUs((int) TimeUnit.MICROSECONDS.convert(options.eventWriteInterval()))
+                    .namesExecutions((short) (options.namesExecutions() ? 1 : 0));
+        }
         int offset = connection.claim(LogonEncoder.TEMPLATE_ID, LogonEncoder.BLOCK_LENGTH);
         if (offset == Connection.BACK_PRESSURED) {
             return false;
@@ -92,7 +105,9 @@ final class SessionIdentity {
                 .stateImage(needsStateImage && !isReadingEarlierDay)
                 .cache(options.cache().isPresent()
                         || options.hasObservedOrders()
-                        || (options.isObserver() && options.namesExecutions()))
+                        || (options.isObserver()
+                                && options.namesExecutions()
+                                && connection.getProtocolVersion() < EVENT_OPTIONS_VERSION))
                 .executionHistory(needsExecutionHistory())
                 .cancelOnDisconnect(gracePeriod.isPresent());
         return true;
@@ -122,6 +137,10 @@ final class SessionIdentity {
     /** Records that the cache has the executions up to {@code sequence}. */
     void advanceHistory(long sequence) {
         lastSequence = sequence;
+    }
+
+    private boolean hasEventOptions() {
+        return options.namesExecutions() || !options.eventWriteInterval().isZero();
     }
 
     boolean hasSelectedOrder() {

@@ -10,6 +10,9 @@ import org.agrona.concurrent.NanoClock;
  * <p>Like TCP, it times one request at a time and smooths the samples, so a single slow commit starts no pacing.
  */
 public final class WritePacer {
+    /** The limit of {@link #setMinInterval}, which is well below the heartbeat interval. */
+    public static final long MAX_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(10);
+
     /** This much fills several packets, so a delay would save none, and would limit the rate to one buffer per interval. */
     private static final int MAX_DEFERRED_BYTE_COUNT = 8 * 1024;
 
@@ -32,10 +35,16 @@ public final class WritePacer {
     private long lastLatencyNs;
     private long smoothedLatencyNs;
     private long nextWriteTimeNs;
+    private long minIntervalNs;
 
     public WritePacer(NanoClock clock) {
         this.clock = clock;
         nextWriteTimeNs = clock.nanoTime();
+    }
+
+    /** Spaces the writes also while no answer is due. The caller needs a timer for {@link #getWriteDelayNs}. */
+    public void setMinInterval(long intervalNs) {
+        minIntervalNs = Math.min(intervalNs, MAX_INTERVAL_NS);
     }
 
     public long getLastLatencyNs() {
@@ -47,9 +56,11 @@ public final class WritePacer {
         return Math.max(0, smoothedLatencyNs - LATENCY_THRESHOLD_NS);
     }
 
-    /** Returns whether the next write waits. It never does unless an answer is due, which wakes the thread. */
+    /** Returns whether the next write waits. Without a minimum interval, it does only if an answer is due, which wakes the thread. */
     public boolean isWriteDeferred(long nowNs, long unsentByteCount) {
-        return inFlightCount > 0 && nowNs - nextWriteTimeNs < 0 && unsentByteCount < MAX_DEFERRED_BYTE_COUNT;
+        return (inFlightCount > 0 || minIntervalNs > 0)
+                && nowNs - nextWriteTimeNs < 0
+                && unsentByteCount < MAX_DEFERRED_BYTE_COUNT;
     }
 
     /** Returns the time until a deferred write is due. */
@@ -58,7 +69,7 @@ public final class WritePacer {
     }
 
     public void onWrite(long nowNs) {
-        nextWriteTimeNs = nowNs + getExcessLatencyNs() / WRITES_PER_ROUND_TRIP;
+        nextWriteTimeNs = nowNs + Math.max(minIntervalNs, getExcessLatencyNs() / WRITES_PER_ROUND_TRIP);
     }
 
     public void onRequests(int requestCount) {

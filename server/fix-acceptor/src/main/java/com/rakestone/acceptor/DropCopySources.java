@@ -9,6 +9,7 @@ import com.rakestone.client.TerminationReason;
 import com.rakestone.engine.api.ReferenceSnapshot;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.sbe.EventType;
+import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.protocol.sbe.Role;
 import com.rakestone.transport.Principal;
 import java.time.Duration;
@@ -123,7 +124,8 @@ final class DropCopySources implements AutoCloseable {
             note.orderId = Math.abs(event.clientOrderId);
             note.sourceStrategyId = strategyId;
             note.sourceSequence = event.sequence;
-            note.sourceGeneration = link.getJournalGeneration();
+            note.flags = (context.referenceData().get().isRestoredDay() ? Note.RESENT : 0)
+                    | (event.reason == Reason.PREVIOUS_DAY ? Note.EARLIER_DAY : 0);
             note.executionId = event.executionId;
             note.executionTimeNs = link.getState().toWallClockTime(event.journalTimeNs);
             note.text.append(tradingDay);

@@ -140,6 +140,10 @@ final class GroupLink implements ClientListener, AutoCloseable {
     public void onEvent(int groupId, Event event) {
         eventCount++;
         if (event.sequence != 0) {
+            if (state.getTradingDay() == 0) {
+                ResumePoint point = getClient().getResumePoint(groupId);
+                state.startDay(point.tradingDay(), point.journalGeneration());
+            }
             state.applyEvent(event);
         } else if (event.type == EventType.ID_CONFLICT) {
             throw new IllegalStateException("an ID above the highest used one got " + event);
@@ -167,6 +171,11 @@ final class GroupLink implements ClientListener, AutoCloseable {
     private void startClient(ClientOptions.Builder builder) {
         close();
         client = new GatewayClient(
-                builder.resumeFrom(getGroupId(), resumePoint).tls(context.tls()).build(), this, context.transport());
+                builder.resumeFrom(getGroupId(), resumePoint)
+                        .nameExecutions()
+                        .tls(context.tls())
+                        .build(),
+                this,
+                context.transport());
     }
 }

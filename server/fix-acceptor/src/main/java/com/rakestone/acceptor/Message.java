@@ -6,7 +6,7 @@ import com.rakestone.protocol.VenueDetails;
 
 /** An outbound message: the values that its notes lack. An instance is reused. */
 final class Message {
-    private static final int NUMBER_COUNT = 19;
+    private static final int NUMBER_COUNT = 20;
 
     /** MsgType. */
     char type;
@@ -31,6 +31,9 @@ final class Message {
     /** 0 for none. */
     long orderId;
 
+    /** The current trading day minus the order's, both as YYYYMMDD. An unknown day counts as 0. */
+    int dayDifference;
+
     long quantity;
     long price;
     long netQuantity;
@@ -40,7 +43,7 @@ final class Message {
     long lastPrice;
     long executionId;
 
-    /** With executionId 0: the number of earlier such fills and busts of that orderId. */
+    /** The number of earlier executions whose ExecID or TradeReportID is otherwise the same. */
     long executionIndex;
 
     private final byte[] detailBytes = new byte[VenueDetails.MAX_LENGTH];
@@ -65,6 +68,7 @@ final class Message {
         orderNote = Arena.NONE;
         timeNs = 0;
         orderId = 0;
+        dayDifference = 0;
         quantity = 0;
         price = 0;
         netQuantity = 0;
@@ -99,6 +103,7 @@ final class Message {
         putNumber(orderNote);
         putNumber(timeNs);
         putNumber(orderId);
+        putNumber(dayDifference);
         putNumber(quantity);
         putNumber(price);
         putNumber(netQuantity);
@@ -124,6 +129,7 @@ final class Message {
         orderNote = (int) reader.readSigned();
         timeNs = reader.readSigned();
         orderId = reader.readSigned();
+        dayDifference = (int) reader.readSigned();
         quantity = reader.readSigned();
         price = reader.readSigned();
         netQuantity = reader.readSigned();

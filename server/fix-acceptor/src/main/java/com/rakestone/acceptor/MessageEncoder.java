@@ -35,7 +35,7 @@ final class MessageEncoder {
         sendingTime.setTime(wallClockNs);
     }
 
-    void encodeMessage(Message message, long number, boolean isResent, NoteStore notes, ByteBuffer output) {
+    void encodeMessage(Message message, long number, boolean isResent, SessionState state, ByteBuffer output) {
         startMessage(message.type, number, output);
         if (isResent) {
             putResendFields(message.timeNs);
@@ -43,12 +43,12 @@ final class MessageEncoder {
         if (message.isPossibleResend) {
             writer.putCode(FIX42Tags.PossResend, 'Y');
         }
-        notes.loadNote(message.requestNote, note);
+        state.notes.loadNote(message.requestNote, note);
         switch (message.type) {
-            case Fix.EXECUTION_REPORT -> reports.putExecutionReport(message, note, notes);
-            case Fix.CANCEL_REJECT -> reports.putCancelReject(message, note);
-            case Fix.MASS_CANCEL_REPORT -> reports.putMassCancelReport(message, note);
-            case Note.COPY -> reports.putTradeCaptureReport(note);
+            case Fix.EXECUTION_REPORT -> reports.putExecutionReport(message, note, state);
+            case Fix.CANCEL_REJECT -> reports.putCancelReject(message, note, state);
+            case Fix.MASS_CANCEL_REPORT -> reports.putMassCancelReport(message, note, state);
+            case Note.COPY -> reports.putTradeCaptureReport(message, note, state);
             default -> putSessionFields();
         }
         writer.finishMessage(output);

@@ -54,9 +54,9 @@ final class MessageSender {
         int messageCount = 0;
         for (; buffers.hasOutputSpace() && getUnsentCount() > 0; messageCount++) {
             if (nextResentNumber > lastResentNumber) {
-                encoder.encodeMessage(loadMessage(nextNumber), nextNumber++, false, state.notes, buffers.getOutput());
+                encoder.encodeMessage(loadMessage(nextNumber), nextNumber++, false, state, buffers.getOutput());
             } else if (loadMessage(nextResentNumber).isResent()) {
-                encoder.encodeMessage(message, nextResentNumber++, true, state.notes, buffers.getOutput());
+                encoder.encodeMessage(message, nextResentNumber++, true, state, buffers.getOutput());
             } else if (encodeGapFill(buffers) == MAX_GAP_FILL_COUNT) {
                 return messageCount + 1;
             }

@@ -1,6 +1,7 @@
 package com.rakestone.acceptor;
 
 import com.rakestone.protocol.VenueDetails;
+import java.util.Arrays;
 
 /**
  * What the acceptor commits for a client's request, or before it sends a session message. An instance is reused. As an event,
@@ -8,7 +9,7 @@ import com.rakestone.protocol.VenueDetails;
  *
  * <pre>kind|nextInboundNumber|flags|side|orderType|timeInForce|account|symbol|scaleCode|stopPrice|orderId|termsHash|reasonCode|text</pre>
  *
- * The five fields of a {@link #COPY} precede its text, which is the trading day.
+ * The four fields of a {@link #COPY} precede its text, which is the trading day.
  */
 final class Note {
     static final int MAX_ID_LENGTH = 64;
@@ -20,7 +21,7 @@ final class Note {
     /** The native request, whose ID is one less than the note's, follows the note. */
     static final int SUBMITTED = 1;
 
-    /** The request has PossDupFlag or PossResend. */
+    /** The request has PossDupFlag or PossResend, or a restore may have lost an earlier COPY of the execution. */
     static final int RESENT = 2;
 
     /** The Logon has ResetSeqNumFlag. */
@@ -28,6 +29,9 @@ final class Note {
 
     /** A restore may have lost an earlier use of the request's ClOrdID, so the request is not a first use. */
     static final int MAY_BE_LOST = 8;
+
+    /** The COPY's order is of an earlier trading day. */
+    static final int EARLIER_DAY = 16;
 
     /** The MsgType of the request, or of the session message to send. */
     char kind;
@@ -53,7 +57,7 @@ final class Note {
     /** The native ID of the order that a cancel or replace names. */
     long orderId;
 
-    /** Covers the venue and the instructions that have no field here. */
+    /** Its low 16 bits are a new order's venue ID. The others cover the instructions that have no field here. */
     long termsHash;
 
     /** The Reason of a request that is not submitted, or a SessionRejectReason. */
@@ -65,7 +69,6 @@ final class Note {
     // Of a COPY.
     int sourceStrategyId;
     long sourceSequence;
-    long sourceGeneration;
     long executionId;
     long executionTimeNs;
 
@@ -111,6 +114,10 @@ final class Note {
         return (flags & flag) != 0;
     }
 
+    int getVenueId() {
+        return Short.toUnsignedInt((short) termsHash);
+    }
+
     boolean hasSameTerms(Note other) {
         return kind == other.kind
                 && side == other.side
@@ -123,6 +130,11 @@ final class Note {
                 && originalId.compareTo(other.originalId) == 0
                 && account.compareTo(other.account) == 0
                 && symbol.compareTo(other.symbol) == 0;
+    }
+
+    /** Covers the values in the TradeReportID of a COPY. */
+    long computeExecutionHash() {
+        return Arrays.hashCode(new long[] {sourceStrategyId, orderId, executionId, orderType});
     }
 
     /** The account and the symbol must not contain {@link #SEPARATOR}. */
@@ -143,7 +155,6 @@ final class Note {
         if (kind == COPY) {
             putNumber(sourceStrategyId);
             putNumber(sourceSequence);
-            putNumber(sourceGeneration);
             putNumber(executionId);
             putNumber(executionTimeNs);
         }
@@ -173,7 +184,6 @@ final class Note {
         if (kind == COPY) {
             sourceStrategyId = (int) readNumber();
             sourceSequence = readNumber();
-            sourceGeneration = readNumber();
             executionId = readNumber();
             executionTimeNs = readNumber();
         }

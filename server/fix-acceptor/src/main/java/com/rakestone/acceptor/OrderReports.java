@@ -25,29 +25,49 @@ import org.agrona.collections.Long2LongCounterMap;
 
 /** Applies an order's events to its row, and appends the reports that they cause. */
 final class OrderReports {
+    private static final long DAILY_INDEX_COUNT = 1_000_000_000;
+
     private final RequestRows rows;
     private final NoteStore notes;
     private final MessageStore messages;
+    private final ExecutedOrders executedOrders;
     private final Message message = new Message();
     private final Note note = new Note();
 
     /** By order ID. Every recovered fill, and each partial bust of one, has the executionId 0. */
     private final Long2LongCounterMap recoveredExecutionCounts = new Long2LongCounterMap(0);
 
-    OrderReports(RequestRows rows, NoteStore notes, MessageStore messages) {
+    private int tradingDay;
+    private boolean hasLateExecution;
+    private long lateRecoveredCount;
+
+    OrderReports(RequestRows rows, NoteStore notes, MessageStore messages, VenueOrderIndex venueOrders) {
         this.rows = rows;
         this.notes = notes;
         this.messages = messages;
+        executedOrders = new ExecutedOrders(rows, notes, venueOrders);
+    }
+
+    void startDay(int newTradingDay, boolean isRestored) {
+        tradingDay = newTradingDay;
+        executedOrders.setRestored(isRestored);
+    }
+
+    boolean hasLateExecution() {
+        return hasLateExecution;
     }
 
     /** Ignores the requests of native clients with the strategy's key. */
     void applyEvent(Event event) {
-        if (event.clientOrderId < 0) {
-            applyLateEvent(event);
+        if (event.type == EventType.NOTE) {
+            executedOrders.applyOrigin(event);
+            return;
+        } else if (event.type == EventType.FILLED || event.type == EventType.BUSTED) {
+            applyExecution(event);
             return;
         }
         int row = rows.findById(event.clientOrderId);
-        if (row == Arena.NONE) {
+        if (row == Arena.NONE || isLost(row)) {
             return;
         }
         int order = rows.getInt(row, ORDER);
@@ -128,13 +148,8 @@ final class OrderReports {
         switch (event.type) {
             case ACCEPTED -> {
                 rows.putInt(order, STATE, CONFIRMED);
-                appendReport(prepareReport(order, Fix.NEW, rows.getInt(order, CURRENT_NOTE)), event);
-            }
-            case FILLED, BUSTED -> {
-                if (event.type == EventType.FILLED) {
-                    rows.putLong(order, FILLED_QUANTITY, rows.getLong(order, FILLED_QUANTITY) + event.quantity);
-                }
-                applyExecution(order, event);
+                prepareReport(order, Fix.NEW, rows.getInt(order, CURRENT_NOTE));
+                executedOrders.indexReport(order, message, appendReport(message, event));
             }
             case REJECTED, CANCELED -> applyEnd(order, event);
             case REPLACED -> applyReplace(row, order, event);
@@ -146,8 +161,11 @@ final class OrderReports {
             }
             default -> {}
         }
-        // The gateway gives no event to a cancel or replace that its order's end has made moot, but FIX needs an
-        // answer.
+        rejectMootAmendments(order);
+    }
+
+    /** The gateway gives no event to a cancel or replace that its order's end has made moot, but FIX needs an answer. */
+    private void rejectMootAmendments(int order) {
         while (rows.getInt(order, NEXT_PENDING) != Arena.NONE && hasEnded(order)) {
             rejectRequest(rows.getInt(order, NEXT_PENDING), Reason.TOO_LATE, "");
         }
@@ -176,43 +194,69 @@ final class OrderReports {
         rows.putLong(order, QUANTITY, event.quantity);
         rows.putLong(order, PRICE, event.price);
         prepareReport(order, Fix.REPLACED, rows.getInt(row, NOTE)).originalNote = originalNote;
-        appendReport(message, event);
+        executedOrders.indexReport(order, message, appendReport(message, event));
     }
 
-    private void applyExecution(int order, Event event) {
+    private void applyExecution(Event event) {
+        if (event.reason == Reason.PREVIOUS_DAY) {
+            applyLateExecution(event);
+            return;
+        }
+        int order = rows.findOrder(Math.abs(event.clientOrderId));
+        boolean hasRequest = order != Arena.NONE && !isLost(order);
+        if (order == Arena.NONE) {
+            order = executedOrders.findOrAddLostOrder(event);
+        }
+        if (order == Arena.NONE) {
+            return;
+        }
         long quantity = event.type == EventType.FILLED ? event.quantity : -event.quantity;
         double value = Double.longBitsToDouble(rows.getLong(order, NET_VALUE)) + (double) quantity * event.price;
         rows.putLong(order, NET_QUANTITY, rows.getLong(order, NET_QUANTITY) + quantity);
         rows.putLong(order, NET_VALUE, Double.doubleToRawLongBits(value));
-        appendExecution(prepareReport(order, Fix.TRADE, rows.getInt(order, CURRENT_NOTE)), event);
+        if (event.type == EventType.FILLED && event.reason != Reason.CORRECTION) {
+            rows.putLong(order, FILLED_QUANTITY, rows.getLong(order, FILLED_QUANTITY) + event.quantity);
+        }
+        if (!hasRequest && !isLost(order)) {
+            // The lost replace's quantity is unknown, but CumQty must not exceed OrderQty.
+            rows.putLong(
+                    order, QUANTITY, Math.max(rows.getLong(order, QUANTITY), rows.getLong(order, FILLED_QUANTITY)));
+        }
+        prepareReport(order, Fix.TRADE, rows.getInt(order, CURRENT_NOTE)).isPossibleResend = !hasRequest;
+        int address = appendExecution(message, event);
+        if (!hasRequest) {
+            executedOrders.indexReport(order, message, address);
+        }
+        rejectMootAmendments(order);
     }
 
-    /** A correction, or an event of an order of an earlier day, whose ClOrdID is no longer known. */
-    private void applyLateEvent(Event event) {
-        if (event.type != EventType.FILLED && event.type != EventType.BUSTED) {
-            return;
-        }
-        int order = event.reason == Reason.CORRECTION ? rows.findOrder(-event.clientOrderId) : Arena.NONE;
-        if (order != Arena.NONE) {
-            applyExecution(order, event);
-            return;
-        }
-        message.reset(Fix.EXECUTION_REPORT, notes.storeNote(ExecutionNotes.describeOrder(event, note)));
+    /** The ClOrdID and the totals of an earlier day's order are no longer known. */
+    private void applyLateExecution(Event event) {
+        message.reset(Fix.EXECUTION_REPORT, executedOrders.storeOrderNote(event));
         message.orderNote = message.requestNote;
-        message.orderId = -event.clientOrderId;
+        message.orderId = executedOrders.getOrderId(event);
+        message.dayDifference = tradingDay - executedOrders.getTradingDay(event);
         message.orderStatus = Fix.DONE_FOR_DAY;
         appendExecution(message, event);
+        hasLateExecution = true;
     }
 
-    private void appendExecution(Message report, Event event) {
+    private int appendExecution(Message report, Event event) {
         report.executionType = event.type == EventType.FILLED ? Fix.TRADE : Fix.TRADE_CANCEL;
         report.lastQuantity = event.quantity;
         report.lastPrice = event.price;
         report.executionId = event.executionId;
-        if (event.executionId == 0) {
+        if (event.executionId == 0 && report.dayDifference == 0) {
             report.executionIndex = recoveredExecutionCounts.getAndIncrement(report.orderId);
+        } else if (event.executionId == 0) {
+            // The count of the order's own day is unknown, and must not be repeated.
+            report.executionIndex = tradingDay * DAILY_INDEX_COUNT + lateRecoveredCount++;
         }
-        appendReport(report, event);
+        return appendReport(report, event);
+    }
+
+    private boolean isLost(int row) {
+        return rows.getInt(row, KIND) == Fix.NEW_ORDER && rows.getInt(row, END_STATUS) == Fix.DONE_FOR_DAY;
     }
 
     private int appendReport(Message report, Event event) {

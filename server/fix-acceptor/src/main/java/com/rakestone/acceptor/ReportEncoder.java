@@ -8,7 +8,6 @@ import com.rakestone.protocol.sbe.Reason;
 
 /** Writes the bodies of the application messages. */
 final class ReportEncoder {
-    private static final long NANOSECONDS_PER_SECOND = 1_000_000_000;
     private static final int AVERAGE_EXTRA_DECIMALS = 3;
     private static final double AVERAGE_FACTOR = 1e3;
 
@@ -32,16 +31,17 @@ final class ReportEncoder {
         this.isFix42 = isFix42;
     }
 
-    void putExecutionReport(Message report, Note request, NoteStore notes) {
+    void putExecutionReport(Message report, Note request, SessionState state) {
+        NoteStore notes = state.notes;
         Note order = report.orderNote == report.requestNote ? request : notes.loadNote(report.orderNote, orderNote);
         Scale scale = Scale.ofCode(order.scaleCode);
-        putOrderIds(report, request);
+        putOrderIds(report, request, state);
         if (report.originalNote != Arena.NONE) {
             putOptionalText(FIX42Tags.OrigClOrdID, notes.loadNote(report.originalNote, originalNote).clientId);
         } else if (request.kind == Fix.STATUS_REQUEST && !isFix42) {
             putOptionalText(Fix.ORD_STATUS_REQ_ID, request.originalId);
         }
-        putExecutionIds(report, order);
+        putExecutionIds(report, state);
         putExecutionType(report);
         writer.putCode(FIX42Tags.OrdStatus, report.orderStatus);
         if (report.executionType == Fix.REJECTED
@@ -66,8 +66,8 @@ final class ReportEncoder {
         putTimeAndText(report);
     }
 
-    void putCancelReject(Message reject, Note request) {
-        putOrderIds(reject, request);
+    void putCancelReject(Message reject, Note request, SessionState state) {
+        putOrderIds(reject, request, state);
         putOptionalText(FIX42Tags.OrigClOrdID, request.originalId);
         writer.putCode(FIX42Tags.OrdStatus, reject.orderStatus);
         writer.putCode(FIX42Tags.CxlRejResponseTo, request.kind == Fix.CANCEL ? '1' : '2');
@@ -75,8 +75,8 @@ final class ReportEncoder {
         putTimeAndText(reject);
     }
 
-    void putMassCancelReport(Message report, Note request) {
-        putOrderIds(report, request);
+    void putMassCancelReport(Message report, Note request, SessionState state) {
+        putOrderIds(report, request, state);
         writer.putCode(Fix.MASS_CANCEL_REQUEST_TYPE, request.orderType);
         writer.putCode(Fix.MASS_CANCEL_RESPONSE, report.reasonCode == 0 ? Fix.CANCEL_ALL_ORDERS : '0');
         if (request.orderType != Fix.CANCEL_ALL_ORDERS) {
@@ -85,18 +85,9 @@ final class ReportEncoder {
         putTimeAndText(report);
     }
 
-    void putTradeCaptureReport(Note copy) {
+    void putTradeCaptureReport(Message report, Note copy, SessionState state) {
         Scale scale = Scale.ofCode(copy.scaleCode);
-        value.setLength(0);
-        value.append(copy.text)
-                .append('-')
-                .append(copy.sourceStrategyId)
-                .append('-')
-                .append(copy.sourceSequence);
-        if (copy.sourceGeneration != 0) {
-            value.append('-').append(copy.sourceGeneration);
-        }
-        writer.putText(Fix.TRADE_REPORT_ID, value);
+        putTradeReportId(report, copy, state);
         writer.putCount(Fix.TRADE_REPORT_TRANS_TYPE, copy.orderType == Fix.TRADE ? 0 : 1);
         writer.putCode(FIX42Tags.ExecType, copy.orderType);
         writer.putCount(FIX42Tags.ExecID, copy.executionId & Long.MAX_VALUE);
@@ -124,10 +115,27 @@ final class ReportEncoder {
         }
     }
 
-    private void putOrderIds(Message report, Note request) {
+    /** It names the execution, so that a repetition after a restore has the same value. A recovered fill has no ID to name. */
+    private void putTradeReportId(Message report, Note copy, SessionState state) {
+        value.setLength(0);
+        value.append(copy.text).append('-').append(copy.sourceStrategyId).append('-');
+        value.append(copy.hasFlag(Note.EARLIER_DAY) ? "P" : "")
+                .append(copy.orderId)
+                .append('-');
+        if (copy.executionId == 0) {
+            value.append('R').append(copy.sourceSequence);
+            appendIfSet(state.getJournalGeneration());
+        } else {
+            value.append(copy.executionId & Long.MAX_VALUE).append(copy.orderType == Fix.TRADE ? "" : "B");
+            appendIfSet(report.executionIndex);
+        }
+        writer.putText(Fix.TRADE_REPORT_ID, value);
+    }
+
+    private void putOrderIds(Message report, Note request, SessionState state) {
         report.details.copyStrings(venueOrderId, venueExecutionId, detailText);
         if (report.orderId > 0) {
-            writer.putCount(FIX42Tags.OrderID, report.orderId);
+            writer.putText(FIX42Tags.OrderID, startId(report, state).append(report.orderId));
         } else {
             writer.putText(FIX42Tags.OrderID, "NONE");
         }
@@ -135,21 +143,31 @@ final class ReportEncoder {
         putOptionalText(FIX42Tags.ClOrdID, request.clientId);
     }
 
-    /** Native IDs and report IDs restart each day, so the second of the order's arrival makes an ExecID unique. */
-    private void putExecutionIds(Message report, Note order) {
+    /** Native IDs and report IDs restart each day, so each ID starts with its order's trading day. */
+    private StringBuilder startId(Message report, SessionState state) {
         value.setLength(0);
-        value.append(order.timeNs / NANOSECONDS_PER_SECOND).append('-');
-        if (isExecution(report)) {
-            value.append(report.orderId).append('-');
+        return value.append(state.getTradingDay() - report.dayDifference).append('-');
+    }
+
+    private void appendIfSet(long part) {
+        if (part != 0) {
+            value.append('-').append(part);
         }
-        value.append(report.executionId & Long.MAX_VALUE);
+    }
+
+    /** A restore repeats report IDs, whereas an execution must keep its ExecID. */
+    private void putExecutionIds(Message report, SessionState state) {
+        if (isExecution(report)) {
+            startId(report, state).append(report.orderId).append('-').append(report.executionId & Long.MAX_VALUE);
+        } else {
+            startId(report, state).append('R').append(report.executionId);
+            appendIfSet(state.getJournalGeneration());
+        }
         if (report.executionType == Fix.TRADE_CANCEL) {
             writer.putText(FIX42Tags.ExecRefID, value);
             value.append('B');
         }
-        if (report.executionIndex != 0) {
-            value.append('-').append(report.executionIndex);
-        }
+        appendIfSet(report.executionIndex);
         writer.putText(FIX42Tags.ExecID, report.executionType == Fix.ORDER_STATUS ? "0" : value);
         if (!isFix42) {
             putOptionalText(Fix.SECONDARY_EXEC_ID, venueExecutionId);

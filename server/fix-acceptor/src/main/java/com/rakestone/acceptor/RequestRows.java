@@ -51,7 +51,7 @@ final class RequestRows {
     /** The note of the new order or of its last confirmed replace. */
     static final int CURRENT_NOTE = 88;
 
-    /** The OrdStatus with which it was canceled or rejected, or 0. */
+    /** The OrdStatus with which it was canceled or rejected, DONE_FOR_DAY if a restore has lost it, or 0. */
     static final int END_STATUS = 92;
 
     private static final int ORDER_LENGTH = 96;
@@ -70,16 +70,20 @@ final class RequestRows {
         this.arena = arena;
         this.notes = notes;
         this.hasher = hasher;
-        bucketMask = BitUtil.findNextPositivePowerOfTwo((int) (maxBytes / BYTES_PER_BUCKET)) - 1;
+        bucketMask = computeBucketMask(maxBytes);
         rowsByText = new AddressArray(arena);
         rowsById = new AddressArray(arena);
+    }
+
+    static int computeBucketMask(long maxBytes) {
+        return BitUtil.findNextPositivePowerOfTwo((int) (maxBytes / BYTES_PER_BUCKET)) - 1;
     }
 
     boolean isEmpty() {
         return isEmpty;
     }
 
-    /** No row may have the note's ClOrdID. */
+    /** No row may have the note's ClOrdID. That of a lost order is empty, and is not indexed. */
     int addRow(long requestId, Note note, int noteAddress) {
         boolean isOrder = note.kind == Fix.NEW_ORDER;
         int row = arena.allocate(isOrder ? ORDER_LENGTH : PRICE);
@@ -94,8 +98,10 @@ final class RequestRows {
             putLong(row, PRICE, note.price);
             putInt(row, CURRENT_NOTE, noteAddress);
         }
-        putInt(row, NEXT_BY_TEXT, rowsByText.getAddress(hash & bucketMask));
-        rowsByText.setAddress(hash & bucketMask, row);
+        if (note.clientId.length() > 0) {
+            putInt(row, NEXT_BY_TEXT, rowsByText.getAddress(hash & bucketMask));
+            rowsByText.setAddress(hash & bucketMask, row);
+        }
         putInt(row, NEXT_BY_ID, rowsById.getAddress(getBucket(requestId)));
         rowsById.setAddress(getBucket(requestId), row);
         isEmpty = false;

@@ -8,10 +8,12 @@ import static com.rakestone.acceptor.RequestRows.STATE;
 import static com.rakestone.acceptor.RequestRows.UNANSWERED;
 
 import com.rakestone.protocol.Event;
+import com.rakestone.protocol.ExecutionOrigins;
 import com.rakestone.protocol.VenueDetails;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Reason;
 import java.util.stream.LongStream;
+import org.agrona.collections.Long2LongCounterMap;
 import org.agrona.collections.Long2LongHashMap;
 
 /**
@@ -33,6 +35,15 @@ final class SessionState {
 
     private final Long2LongHashMap copiedSequences = new Long2LongHashMap(0);
 
+    /** By a hash of TradeReportID. Executions of two earlier days can have the same IDs. */
+    private final Long2LongCounterMap lateCopyCounts = new Long2LongCounterMap(0);
+
+    private int tradingDay;
+    private long journalGeneration;
+
+    /** The messages from this MsgSeqNum have followed the last connection's last note, so they may be unsent. */
+    private long firstUnsentNumber = 1;
+
     private long nextInboundNumber = 1;
     private long lastNoteId;
     private long logonNumber;
@@ -50,13 +61,29 @@ final class SessionState {
         notes = new NoteStore(arena);
         rows = new RequestRows(arena, notes, hasher, maxBytes);
         messages = new MessageStore(arena);
-        reports = new OrderReports(rows, notes, messages);
+        reports = new OrderReports(rows, notes, messages, new VenueOrderIndex(arena, hasher, messages, maxBytes));
+    }
+
+    /** Precedes the first event. Both values are the same for all events of a day. */
+    void startDay(int newTradingDay, long newJournalGeneration) {
+        tradingDay = newTradingDay;
+        journalGeneration = newJournalGeneration;
+        reports.startDay(tradingDay, journalGeneration != 0);
+    }
+
+    /** Returns 0 before {@link #startDay}. */
+    int getTradingDay() {
+        return tradingDay;
+    }
+
+    long getJournalGeneration() {
+        return journalGeneration;
     }
 
     /** {@code event} must be the strategy's next sequenced one. */
     void applyEvent(Event event) {
         VenueDetails texts = event.venueDetails;
-        if (event.type != EventType.NOTE) {
+        if (event.type != EventType.NOTE || ExecutionOrigins.isOrigin(event)) {
             messages.setTime(lastNoteId == 0 ? 0 : toWallClockTime(event.journalTimeNs));
             reports.applyEvent(event);
         } else if (texts != null && event.clientOrderId > lastNoteId) {
@@ -66,6 +93,9 @@ final class SessionState {
             wallClockOffsetNs = note.timeNs - event.journalTimeNs;
             messages.setTime(note.timeNs);
             applyNote(notes.storeNote(event.quantity, event.price, texts));
+            if (note.kind != Fix.LOGOUT) {
+                firstUnsentNumber = messages.getLastNumber() + 1;
+            }
         }
     }
 
@@ -77,7 +107,7 @@ final class SessionState {
 
     /** Returns whether a reset of the numbers could lose a report. */
     boolean hasTraded() {
-        return !rows.isEmpty() || !copiedSequences.isEmpty();
+        return logonNumber != 0 && (!rows.isEmpty() || reports.hasLateExecution() || !copiedSequences.isEmpty());
     }
 
     /** Returns the sequence of that strategy's last execution in the drop copy, or 0. */
@@ -127,7 +157,11 @@ final class SessionState {
     private void applyCopy(int address) {
         if (note.sourceSequence > getCopiedSequence(note.sourceStrategyId)) {
             copiedSequences.put(note.sourceStrategyId, note.sourceSequence);
-            messages.appendMessage(message.reset(Note.COPY, address));
+            message.reset(Note.COPY, address).isPossibleResend = note.hasFlag(Note.RESENT);
+            if (note.hasFlag(Note.EARLIER_DAY)) {
+                message.executionIndex = lateCopyCounts.getAndIncrement(note.computeExecutionHash());
+            }
+            messages.appendMessage(message);
         }
     }
 
@@ -138,9 +172,12 @@ final class SessionState {
 
     private void applyLogon(int address) {
         int[] unsentAddresses = {};
+        boolean followsRestore = logonNumber != 0 && note.price != logonGeneration;
         if (note.hasFlag(Note.RESET)) {
-            // The executions of earlier days can precede the day's first Logon.
-            unsentAddresses = LongStream.rangeClosed(1, logonNumber == 0 ? messages.getLastNumber() : 0)
+            // Executions of earlier days can precede the day's first Logon, and recovered ones the first after a
+            // restore.
+            unsentAddresses = LongStream.rangeClosed(
+                            firstUnsentNumber, logonNumber == 0 || followsRestore ? messages.getLastNumber() : 0)
                     .mapToInt(messages::getAddress)
                     .toArray();
             messages.resetNumbers();
@@ -150,6 +187,7 @@ final class SessionState {
         logonGeneration = note.price;
         for (int unsentAddress : unsentAddresses) {
             if (messages.loadMessage(unsentAddress, message).isResent()) {
+                message.isPossibleResend |= followsRestore;
                 messages.appendMessage(message);
             }
         }

@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rakestone.config.FixClientSettings;
 import com.rakestone.protocol.Event;
+import com.rakestone.protocol.ExecutionOrigins;
 import com.rakestone.protocol.VenueDetails;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.protocol.sbe.Side;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Every ClOrdID has the same hash here. */
@@ -18,6 +20,12 @@ class SessionStateTest {
 
     private final SessionState state = new SessionState(new Arena(), COLLIDING_HASHER, 1 << 20);
     private long lastId;
+    private long lastSequence;
+
+    @BeforeEach
+    void startDay() {
+        state.startDay(20300108, 0);
+    }
 
     @Test
     void idsWithOneHashAreDifferentOrders() {
@@ -72,7 +80,7 @@ class SessionStateTest {
 
         assertThat(formatMessage(1)).contains("|35=A|", "|141=Y|");
         assertThat(formatMessage(2))
-                .contains("|37=5|", "|150=F|", "|55=SYMBOL|54=2|", "|32=3|31=1.5|")
+                .contains("|37=0-5|", "|150=F|", "|55=SYMBOL|54=2|", "|32=3|31=1.5|")
                 .doesNotContain("|11=");
     }
 
@@ -98,10 +106,42 @@ class SessionStateTest {
         applyEvent(EventType.BUSTED, -orderId, Reason.CORRECTION, 3, 10_000);
         applyEvent(EventType.FILLED, orderId, Reason.NONE, 2, 10_000);
 
-        assertThat(formatMessage(2)).contains("|17=0-1-0|");
-        assertThat(formatMessage(3)).contains("|19=0-1-0|17=0-1-0B-1|");
-        assertThat(formatMessage(4)).contains("|19=0-1-0|17=0-1-0B-2|");
-        assertThat(formatMessage(5)).contains("|17=0-1-0-3|");
+        assertThat(formatMessage(2)).contains("|17=20300108-1-0|");
+        assertThat(formatMessage(3)).contains("|19=20300108-1-0|17=20300108-1-0B-1|");
+        assertThat(formatMessage(4)).contains("|19=20300108-1-0|17=20300108-1-0B-2|");
+        assertThat(formatMessage(5)).contains("|17=20300108-1-0-3|");
+    }
+
+    @Test
+    void lostOrderWithAnotherVenuesOrderIdIsNoFillOfAKnownOrder() {
+        state.startDay(20300108, 1);
+        Note order = createOrder("A");
+        order.symbol.append("SYMBOL");
+        order.termsHash = 1;
+        order.flags = Note.SUBMITTED;
+        applyNote(order);
+        applyEvent(EventType.ACKED, 1, Reason.NONE, 0, 0);
+        applyVenueEvent(EventType.ACCEPTED, 1);
+
+        applyLostFill(5, 2);
+        applyLostFill(7, 1);
+
+        assertThat(formatMessage(3)).contains("|97=Y|37=20300108-5|", "|39=3|").doesNotContain("|11=");
+        assertThat(formatMessage(4)).contains("|97=Y|37=20300108-1|", "|11=A|", "|14=3|");
+    }
+
+    private void applyLostFill(long clientOrderId, int venueId) {
+        applyEvent(EventType.NOTE, 0, Reason.NONE, clientOrderId, ExecutionOrigins.packPrice(venueId, 20300108));
+        applyVenueEvent(EventType.FILLED, clientOrderId);
+    }
+
+    private void applyVenueEvent(EventType type, long clientOrderId) {
+        Event event = new Event().reset(type, clientOrderId);
+        event.sequence = ++lastSequence;
+        event.quantity = 3;
+        event.executedOrder = new Event.ExecutedOrder("ACCOUNT", "SYMBOL", Side.BUY);
+        event.venueDetails = new VenueDetails().setValues("17", "", 0, "");
+        state.applyEvent(event);
     }
 
     private static Note createOrder(String clientId) {
@@ -131,6 +171,7 @@ class SessionStateTest {
 
     private void applyEvent(EventType type, long clientOrderId, Reason reason, long quantity, long price) {
         Event event = new Event().reset(type, clientOrderId, reason);
+        event.sequence = ++lastSequence;
         event.quantity = quantity;
         event.price = price;
         state.applyEvent(event);
@@ -144,7 +185,7 @@ class SessionStateTest {
                 state.messages.loadMessage(state.messages.getAddress(number), new Message()),
                 number,
                 false,
-                state.notes,
+                state,
                 output);
         return StandardCharsets.US_ASCII.decode(output.flip()).toString().replace('\1', '|');
     }

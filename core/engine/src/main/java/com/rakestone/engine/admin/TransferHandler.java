@@ -56,6 +56,7 @@ final class TransferHandler {
         }
         boolean isFill = (entry.positionChange() > 0) == (entry.side() == Side.BUY);
         state.counters.incrementCounter(isFill ? CounterTable.FILLS : CounterTable.BUSTS);
+        events.publishOrigin(entry.strategyId(), 0, entry.tradingDay(), entry.clientOrderId());
         Event event = events.prepareEvent(
                 isFill ? EventType.FILLED : EventType.BUSTED, -entry.clientOrderId(), Reason.PREVIOUS_DAY);
         event.setOrderKey(

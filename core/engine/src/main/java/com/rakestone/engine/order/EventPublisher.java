@@ -8,6 +8,7 @@ import com.rakestone.protocol.AnswerRunReader;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.EventHistory;
 import com.rakestone.protocol.EventRecord;
+import com.rakestone.protocol.ExecutionOrigins;
 import com.rakestone.protocol.RecordBuffer;
 import com.rakestone.protocol.VenueDetails;
 import com.rakestone.protocol.sbe.EventType;
@@ -84,6 +85,14 @@ public final class EventPublisher {
     /** Lets a search of the event history find the strategy's next event by the first ID of its order. */
     public void indexNextEvent(int strategyId, int orderDay, long orderId) {
         history.indexEvent(strategyId, strategies.get(strategyId, StrategyTable.LAST_SEQUENCE) + 1, orderDay, orderId);
+    }
+
+    /** Precedes an execution's event. See {@link ExecutionOrigins}. */
+    public void publishOrigin(int strategyId, int venueId, int tradingDay, long orderId) {
+        if (strategies.isSet(strategyId, StrategyTable.HAS_NOTES)) {
+            long header = EventRecord.createHeader(strategyId, EventType.NOTE.value(), NO_REASON);
+            publishRecord(header, 0, orderId, ExecutionOrigins.packPrice(venueId, tradingDay), 0, 0);
+        }
     }
 
     /** Publishes a sequenced event on the order path. The parameters are the words of its {@link EventRecord}. */

@@ -125,6 +125,9 @@ public final class StrategyTable extends TopologyTable {
     /** The order row at which that search continues; 0 once it has ended. */
     public static final Column NEXT_SEARCHED_ORDER = LAYOUT.addRowNumber("next_searched_order");
 
+    /** The strategy has sent a note on any day, so it gets the origins of its executions. */
+    public static final Column HAS_NOTES = LAYOUT.addFlag("has_notes");
+
     StrategyTable(int initialCapacity) {
         super(LAYOUT, initialCapacity + 1);
     }

@@ -35,6 +35,7 @@ public final class NoteHandler {
                 HIGHEST_CLIENT_ORDER_ID,
                 Math.max(noteId, strategies.get(strategyId, HIGHEST_CLIENT_ORDER_ID)));
         strategies.set(strategyId, StrategyTable.IS_INSTANCE_CONFIRMED, 1);
+        strategies.set(strategyId, StrategyTable.HAS_NOTES, 1);
         Event event = events.prepareEvent(EventType.NOTE, noteId, Reason.NONE);
         event.quantity = getLong(body, NoteEntryDecoder.quantityEncodingOffset());
         event.price = getLong(body, NoteEntryDecoder.priceEncodingOffset());

@@ -280,6 +280,11 @@ public final class ExecutionHandler {
                 || isOfLostStrategy(report)
                 || isOfRemovedStrategy(report)) {
             state.strategies.ensureRow(report.strategyId);
+            if (reason == Reason.PREVIOUS_DAY
+                    || report.tradingDay <= state.group.getInt(GroupTable.LAST_RESTORED_DAY)) {
+                int venueId = state.sessions.getInt(report.sessionId, SessionTable.VENUE_ID);
+                services.events().publishOrigin(report.strategyId, venueId, report.tradingDay, report.orderId);
+            }
             // Client order IDs restart each day and are positive, so no order of the current day has the negated one.
             boolean isNegated = reason != Reason.NONE;
             Event event = services.events()

@@ -37,9 +37,17 @@ final class EventStream {
      * @param hasCache every execution is sent with its account, symbol and side
      * @param isHistoryFiltered of the events before the logon, only the executions and the last one are sent
      * @param selectedOrderId unless it is 0, only this order's events before the logon are sent
+     * @param namesExecutions as {@code hasCache}, without a cache's other messages
+     * @param writeIntervalNs the minimum time between two writes of live events
      */
-    record Format(boolean hasCache, boolean isHistoryFiltered, boolean isObserver, long selectedOrderId) {
-        static final Format DEFAULT = new Format(false, false, false, 0);
+    record Format(
+            boolean hasCache,
+            boolean isHistoryFiltered,
+            boolean isObserver,
+            long selectedOrderId,
+            boolean namesExecutions,
+            long writeIntervalNs) {
+        static final Format DEFAULT = new Format(false, false, false, 0, false, 0);
     }
 
     private final HistoryAccess history;
@@ -93,7 +101,7 @@ final class EventStream {
 
     /** Must precede the first event. */
     void setFormat(Format format) {
-        namesEveryExecution = format.hasCache();
+        namesEveryExecution = format.hasCache() || format.namesExecutions();
         namesEveryAck =
                 supportsNamedExecutions && format.hasCache() && format.isObserver() && !format.isHistoryFiltered();
         firstUnfilteredSequence = format.isHistoryFiltered() ? lastKnownSequence : 0;

@@ -50,6 +50,7 @@ final class StrategyLogon implements RetryFilter.Journal {
         this.scope = scope;
         this.outbox = outbox;
         writePacer = new WritePacer(stage.clock);
+        writePacer.setMinInterval(eventFormat.writeIntervalNs());
         HistoryAccess history = Objects.requireNonNull(stage.history);
         events = new EventStream(
                 history, stage.context.referenceData(), scope, outbox, resumeSequence, accepted.lastSequence());
@@ -209,7 +210,9 @@ final class StrategyLogon implements RetryFilter.Journal {
             writePacer.onAnswer();
             window.onAnswer();
             stage.inFlightLimit.onAnswer(writePacer.getLastLatencyNs(), writePacer.getExcessLatencyNs());
-        } else if (unansweredNoteCount > 0 && eventFields.type() == EventType.NOTE) {
+        } else if (unansweredNoteCount > 0
+                && eventFields.type() == EventType.NOTE
+                && eventFields.clientOrderId() != 0) {
             unansweredNoteCount--;
         }
     }

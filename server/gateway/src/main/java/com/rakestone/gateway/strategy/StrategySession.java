@@ -7,6 +7,7 @@ import com.rakestone.protocol.Frame;
 import com.rakestone.protocol.VenueDetails;
 import com.rakestone.protocol.sbe.ClockProbeEncoder;
 import com.rakestone.protocol.sbe.CurrentTradingDayEncoder;
+import com.rakestone.protocol.sbe.EventOptionsDecoder;
 import com.rakestone.protocol.sbe.HaltNoticeDecoder;
 import com.rakestone.protocol.sbe.ImageEndDecoder;
 import com.rakestone.protocol.sbe.ImageOrderDecoder;
@@ -92,6 +93,10 @@ final class StrategySession implements FrameHandler, AutoCloseable {
 
     /** The ID of the OrderSelection that precedes the next Logon, or 0. */
     private long selectedOrderId;
+
+    // From the EventOptions that precede the next Logon.
+    private boolean namesExecutions;
+    private long writeIntervalNs;
 
     private boolean isObserving;
     private int receivedCount;
@@ -264,6 +269,12 @@ final class StrategySession implements FrameHandler, AutoCloseable {
         } else if (type == LogonDecoder.TEMPLATE_ID && length == LogonDecoder.BLOCK_LENGTH) {
             handleLogon(new LogonDecoder().wrap(buffer, offset, length, 0));
             selectedOrderId = 0;
+            namesExecutions = false;
+            writeIntervalNs = 0;
+        } else if (type == EventOptionsDecoder.TEMPLATE_ID && length == EventOptionsDecoder.BLOCK_LENGTH) {
+            EventOptionsDecoder options = new EventOptionsDecoder().wrap(buffer, offset, length, 0);
+            namesExecutions = options.namesExecutions() != 0;
+            writeIntervalNs = TimeUnit.MICROSECONDS.toNanos(options.writeIntervalUs());
         } else if (type == JournalGenerationDecoder.TEMPLATE_ID && length == JournalGenerationDecoder.BLOCK_LENGTH) {
             statedGeneration = new JournalGenerationDecoder()
                     .wrap(buffer, offset, length, 0)
@@ -479,7 +490,9 @@ final class StrategySession implements FrameHandler, AutoCloseable {
                     request.flags().cache(),
                     request.flags().executionHistory(),
                     request.flags().observer(),
-                    selectedOrderId);
+                    selectedOrderId,
+                    namesExecutions,
+                    writeIntervalNs);
             resumeSequence = outbox.isImagePending() && !eventFormat.isHistoryFiltered()
                     ? OptionalLong.empty()
                     : OptionalLong.of(request.lastSequence());

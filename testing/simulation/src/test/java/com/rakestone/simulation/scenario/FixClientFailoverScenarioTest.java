@@ -179,11 +179,11 @@ class FixClientFailoverScenarioTest extends FixClientScenario {
                 .extracting(report -> report.get(17))
                 .doesNotHaveDuplicates();
         assertThat(venue.listRows(LedgerRowType.NEW))
-                .extracting(row -> Long.toString(row.getClientOrderId()))
+                .extracting(LedgerRow::getClientOrderId)
                 .doesNotHaveDuplicates()
                 .isSubsetOf(reports.stream()
                         .filter(report -> "A".equals(report.get(150)))
-                        .map(report -> report.get(37))
+                        .map(FixClientFailoverScenarioTest::getNativeId)
                         .toList());
         Map<Long, Long> filledQuantities = venue.listRows(LedgerRowType.FILLED).stream()
                 .collect(Collectors.toMap(LedgerRow::getOrderId, LedgerRow::getQuantity, Long::sum));
@@ -191,13 +191,21 @@ class FixClientFailoverScenarioTest extends FixClientScenario {
                 reports.stream().filter(report -> report.containsKey(32)).toList();
         assertThat(fills.stream()
                         .collect(Collectors.toMap(
-                                fill -> Long.valueOf(fill.get(37)), fill -> Long.valueOf(fill.get(32)), Long::sum)))
+                                FixClientFailoverScenarioTest::getNativeId,
+                                fill -> Long.valueOf(fill.get(32)),
+                                Long::sum)))
                 .isNotEmpty()
                 .isEqualTo(filledQuantities);
         assertThat(fills.stream()
                         .collect(Collectors.toMap(
-                                fill -> Long.valueOf(fill.get(37)), fill -> Long.valueOf(fill.get(14)), Math::max)))
+                                FixClientFailoverScenarioTest::getNativeId,
+                                fill -> Long.valueOf(fill.get(14)),
+                                Math::max)))
                 .isEqualTo(filledQuantities);
+    }
+
+    private static long getNativeId(Map<Integer, String> report) {
+        return Long.parseLong(report.get(37).replace("20300107-", ""));
     }
 
     /** Returns each ExecType, and 9 for a cancel reject. */

@@ -5,9 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.rakestone.gateway.Backup;
 import com.rakestone.simulation.cluster.GatewayNode;
 import com.rakestone.simulation.cluster.StrategyNode;
+import com.rakestone.simulation.procedure.RestoredVenues;
 import com.rakestone.venue.ledger.LedgerRowType;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A strategy's FIX session after its group was restored from a backup. */
 class FixClientRestoreScenarioTest extends FixClientScenario {
@@ -22,6 +28,7 @@ class FixClientRestoreScenarioTest extends FixClientScenario {
         restoreGroup(backup);
         confirmRestore();
         logOn(standbyA, RESET);
+        peer.expect("8", "97=Y|150=F|11=");
 
         peer.send("D", "97=Y|11=LOST|" + CROSSING);
         assertThat(peer.expect("8", "150=8|103=6|11=LOST").get(58)).startsWith("ID_CONFLICT: a restore");
@@ -56,21 +63,65 @@ class FixClientRestoreScenarioTest extends FixClientScenario {
         placeOrder("NEW", RESTING);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void executionsOfALostOrderAndALostReplaceAreRepeatedWithTheirExecIds(boolean hasFixVenue) {
+        if (hasFixVenue) {
+            options.builder.fixVenues("ALPHA"::equals, List.of());
+        }
+        startSession();
+        placeOrder("KEPT", RESTING);
+        Backup backup = cluster.getOperator().takeBackup(standbyA);
+        Map<Integer, String> replaceFill = fillByReplace("LOST_REPLACE", "KEPT");
+        placeOrder("LOST", CROSSING);
+        Map<Integer, String> orderFill = peer.expect("8", "150=F");
+        restoreGroup(backup);
+        if (hasFixVenue) {
+            RestoredVenues venues = new RestoredVenues(cluster, group);
+            venues.cancelOrders();
+            venues.importStatements(true);
+        }
+        confirmRestore();
+
+        sendLogon(standbyA, "108=30");
+        assertThat(peer.expect("5", "").get(58)).contains("restored");
+        peer.nextNumber = 1;
+        logOn(standbyB, RESET);
+        flushPeer(Duration.ofMillis(100));
+
+        assertThat(peer.messages)
+                .filteredOn(report -> "F".equals(report.get(150)))
+                .extracting(report -> Stream.of(97, 11, 37, 17, 55, 32, 14)
+                        .map(tag -> report.getOrDefault(tag, ""))
+                        .toList())
+                .containsExactly(
+                        List.of("Y", "KEPT", replaceFill.get(37), replaceFill.get(17), "AAA", "10", "10"),
+                        List.of("Y", "", orderFill.get(37), orderFill.get(17), "AAA", "10", "10"));
+        peer.messages.clear();
+        peer.send("H", "11=KEPT|55=AAA|54=1");
+        peer.expect("8", "150=I|14=10|151=0");
+        venue.bustFill(venue.listRows(LedgerRowType.FILLED).get(1));
+        peer.expect("8", "150=H|39=3|14=0|37=" + orderFill.get(37) + "|19=" + orderFill.get(17));
+    }
+
     @Test
-    void tradeReportIdHasTheJournalGeneration() {
+    void repeatedCopyKeepsItsTradeReportId() {
         fixSettings.add("drop_copy=true");
         fixAccount = "ACCOUNT1";
         startFixCluster();
         Backup backup = cluster.getOperator().takeBackup(standbyA);
         logOn(primary, "108=30");
         sendOrder(strategy, venue, CROSSING_PRICE);
-        assertThat(peer.expect("AE", "150=F").get(571)).matches("20300107-1-\\d+");
+        String fillId = peer.expect("AE", "150=F|97=").get(571);
+        venue.bustFill(venue.listRows(LedgerRowType.FILLED).get(0));
+        String bustId = peer.expect("AE", "150=H|97=").get(571);
+        assertThat(bustId).isNotEqualTo(fillId);
         restoreGroup(backup);
 
         logOn(standbyA, RESET);
 
-        long generation = group.findPrimary().orElseThrow().getEngine().getJournalGeneration();
-        assertThat(peer.expect("AE", "150=F").get(571)).matches("20300107-1-\\d+-" + generation);
+        peer.expect("AE", "150=F|97=Y|571=" + fillId);
+        peer.expect("AE", "150=H|97=Y|571=" + bustId);
     }
 
     private void restoreGroup(Backup backup) {

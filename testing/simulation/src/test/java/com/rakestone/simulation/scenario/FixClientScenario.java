@@ -58,6 +58,14 @@ abstract class FixClientScenario extends ClusterScenario {
         peer.expect("8", "150=0|39=0|11=" + clientId);
     }
 
+    /** Returns the fill, whose native event has the replace's ID. */
+    Map<Integer, String> fillByReplace(String clientId, String originalId) {
+        peer.send("G", "11=" + clientId + "|41=" + originalId + "|" + CROSSING);
+        peer.expect("8", "150=E");
+        peer.expect("8", "150=5");
+        return peer.expect("8", "150=F|11=" + clientId);
+    }
+
     /** Shows that the gateway has sent nothing else, and that it expects the peer's next number. */
     void expectIdleSession() {
         peer.send("1", "112=IDLE");

@@ -254,6 +254,32 @@ class FixOrderEntryScenarioTest extends FixClientScenario {
         placeOrder("A", RESTING);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void bustOfAnEarlierDayNamesItsFillAndItsOrder(boolean hasFixVenue) {
+        if (hasFixVenue) {
+            options.builder.fixVenues("ALPHA"::equals, List.of());
+        }
+        startSession();
+        placeOrder("A", RESTING);
+        Map<Integer, String> fill = fillByReplace("A2", "A");
+        executeCommand(new Command.CloseDay());
+        cluster.runUntil(group::isDayClosed);
+        cluster.announceTradingDay(ClusterOptions.FIRST_TRADING_DAY + 1);
+        executeCommand(new Command.OpenDay(ClusterOptions.FIRST_TRADING_DAY + 1));
+        peer.expect("5", "");
+        cluster.runFor(Duration.ofSeconds(1));
+        peer.nextNumber = 1;
+        logOn(standbyA, "108=30");
+        peer.send("D", "11=A|" + RESTING);
+        assertThat(peer.expect("8", "150=A").get(37)).isNotEqualTo(fill.get(37));
+        peer.expect("8", "150=0");
+
+        venue.bustFill(venue.listRows(LedgerRowType.FILLED).get(0));
+
+        peer.expect("8", "150=H|39=3|11=|55=AAA|32=10|37=" + fill.get(37) + "|19=" + fill.get(17));
+    }
+
     @Test
     void disconnectCancelsTheOrdersIfConfigured() {
         fixSettings.add("cancel_on_disconnect_ms=100");
