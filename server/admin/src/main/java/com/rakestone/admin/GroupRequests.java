@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -17,13 +18,24 @@ import java.util.stream.Collectors;
  * @param timeout applies to each request
  * @param originFactory returns the operator's author and reason, with a new command ID
  * @param filePacker compresses the rows of a command that may exceed the size of a request
+ * @param removedSessionIds the sessions of removed groups that the operator's host has recorded, which a restore cannot lose
  */
 public record GroupRequests(
         ClusterConfiguration configuration,
         AdminClient client,
         Duration timeout,
         Supplier<CommandOrigin> originFactory,
-        Function<Command, Command> filePacker) {
+        Function<Command, Command> filePacker,
+        Set<Integer> removedSessionIds) {
+    /** Knows no removed session. */
+    public GroupRequests(
+            ClusterConfiguration configuration,
+            AdminClient client,
+            Duration timeout,
+            Supplier<CommandOrigin> originFactory,
+            Function<Command, Command> filePacker) {
+        this(configuration, client, timeout, originFactory, filePacker, Set.of());
+    }
 
     /** Sends every command unpacked. */
     public GroupRequests(
@@ -38,7 +50,11 @@ public record GroupRequests(
     public GroupRequests limitTimeout(Duration maxTimeout) {
         return timeout.compareTo(maxTimeout) <= 0
                 ? this
-                : new GroupRequests(configuration, client, maxTimeout, originFactory, filePacker);
+                : new GroupRequests(configuration, client, maxTimeout, originFactory, filePacker, removedSessionIds);
+    }
+
+    public GroupRequests withRemovedSessions(Set<Integer> sessionIds) {
+        return new GroupRequests(configuration, client, timeout, originFactory, filePacker, sessionIds);
     }
 
     /** Executes each command in its group, concurrently. */

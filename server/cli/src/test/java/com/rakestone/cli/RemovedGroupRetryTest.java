@@ -1,7 +1,10 @@
 package com.rakestone.cli;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.rakestone.config.ClusterBuilder;
 import com.rakestone.config.ClusterConfiguration;
+import com.rakestone.config.KeyDirectory;
 import com.rakestone.config.Layout;
 import com.rakestone.config.StrategyConfiguration;
 import java.util.List;
@@ -24,6 +27,8 @@ class RemovedGroupRetryTest extends ClusterTestBase {
         run("day close").expectDone();
         removeSecondGroup(cluster.getConfiguration());
         run("config apply --abandon-group 2").expectDone();
+        assertThat(new KeyDirectory(cluster.getConfiguration()).loadRemovedSessionIds())
+                .containsExactly(2);
         openNextDay();
 
         submitRestingOrder(2, 1).expectErrorLine(ExitCodes.REFUSED, "a group that has been removed may have used ID 1");

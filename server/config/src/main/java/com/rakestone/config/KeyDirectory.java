@@ -111,6 +111,28 @@ public final class KeyDirectory {
                 .collect(Collectors.toSet());
     }
 
+    /** Returns the sessions of removed groups that {@link #saveRemovedSessionIds} has recorded on this host. */
+    public Set<Integer> loadRemovedSessionIds() {
+        Path file = getRemovedSessionsFile();
+        try {
+            return Files.notExists(file)
+                    ? Set.of()
+                    : TextFiles.read(file).lines().map(Integer::valueOf).collect(Collectors.toSet());
+        } catch (NumberFormatException cause) {
+            throw new InvalidInputException(file + " must have one session ID in each line: " + cause.getMessage());
+        }
+    }
+
+    public void saveRemovedSessionIds(Set<Integer> sessionIds) {
+        TextFiles.write(
+                getRemovedSessionsFile(),
+                sessionIds.stream().map(sessionId -> sessionId + "\n").collect(Collectors.joining()));
+    }
+
+    private Path getRemovedSessionsFile() {
+        return configuration.keyDirectory().resolve("removed-sessions");
+    }
+
     public Credential loadStrategyKey(int strategyId) {
         return loadKey(getStrategyKeyFile(strategyId));
     }

@@ -47,6 +47,11 @@ public final class ConfigurationChange {
                 .validateChange(changesByGroupId, abandonedGroupIds, abandonedAccounts);
     }
 
+    /** Returns the sessions of the groups that this change or an earlier one removes. */
+    public Set<Integer> collectRemovedSessionIds() {
+        return new SessionReservations(requests, initialStates).collectRemovedSessionIds();
+    }
+
     /** Returns each group's result for its final topology. After an {@link AdminException}, a new instance continues. */
     public List<GroupResult> applyChange(CommandOrigin origin) {
         if (changesByGroupId.size() == 1) {
@@ -80,6 +85,7 @@ public final class ConfigurationChange {
     /** Also completes an earlier change, so that no account has two former holders. */
     private void prepareGroups() {
         activateAddedGroups();
+        new MoveCounts(initialStates).recordLostMoves(requests);
         removeMovedState(initialStates);
         initialStates.statesByGroupId().forEach((groupId, state) -> {
             new ControlTransfers(requests, initialStates).copyRevocations(groupId);

@@ -99,6 +99,13 @@ public final class GroupComparison {
         ExecutionTransfers.transferExecutions(requests, states);
     }
 
+    /** Follows the confirmation of a restored group, so that a later restore of its former accounts' holders is checked. */
+    public void recordRestore(int groupId) {
+        if (states.getState(groupId).isRestoreUnconfirmed()) {
+            new MoveCounts(states).recordRestore(requests, groupId);
+        }
+    }
+
     /** Discards the doubtful executions of {@code confirmedAccounts}, whose positions include them now. */
     public void discardDoubtfulTransfers(Set<String> confirmedAccounts) {
         for (int groupId : states.getGroupIds()) {

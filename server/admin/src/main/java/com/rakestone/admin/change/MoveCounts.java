@@ -1,6 +1,7 @@
 package com.rakestone.admin.change;
 
 import com.rakestone.admin.GroupRequests;
+import com.rakestone.config.Routes;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.ResultData;
 import java.util.HashMap;
@@ -10,7 +11,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
-/** Numbers each account's moves. A restored holder with a lower count than another group lacks the state from there. */
+/** Numbers each account's moves, and the restores of its former groups. A restored holder with a lower count than another group lacks the state from there. */
 final class MoveCounts {
     private final GroupStates states;
     private final AccountHolders holders;
@@ -36,8 +37,8 @@ final class MoveCounts {
                         .filter(holderId -> states.getState(holderId).isRestoreUnconfirmed()
                                 && getCount(account, holderId) < getMaxCount(account))
                         .map(holderId -> "account '" + account
-                                + "' has moved to another group since the backup of group "
-                                + holderId + ", which lacks its fills there; restore a backup from after its return,"
+                                + "' has been in another group, or its former group has been restored, since the backup of group "
+                                + holderId + ", which may lack its fills and busts; restore a later backup,"
                                 + " or run 'config apply --abandon-account " + account
                                 + "' and then set the account's positions, halts, kills and limits")
                         .stream());
@@ -90,6 +91,36 @@ final class MoveCounts {
                     .filter(groupId -> getCount(account, groupId) < getMaxCount(account))
                     .forEach(groupId -> recordCount(requests, account, groupId, getMaxCount(account)));
         }
+    }
+
+    /**
+     * Precedes the change in which a restored group gives up an account that it had lost the move of. That group has booked
+     * the account's busts as its own, so it can no longer repeat their transfers to a restored holder.
+     */
+    void recordLostMoves(GroupRequests requests) {
+        Routes plannedRoutes = requests.configuration().buildRoutes();
+        for (String account : holders.listDuplicateAccounts()) {
+            holders.getRoutingGroupIds(account).stream()
+                    .filter(groupId -> states.getState(groupId).isRestoreUnconfirmed()
+                            && !plannedRoutes.getGroupIds(account).contains(groupId)
+                            // The lower count marks its recovered busts as doubtful until the confirmation.
+                            && !mayHaveReturnedSinceBackup(account, groupId))
+                    .forEach(groupId -> outdateBackups(requests, account, groupId));
+        }
+    }
+
+    /** Follows the confirmation of a restore, which may have lost the record of a transfer that no venue replayed. */
+    void recordRestore(GroupRequests requests, int groupId) {
+        states.getState(groupId).unroutedAccounts().stream()
+                .filter(unrouted -> unrouted.isExported() && holders.isRouted(unrouted.account()))
+                .forEach(unrouted -> outdateBackups(requests, unrouted.account(), groupId));
+    }
+
+    /** The holder's count rises first, so that an interruption does not make its current state look outdated. */
+    private void outdateBackups(GroupRequests requests, String account, int formerId) {
+        int moveCount = getMaxCount(account) + 1;
+        Stream.concat(holders.getRoutingGroupIds(account).stream().filter(id -> id != formerId), Stream.of(formerId))
+                .forEach(groupId -> recordCount(requests, account, groupId, moveCount));
     }
 
     private void recordCount(GroupRequests requests, String account, int groupId, int moveCount) {

@@ -37,6 +37,16 @@ final class SessionReservations {
                         states.configuredIds().contains(reservation.groupId())
                                 ? reservation.groupId()
                                 : REMOVED_GROUP_ID));
+        requests.removedSessionIds().stream()
+                .filter(sessionId ->
+                        requests.configuration().sessions().stream().noneMatch(session -> session.id() == sessionId))
+                .forEach(sessionId -> groupIdsBySession.putIfAbsent(sessionId, REMOVED_GROUP_ID));
+    }
+
+    Set<Integer> collectRemovedSessionIds() {
+        Set<Integer> sessionIds = new TreeSet<>(groupIdsBySession.keySet());
+        sessionIds.removeIf(sessionId -> groupIdsBySession.getOrDefault(sessionId, 0) != REMOVED_GROUP_ID);
+        return sessionIds;
     }
 
     /** Describes a session that the file gives to a group although another journal has used its ID. */
@@ -54,13 +64,12 @@ final class SessionReservations {
                 .findFirst();
     }
 
-    /** Describes each restored group whose backup lacks sessions of a removed group that another group has recorded. */
+    /** Describes each restored group whose backup lacks sessions of a removed group that another group or this host has recorded. */
     Stream<String> streamUnknownRemovals() {
         return states.statesByGroupId().entrySet().stream()
                 .filter(group -> group.getValue().isRestoreUnconfirmed())
                 .flatMap(group -> {
-                    Set<Integer> sessionIds = new TreeSet<>(groupIdsBySession.keySet());
-                    sessionIds.removeIf(sessionId -> groupIdsBySession.getOrDefault(sessionId, 0) != REMOVED_GROUP_ID);
+                    Set<Integer> sessionIds = collectRemovedSessionIds();
                     group.getValue().reservedSessions().forEach(known -> sessionIds.remove(known.sessionId()));
                     return sessionIds.isEmpty()
                             ? Stream.empty()

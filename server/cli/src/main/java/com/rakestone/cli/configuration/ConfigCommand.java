@@ -11,9 +11,11 @@ import com.rakestone.cli.admin.AdminSession;
 import com.rakestone.cli.admin.ChangeCommand;
 import com.rakestone.cli.admin.GroupResults;
 import com.rakestone.config.AdminRole;
+import com.rakestone.config.KeyDirectory;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.HaltTarget;
 import com.rakestone.engine.api.ResultData;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -54,9 +56,17 @@ public final class ConfigCommand {
         protected int runRequests(AdminSession session, Report report) {
             CommandOrigin origin = createOrigin(report);
             SessionSettingsChange settingsChange = new SessionSettingsChange(session.createRequests(origin));
-            GroupResults results = new GroupResults(
-                    new ConfigurationChange(session.createRequests(origin), abandonedGroupIds, abandonedAccounts)
-                            .applyChange(origin));
+            KeyDirectory keys = new KeyDirectory(configuration.get());
+            Set<Integer> recordedIds = keys.loadRemovedSessionIds();
+            ConfigurationChange change = new ConfigurationChange(
+                    session.createRequests(origin).withRemovedSessions(recordedIds),
+                    abandonedGroupIds,
+                    abandonedAccounts);
+            Set<Integer> removedIds = change.collectRemovedSessionIds();
+            if (!recordedIds.containsAll(removedIds)) {
+                recordRemovedSessions(keys, removedIds, report);
+            }
+            GroupResults results = new GroupResults(change.applyChange(origin));
             if (results.getExitCode() == ExitCodes.DONE) {
                 List<String> notes = settingsChange.applyChange();
                 if (!notes.isEmpty()) {
@@ -80,6 +90,18 @@ public final class ConfigCommand {
                 RemovedStrategyKeys.reissueObserverKeys(configuration.get(), revocations, report);
             }
             return results.reportOutcomes(report);
+        }
+
+        /** A mounted key directory can be read-only, which must not prevent the removal of a lost group. */
+        private static void recordRemovedSessions(KeyDirectory keys, Set<Integer> sessionIds, Report report) {
+            try {
+                keys.saveRemovedSessionIds(sessionIds);
+            } catch (UncheckedIOException failure) {
+                report.addValue(
+                        "unrecorded_sessions",
+                        failure.getMessage() + ", so a restore would not know of the removed sessions " + sessionIds
+                                + "; take a backup of every group now");
+            }
         }
 
         private static List<Command.RevokeKeys> queryRevocations(AdminSession session) {

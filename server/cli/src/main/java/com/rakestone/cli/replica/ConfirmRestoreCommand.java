@@ -2,6 +2,7 @@ package com.rakestone.cli.replica;
 
 import com.rakestone.admin.AdminException;
 import com.rakestone.admin.CommandOrigin;
+import com.rakestone.admin.GroupResult;
 import com.rakestone.admin.Outcome;
 import com.rakestone.admin.change.GroupComparison;
 import com.rakestone.admin.status.GroupStatus;
@@ -11,6 +12,7 @@ import com.rakestone.cli.admin.AdminSession;
 import com.rakestone.cli.admin.ChangeCommand;
 import com.rakestone.cli.admin.GroupResults;
 import com.rakestone.config.AdminRole;
+import com.rakestone.config.KeyDirectory;
 import com.rakestone.engine.api.Alarm;
 import com.rakestone.engine.api.Command;
 import com.rakestone.engine.api.EngineSummary;
@@ -62,7 +64,8 @@ public final class ConfirmRestoreCommand extends ChangeCommand {
         if (commands.isEmpty()) {
             throw new AdminException(Outcome.REFUSED, "every group is running, and none has an unconfirmed restore");
         }
-        GroupComparison groups = session.compareGroups();
+        GroupComparison groups = new GroupComparison(session.createRequests(generateOrigin())
+                .withRemovedSessions(new KeyDirectory(session.configuration()).loadRemovedSessionIds()));
         groups.requireConfirmableRestore(confirmedAccounts);
         if (!hasRepeatedCommands) {
             throw new AdminException(
@@ -74,8 +77,13 @@ public final class ConfirmRestoreCommand extends ChangeCommand {
         groups.repeatLostTransfers();
         groups.discardDoubtfulTransfers(confirmedAccounts);
         CommandOrigin origin = createOrigin(report);
-        return new GroupResults(session.createRequests(origin).executeCommands(commands, origin))
-                .reportOutcomes(report);
+        List<GroupResult> results = session.createRequests(origin).executeCommands(commands, origin);
+        int exitCode = new GroupResults(results).reportOutcomes(report);
+        // A group without an answer may have applied the confirmation.
+        results.stream()
+                .filter(result -> result.outcome() != Outcome.REFUSED)
+                .forEach(result -> groups.recordRestore(result.groupId()));
+        return exitCode;
     }
 
     /** A group without a known state may be a restored one. */

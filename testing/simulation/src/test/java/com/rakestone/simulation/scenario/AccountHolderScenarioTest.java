@@ -37,7 +37,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restore, a removed group or an edited file would leave ACCOUNT1 with two holders, with none, or with a wrong valuation. */
 class AccountHolderScenarioTest extends GroupChangeScenario {
@@ -177,23 +176,6 @@ class AccountHolderScenarioTest extends GroupChangeScenario {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "without another group, no journal shows one that was added and removed since the backup",
-            withExceptions = AssertionError.class)
-    void restoreFromBeforeARoundTripThroughATemporaryGroupIsRefused() {
-        startUncheckedCluster();
-        closeDay();
-        executeCommand(new Command.UnregisterGroup(2));
-        Backup backup = cluster.getOperator().takeBackup(primary);
-        moveAccount(2);
-        moveAccount(1);
-        restoreFirstGroup(backup);
-
-        assertThatThrownBy(new GroupComparison(createRequestsWithoutGroup(buildMove(1), 2))::requireConfirmableRestore)
-                .hasMessageContaining("backup of group 1");
-    }
-
-    @Test
     void backupDuringAnInterruptedMoveIsNotAddedToTheCopy() {
         startUncheckedCluster();
         fillOrder(venue);
@@ -293,10 +275,7 @@ class AccountHolderScenarioTest extends GroupChangeScenario {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "only the former group's journal records the transfer, and its own restore has lost that",
-            withExceptions = AssertionError.class)
-    void restoredHolderRegainsATransferredBustAfterARestoreOfTheFormerGroup() {
+    void restoreOfTheHolderFromBeforeARestoreOfTheFormerGroupIsRefusedUntilTheAccountIsAbandoned() {
         startUncheckedCluster();
         fillOrder(venue);
         closeDay();
@@ -310,9 +289,33 @@ class AccountHolderScenarioTest extends GroupChangeScenario {
         cluster.getOperator().confirmRestore(1, true);
 
         restoreGroup(2, holderBackup);
-        moveAccount(2);
+        GroupRequests requests = createRequests(buildMove(2), this::createOrigin);
 
-        assertThat(queryPosition(2)).as("the position after both restores").isZero();
+        assertThatThrownBy(() -> moveAccount(2)).hasMessageContaining("former group has been restored");
+        assertThatThrownBy(new GroupComparison(requests)::requireConfirmableRestore)
+                .hasMessageContaining("former group has been restored");
+        new ConfigurationChange(requests, Set.of(), Set.of("ACCOUNT1")).applyChange(createOrigin());
+        new GroupComparison(requests).requireConfirmableRestore();
+    }
+
+    @Test
+    void confirmedRestoreOfTheFormerGroupOutdatesOnlyTheHoldersEarlierBackups() {
+        startUncheckedCluster();
+        closeDay();
+        moveAccount(2);
+        Backup earlierBackup = takeBackup(2);
+        restoreFirstGroup(takeBackup(1));
+        GroupRequests requests = createRequests(buildMove(2), this::createOrigin);
+        GroupComparison comparison = new GroupComparison(requests);
+        cluster.getOperator().confirmRestore(1);
+        comparison.recordRestore(1);
+
+        restoreGroup(2, takeBackup(2));
+        new GroupComparison(requests).requireConfirmableRestore();
+        restoreGroup(2, earlierBackup);
+
+        assertThatThrownBy(new GroupComparison(requests)::requireConfirmableRestore)
+                .hasMessageContaining("former group has been restored");
     }
 
     @Test

@@ -1,5 +1,6 @@
 package com.rakestone.simulation.scenario;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.rakestone.admin.change.ConfigurationChange;
@@ -10,6 +11,7 @@ import com.rakestone.config.ClusterConfiguration;
 import com.rakestone.config.GroupConfiguration;
 import com.rakestone.config.Layout;
 import com.rakestone.config.SessionConfiguration;
+import com.rakestone.config.StrategyConfiguration;
 import com.rakestone.gateway.Backup;
 import com.rakestone.simulation.cluster.GatewayNode;
 import com.rakestone.simulation.cluster.StrategyNode;
@@ -27,6 +29,9 @@ import org.junit.jupiter.api.Test;
 class TemporaryGroupScenarioTest extends GroupChangeScenario {
     private static final int TEMPORARY_GROUP_ID = 3;
 
+    /** What the operator's host has recorded. It stays empty unless a test has no other group. */
+    private Set<Integer> removedSessionIds = Set.of();
+
     @Test
     void restoreFromBeforeTheAdditionIsRefusedUntilTheGroupIsAbandoned() {
         startClosedCluster();
@@ -38,6 +43,28 @@ class TemporaryGroupScenarioTest extends GroupChangeScenario {
         assertThatThrownBy(this::requireConfirmableRestore).hasMessageContaining("group 1 predates the sessions");
         assertThatThrownBy(() -> applyConfiguration(Set.of())).hasMessageContaining("group 1 predates the sessions");
         applyConfiguration(Set.of(TEMPORARY_GROUP_ID));
+        requireConfirmableRestore();
+    }
+
+    @Test
+    void restoreOfTheOnlyGroupFromBeforeTheAdditionIsRefusedUntilTheGroupIsAbandoned() {
+        startOnlyGroup();
+        Backup backup = cluster.getOperator().takeBackup(primary);
+        moveThroughTemporaryGroup();
+        restoreFirstGroup(backup);
+
+        assertThatThrownBy(this::requireConfirmableRestore).hasMessageContaining("group 1 predates the sessions");
+        applyConfiguration(Set.of(TEMPORARY_GROUP_ID));
+        requireConfirmableRestore();
+    }
+
+    @Test
+    void restoreOfTheOnlyGroupFromAfterTheRemovalIsConfirmable() {
+        startOnlyGroup();
+        moveThroughTemporaryGroup();
+        restoreFirstGroup(cluster.getOperator().takeBackup(primary));
+
+        assertThat(removedSessionIds).isNotEmpty();
         requireConfirmableRestore();
     }
 
@@ -59,8 +86,17 @@ class TemporaryGroupScenarioTest extends GroupChangeScenario {
         cluster.getStrategies().forEach(StrategyNode::kill);
     }
 
+    private void startOnlyGroup() {
+        options.builder.strategies(List.of(
+                new StrategyConfiguration(1, List.of("ACCOUNT1")), new StrategyConfiguration(2, List.of("ACCOUNT1"))));
+        startUncheckedCluster();
+        closeDay();
+        cluster.getStrategies().forEach(StrategyNode::kill);
+    }
+
     private void moveThroughTemporaryGroup() {
-        ClusterConfiguration original = buildMove(1);
+        boolean isOnlyGroup = cluster.getGroups().size() == 1;
+        ClusterConfiguration original = isOnlyGroup ? cluster.getConfiguration() : buildMove(1);
         List<GroupConfiguration> groups = new ArrayList<>(original.groups());
         groups.add(createTemporaryGroup());
         List<SessionConfiguration> sessions = addSessions(original, List.of("ACCOUNT1"));
@@ -75,6 +111,10 @@ class TemporaryGroupScenarioTest extends GroupChangeScenario {
         applyConfiguration(Set.of());
         cluster.setConfiguration(original);
         cluster.removeGroup(cluster.getGroup(TEMPORARY_GROUP_ID));
+        if (isOnlyGroup) {
+            removedSessionIds =
+                    new ConfigurationChange(createRequests(), Set.of(TEMPORARY_GROUP_ID)).collectRemovedSessionIds();
+        }
         applyConfiguration(Set.of(TEMPORARY_GROUP_ID));
     }
 
@@ -94,11 +134,12 @@ class TemporaryGroupScenarioTest extends GroupChangeScenario {
     }
 
     private void applyConfiguration(Set<Integer> abandonedGroupIds) {
-        new ConfigurationChange(createRequests(), abandonedGroupIds).applyChange(createOrigin());
+        new ConfigurationChange(createRequests().withRemovedSessions(removedSessionIds), abandonedGroupIds)
+                .applyChange(createOrigin());
     }
 
     private void requireConfirmableRestore() {
-        new GroupComparison(createRequests()).requireConfirmableRestore();
+        new GroupComparison(createRequests().withRemovedSessions(removedSessionIds)).requireConfirmableRestore();
     }
 
     private void restoreFirstGroup(Backup backup) {
