@@ -57,7 +57,7 @@ also among the [known issues](../docs/known-issues.md). Not every limit is inher
 | A simulated venue's certificate expires without a warning | It is a test double, with no status or metrics. `keys issue` lists and renews its certificate. The warning is documented for gateways. | No |
 | After a restore, an ID whose denial was lost can trade | The restored group and its venues are exactly as if the order had never arrived, in which case it must be acked. Only the client knows, and its resume point is refused. | 5, outside the fault model |
 | A restore cannot assign a bust around a lost move | See [doubtful positions](bugs/restore-doubtful-positions.md). `confirm-restore` is refused until the operator has corrected them. | No order trades on them |
-| A restore of the only remaining group precedes an account's stay in a group that was added and removed since | The backup does not know that group, and its journal is gone. The restored group and its venue sessions are as if the account had never left. | 1 and 3, outside the fault model |
+| A restore of the only remaining group, with outdated keys, precedes an account's stay in a group that was added and removed since | Only `keys/removed-sessions` records that group. Without it, the restored group and its venue sessions are as if the account had never left. The manual requires the current keys. | No; outside the fault model |
 | A gateway's clock is beyond a peer's certificate, but not beyond its own | By its own clock, it cannot tell that from a certificate that has really expired, and accepting those would leave a leaked TLS key valid for ever. Taking the time from a peer that passes the keyed challenge is possible, and is not built. See [the clock](bugs/clock-beyond-certificate.md). | That any clock offset is tolerated |
 | A repeated `--correct-date` continues the day before a wrong date without orders | The venues' reports are the same whether that date was opened as a new day or as a correction, and only the second continues the earlier day. Omitting its filled notional would break promise 3 in that case. The operator knows which it was; an option that states it is possible, and is not built. | No; the filled notional is too high for one day |
 | The cancel of an old order that a bust reopens lacks the header tags that the venue does not echo | The event store has no tags. Reading them from the archived journal is possible, and is not built. | 3 |

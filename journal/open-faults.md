@@ -17,8 +17,6 @@ and [missed targets](missed-targets.md) has the speed targets.
 | A start does not detect another group's `derived-*` file that was copied over its own if an earlier release wrote the manifest without digests. Retries can then trade twice. | `ForeignDerivedFileTest.startDetectsAForeignFileUnderAnEarlierReleasesManifest` |
 | After `promote`, the former site can still trade at a FIX venue until the sessions' logon credentials are replaced. | No test. [The promotion's design](promotion.md) describes a simulated run. |
 | With `durability = "memory"`, two overlapping crashes stop the group until `force-join`, which can lose acked orders. | `OpenDeliveryIssuesScenarioTest.ackedOrderIsServedAfterTwoCrashesWithMemoryDurability` |
-| A restore silently lacks an account's fills in a group that was both added and removed since the backup, if no other group has remained or the backup predates version 4. | `AccountHolderScenarioTest.restoreFromBeforeARoundTripThroughATemporaryGroupIsRefused` |
-| A restore of an account's new group silently lacks the busts that the former group had transferred since that backup, if the former group has meanwhile been restored from before the move. | `AccountHolderScenarioTest.restoredHolderRegainsATransferredBustAfterARestoreOfTheFormerGroup` |
 
 ## Limits that can be exceeded
 

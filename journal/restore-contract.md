@@ -43,6 +43,22 @@ The same holds for an order of the backup, whose quantity a lost replace may hav
 
 The lookup reads an order's own day and the current one. A row of a lost order is therefore accepted only while no other day can have its events. Version 4's events have no index, and are scanned for each such row.
 
+That count misses the backup's own fills, so a statement with other IDs doubled them if no order in it was completely filled. Counting those too would need a counter on every fill, which a backup of
+version 4 lacks. Instead the lookup says whether an order has a fill from before the restore, and such an order's new rows are rejected unless the file also has one of its booked executions.
+
+## Two restores around one move
+
+A former group repeats its transferred busts to a restored holder. If it has itself been restored from before the move, it has booked them as its own and erased them with the account, and the holder's restore lacked them silently.
+
+| Option | Assessment |
+|---|---|
+| The restored former group rebuilds its list of transfers | It cannot tell which busts preceded the move. |
+| `--confirm-account` whenever a former group has ever been restored | It would be needed for ever, also for later backups. |
+| The former group's restore raises the account's [move count](bugs/restore-omits-round-trip.md) in both groups | Chosen. The holder's earlier backups then look outdated to the existing check, and no format changes. |
+
+The count rises when the restored group gives the account up, and again at its confirmation, for a bust that no venue has replayed. It must not rise earlier while a gap in the counts marks recovered busts as doubtful.
+The price is a refusal although the list may be complete.
+
 ## Results
 
 The engine lost 1,080 lines of inference, and gained 830 for the pause, the confirmations and the import of lost orders. Fifteen of the sixteen known issues are gone: most now wait for an input of the operator.
@@ -56,8 +72,7 @@ The engine lost 1,080 lines of inference, and gained 830 for the pause, the conf
 
 ## Not covered
 
-- A restore of the only remaining group cannot know of a group that was added and removed since. A FIX statement has that group's fills, and a simulated venue has none.
+- A group that was added and removed since the backup shows only in another group, or in the [key directory](bugs/restore-omits-round-trip.md) of the host that removed it.
 - A lost order without a fill, whose reports a reset has discarded, fences no ID. Its retry reaches the venue again, and trades once.
 - A lost FIX order works until the mass cancel or the operator ends it. Version 4 canceled those that it saw within a second of the replay.
-- A statement with other IDs than the ExecIDs doubles the backup's fills if the restore has booked none, and no order in the file was completely filled.
 - The count proves that the statement has the replayed fills, and not that it has the others.

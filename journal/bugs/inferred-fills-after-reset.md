@@ -24,7 +24,7 @@
 - **Price.** AvgPx if it covers exactly the recovered quantity and no price can be negative; otherwise the highest price of the reservation. A recovery then never frees notional that the venue has not stated.
   This was the rule for signed symbols, and replaced the one for the others.
 - **Time.** A release has the time of the provisional fill's booking, so a cutoff includes both or neither. A session's bust of such a fill keeps its own time, and the bust that follows the real fill then has the booking's.
-- **Settlement.** `--as-of` busts the quantity that the rows have left. An incomplete file thereby busts real fills, so an alarm names each order, and importing the missing rows repairs it.
+- **Settlement.** `--as-of` first busted the quantity that the rows had left, so an incomplete file busted real fills, with only an alarm. CumQty is the venue's own word, and more often right than a file is complete. The command is now refused unless it has `--bust-recovered-fills`.
 
 The last two need `ProvisionalOrderTable`: no event has the booking's time, and the index cannot list the orders. It does not evict a retained day. When it is full, an order's CumQty stays unexplained, which keeps its reservation.
 

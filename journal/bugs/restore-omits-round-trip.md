@@ -13,7 +13,9 @@ that has been removed since. A move sends its count to the account's earlier gro
 A group that was added and removed since the backup leaves its session IDs reserved in every other group. Both commands refuse while the restored group lacks such a reservation,
 until `config apply --abandon-group` (`TemporaryGroupScenarioTest`). A reservation does not keep a removed group's ID, so any ID ends the refusal.
 
-**Still open.** If the restored group is the only one left, no journal has a trace of that group, and a backup before version 4 has no reservations to compare (`restoreFromBeforeARoundTripThroughATemporaryGroupIsRefused`).
+If the restored group is the only one left, no journal has a trace of that group. So `config apply` first writes the removed sessions to the key directory, which a restore needs in its current state anyway,
+and both commands compare that file too. An option that every restore must state was rejected: it would be typed without a check. So was a list in `cluster.toml`, which every removal would have to maintain by hand.
+A confirmation from a host without the file still passes. If the directory is read-only, `config apply` asks for a backup instead.
 
 **Rejected.** Comparing the times of the move and the backup, which depends on two groups' clocks. Comparing trading days, which misses two moves on one evening.
 

@@ -786,6 +786,7 @@
         <field name="hasUnroundedId" id="14" type="uint8" description="A fill has the row's terms, and an ID that rounds to the row's"/>
         <field name="fillIndex" id="15" type="int64" description="The journal index of the execution's fill; 0 if it is not booked"/>
         <field name="lacksAck" id="16" type="uint8" description="The history has the execution, but a restore has lost its order"/>
+        <field name="firstFillIndex" id="17" type="int64" description="The journal index of the order's first fill with an ID; 0 if none is unbusted"/>
     </sbe:message>
 
     <!-- The highest client order ID that a venue has received from a strategy on tradingDay. -->

@@ -291,7 +291,7 @@ public final class CommandEncoder {
             entry.targetId(resync.venueId());
             return CommandType.RESYNC_SESSIONS;
         } else if (command instanceof Command.SettleExecutions settle) {
-            entry.targetId(settle.venueId());
+            entry.targetId(settle.venueId()).minKeyGeneration(settle.bustsRecoveredFills() ? 1 : 0);
             return encodeName(CommandType.SETTLE_EXECUTIONS, HexFormat.of().toHexDigits(settle.cutoffNs()));
         } else if (command instanceof Command.DetachSessions detach) {
             entry.targetId(detach.venueId());

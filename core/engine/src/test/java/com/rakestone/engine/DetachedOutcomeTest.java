@@ -235,11 +235,11 @@ class DetachedOutcomeTest {
         link.confirmSlots();
         venue.passTimeouts(3);
 
-        assertThat(fixture.applyCommand(new Command.SettleExecutions(1, earlierTimeNs))
+        assertThat(fixture.applyCommand(new Command.SettleExecutions(1, earlierTimeNs, false))
                         .affectedCount())
                 .isOne();
-        fixture.applyCommand(new Command.SettleExecutions(2, fixture.wallClockNs));
-        assertThat(fixture.sendCommand(new Command.SettleExecutions(1, Long.MAX_VALUE))
+        fixture.applyCommand(new Command.SettleExecutions(2, fixture.wallClockNs, false));
+        assertThat(fixture.sendCommand(new Command.SettleExecutions(1, Long.MAX_VALUE, false))
                         .detail())
                 .contains("not in the past");
         assertThat(venue.getWorkingNotional()).isEqualTo(200);

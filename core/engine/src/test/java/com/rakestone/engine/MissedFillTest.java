@@ -120,6 +120,19 @@ class MissedFillTest {
     }
 
     @Test
+    void statementThatLacksARecoveredFillSettlesNothing() {
+        venue.openOrder(1, 10);
+        resyncAfterReset();
+        endOrder(1, 9, false, message -> {});
+        importFill(6, 0);
+
+        assertThat(fixture.sendCommand(new Command.SettleExecutions(1, fixture.wallClockNs, false))
+                        .detail())
+                .contains("lacks quantity 3 of order 1", "--bust-recovered-fills");
+        assertThat(getPosition()).isEqualTo(9);
+    }
+
+    @Test
     void statementBustsWhatItsRowsLeaveOfARecoveredFillBeforeItsCutoff() {
         venue.openOrder(1, 10);
         long earlierTimeNs = fixture.wallClockNs;
@@ -128,7 +141,7 @@ class MissedFillTest {
         endOrder(1, 9, false, message -> {});
         importFill(6, 0);
 
-        assertThat(fixture.applyCommand(new Command.SettleExecutions(1, earlierTimeNs))
+        assertThat(fixture.applyCommand(new Command.SettleExecutions(1, earlierTimeNs, false))
                         .affectedCount())
                 .isOne();
         assertThat(getPosition()).isEqualTo(9);

@@ -151,7 +151,7 @@ final class ReportingVenue {
 
     /** States that the venue's statement up to now has been imported. Returns the reservations that remain. */
     long settleExecutions() {
-        return fixture.applyCommand(new Command.SettleExecutions(1, fixture.wallClockNs))
+        return fixture.applyCommand(new Command.SettleExecutions(1, fixture.wallClockNs, true))
                 .affectedCount();
     }
 

@@ -640,7 +640,7 @@ class SequencedSessionTest {
         link.fireTimer(200);
         link.fireTimer(200);
         assertThat(fixture.getExposure().workingNotional()).isEqualTo(200);
-        fixture.applyCommand(new Command.SettleExecutions(1, fixture.wallClockNs));
+        fixture.applyCommand(new Command.SettleExecutions(1, fixture.wallClockNs, false));
         assertThat(fixture.getExposure().workingNotional()).isZero();
         assertThat(fixture.getActiveAlarms()).isEmpty();
     }

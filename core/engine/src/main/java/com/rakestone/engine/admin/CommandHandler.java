@@ -294,8 +294,7 @@ public final class CommandHandler {
             }
             case RESYNC_SESSIONS -> CommandEffect.ofCount(sessions.resyncSessions(entry.targetId()));
             case SETTLE_EXECUTIONS ->
-                CommandEffect.ofCount(
-                        new CutoffCommands(services).settleVenue(entry.targetId(), entry.targetName(), settlement));
+                CommandEffect.ofCount(new CutoffCommands(services).settleVenue(entry, settlement));
             case DETACH_SESSIONS -> CommandEffect.ofCount(sessions.detachSessions(entry.targetId()));
             case SET_SEQUENCE_NUMBERS ->
                 CommandEffect.ofCount(sessions.setSequenceNumbers(entry.targetId(), entry.targetName()));

@@ -16,6 +16,7 @@ import com.rakestone.engine.state.State;
 import com.rakestone.engine.table.SlotTable;
 import com.rakestone.engine.venue.CarriedExposure;
 import com.rakestone.protocol.reference.OpeningPosition;
+import com.rakestone.protocol.sbe.CommandEntryDecoder;
 import com.rakestone.protocol.sbe.StagedCutoffDecoder;
 import java.time.Instant;
 import java.util.HexFormat;
@@ -95,11 +96,18 @@ final class CutoffCommands {
     }
 
     /** Returns the number of the venue's unsettled reservations and provisional orders that remain. */
-    long settleVenue(int venueId, String cutoffText, ProvisionalSettlement settlement) {
-        long cutoffNs = parseCutoffNs(cutoffText);
+    long settleVenue(CommandEntryDecoder entry, ProvisionalSettlement settlement) {
+        int venueId = Validation.requireId("venueId", entry.targetId());
+        long cutoffNs = parseCutoffNs(entry.targetName());
         requirePastTime(cutoffNs);
-        return settlement.settleVenue(Validation.requireId("venueId", venueId), cutoffNs)
-                + carriedExposure.settleVenue(venueId, cutoffNs);
+        if (entry.minKeyGeneration() == 0) {
+            settlement.describeUnstatedFill(venueId, cutoffNs).ifPresent(fill -> {
+                throw new CommandRefusal(
+                        "the statement lacks " + fill + ", which its CumQty showed, so nothing was settled;"
+                                + " import a complete file, or add --bust-recovered-fills if the venue has no such fill");
+            });
+        }
+        return settlement.settleVenue(venueId, cutoffNs) + carriedExposure.settleVenue(venueId, cutoffNs);
     }
 
     static long parseCutoffNs(String cutoffText) {

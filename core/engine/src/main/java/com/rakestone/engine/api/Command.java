@@ -196,10 +196,11 @@ public sealed interface Command {
 
     /**
      * Records that the venue's executions up to {@code cutoffNs} are booked, which releases the exposure of the orders that had
-     * ended by then with unknown fills, and busts the provisional quantity that they have not replaced. The affected count is the
-     * number of the venue's reservations and provisional orders that remain.
+     * ended by then with unknown fills. The affected count is the number of the venue's reservations and provisional orders that remain.
+     *
+     * @param bustsRecoveredFills whether to bust the provisional quantity that no execution has replaced, instead of refusing
      */
-    record SettleExecutions(int venueId, long cutoffNs) implements Command {}
+    record SettleExecutions(int venueId, long cutoffNs, boolean bustsRecoveredFills) implements Command {}
 
     /** Returns the {@link ResultData.ImportProgress} of the latest {@link ImportExecutions}. */
     record QueryImport() implements Command {}

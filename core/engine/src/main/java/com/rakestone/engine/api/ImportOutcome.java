@@ -10,6 +10,7 @@ package com.rakestone.engine.api;
  * @param mayHaveRoundedId whether a booked fill has the row's terms, and an ID that a spreadsheet would round to the row's
  * @param isLostOrder whether a restore has lost the order, so that {@code orderId} is the ID under which the fill is booked
  * @param isRecovered whether the row's fill has been booked since the unconfirmed restore
+ * @param hasFillInBackup whether the backup of the unconfirmed restore has a fill of the order, which a statement must have too
  */
 public record ImportOutcome(
         Status status,
@@ -22,7 +23,8 @@ public record ImportOutcome(
         long unfilledQuantity,
         boolean mayHaveRoundedId,
         boolean isLostOrder,
-        boolean isRecovered) {
+        boolean isRecovered,
+        boolean hasFillInBackup) {
     /** The {@code unfilledQuantity} of an order whose ack or replace the unconfirmed restore may have lost. */
     public static final long UNKNOWN_QUANTITY = Long.MAX_VALUE;
 

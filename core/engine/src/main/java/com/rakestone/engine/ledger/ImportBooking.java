@@ -74,6 +74,12 @@ public final class ImportBooking {
         rows.set(row, ImportRowTable.VENUE_ID, venueId);
         rows.set(row, ImportRowTable.UNFILLED_QUANTITY, getUnfilledQuantity(result, venueId));
         rows.setFlag(row, ImportRowTable.IS_LOST_ORDER, isLostOrder);
+        rows.setFlag(
+                row,
+                ImportRowTable.HAS_FILL_IN_BACKUP,
+                state.importableDays.containsId(report.tradingDay)
+                        && result.firstFillIndex() > 0
+                        && result.firstFillIndex() < state.group.get(GroupTable.GENERATION_START_INDEX));
         rows.setFlag(row, ImportRowTable.IS_WORKING, findWorkingSession() != 0);
         rows.setFlag(row, ImportRowTable.MAY_HAVE_ROUNDED_ID, result.hasUnroundedId() != 0);
         if (status == Status.NEW && !isDryRun) {

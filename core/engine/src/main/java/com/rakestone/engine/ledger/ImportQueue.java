@@ -88,7 +88,7 @@ public final class ImportQueue implements LookupQueue {
     private ImportOutcome describeRow(int row) {
         long orderKey = rows.get(row, ImportRowTable.ORDER_KEY);
         if (orderKey == OrderKeys.NONE) {
-            return new ImportOutcome(rows.getStatus(row), 0, 0, "", "", false, false, 0, false, false, false);
+            return new ImportOutcome(rows.getStatus(row), 0, 0, "", "", false, false, 0, false, false, false, false);
         }
         return new ImportOutcome(
                 rows.getStatus(row),
@@ -101,6 +101,7 @@ public final class ImportQueue implements LookupQueue {
                 rows.get(row, ImportRowTable.UNFILLED_QUANTITY),
                 rows.isSet(row, ImportRowTable.MAY_HAVE_ROUNDED_ID),
                 rows.isSet(row, ImportRowTable.IS_LOST_ORDER),
-                rows.isSet(row, ImportRowTable.IS_RECOVERED));
+                rows.isSet(row, ImportRowTable.IS_RECOVERED),
+                rows.isSet(row, ImportRowTable.HAS_FILL_IN_BACKUP));
     }
 }

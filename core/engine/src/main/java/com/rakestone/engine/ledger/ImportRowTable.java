@@ -52,6 +52,7 @@ final class ImportRowTable extends ListTable {
     static final Column IS_WORKING = LAYOUT.addFlag("is_working");
     static final Column MAY_HAVE_ROUNDED_ID = LAYOUT.addFlag("may_have_rounded_id");
     static final Column IS_LOST_ORDER = LAYOUT.addFlag("is_lost_order");
+    static final Column HAS_FILL_IN_BACKUP = LAYOUT.addFlag("has_fill_in_backup");
     static final Column IS_RECOVERED = LAYOUT.addFlag("is_recovered");
     static final Column ORDER_KEY = LAYOUT.addLong("order_key");
     static final Column UNFILLED_QUANTITY = LAYOUT.addLong("unfilled_quantity");

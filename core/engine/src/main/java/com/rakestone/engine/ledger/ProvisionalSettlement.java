@@ -11,8 +11,9 @@ import com.rakestone.protocol.InboundMessage;
 import com.rakestone.protocol.OrderKeys;
 import com.rakestone.protocol.VenueReport;
 import com.rakestone.protocol.sbe.InboundType;
+import java.util.Optional;
 
-/** A statement has every execution up to its cutoff, so whatever its rows have left of the {@link ProvisionalFills} is no fill. */
+/** Finds what a statement's rows have left of the {@link ProvisionalFills}, and busts it if the operator confirms that it is no fill. */
 public final class ProvisionalSettlement {
     private final VenueReport report = new VenueReport();
     private final EngineServices services;
@@ -31,24 +32,47 @@ public final class ProvisionalSettlement {
         report.isImported = true;
     }
 
+    /** Describes the first provisional quantity that {@link #settleVenue} would bust. */
+    public Optional<String> describeUnstatedFill(int venueId, long cutoffNs) {
+        for (int row : listVenueRows(venueId)) {
+            prepareReport(row, venueId);
+            if (isImportable() && isCovered(row, cutoffNs)) {
+                return Optional.of(describeQuantity(rows.get(row, QUANTITY)));
+            }
+        }
+        return Optional.empty();
+    }
+
     /** Returns the number of the venue's orders that keep provisional quantity, because they still work or got it after {@code cutoffNs}. */
     public long settleVenue(int venueId, long cutoffNs) {
-        int[] venueRows = rows.streamRows()
-                .filter(row -> rows.get(row, ProvisionalOrderTable.VENUE_ID) == venueId && rows.isSet(row, QUANTITY))
-                .toArray();
         long remainingCount = 0;
-        for (int row : venueRows) {
+        for (int row : listVenueRows(venueId)) {
             prepareReport(row, venueId);
             if (!isImportable()) {
                 continue;
             }
-            if (rows.get(row, ProvisionalOrderTable.TIME_NS) > cutoffNs || isWorking()) {
-                remainingCount++;
-            } else {
+            if (isCovered(row, cutoffNs)) {
                 releaseOrder(venueId, rows.get(row, QUANTITY), rows.get(row, ProvisionalOrderTable.PRICE));
+            } else {
+                remainingCount++;
             }
         }
         return remainingCount;
+    }
+
+    private int[] listVenueRows(int venueId) {
+        return rows.streamRows()
+                .filter(row -> rows.get(row, ProvisionalOrderTable.VENUE_ID) == venueId && rows.isSet(row, QUANTITY))
+                .toArray();
+    }
+
+    private boolean isCovered(int row, long cutoffNs) {
+        return rows.get(row, ProvisionalOrderTable.TIME_NS) <= cutoffNs && !isWorking();
+    }
+
+    private String describeQuantity(long quantity) {
+        return "quantity " + state.symbols.getScale(report.symbolId).formatQuantity(quantity) + " of order "
+                + report.clientOrderId + " of strategy " + report.strategyId;
     }
 
     private void prepareReport(int row, int venueId) {
@@ -88,8 +112,7 @@ public final class ProvisionalSettlement {
         services.alarms()
                 .raiseReconciliationNeeded(
                         report.sessionId,
-                        "quantity " + state.symbols.getScale(report.symbolId).formatQuantity(quantity) + " of order "
-                                + report.clientOrderId + " of strategy " + report.strategyId
+                        describeQuantity(quantity)
                                 + " is busted, because the statement lacks the fills that its CumQty showed");
     }
 }

@@ -16,18 +16,22 @@ final class OrderRows {
     final int groupId;
     private final Map<RowKey, StatementRow> rowsByKey = new LinkedHashMap<>();
     private long unfilledQuantity;
+    private final long orderId;
     private boolean isWorking;
+    private boolean hasFillInBackup;
     private boolean hasRejectedRow;
     private @Nullable StatementRow possiblyRoundedRow;
 
     OrderRows(int groupId, ImportOutcome order) {
         this.groupId = groupId;
+        orderId = order.orderId();
         unfilledQuantity = order.unfilledQuantity();
     }
 
     /** Returns the earlier row with the same execution ID that {@code row} repeats or contradicts, if there is one. */
     Optional<StatementRow> addRow(StatementRow row, ImportOutcome outcome) {
         isWorking |= outcome.isWorking();
+        hasFillInBackup |= outcome.hasFillInBackup();
         // Each row can name another replace of the order.
         unfilledQuantity = Math.max(unfilledQuantity, outcome.unfilledQuantity());
         if (outcome.mayHaveRoundedId()) {
@@ -57,7 +61,7 @@ final class OrderRows {
      *
      * @param hasUnroundedId whether an ID in the file proves that no spreadsheet has rounded it
      */
-    List<Rejection> listRejections(boolean hasUnroundedId) {
+    List<Rejection> listRejections(boolean hasUnroundedId, RecoveredRows recoveredRows) {
         List<StatementRow> rows = listRows();
         StatementRow roundedRow = hasUnroundedId ? null : possiblyRoundedRow;
         if (hasRejectedRow || roundedRow != null) {
@@ -74,6 +78,13 @@ final class OrderRows {
             return rows.stream()
                     .map(row -> Rejection.ofStatus(row, ImportOutcome.Status.ORDER_WORKING))
                     .toList();
+        }
+        if (hasFillInBackup
+                && rows.stream().anyMatch(row -> !row.isBust() && !recoveredRows.hasKnownRow(row, orderId))) {
+            // No quantity bounds a restored order, so a statement with other IDs would double the backup's fills.
+            String problem = "is new, and the file has none of the fills that the backup has of its order;"
+                    + " it must have them all, with their ExecID as execution_id";
+            return rows.stream().map(row -> Rejection.ofExecution(row, problem)).toList();
         }
         BigDecimal addedQuantity = rows.stream()
                 .map(row -> row.isBust() ? row.quantity().negate() : row.quantity())

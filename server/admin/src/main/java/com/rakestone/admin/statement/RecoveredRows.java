@@ -14,12 +14,16 @@ import org.agrona.collections.LongHashSet;
 final class RecoveredRows {
     private final LongHashSet recoveredFills = new LongHashSet();
     private final Long2LongHashMap clientOrderIdsByLostFill = new Long2LongHashMap(0);
+    private final LongHashSet ordersWithKnownRow = new LongHashSet();
     private boolean hasNewUnboundedRow;
 
     /** Counts the row's fill if the restore has booked it. */
     void addRow(StatementRow row, ImportOutcome outcome) {
         if (outcome.isRecovered()) {
             recoveredFills.add(hashFill(row, outcome.orderId()));
+        }
+        if (outcome.hasFillInBackup() && outcome.status() == ImportOutcome.Status.KNOWN) {
+            ordersWithKnownRow.add(hashOrder(row, outcome.orderId()));
         }
         hasNewUnboundedRow |= outcome.unfilledQuantity() == ImportOutcome.UNKNOWN_QUANTITY
                 && outcome.status() == ImportOutcome.Status.NEW;
@@ -39,6 +43,11 @@ final class RecoveredRows {
         return earlierId == 0 || earlierId == clientOrderId;
     }
 
+    /** Returns whether some row has a booked execution of the order of {@code row}, which must have a fill in the backup. */
+    boolean hasKnownRow(StatementRow row, long orderId) {
+        return ordersWithKnownRow.contains(hashOrder(row, orderId));
+    }
+
     int getRecoveredFillCount() {
         return recoveredFills.size();
     }
@@ -48,17 +57,22 @@ final class RecoveredRows {
         return hasNewUnboundedRow;
     }
 
-    private static long hashFill(StatementRow row, long orderId) {
+    private static long hashOrder(StatementRow row, long orderId) {
         FixOrderId id = ImportCalls.parseOrderId(row);
-        return LongStream.of(
-                        id.getTradingDay(),
-                        id.getStrategyId(),
-                        orderId,
-                        InboundMessage.toExecutionId(row.executionId()),
-                        row.symbol().hashCode(),
-                        row.side() == Side.BUY ? 1 : 0,
-                        row.quantity().unscaledValue().longValue(),
-                        row.price().unscaledValue().longValue())
-                .reduce(0, (hash, value) -> new SplittableRandom(hash + value).nextLong());
+        return hashValues(id.getTradingDay(), id.getStrategyId(), orderId);
+    }
+
+    private static long hashValues(long... values) {
+        return LongStream.of(values).reduce(0, (hash, value) -> new SplittableRandom(hash + value).nextLong());
+    }
+
+    private static long hashFill(StatementRow row, long orderId) {
+        return hashValues(
+                hashOrder(row, orderId),
+                InboundMessage.toExecutionId(row.executionId()),
+                row.symbol().hashCode(),
+                row.side() == Side.BUY ? 1 : 0,
+                row.quantity().unscaledValue().longValue(),
+                row.price().unscaledValue().longValue());
     }
 }

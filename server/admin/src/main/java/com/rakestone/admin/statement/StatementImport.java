@@ -100,7 +100,7 @@ public final class StatementImport {
     public void finishCheck() {
         checkChunk();
         for (OrderRows order : rowsByOrder.values()) {
-            List<Rejection> orderRejections = order.listRejections(hasUnroundedId);
+            List<Rejection> orderRejections = order.listRejections(hasUnroundedId, getRecoveredRows(order.groupId));
             orderRejections.forEach(this::addRejection);
             if (orderRejections.isEmpty()) {
                 newRowsByGroupId
@@ -138,12 +138,14 @@ public final class StatementImport {
     /**
      * Follows {@link #bookNewRows} for a statement that has every execution up to {@code cutoffNs}, and no rejected row. Returns
      * the number of reservations for unknown fills and of provisional fills that remain, because their orders have ended later.
+     * Without {@code bustsRecoveredFills}, it throws {@link AdminException} if the statement lacks a provisional fill.
      */
-    public long settleVenues(long cutoffNs) {
+    public long settleVenues(long cutoffNs, boolean bustsRecoveredFills) {
         long remainingCount = 0;
         for (int groupId : groupIds) {
             for (int venueId : new TreeSet<>(venuesById.keySet())) {
-                remainingCount += requests.executeStep(groupId, new Command.SettleExecutions(venueId, cutoffNs))
+                remainingCount += requests.executeStep(
+                                groupId, new Command.SettleExecutions(venueId, cutoffNs, bustsRecoveredFills))
                         .affectedCount();
             }
             reconcileRestore(groupId, cutoffNs, false);

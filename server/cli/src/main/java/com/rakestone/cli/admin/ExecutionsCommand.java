@@ -52,6 +52,12 @@ public final class ExecutionsCommand {
         String cutoff;
 
         @CommandLine.Option(
+                names = "--bust-recovered-fills",
+                description =
+                        "With --as-of, bust the fills that were recovered from CumQty and that the file lacks, instead of refusing.")
+        boolean bustsRecoveredFills;
+
+        @CommandLine.Option(
                 names = "--date",
                 paramLabel = "YYYY-MM-DD",
                 description = "The trading day of the orders in an OUCH venue's file, whose ClOrdIDs have none.")
@@ -83,6 +89,9 @@ public final class ExecutionsCommand {
                 throw new InvalidInputException("--date is required for an OUCH venue, and only for one");
             }
             long cutoffNs = CutoffOptions.parseCutoffNs(cutoff);
+            if (bustsRecoveredFills && cutoffNs == 0) {
+                throw new InvalidInputException("--bust-recovered-fills needs --as-of");
+            }
             if (cutoffNs != 0 && namedVenue.isEmpty() && venues.size() > 1) {
                 throw new InvalidInputException(
                         "--as-of needs VENUE=FILE, because " + venues.size() + " venues use the protocol fix");
@@ -109,7 +118,7 @@ public final class ExecutionsCommand {
                 statement.bookNewRows();
             }
             if (cutoffNs != 0 && !isDryRun && statement.getRejectedCount() == 0) {
-                report.addValue("unsettled_count", statement.settleVenues(cutoffNs));
+                report.addValue("unsettled_count", statement.settleVenues(cutoffNs, bustsRecoveredFills));
             }
             addResults(statement, report);
             if (isRefused) {

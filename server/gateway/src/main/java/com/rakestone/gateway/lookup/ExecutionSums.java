@@ -30,6 +30,9 @@ final class ExecutionSums {
     /** The journal index of that execution's fill; 0 if the order has only its bust. */
     long fillIndex;
 
+    /** The lowest journal index of a fill with an execution ID, or 0. */
+    long firstFillIndex;
+
     /** A fill has the message's terms, and an ID that a spreadsheet may have changed to the message's. */
     boolean hasPaddedId;
 
@@ -73,6 +76,7 @@ final class ExecutionSums {
             recoveredPrice = recoveredPrice == 0 ? fill.price : Math.min(recoveredPrice, fill.price);
         } else {
             fillIds.add(fill.executionId);
+            firstFillIndex = firstFillIndex == 0 ? fill.journalIndex : Math.min(firstFillIndex, fill.journalIndex);
         }
         if (fill.quantity == message.quantity && fill.price == message.price && fill.venueDetails != null) {
             String id = fill.venueDetails.getExecutionId();

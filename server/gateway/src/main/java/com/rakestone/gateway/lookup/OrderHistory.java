@@ -87,6 +87,7 @@ public final class OrderHistory {
                 .hasUnroundedId((short) (sums.hasUnroundedId ? 1 : 0))
                 .recoveredPrice(sums.recoveredPrice)
                 .fillIndex(sums.fillIndex)
+                .firstFillIndex(sums.netQuantity > sums.recoveredQuantity ? sums.firstFillIndex : 0)
                 .unfilledQuantity(Math.max(0, maxQuantity - sums.netQuantity) + sums.recoveredQuantity);
     }
 

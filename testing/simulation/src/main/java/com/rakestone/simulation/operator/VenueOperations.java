@@ -90,7 +90,7 @@ final class VenueOperations {
                             .filter(venue -> !venue.hasSimulatedProtocol())
                             .forEach(venue -> operator.attemptCommand(
                                     group.id(),
-                                    new Command.SettleExecutions(venue.getId(), primary.getWallClockTimeNs()))));
+                                    new Command.SettleExecutions(venue.getId(), primary.getWallClockTimeNs(), true))));
         }
     }
 

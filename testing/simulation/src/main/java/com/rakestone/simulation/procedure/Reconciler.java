@@ -155,7 +155,8 @@ final class Reconciler {
                         .ifPresent(primary -> cluster.getVenues()
                                 .forEach(venue -> operator.attemptCommand(
                                         group.id(),
-                                        new Command.SettleExecutions(venue.getId(), primary.getWallClockTimeNs()))));
+                                        new Command.SettleExecutions(
+                                                venue.getId(), primary.getWallClockTimeNs(), true))));
             }
             return true;
         }

@@ -94,7 +94,7 @@ public final class RestoredVenues {
                     throw new AssertionError("IMPORT_REJECTED: " + rejection.describeProblem());
                 });
         if (isFinal) {
-            statement.settleVenues(cutoffNs);
+            statement.settleVenues(cutoffNs, true);
             rejectedCount += statement.getRejectedCount();
         }
     }

@@ -124,6 +124,23 @@ class FixRestoreScenarioTest extends GroupChangeScenario {
         assertThat(queryPosition(1)).isEqualTo(2 * QUANTITY);
     }
 
+    /** The recovered fill's row satisfies the restore's count, and no quantity bounds the backup's order. */
+    @Test
+    void statementWithAnotherExecutionIdForAFillOfTheBackupIsRejected() {
+        takeBackup("[]");
+        fillOrder(venue);
+        restoreGroup();
+        GroupRestores.awaitReplay(cluster, group);
+        StatementRow foreignRow = copyRow(listRows().get(0), false, 1, id -> "T" + id);
+
+        assertThat(checkRows(List.of(foreignRow, listRows().get(1))).listRejections())
+                .singleElement()
+                .matches(row -> row.problem().contains("none of the fills that the backup has"));
+        assertThat(checkRows(List.of(foreignRow, listRows().get(0), listRows().get(1)))
+                        .listRejections())
+                .isEmpty();
+    }
+
     @Test
     void missingFillWithTheIdAndTermsOfAnotherIsRejected() {
         takeBackup("[]");
@@ -223,7 +240,7 @@ class FixRestoreScenarioTest extends GroupChangeScenario {
         assertThat(statement.listRejections()).isEmpty();
         statement.checkRestores(cutoffNs);
         statement.bookNewRows();
-        statement.settleVenues(cutoffNs);
+        statement.settleVenues(cutoffNs, false);
         return statement;
     }
 
