@@ -12,13 +12,16 @@ from typing import NamedTuple
 from cluster_control import HttpProbe, wipe_data_directory
 
 from . import disk
-from .plan import Gateway, Plan, RunError
+from .plan import GATEWAY_PORT_NAMES, Gateway, Plan, RunError
 from .processes import NodeProcess
 
 PROCESS_ACTIONS = ("KILL", "TERMINATE", "PAUSE", "WIPE_DISK", "COLD_SLOW_DISK")
 LOSS_ACTIONS = ("PACKET_LOSS", "PACKET_LOSS_ALL")
 SECOND_ACTIONS = {"RELAY_THEN_PAUSE": "PAUSE", "RELAY_THEN_PARTITION": "PARTITION"}
 """Every second load host reaches only the last standby. After half of the duration, the primary gets a second fault."""
+
+SITE_ACTIONS = ("ISOLATE_SITE", "DESTROY_SITE")
+"""The site is cut from every other host. After half of the duration, DESTROY_SITE also wipes its gateways' disks."""
 
 NETWORK_ACTIONS = (
     "PARTITION",
@@ -27,10 +30,10 @@ NETWORK_ACTIONS = (
     "ISOLATE_EACH_FROM_VENUE",
     *LOSS_ACTIONS,
     *SECOND_ACTIONS,
+    *SITE_ACTIONS,
 )
 ACTIONS = (*PROCESS_ACTIONS, "TRANSFER_PRIMARY", *NETWORK_ACTIONS)
 LOSS_PERCENT = 5
-ROLE_TIMEOUT_S = 0.3
 
 
 class Link(NamedTuple):
@@ -39,15 +42,19 @@ class Link(NamedTuple):
     port: int
 
 
+def fetch_metrics(probe: HttpProbe, gateway: Gateway) -> str | None:
+    return probe.fetch_page(f"{gateway.host}:{gateway.get_port('http')}", "/metrics")
+
+
 def query_role(probe: HttpProbe, gateway: Gateway) -> str | None:
     """Return the role in the gateway's metrics, or None if it does not answer."""
-    metrics = probe.fetch_page(f"{gateway.host}:{gateway.get_port('http')}", "/metrics") or ""
+    metrics = fetch_metrics(probe, gateway) or ""
     match = re.search(r'^rakestone_role\{.*role="(\w+)".*\} 1', metrics, re.MULTILINE)
     return match[1].upper() if match else None
 
 
-def find_primary(probe: HttpProbe, plan: Plan, group_id: int) -> Gateway | None:
-    return next((gateway for gateway in plan.get_replicas(group_id) if query_role(probe, gateway) == "PRIMARY"), None)
+def find_primary(probe: HttpProbe, replicas: list[Gateway]) -> Gateway | None:
+    return next((gateway for gateway in replicas if query_role(probe, gateway) == "PRIMARY"), None)
 
 
 def select_links(plan: Plan, action: str, primary: Gateway) -> list[Link]:
@@ -81,6 +88,18 @@ def select_links(plan: Plan, action: str, primary: Gateway) -> list[Link]:
     ]
 
 
+def select_site_links(plan: Plan, site: str) -> list[Link]:
+    site_hosts = {gateway.host for gateway in plan.gateways if gateway.site == site}
+    servers = [(gateway.host, gateway.get_port(name)) for gateway in plan.gateways for name in GATEWAY_PORT_NAMES]
+    servers += [(venue.host, venue.port) for venue in plan.venues]
+    return [
+        Link(client_host, server_host, port)
+        for client_host in plan.hosts
+        for server_host, port in servers
+        if (client_host in site_hosts) != (server_host in site_hosts)
+    ]
+
+
 def format_rules(links: list[Link], host: str, is_loss: bool) -> str:
     """The rules match arriving packets, because TCP is notified of a drop in its own host's output path."""
     verdict = f"numgen random mod 100 < {LOSS_PERCENT} drop" if is_loss else "drop"
@@ -102,9 +121,9 @@ def run_nft(script: str) -> None:
 
 
 @contextmanager
-def drop_packets(plan: Plan, host: str, action: str, primary: Gateway) -> Iterator[None]:
+def drop_packets(plan: Plan, host: str, action: str, links: list[Link]) -> Iterator[None]:
     table = f"table ip rakestone_faults_{plan.gateways[0].first_port}_{action.lower()}"
-    rules = format_rules(select_links(plan, action, primary), host, action in LOSS_ACTIONS)
+    rules = format_rules(links, host, action in LOSS_ACTIONS)
     run_nft(f"{table} {{\nchain input {{\ntype filter hook input priority 0\n{rules}}}\n}}\n")
     try:
         yield
@@ -125,6 +144,8 @@ def interrupt_process(process: NodeProcess, action: str, data_directory: Path, d
             yield
         finally:
             process.send_signal(signal.SIGCONT)
+        if process.get_exit_code() == -signal.SIGKILL:  # By the watchdog.
+            process.start_process()
         return
     process.stop_process(signal.SIGTERM if action == "TERMINATE" else signal.SIGKILL)
     if action == "WIPE_DISK":

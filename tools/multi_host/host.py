@@ -2,6 +2,7 @@
 
 import argparse
 import json
+import math
 import os
 import shutil
 import signal
@@ -11,6 +12,7 @@ import tempfile
 import threading
 import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext, suppress
 from datetime import UTC, datetime
 from functools import partial
@@ -18,9 +20,10 @@ from pathlib import Path
 
 from cluster_control import HttpProbe, delete_sync_markers
 
-from . import faults, idle_strategy, promise_check
+from . import faults, idle_strategy, metrics, promise_check
 from .plan import (
     CONFIGURATION_FILE,
+    LAUNCHER,
     RECORD_FILE,
     Fault,
     Gateway,
@@ -33,11 +36,13 @@ from .plan import (
 )
 from .processes import NodeProcess
 
-TARGET_QUERY_LEAD_S = 1
+TARGET_QUERY_LEAD_S = 1.5
 """Every host identifies the primary this long before a fault, so that none takes the successor for the target."""
 
-FIRST_QUERY_LEAD_S = 3
-"""A gateway's first answer after each start loads classes, and takes longer than the query before a fault may."""
+FIRST_SAMPLE_TIME_S = -3
+"""A gateway's first answer loads classes, which must not delay the load."""
+
+METRICS_TIMEOUT_S = 0.9
 
 IDLE_STRATEGY_LEAD_S = 1
 """The idle strategy disconnects this long before the load starts, so that it is sent none of the load's events."""
@@ -127,7 +132,9 @@ class HostRun:
         self._start_time_s: int = arguments.start_at
         self._output_directory: Path = arguments.output
         self._cluster_directory = cluster_directory
-        self._probe = HttpProbe(cluster_directory, faults.ROLE_TIMEOUT_S)
+        self._probe = HttpProbe(cluster_directory, METRICS_TIMEOUT_S)
+        self._gateways = [gateway for gateway in plan.gateways if gateway.host == self._host]
+        self._start_option = f"--start-at={datetime.fromtimestamp(self._start_time_s, UTC):%Y-%m-%dT%H:%M:%SZ}"
         self._venue_names = [venue.name for venue in plan.venues if venue.host == self._host]
         self._cleanup = ExitStack()
         self._load_cleanup = self._cleanup.enter_context(ExitStack())
@@ -147,6 +154,8 @@ class HostRun:
         """Write the host's record, whatever the outcome, and return its errors."""
         sampler = threading.Thread(target=self._sample_each_second, daemon=True)
         sampler.start()
+        for gateway in self._gateways:
+            threading.Thread(target=self._record_metrics, args=(gateway,), daemon=True).start()
         try:
             with self._cleanup:
                 self._cleanup.callback(self._delete_sync_markers)
@@ -191,8 +200,19 @@ class HostRun:
                 self._takeover_counts.append(self._count_takeovers())
             self._write_record(self._errors or ["the run did not end"])
 
-    def _start_process(self, name: str, arguments: list[str], launcher: str | None = None) -> NodeProcess:
-        process = NodeProcess(self._cluster_directory, self._output_directory / f"{name}.log", arguments, launcher)
+    def _record_metrics(self, gateway: Gateway) -> None:
+        path = self._output_directory / (gateway.name + metrics.FILE_SUFFIX)
+        while (second := max(FIRST_SAMPLE_TIME_S, math.floor(self._get_time_s()) + 1)) <= self._plan.duration_s:
+            self._sleep_until(second)
+            page = faults.fetch_metrics(self._probe, gateway)
+            if second >= 0:
+                metrics.append_sample(path, second, page)
+
+    def _start_process(
+        self, name: str, arguments: list[str], launcher: str | None = None, jvm_options: str = ""
+    ) -> NodeProcess:
+        log_path = self._output_directory / f"{name}.log"
+        process = NodeProcess(self._cluster_directory, log_path, arguments, launcher, jvm_options)
         self._cleanup.callback(process.stop_process)
         return process
 
@@ -200,14 +220,14 @@ class HostRun:
         """The nodes get the same options as in deploy/systemd."""
         if self._is_resumed:
             delete_sync_markers(self._cluster_directory)  # A reboot empties their directory.
+        jvm_options = f"@{LAUNCHER.parents[1]}/conf/fix-venue.jvm.options" if self._plan.uses_quickfixj else ""
         for name in self._venue_names:
-            self._nodes[name] = self._start_process(name, ["venue", f"--venue={name}"])
-        for gateway in self._plan.gateways:
-            if gateway.host == self._host:
-                launcher = self._plan.get_launcher(gateway.replica_id, self._get_time_s())
-                if not self._is_resumed:
-                    run_rakestone(self._cluster_directory, "format", *gateway.options, launcher=launcher)
-                self._nodes[gateway.name] = self._start_process(gateway.name, ["gateway", *gateway.options], launcher)
+            self._nodes[name] = self._start_process(name, ["venue", f"--venue={name}"], jvm_options=jvm_options)
+        for gateway in self._gateways:
+            launcher = self._plan.get_launcher(gateway.replica_id, self._get_time_s())
+            if not (self._is_resumed or gateway.is_learner):
+                run_rakestone(self._cluster_directory, "format", *gateway.options, launcher=launcher)
+            self._nodes[gateway.name] = self._start_process(gateway.name, ["gateway", *gateway.options], launcher)
 
     def _start_load(self) -> NodeProcess | None:
         load = next((load for load in self._plan.loads if load.host == self._host), None)
@@ -217,7 +237,7 @@ class HostRun:
         options = [
             f"--first-strategy={load.first_strategy_id}",
             f"--last-strategy={load.last_strategy_id}",
-            f"--start-at={datetime.fromtimestamp(self._start_time_s, UTC):%Y-%m-%dT%H:%M:%SZ}",
+            self._start_option,
             f"--output={self._output_directory / 'load'}",
         ]
         process = self._start_process("load", ["load", "--id-offset=0", *options, *self._plan.load_options])
@@ -228,14 +248,7 @@ class HostRun:
         )
         return process
 
-    def _warm_up_metrics(self, time_s: float) -> None:
-        self._sleep_until(time_s - FIRST_QUERY_LEAD_S)
-        for gateway in self._plan.gateways:
-            if gateway.host == self._host:
-                faults.query_role(self._probe, gateway)
-
     def _run_schedule(self) -> None:
-        self._warm_up_metrics(0)
         self._sleep_until(0)
         steps = [
             (fault.time_s, partial(self._inject_fault, index, fault)) for index, fault in enumerate(self._plan.faults)
@@ -255,39 +268,66 @@ class HostRun:
     def _change_release(self, change: ReleaseChange) -> None:
         self._sleep_until(change.time_s)
         self._require_running_nodes()
-        for gateway in self._plan.gateways:
-            if (gateway.host, gateway.replica_id) == (self._host, change.replica_id):
+        for gateway in self._gateways:
+            if gateway.replica_id == change.replica_id:
                 self._nodes[gateway.name].change_release(self._plan.get_launcher(change.replica_id, change.time_s))
 
     def _count_takeovers(self) -> int:
         return sum(node.log_path.read_bytes().count(b"Takeover: epoch=") for node in self._nodes.values())
 
     def _inject_fault(self, index: int, fault: Fault) -> None:
-        self._warm_up_metrics(fault.time_s)
         self._sleep_until(fault.time_s - TARGET_QUERY_LEAD_S)
         self._require_running_nodes()
-        is_network_fault = fault.action in faults.NETWORK_ACTIONS
-        has_replica = any(replica.host == self._host for replica in self._plan.get_replicas(fault.group_id))
-        primary = (
-            faults.find_primary(self._probe, self._plan, fault.group_id) if is_network_fault or has_replica else None
-        )
-        if primary is None or not (is_network_fault or primary.host == self._host):
+        if fault.action in faults.SITE_ACTIONS:
+            self._inject_site_fault(index, fault)
             return
-        self._sleep_until(fault.time_s)
-        self._injections.append({"index": index, "target": primary.name, "time_s": self._get_time_s()})
+        is_network_fault = fault.action in faults.NETWORK_ACTIONS
+        replicas = [
+            replica
+            for replica in self._plan.get_replicas(fault.group_id)
+            if is_network_fault or replica.host == self._host
+        ]
+        primary = faults.find_primary(self._probe, replicas)
+        if primary is None:
+            return
+        self._begin_injection(index, primary.name)
+        if fault.action == "TRANSFER_PRIMARY":
+            self._transfer_primary(primary, fault.site)
+            return
         with self._apply_action(fault.action, primary), ExitStack() as second_fault:
             if second_action := faults.SECOND_ACTIONS.get(fault.action):
                 self._sleep_until(fault.time_s + fault.duration_s / 2)
                 second_fault.enter_context(self._apply_action(second_action, primary))
             self._sleep_until(fault.time_s + fault.duration_s)
 
+    def _inject_site_fault(self, index: int, fault: Fault) -> None:
+        self._begin_injection(index, str(fault.site))
+        links = faults.select_site_links(self._plan, str(fault.site))
+        # `wipes` exits last, so the gateways restart after the heal.
+        with ExitStack() as wipes, faults.drop_packets(self._plan, self._host, fault.action, links):
+            self._sleep_until(fault.time_s + fault.duration_s / 2)
+            for gateway in self._gateways:
+                if fault.action == "DESTROY_SITE" and gateway.site == fault.site:
+                    wipes.enter_context(self._apply_action("WIPE_DISK", gateway))
+            self._sleep_until(fault.time_s + fault.duration_s)
+
+    def _begin_injection(self, index: int, target: str) -> None:
+        self._sleep_until(self._plan.faults[index].time_s)
+        self._injections.append({"index": index, "target": target, "time_s": self._get_time_s()})
+
+    def _transfer_primary(self, primary: Gateway, site: str | None) -> None:
+        options = [f"--group={primary.group_id}"]
+        if site is not None:
+            if site == primary.site:
+                return
+            successor = next(replica for replica in self._plan.get_replicas(primary.group_id) if replica.site == site)
+            options.append(f"--to={successor.replica_id}")
+        run_rakestone(self._cluster_directory, "transfer-primary", *options)
+
     def _apply_action(self, action: str, primary: Gateway) -> AbstractContextManager[None]:
         if action in faults.NETWORK_ACTIONS:
-            return faults.drop_packets(self._plan, self._host, action, primary)
+            return faults.drop_packets(self._plan, self._host, action, faults.select_links(self._plan, action, primary))
         if primary.host != self._host:
-            return nullcontext()
-        if action == "TRANSFER_PRIMARY":
-            run_rakestone(self._cluster_directory, "transfer-primary", f"--group={primary.group_id}")
             return nullcontext()
         data_directory = self._cluster_directory / "data" / primary.name
         return faults.interrupt_process(self._nodes[primary.name], action, data_directory, self._plan.disk_iops)
@@ -317,11 +357,15 @@ class HostRun:
             node.stop_process()
 
     def _collect_results(self, load: NodeProcess | None) -> None:
-        if self._venue_names and self._plan.has_history:
-            options = [f"--venue={','.join(self._venue_names)}", f"--output={self._output_directory / 'ledger'}"]
-            run_rakestone(self._cluster_directory, "export-ledger", *options)
+        if self._plan.has_history:
+            with ThreadPoolExecutor() as executor:
+                list(executor.map(self._export_ledger, self._venue_names))
         if load and load.get_exit_code() != 0:
             raise RunError(load.describe_exit())
+
+    def _export_ledger(self, venue_name: str) -> None:
+        options = [f"--venue={venue_name}", f"--output={self._output_directory / f'ledger-{venue_name}'}"]
+        run_rakestone(self._cluster_directory, "export-ledger", self._start_option, *options)
 
     def _delete_sync_markers(self) -> None:
         for name in self._nodes:

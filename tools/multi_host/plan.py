@@ -29,6 +29,8 @@ class Gateway:
     replica_id: int
     host: str
     first_port: int
+    site: str | None
+    is_learner: bool
 
     @property
     def name(self) -> str:
@@ -65,6 +67,7 @@ class Fault:
     duration_s: float
     action: str
     group_id: int
+    site: str | None = None
 
 
 @dataclass(frozen=True)
@@ -81,6 +84,7 @@ class Plan:
     load_duration_s: int
     load_options: list[str]
     disk_iops: int
+    uses_quickfixj: bool
     gateways: list[Gateway]
     venues: list[Venue]
     loads: list[Load]
@@ -99,7 +103,8 @@ class Plan:
         return list(dict.fromkeys(node.host for nodes in (self.gateways, self.venues, self.loads) for node in nodes))
 
     def get_replicas(self, group_id: int) -> list[Gateway]:
-        return [gateway for gateway in self.gateways if gateway.group_id == group_id]
+        """Return the group's voters."""
+        return [gateway for gateway in self.gateways if gateway.group_id == group_id and not gateway.is_learner]
 
     def get_launcher(self, replica_id: int, time_s: float) -> str | None:
         """Return `initial_launcher` if the replica runs that release at `time_s`, and None if it runs this one."""

@@ -5,13 +5,14 @@ import bisect
 import itertools
 import json
 import random
+import re
 import secrets
 import shutil
 from collections.abc import Iterator
 from pathlib import Path
 
 from . import promise_check
-from .faults import ACTIONS
+from .faults import ACTIONS, SITE_ACTIONS
 from .plan import (
     CONFIGURATION_FILE,
     GATEWAY_PORT_NAMES,
@@ -44,17 +45,29 @@ def parse_count(text: str) -> int:
     return int(text)
 
 
+def parse_timed_fault(text: str) -> tuple[int, str, str | None]:
+    match = re.fullmatch(r"(\d+)=(\w+)(?::(.+))?", text)
+    if not match or match[2] not in ACTIONS:
+        raise argparse.ArgumentTypeError(f"{text!r} is not SECONDS=ACTION[:SITE] with one of {', '.join(ACTIONS)}")
+    return int(match[1]), match[2], match[3]
+
+
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("directory", type=Path)
     for role in ("gateway", "venue", "load"):
         parser.add_argument(f"--{role}-hosts", type=parse_list, required=True, metavar="HOST,...")
+    parser.add_argument("--learner-hosts", type=parse_list, default=[], metavar="HOST,...", help="of each group")
+    parser.add_argument("--sites", type=parse_list, default=[], metavar="SITE,...", help="one for each gateway host")
+    parser.add_argument("--voters", type=int, choices=(3, 5), default=3, help="voters of each group")
     parser.add_argument("--layout", choices=("shared", "per-venue", "per-account"), default="shared")
-    parser.add_argument("--venue-protocol", choices=("simulated", "fix"), default="simulated")
-    parser.add_argument("--fix-spares", action="store_true", help="give each FIX session a spare")
+    parser.add_argument("--venue-protocol", choices=("simulated", "fix", "ouch"), default="simulated")
+    parser.add_argument("--fix-acceptor", choices=("quickfixj", "lean"), default="quickfixj")
+    parser.add_argument("--fix-spares", action="store_true", help="give each FIX pool a standby session")
     parser.add_argument("--durability", choices=("disk", "memory"), default="disk")
     for option, default, description in (
         ("--groups", 2, "groups of the per-account layout"),
         ("--venues", 4, "simulated venues"),
+        ("--sessions", 1, "sessions of all venues, divided by their rates; each pool has at least one"),
         ("--strategies", 60, "strategies of all load hosts"),
         ("--symbols", 3000, "symbols"),
         ("--rate", 200_000, "requests per second of all load hosts"),
@@ -67,6 +80,15 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     ):
         parser.add_argument(option, type=parse_count, default=default, metavar="N", help=description)
     parser.add_argument("--faults", type=parse_list, default=[], metavar="ACTION,...", help=", ".join(ACTIONS))
+    parser.add_argument(
+        "--fault-at",
+        type=parse_timed_fault,
+        action="append",
+        default=[],
+        metavar="SECONDS=ACTION[:SITE]",
+        help="instead of --faults; a fault of the first group, or of a site",
+    )
+    parser.add_argument("--set-venue", action="append", default=[], metavar="KEY=VALUE", help="each venue's switch")
     parser.add_argument("--set", action="append", default=[], metavar="TABLE.KEY=VALUE", help="a TOML assignment")
     parser.add_argument("--load-option", action="append", default=[], help="an option of 'rakestone load'")
     parser.add_argument("--last-fault-time", type=parse_count, metavar="N", help="leave later times to your own faults")
@@ -106,6 +128,11 @@ def validate_arguments(arguments: argparse.Namespace) -> None:
         raise RunError(
             f"--fault-interval {arguments.fault_interval} must be from --fault-duration + 2 to half of --duration"
         )
+    if arguments.sites and len(arguments.sites) != len(arguments.gateway_hosts):
+        raise RunError(f"--sites {arguments.sites} needs one site for each of {arguments.gateway_hosts}")
+    if arguments.upgrade_from and (arguments.voters != 3 or arguments.learner_hosts):
+        raise RunError("--upgrade-from needs --voters 3 and no --learner-hosts")
+    validate_timed_faults(arguments)
     last_change_time_s = max((change.time_s for change in list_release_changes(arguments)), default=0)
     if (missing_s := last_change_time_s + arguments.fault_interval - get_load_duration_s(arguments)) > 0:
         raise RunError(f"--duration {arguments.duration} must be at least {arguments.duration + missing_s}")
@@ -115,16 +142,37 @@ def validate_arguments(arguments: argparse.Namespace) -> None:
         raise RunError(f"--load-hosts {arguments.load_hosts} must be distinct, and at most --strategies")
 
 
+def validate_timed_faults(arguments: argparse.Namespace) -> None:
+    if set(arguments.faults) & set(SITE_ACTIONS):
+        raise RunError(f"--faults {arguments.faults} names no site; use --fault-at for {', '.join(SITE_ACTIONS)}")
+    if arguments.fault_at and (arguments.faults or arguments.upgrade_from):
+        raise RunError("--fault-at excludes --faults and --upgrade-from")
+    min_time_s = 2
+    for time_s, action, site in sorted(arguments.fault_at, key=lambda fault: fault[0]):
+        sites = [] if action in SITE_ACTIONS else [None]
+        if action in (*SITE_ACTIONS, "TRANSFER_PRIMARY"):
+            sites += sorted(set(arguments.sites))
+        if site not in sites:
+            raise RunError(f"--fault-at {time_s}={action} has the site {site}; expected one of {sites}")
+        duration_s = 0 if action == "TRANSFER_PRIMARY" else arguments.fault_duration
+        if not min_time_s <= time_s <= arguments.duration - duration_s:
+            raise RunError(f"--fault-at {time_s} must be from {min_time_s} to {arguments.duration - duration_s}")
+        min_time_s = time_s + duration_s + 2
+
+
 def create_plan(arguments: argparse.Namespace) -> Plan:
     group_count = {"shared": 1, "per-venue": arguments.venues, "per-account": arguments.groups}[arguments.layout]
     group_ids = list(range(1, group_count + 1))
     ports = itertools.count(arguments.first_port, len(GATEWAY_PORT_NAMES))
     gateway_hosts = itertools.cycle(arguments.gateway_hosts)
+    sites = dict(zip(arguments.gateway_hosts, arguments.sites, strict=False))
     venue_hosts = itertools.cycle(arguments.venue_hosts)
     gateways = [
-        Gateway(group_id, replica_id, next(gateway_hosts), next(ports))
+        Gateway(group_id, replica_id, host, next(ports), sites.get(host), replica_id >= arguments.voters)
         for group_id in group_ids
-        for replica_id in range(3)
+        for replica_id, host in enumerate(
+            [*itertools.islice(gateway_hosts, arguments.voters), *arguments.learner_hosts]
+        )
     ]
     venues = [
         Venue(
@@ -134,21 +182,33 @@ def create_plan(arguments: argparse.Namespace) -> Plan:
     ]
     load_options = [f"--{name}={getattr(arguments, name)}" for name in ("rate", "seed")]
     load_options.append(f"--duration={get_load_duration_s(arguments)}")
+    session_count = sum(
+        len(venue.group_ids) * compute_pool_size(arguments, venue_id, venue) for venue_id, venue in enumerate(venues, 1)
+    )
+    is_fix = arguments.venue_protocol == "fix"
     return Plan(
-        f"layout={arguments.layout} groups={group_count} sessions={sum(len(venue.group_ids) for venue in venues)}"
+        f"layout={arguments.layout} groups={group_count} voters={arguments.voters} sessions={session_count}"
+        f" protocol={arguments.venue_protocol}{f'/{arguments.fix_acceptor}' if is_fix else ''}"
         f" strategies={arguments.strategies} symbols={arguments.symbols} rate={arguments.rate} seed={arguments.seed}",
         arguments.duration,
         get_load_duration_s(arguments),
         load_options + arguments.load_option + (["--history"] if arguments.history else []),
         arguments.disk_iops,
+        is_fix and arguments.fix_acceptor == "quickfixj",
         gateways,
         venues,
         split_strategies(arguments.load_hosts, next(ports), arguments.strategies, count_recorders(arguments)),
-        draw_faults(arguments, group_ids),
+        list_timed_faults(arguments) or draw_faults(arguments, group_ids),
         arguments.upgrade_from,
         list_release_changes(arguments),
         arguments.seed if arguments.promise_check else None,
     )
+
+
+def compute_pool_size(arguments: argparse.Namespace, venue_id: int, venue: Venue) -> int:
+    """The rate of venue N is proportional to 1 / N."""
+    share = 1 / venue_id / sum(1 / number for number in range(1, arguments.venues + 1))
+    return max(1, round(int(arguments.sessions) * share / len(venue.group_ids)))
 
 
 def count_recorders(arguments: argparse.Namespace) -> int:
@@ -181,6 +241,10 @@ def split_strategies(hosts: list[str], port: int, strategy_count: int, recorder_
         last_id = max(first_id, bisect.bisect(cumulative_weights, cumulative_weights[-1] * number / len(hosts)))
         loads.append(Load(host, port, first_id, last_id))
     return [*loads, Load(hosts[-1], port, last_id + 1, strategy_count)]
+
+
+def list_timed_faults(arguments: argparse.Namespace) -> list[Fault]:
+    return [Fault(time_s, arguments.fault_duration, action, 1, site) for time_s, action, site in arguments.fault_at]
 
 
 def draw_faults(arguments: argparse.Namespace, group_ids: list[int]) -> list[Fault]:
@@ -230,29 +294,45 @@ def format_configuration(plan: Plan, arguments: argparse.Namespace) -> Iterator[
         if gateway.replica_id == 0:
             yield format_table("groups", id=gateway.group_id)
         addresses = {f"{name}_address": f"{gateway.host}:{gateway.get_port(name)}" for name in GATEWAY_PORT_NAMES}
-        yield format_table("groups.replicas", **addresses, data_directory=f"data/{gateway.name}")
+        table_name = "groups.learners" if gateway.is_learner else "groups.replicas"
+        yield format_table(table_name, **addresses, data_directory=f"data/{gateway.name}")
     session_ids = itertools.count(1)
-    is_fix = arguments.venue_protocol == "fix"
     for venue_id, venue in enumerate(plan.venues, start=1):
-        values = {"protocol": "fix"} if is_fix else {"cancel_address": f"{venue.host}:{venue.port + 1}"}
-        values |= {"address": f"{venue.host}:{venue.port}", "data_directory": f"data/{venue.name}"}
-        yield format_table("venues", id=venue_id, name=venue.name, **values)
-        if is_fix:
-            yield "[venues.fix]\n" + format_table("", target_comp_id=venue.name, sequence_reset="logon", tls="off")
-        if arguments.promise_check:
-            yield "[venues.simulator]\n" + format_table("", **promise_check.VENUE_SWITCHES)
+        yield from format_venue(arguments, venue_id, venue)
         for group_id, accounts in assign_accounts(arguments, venue.group_ids).items():
+            pool = {"venue": venue.name, "group": group_id}
             routes = {"accounts": accounts} if arguments.layout == "per-account" else {}
-            session_id = next(session_ids)
-            yield format_table("sessions", id=session_id, venue=venue.name, group=group_id, **routes)
-            if is_fix:
-                yield "[sessions.fix]\n" + format_table("", sender_comp_id=f"FIRM{session_id}")
-            if is_fix and arguments.fix_spares:
-                yield format_table("sessions", id=next(session_ids), venue=venue.name, group=group_id)
+            for session_id in itertools.islice(session_ids, compute_pool_size(arguments, venue_id, venue)):
+                yield format_table("sessions", id=session_id, **pool, **routes)
+                if arguments.venue_protocol == "fix":
+                    yield "[sessions.fix]\n" + format_table("", sender_comp_id=f"FIRM{session_id}")
+                elif arguments.venue_protocol == "ouch":
+                    yield "[sessions.ouch]\n" + format_table("", username=f"U{session_id}")
+            if arguments.venue_protocol == "fix" and arguments.fix_spares:
+                yield format_table("sessions", id=next(session_ids), **pool)
                 yield "[sessions.fix]\n" + format_table("", sender_comp_id=f"SPARE{session_id}", spare_for=session_id)
     yield format_table("admin_keys", id=1, name="operate", role="operate")
     for strategy_id in range(1, arguments.strategies + 1):
         yield format_table("strategies", id=strategy_id, accounts=list_accounts(arguments, strategy_id))
+
+
+def format_venue(arguments: argparse.Namespace, venue_id: int, venue: Venue) -> Iterator[str]:
+    protocol = arguments.venue_protocol
+    values = {"cancel_address": f"{venue.host}:{venue.port + 1}"} if protocol == "simulated" else {"protocol": protocol}
+    values |= {"address": f"{venue.host}:{venue.port}", "data_directory": f"data/{venue.name}"}
+    yield format_table("venues", id=venue_id, name=venue.name, **values)
+    switches: dict[str, object] = dict(promise_check.VENUE_SWITCHES) if arguments.promise_check else {}
+    if protocol == "fix":
+        yield "[venues.fix]\n" + format_table("", target_comp_id=venue.name, sequence_reset="logon", tls="off")
+        if arguments.fix_acceptor == "lean":  # Earlier releases lack the key.
+            switches["fix_acceptor"] = "lean"
+    elif protocol == "ouch":
+        accounts = assign_accounts(arguments, [1])[1]
+        group_ids = [f"{account}={number}" for number, account in enumerate(accounts, start=1)]
+        dates = {"time_zone": "UTC", "announce_trading_day": True}
+        yield "[venues.ouch]\n" + format_table("", capacity="principal", group_ids=group_ids, **dates)
+    yield "[venues.simulator]\n" + format_table("", **switches)
+    yield from arguments.set_venue
 
 
 def write_reference_data(directory: Path, arguments: argparse.Namespace) -> None:

@@ -43,8 +43,7 @@ public final class RemoteLoad {
             requireRoutes(files.getTrace(), configuration);
             LoadRun load = cleanup.acquire(() -> files.startLoad(configurationFile, Runnable::run));
             load.awaitReady();
-            startTime.ifPresent(load::awaitStartTime);
-            long startTimeNs = load.startSending();
+            long startTimeNs = startTime.map(load::startSendingAt).orElseGet(load::startSending);
             load.followProgress(progress -> output.accept(progress.toString()));
             load.awaitAnswers();
             load.awaitSilence(EVENT_SILENCE, Counter.ORDER_EVENTS);

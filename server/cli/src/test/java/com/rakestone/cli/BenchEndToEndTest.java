@@ -9,6 +9,7 @@ import com.rakestone.supervisor.LocalCluster;
 import com.rakestone.supervisor.LocalNode;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -154,6 +155,14 @@ class BenchEndToEndTest {
             CommandRun.execute("export-ledger", configuration, output).expectDone();
             CommandRun.execute("verify", getOutputDirectory()).expectDone();
             assertThat(getOutputDirectory().resolve("events.csv")).content().contains("SESSION_DOWN");
+            // Every row precedes this instant, by less than the test's duration.
+            CommandRun.execute("export-ledger", configuration, output, "--start-at=" + Instant.now())
+                    .expectDone();
+            assertThat(TextFiles.read(getOutputDirectory().resolve("venue.csv"))
+                            .lines()
+                            .skip(1))
+                    .isNotEmpty()
+                    .allMatch(row -> row.matches("-\\d{1,12},.*"));
 
             CommandRun.execute(LOAD, configuration, output, "--rate=500", "--duration=1")
                     .expectDone();

@@ -6,6 +6,7 @@ import com.rakestone.bench.spool.Spool;
 import com.rakestone.bench.spool.TraceSummary;
 import com.rakestone.bench.support.LatencyHistogram;
 import com.rakestone.bench.support.Waits;
+import com.rakestone.bench.support.WallClock;
 import com.rakestone.config.InvalidInputException;
 import com.rakestone.config.TextFiles;
 import com.rakestone.supervisor.ChildProcess;
@@ -81,14 +82,16 @@ public final class LoadRun implements AutoCloseable {
         return control.getStartTimeNs();
     }
 
-    /** Sleeps until {@link #startSending} would put time 0 at the wall-clock time {@code startTime}. */
-    public void awaitStartTime(Instant startTime) {
+    /** Sleeps until shortly before the wall-clock time {@code startTime}, and returns it as time 0 of the trace. */
+    public long startSendingAt(Instant startTime) {
         Duration remaining = Duration.between(Instant.now(), startTime).minus(START_DELAY);
         if (remaining.isNegative()) {
             throw new InvalidInputException("--start-at " + startTime + " passed "
                     + remaining.negated().toMillis() + " ms before the strategies were ready; no request was sent");
         }
         Waits.sleepFor(remaining);
+        control.setStartTimeNs(WallClock.toNanoTime(startTime));
+        return control.getStartTimeNs();
     }
 
     /** Calls {@code listener} after each second, and returns when the last request is due. */

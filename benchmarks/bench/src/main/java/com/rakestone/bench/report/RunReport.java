@@ -68,7 +68,11 @@ public final class RunReport {
                 directory.resolve(HTML_FILE_NAME),
                 new HtmlReport(data, analysis.latencies)
                         .render(formatPromises().lines().toList()));
-        TextFiles.write(directory.resolve(JSON_FILE_NAME), MAPPER.writeValueAsString(data) + "\n");
+        writeJson(directory.resolve(JSON_FILE_NAME), data);
+    }
+
+    static void writeJson(Path file, Object value) {
+        TextFiles.write(file, MAPPER.writeValueAsString(value) + "\n");
     }
 
     public String formatSummary() {

@@ -1,5 +1,6 @@
 package com.rakestone.cli.bench;
 
+import com.rakestone.bench.support.WallClock;
 import com.rakestone.checker.csv.HistoryDirectory;
 import com.rakestone.checker.history.LedgerSource;
 import com.rakestone.checker.history.RowSource;
@@ -17,6 +18,7 @@ import com.rakestone.protocol.TradingDays;
 import com.rakestone.protocol.reference.SymbolScales;
 import com.rakestone.supervisor.FileTrees;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -47,6 +49,13 @@ public final class ExportLedgerCommand extends ReportingCommand {
     @Nullable
     Integer tradingDay;
 
+    @Option(
+            names = "--start-at",
+            paramLabel = "INSTANT",
+            description = "Write times relative to the --start-at of load. The host must not have rebooted since.")
+    @Nullable
+    Instant startTime;
+
     @Override
     protected int buildReport(Report report) {
         List<VenueConfiguration> venues = venueNames.isEmpty()
@@ -60,7 +69,10 @@ public final class ExportLedgerCommand extends ReportingCommand {
             throw new InvalidInputException(
                     "the ledgers have no request" + (tradingDay == null ? "" : " of --day " + tradingDay));
         }
-        List<RowSource<VenueRow>> ledgers = LedgerSource.openAll(venues, exportedDay);
+        long startTimeNs = startTime == null ? 0 : WallClock.toNanoTime(startTime);
+        List<RowSource<VenueRow>> ledgers = LedgerSource.openAll(venues, exportedDay).stream()
+                .map(ledger -> ledger.updateRows(row -> row.timeNs -= startTimeNs))
+                .toList();
         // A missing ledger fails here, before the directory is created.
         ledgers.forEach(ledger -> ledger.openReader().close());
         Path file = outputDirectory.resolve(HistoryDirectory.VENUE_FILE_NAME);

@@ -2,6 +2,7 @@ package com.rakestone.checker.history;
 
 import java.util.Iterator;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Rows that can be read any number of times without being held in memory. */
 @FunctionalInterface
@@ -15,6 +16,27 @@ public interface RowSource<R> {
                 consumer.accept(row);
             }
         }
+    }
+
+    /** Returns these rows, each modified in place by {@code update}. The readers must fill a row anew in each call. */
+    default RowSource<R> updateRows(Consumer<? super R> update) {
+        return () -> new RowReader<>() {
+            private final RowReader<R> reader = openReader();
+
+            @Override
+            public @Nullable R readRow() {
+                R row = reader.readRow();
+                if (row != null) {
+                    update.accept(row);
+                }
+                return row;
+            }
+
+            @Override
+            public void close() {
+                reader.close();
+            }
+        };
     }
 
     static <R> RowSource<R> of(Iterable<R> rows) {
