@@ -21,7 +21,7 @@ also among the [known issues](../docs/known-issues.md). Not every limit is inher
 | A forward step of the primary's clock ends queued requests | A choice: a suspension of a host with all three replicas [looks the same](withheld-orders.md), and correcting that would send stale orders. Asking a standby on another host is possible, and is not built. | Exactly once. Promise 2, at most once, holds |
 | An acked order ends unsent at a halt | A halt must stop it. The strategy gets a final event. | No |
 | An acked order ends unsent after 3 s of outage | A choice of default: sending it later would trade a stale order. The strategy gets a final event, and `send_deadline_ms = 0` turns the deadline off. | Exactly once. Promise 2, at most once, holds |
-| An ID can be used once in each group | It is no retry: its venue or account differs, so these are two orders, and each reaches its venue once. Released programs may have a counter for each group, so no rule may refuse it. Groups share no journal, so a check would also put a round trip on each order, and deny all of them in a partition. | No; promise 2 states the scope |
+| An ID can be used once in each group | It is no retry: its venue or account differs, so these are two orders, and each reaches its venue once. No venue gets the ID twice, because a strategy must reach each venue through one group. Released programs may have a counter for each group, so no rule may refuse it. Groups share no journal, so a check would also put a round trip on each order, and deny all of them in a partition. | No; promise 2 states the scope |
 | A retry without a resume point is a new order if the group no longer has its day, or never had its account then | A group [refuses the previous day's](retries.md#a-retry-after-a-day-roll). No bounded store has every earlier day. Without the stored fields, the only rule is to refuse each ID below the strategy's highest, which stops every program that restarts its IDs. Clients before 0.5.0 get no check, because their manual makes the same request a new order. | No; the manual requires a resume point |
 | The first start after an upgrade accepts another group's `derived-*` file under a manifest without digests | Such a manifest has only names and lengths, and the files name no group. The activation's snapshot ends that. It takes an operator's copy, which is outside the fault model. | No |
 | A retry whose symbol or account collides with the original's gets the original outcome instead of `ID_CONFLICT` | Only for an outcome that version 1 stored on the same day, whose fingerprint has 31 bits of each name's hash. Nothing is sent twice. | None of the five; the documented conflict check |

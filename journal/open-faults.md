@@ -92,9 +92,8 @@ All are from builds up to 0.3.0, at up to 200,000 requests/s. None lost or repea
 
 ## Faults without a test
 
-- Three of 600 OUCH seeds failed on commit 47ad79fd. In `per-account`, 1089 has `NO_PROGRESS` in a procedure run, which is not analysed and passes on aecb37b0.
-  In 1166, a group that shows `CLOSED` refuses the next day 1 ms after its detached session has logged in again, because that session has not confirmed the end of the day.
-  In `per-venue`, 1067 has `DROPPED_FILL` for a bust that was delivered, but with another client order ID than the ledger's.
+- OUCH seed 1089 of `per-account` has `NO_PROGRESS` in a procedure run on commit 47ad79fd, and passes on aecb37b0. After a restore of 200 simulated seconds, every session is up and has no unanswered request,
+  and the venues still fill resting orders when the wait for an idle cluster ends. The cause of the long restore is not analysed.
 - OUCH seed 296 waited 1.5 s on commit 672d8f79, when the primary's requests were blocked but the venues' heartbeats arrived. The seed passes on 47ad79fd, but no directed test shows that it is fixed.
 - The cancel of a FIX order that a bust reopens after 131,072 later ClOrdIDs lacks the tags that the bust does not echo. A venue that requires them leaves it working, with a break.
 - FIX seed 800059 of the `shared` layout failed with `SLOW_CANCEL` on commit c287dda0: a cancel in a flood with unordered IDs had no answer after 400 ms. `RequestBacklog.countMatches` is the suspect.

@@ -71,3 +71,14 @@ Those are single runs on JDK 17 at a load average of 43, so they show no gain be
 ## Mistakes
 
 - The order rows were reserved by making the last one addressable. Every snapshot then scanned a million empty rows, and three simulated backups timed out.
+
+## Faults of the later seeds and tests
+
+| Found by | Fault | Fix |
+|---|---|---|
+| Seed 1067 of `per-venue`, on commit 47ad79fd | A bust of an ended order had its last ID instead of the one that executed, because an unanswered request had kept its row. | The venue's end of the order decides, and not the row. |
+| Seed 1166 of `per-account`, on that commit | A detached session logged in after `CLOSED`, and the cancels of its reset got `day open` refused. | That refusal is temporary, so the command waits for their round trip. Opening beside them was rejected, since a day's tables assume no request. |
+| A promotion with real processes | The venue's cancels of the lost orders, which the restore requires, were a break. | Until the confirmation, a cancel of an unknown order is expected. |
+| A real venue that began its next session without a login | A bust in the ended session was lost without an alarm, if no order was open. | `RECONCILIATION_NEEDED`, if that session had an order. No login can fetch an ended session. |
+
+Both seeds pass on that commit with their fix, and each fault has a directed test that fails without it.

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.rakestone.engine.api.Alarm;
 import com.rakestone.engine.api.Capacities;
 import com.rakestone.engine.api.Command;
+import com.rakestone.engine.api.CommandResult;
 import com.rakestone.engine.api.LoginState;
 import com.rakestone.engine.api.VenueQueue;
 import com.rakestone.engine.state.GroupTable;
@@ -108,6 +109,37 @@ class OuchLoginTest {
         assertThat(link.connect())
                 .extracting(LoginState::venueSession, LoginState::requestedSequence)
                 .containsExactly("DAY2", 1L);
+    }
+
+    @Test
+    void missedEndOfSessionWithoutOpenOrdersAsksForTheStatementOnlyAfterTrading() {
+        link.venueSession = "DAY2";
+        link.nextSequence = 1;
+        link.logIn();
+        link.open(1);
+        assertThat(fixture.getActiveAlarms()).doesNotContain(Alarm.Kind.RECONCILIATION_NEEDED);
+        openOrder(1, buy(7, 100, 20));
+        link.execute(1, 100, 20, 5);
+
+        link.venueSession = "DAY3";
+        link.logIn();
+
+        assertThat(fixture.getActiveAlarms())
+                .contains(Alarm.Kind.RECONCILIATION_NEEDED)
+                .doesNotContain(Alarm.Kind.VENUE_BREAK);
+    }
+
+    @Test
+    void openingWaitsForTheRequestsOfADetachedSessionThatHasLoggedInAgain() {
+        openOrder(1, buy(7, 100, 20));
+        link.applyControl(OuchControlType.DISCONNECT);
+        closeDay();
+        fixture.applyCommand(new Command.DetachSessions(1));
+        link.open(2);
+        link.fireTimer();
+
+        assertThat(fixture.sendCommand(new Command.OpenConfirmedDay(NEXT_DAY)).status())
+                .isEqualTo(CommandResult.Status.INCOMPLETE);
     }
 
     @Test

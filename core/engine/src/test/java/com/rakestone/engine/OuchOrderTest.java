@@ -17,6 +17,7 @@ import com.rakestone.protocol.OuchReport;
 import com.rakestone.protocol.reference.SymbolDefinition;
 import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.ExecutionLookupEntryEncoder;
+import com.rakestone.protocol.sbe.OuchControlType;
 import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.protocol.sbe.Side;
 import java.io.ByteArrayInputStream;
@@ -190,6 +191,23 @@ class OuchOrderTest {
                         .positions
                         .get(fixture.getState().positions.findRow(0, 0), PositionTable.NET_QUANTITY))
                 .isEqualTo(30);
+    }
+
+    /** The cancel has no number before the end of the replay, so the order keeps its row after its end. */
+    @Test
+    void brokenTradeOfAnEndedOrderWithAnUnansweredRequestHasTheIdThatExecuted() {
+        openOrder(1, buy(7, 60, 20));
+        link.execute(1, 30, 20, 5);
+        fixture.replaceOrder(buy(8, 60, 21), 7);
+        link.takeRequests();
+        link.confirmReplace(1, 2, buy(8, 30, 21));
+        link.applyControl(OuchControlType.DISCONNECT);
+        fixture.cancelOrder(9, 8);
+        link.logIn();
+        link.execute(2, 30, 21, 6);
+
+        assertThat(fixture.getState().orders.findRow(1, 7)).isNotZero();
+        assertThat(link.breakTrade(1, 7, 5)).containsExactly("BUSTED 7 30");
     }
 
     @Test

@@ -260,8 +260,12 @@ final class DayCommands {
                         && !restoredSessions.isReplaying(sessionId))
                 .findFirst()
                 .ifPresent(sessionId -> {
-                    throw new CommandRefusal(state.sessions.describeSession(sessionId)
-                            + " has not confirmed the end of trading day " + currentDay);
+                    String detail = state.sessions.describeSession(sessionId)
+                            + " has not confirmed the end of trading day " + currentDay;
+                    // A detached OUCH session that logs in again has requests of its own, for one round trip.
+                    throw state.sessions.isSet(sessionId, SessionTable.IS_DETACHED)
+                            ? CommandRefusal.ofTemporary(detail)
+                            : new CommandRefusal(detail);
                 });
     }
 }

@@ -308,12 +308,12 @@ final class Executions implements LookupQueue {
         return false;
     }
 
-    /** The event has the order's current ID while the order has a row. */
+    /** The event has the order's current ID until the venue ends the order. Its row can outlast that, for an unanswered request. */
     private void bookBust() {
         int order = execution.tradingDay == state.group.getTradingDay()
                 ? state.orders.findRow(execution.strategyId, execution.orderId)
                 : NO_ROW;
-        if (order != NO_ROW) {
+        if (orders.containsOrder(order)) {
             execution.clientOrderId = state.orders.getCurrentId(order);
         }
         ledger.resetTerms();

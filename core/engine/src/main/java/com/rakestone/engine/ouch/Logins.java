@@ -187,6 +187,13 @@ final class Logins {
 
     private void startVenueSession(int sessionId, String venueSession) {
         if (sessions.isSet(sessionId, HAS_VENUE_SESSION)) {
+            if (sessions.hasConsumedNumber(sessionId)) {
+                services.alarms()
+                        .raiseReconciliationNeeded(
+                                sessionId,
+                                "the venue's session " + sessions.getText(sessionId, VENUE_SESSION)
+                                        + " has ended without a connection, so a broken trade may be missing");
+            }
             ends.endVenueSession(sessionId, false);
         }
         sessions.setText(sessionId, VENUE_SESSION, venueSession);

@@ -6,6 +6,7 @@ import static com.rakestone.engine.table.SlotTable.NO_ROW;
 import com.rakestone.engine.order.EngineServices;
 import com.rakestone.engine.state.OrderTable;
 import com.rakestone.engine.state.RequestTable;
+import com.rakestone.engine.state.RestoreStatus;
 import com.rakestone.engine.state.SessionTable;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.venue.JournalRestore;
@@ -299,7 +300,8 @@ final class OrderReports {
 
     private int findDeletedOrder(int sessionId) {
         int row = deletedOrders.findRow(sessionId, report.userRefNum);
-        if (row == NO_ROW) {
+        // The operator of a restore has the venue cancel the orders that the journal has lost.
+        if (row == NO_ROW && !RestoreStatus.isRestoredSession(state, sessionId)) {
             booking.raiseBreak("UserRefNum " + report.userRefNum + " is no open order");
         }
         return row;

@@ -93,6 +93,11 @@ final class OuchSessionTable extends SmallTable {
         return isOpen(sessionId) || getPhase(sessionId) == Phase.RECOVERING;
     }
 
+    /** Returns whether the venue has had a new order in its current session. */
+    boolean hasConsumedNumber(int sessionId) {
+        return get(sessionId, CONSUMED_NUMBER) > get(sessionId, NUMBER_BASE);
+    }
+
     long toNumber(int sessionId, long userRefNum) {
         return NUMBER_BASE.get(getWords(), STRIDE.getOffset(sessionId)) + userRefNum;
     }

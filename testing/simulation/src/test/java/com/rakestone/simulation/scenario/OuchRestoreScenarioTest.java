@@ -3,8 +3,10 @@ package com.rakestone.simulation.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.rakestone.engine.api.Alarm;
 import com.rakestone.engine.api.Command;
 import com.rakestone.gateway.Backup;
+import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.simulation.cluster.ClusterOptions;
 import com.rakestone.simulation.cluster.GatewayNode;
 import com.rakestone.simulation.procedure.GroupRestores;
@@ -13,6 +15,7 @@ import com.rakestone.venue.ledger.LedgerRowType;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -51,5 +54,26 @@ class OuchRestoreScenarioTest extends GroupChangeScenario {
         assertThat(queryPosition(1)).isZero();
         assertThat(group.findPrimary().orElseThrow().getEngine().getSummary().alarms())
                 .isEmpty();
+    }
+
+    @Test
+    void venuesCancelOfALostOrderAfterTheReplayIsNoBreak() {
+        options.builder.ouchVenues("ALPHA"::equals, List.of());
+        startUncheckedCluster();
+        otherStrategy.kill();
+        Backup backup = cluster.getOperator().takeBackup(primary);
+        awaitEvent(sendOrder(), EventType.ACCEPTED);
+        strategy.kill();
+        group.replicas().forEach(GatewayNode::losePower);
+        GroupRestores.restoreGroups(cluster, List.of(group), Map.of(1, backup));
+        GroupRestores.awaitReplay(cluster, group);
+        cluster.runFor(Duration.ofSeconds(1));
+
+        new RestoredVenues(cluster, group).cancelOrders();
+        cluster.runFor(Duration.ofSeconds(1));
+
+        assertThat(venue.listRows(LedgerRowType.CANCELED)).hasSize(1);
+        assertThat(group.findPrimary().orElseThrow().getEngine().getSummary().alarms())
+                .noneMatch(alarm -> alarm.kind() == Alarm.Kind.VENUE_BREAK);
     }
 }
