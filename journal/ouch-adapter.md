@@ -80,5 +80,6 @@ Those are single runs on JDK 17 at a load average of 43, so they show no gain be
 | Seed 1166 of `per-account`, on that commit | A detached session logged in after `CLOSED`, and the cancels of its reset got `day open` refused. | That refusal is temporary, so the command waits for their round trip. Opening beside them was rejected, since a day's tables assume no request. |
 | A promotion with real processes | The venue's cancels of the lost orders, which the restore requires, were a break. | Until the confirmation, a cancel of an unknown order is expected. |
 | A real venue that began its next session without a login | A bust in the ended session was lost without an alarm, if no order was open. | `RECONCILIATION_NEEDED`, if that session had an order. No login can fetch an ended session. |
+| Seed 37 of `shared` | A bust of a lost day's imported fill was a break after the next roll. The replay had given its number to the backup's day, and the second lookup tried only the current one. | Both stored days are searched. |
 
-Both seeds pass on that commit with their fix, and each fault has a directed test that fails without it.
+The first two seeds pass on that commit with their fix, and each fault has a directed test that fails without it.

@@ -221,11 +221,11 @@ final class Executions implements LookupQueue {
         int newRow = heldBusts.appendBust();
         IntStream.range(0, values.length).forEach(index -> heldBusts.set(newRow, columns.get(index), values[index]));
         int currentDay = state.group.getTradingDay();
-        heldBusts.set(
-                newRow,
-                HeldBustTable.TRADING_DAY,
-                tradingDay == currentDay ? state.group.getInt(GroupTable.PREVIOUS_TRADING_DAY) : currentDay);
-        heldBusts.setFlag(newRow, HeldBustTable.IS_SECOND_LOOKUP, true);
+        int previousDay = state.group.getInt(GroupTable.PREVIOUS_TRADING_DAY);
+        heldBusts.set(newRow, HeldBustTable.TRADING_DAY, tradingDay == previousDay ? currentDay : previousDay);
+        // The replay gives all its numbers to the backup's day. If that is no longer stored, both stored days remain.
+        heldBusts.setFlag(
+                newRow, HeldBustTable.IS_SECOND_LOOKUP, tradingDay == currentDay || tradingDay == previousDay);
         return true;
     }
 

@@ -17,13 +17,13 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** An OUCH execution names neither its day nor its order's terms, so only the statement books a lost order's. */
 class OuchRestoreScenarioTest extends GroupChangeScenario {
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void lostFillIsImportedAndItsLaterBustIsBooked(boolean losesOpening) {
+    @CsvSource({"false, false", "true, false", "true, true"})
+    void lostFillIsImportedAndItsLaterBustIsBooked(boolean losesOpening, boolean rollsBeforeBust) {
         options.builder.ouchVenues("ALPHA"::equals, List.of());
         startUncheckedCluster();
         otherStrategy.kill();
@@ -48,12 +48,16 @@ class OuchRestoreScenarioTest extends GroupChangeScenario {
         venues.importStatements(true);
         cluster.getOperator().confirmRestore(group.id(), true);
         assertThat(queryPosition(1)).isEqualTo(QUANTITY);
+        if (rollsBeforeBust) {
+            closeDay();
+            executeCommand(new Command.OpenConfirmedDay(NEXT_DAY + 1));
+        }
         venue.bustFill(venue.listRows(LedgerRowType.FILLED).get(0));
         cluster.runFor(Duration.ofSeconds(1));
 
         assertThat(queryPosition(1)).isZero();
         assertThat(group.findPrimary().orElseThrow().getEngine().getSummary().alarms())
-                .isEmpty();
+                .allMatch(alarm -> rollsBeforeBust && alarm.kind() == Alarm.Kind.PREVIOUS_DAY_EXECUTION);
     }
 
     @Test
