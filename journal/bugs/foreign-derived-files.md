@@ -16,6 +16,9 @@ Three changes close the cases that this left:
 - **A digest that lags.** A snapshot read at most 1,024 chunks, so that a merge would not delay it. The bound is gone: the first snapshot after a merge reads up to 2.5 GB, which the merge has just
   written. That delay was not measured. Discarding a snapshot whose changed file has a partial digest was rejected, because a `chown` would then discard it on all three replicas.
 
+A later test copied the file over that of a *running* replica, and 1,000 retries traded again. So each new page and filter block has a 16-bit tag of its cluster and group, in bits that were unused or redundant.
+A seeded checksum would have 32 bits, but every offline tool would then need the owner. One other cluster in 65,535 has the same tag, and pages of earlier releases have none (`EventStoreCorruptionTest`).
+
 **Cost.** A start reads one sector of each derived file, and the last event file, up to 256 MiB. After a `chown`, a copy of the directory or an installation that reused files, it reads all of them until the next snapshot.
 `snapshot verify`, `backup` and `restore` read the files twice. These durations were not measured.
 

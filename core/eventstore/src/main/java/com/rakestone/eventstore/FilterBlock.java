@@ -10,7 +10,8 @@ import org.agrona.DirectBuffer;
  * data word. The check word is verified on every probe, because a flipped bit could make a used ID look new.
  *
  * <p>The check word is XORed with the index of the block's first entry in the run and a 32-bit hash of that index, so
- * that a search starts at the right page. A run of version 1 has no such index.
+ * that a search starts at the right page. A run of version 1 has no such index. Both halves of that hash are XORed with the
+ * group's {@link OwnerTags tag}, so that a reader without the tag can still verify the block.
  *
  * <p>An instance holds the bits of the hashes added to it: a whole block when writing, one hash when probing.
  */
@@ -29,6 +30,7 @@ final class FilterBlock {
 
     private final long[] words = new long[WORD_COUNT];
     private final byte[] storedBlock = new byte[LENGTH];
+    private short storedTag;
 
     void clear() {
         Arrays.fill(words, 0);
@@ -44,13 +46,13 @@ final class FilterBlock {
     }
 
     /** Appends this block to {@code target}, which is little-endian. */
-    void writeTo(ByteBuffer target, int blockIndex, int firstEntryIndex) {
+    void writeTo(ByteBuffer target, int blockIndex, int firstEntryIndex, short ownerTag) {
         long checkWord = ~blockIndex;
         for (long word : words) {
             target.putLong(word);
             checkWord = updateCheckWord(checkWord, word);
         }
-        target.putLong(checkWord ^ encodeEntryIndex(firstEntryIndex));
+        target.putLong(checkWord ^ encodeEntryIndex(firstEntryIndex, ownerTag));
     }
 
     /**
@@ -68,16 +70,23 @@ final class FilterBlock {
         }
         long encodedIndex = checkWord ^ LittleEndian.getLong(storedBlock, WORD_COUNT * Long.BYTES);
         int entryIndex = (int) encodedIndex - 1;
-        if (encodedIndex != encodeEntryIndex(entryIndex)) {
+        storedTag = (short) ((encodedIndex ^ encodeEntryIndex(entryIndex, OwnerTags.NONE)) >>> Integer.SIZE);
+        if (encodedIndex != encodeEntryIndex(entryIndex, storedTag)) {
             throw new EventStoreCorruptedException(fileName, offset, "filter check word mismatch");
         }
         return missingBits == 0 ? entryIndex : ABSENT;
     }
 
-    /** Returns 0 for {@link #UNKNOWN_INDEX}. */
-    private static long encodeEntryIndex(int entryIndex) {
+    /** Returns the tag of the block that {@link #findFirstEntry} has read last. */
+    short getStoredTag() {
+        return storedTag;
+    }
+
+    /** Returns 0 for {@link #UNKNOWN_INDEX} without a tag. */
+    private static long encodeEntryIndex(int entryIndex, short ownerTag) {
         long entryNumber = Integer.toUnsignedLong(entryIndex + 1);
-        return (IdHash.mixBits(entryNumber) << Integer.SIZE) | entryNumber;
+        return ((IdHash.mixBits(entryNumber) ^ Short.toUnsignedLong(ownerTag) * 0x1_0001) << Integer.SIZE)
+                | entryNumber;
     }
 
     /** A bijection in each argument, so any change within one word changes the final check word. */

@@ -20,9 +20,12 @@ final class IndexRun implements AutoCloseable {
     private final DiskFile.Mapping mapping;
     private final DirectBuffer filter;
     private final int filterBlockCount;
+    private final short ownerTag;
     private int unloadedBlockCount;
 
-    IndexRun(Disk disk, RunLayout layout) {
+    IndexRun(StoreResources resources, RunLayout layout) {
+        Disk disk = resources.disk;
+        ownerTag = resources.ownerTag;
         this.layout = layout;
         file = PageFile.openExisting(disk, layout.getFile(), OpenMode.READ_DIRECT);
         cachedFile = PageFile.openCached(disk, file.name());
@@ -86,7 +89,10 @@ final class IndexRun implements AutoCloseable {
     }
 
     private int probeBlock(int blockIndex, FilterBlock probe) {
-        return probe.findFirstEntry(filter, blockIndex * FilterBlock.LENGTH, blockIndex, file.name());
+        int offset = blockIndex * FilterBlock.LENGTH;
+        int entryIndex = probe.findFirstEntry(filter, offset, blockIndex, file.name());
+        OwnerTags.requireOwnTag(probe.getStoredTag(), ownerTag, file.name(), offset);
+        return entryIndex;
     }
 
     /**

@@ -11,12 +11,14 @@ import com.rakestone.protocol.LittleEndian;
  * 8   used length, header included
  * 12  format version                   (set by PageChunk)
  * 13  level in a strategy's tree; 0 for events and for the entries of an index run
+ * 14  the group's {@link OwnerTags tag}  (set by PageChunk)
  * 16  body
  * </pre>
  */
 final class Page {
     static final int PAGE_INDEX_OFFSET = 4;
     static final int VERSION_OFFSET = 12;
+    static final int OWNER_TAG_OFFSET = 14;
     static final int BODY_OFFSET = 16;
     static final int USED_LENGTH_OFFSET = 8;
     private static final int LEVEL_OFFSET = 13;

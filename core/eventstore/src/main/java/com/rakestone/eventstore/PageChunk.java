@@ -1,7 +1,6 @@
 package com.rakestone.eventstore;
 
 import com.rakestone.storage.disk.Checksum;
-import com.rakestone.storage.disk.Disk;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import org.agrona.DirectBuffer;
@@ -14,6 +13,7 @@ final class PageChunk {
 
     private final int pageLength;
     private final int maxPageCount;
+    private final short ownerTag;
     private final ByteBuffer ioBuffer;
     private final UnsafeBuffer buffer;
     private final UnsafeBuffer readView = new UnsafeBuffer();
@@ -21,10 +21,11 @@ final class PageChunk {
     private int firstPageIndex;
     private int pageCount;
 
-    PageChunk(Disk disk, int pageLength, int maxPageCount) {
-        this.pageLength = pageLength;
+    PageChunk(StoreResources resources, int maxPageCount) {
+        pageLength = resources.options.pageLength();
+        ownerTag = resources.ownerTag;
         this.maxPageCount = maxPageCount;
-        ioBuffer = disk.allocateBuffer(pageLength * maxPageCount);
+        ioBuffer = resources.disk.allocateBuffer(pageLength * maxPageCount);
         buffer = new UnsafeBuffer(ioBuffer);
     }
 
@@ -46,6 +47,7 @@ final class PageChunk {
         buffer.setMemory(offset + usedLength, pageLength - usedLength, (byte) 0);
         buffer.putInt(offset + Page.PAGE_INDEX_OFFSET, firstPageIndex + pageCount, ByteOrder.LITTLE_ENDIAN);
         buffer.putByte(offset + Page.VERSION_OFFSET, FORMAT_VERSION);
+        buffer.putShort(offset + Page.OWNER_TAG_OFFSET, ownerTag, ByteOrder.LITTLE_ENDIAN);
         checksum.seal(buffer, offset, pageLength);
         pageCount++;
     }
@@ -75,6 +77,8 @@ final class PageChunk {
         }
         readView.wrap(buffer, (pageIndex - firstPageIndex) * pageLength, pageLength);
         verifyPage(checksum, readView, file.name(), pageIndex);
+        OwnerTags.requireOwnTag(
+                readView.getShort(Page.OWNER_TAG_OFFSET, ByteOrder.LITTLE_ENDIAN), ownerTag, file.name(), fileOffset);
         readView.getBytes(0, target.bytes);
     }
 

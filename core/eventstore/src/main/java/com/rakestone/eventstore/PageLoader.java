@@ -22,7 +22,7 @@ final class PageLoader {
         this.log = log;
         this.logFiles = logFiles;
         cache = resources.cache;
-        readChunk = new PageChunk(resources.disk, resources.options.pageLength(), 1);
+        readChunk = new PageChunk(resources, 1);
     }
 
     void setMode(Mode mode) {

@@ -110,7 +110,7 @@ final class RunSet implements AutoCloseable {
     private void openRuns(ByteBuffer state, List<IndexRun> target) {
         for (int remaining = state.getInt(); remaining > 0; remaining--) {
             RunLayout layout = new RunLayout(state.getLong(), state.getInt(), resources.options.pageLength());
-            target.add(new IndexRun(resources.disk, layout));
+            target.add(new IndexRun(resources, layout));
         }
     }
 

@@ -52,7 +52,7 @@ final class RunWriter implements AutoCloseable {
             if (remainingEntryCount == 0) {
                 writeFilterBlocks(filterBlockCount);
                 file.close();
-                run = new IndexRun(resources.disk, layout);
+                run = new IndexRun(resources, layout);
             }
             return null;
         }
@@ -95,7 +95,7 @@ final class RunWriter implements AutoCloseable {
     /** Completes every block below {@code endBlockIndex}. Blocks follow the order of hashes, so none is revisited. */
     private void writeFilterBlocks(int endBlockIndex) {
         while (filterBlockIndex < endBlockIndex) {
-            filterBlock.writeTo(filterChunk, filterBlockIndex++, firstEntryOfBlock);
+            filterBlock.writeTo(filterChunk, filterBlockIndex++, firstEntryOfBlock, resources.ownerTag);
             firstEntryOfBlock = layout.entryCount() - remainingEntryCount;
             filterBlock.clear();
             if (!filterChunk.hasRemaining() || filterBlockIndex == filterBlockCount) {

@@ -12,6 +12,7 @@ final class StoreResources {
     final Disk disk;
     final EventStoreOptions options;
     final PageCache cache;
+    final short ownerTag;
 
     /** Each read and lookup is one section. Protects file handles, mappings and memtables. */
     final EpochReclaimer readers = new EpochReclaimer();
@@ -24,6 +25,7 @@ final class StoreResources {
     StoreResources(EventStoreContext context) {
         disk = context.disk();
         options = context.options();
+        ownerTag = context.ownerTag();
         fileReleaser = context.fileReleaser();
         cache = new PageCache(options.pageLength(), options.cachePageCount());
     }
@@ -33,7 +35,7 @@ final class StoreResources {
     }
 
     PageChunk createChunk() {
-        return new PageChunk(disk, options.pageLength(), options.chunkPageCount());
+        return new PageChunk(this, options.chunkPageCount());
     }
 
     /** Closes a file after the current reads, and releases it after the open captures. Background agent only. */

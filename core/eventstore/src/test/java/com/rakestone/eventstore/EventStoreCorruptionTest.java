@@ -42,6 +42,16 @@ class EventStoreCorruptionTest {
     }
 
     @Test
+    void anotherGroupsPagesAndFiltersAreNeverServed() {
+        fixture.groupId++;
+        fixture.restoreSnapshot(snapshot);
+
+        assertThatThrownBy(() -> fixture.model.assertMatches(fixture.store))
+                .hasMessageContainingAll(".log", "another group");
+        assertThatThrownBy(fixture::runAgentUntilIdle).hasMessageContainingAll(".run", "another group");
+    }
+
+    @Test
     void verifierCoversEveryByte() {
         EventStoreVerifier verifier = new EventStoreVerifier(fixture.disk, EventStoreOptions.small());
         for (DerivedFile file : snapshot.files()) {

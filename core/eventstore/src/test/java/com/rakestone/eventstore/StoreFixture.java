@@ -17,10 +17,12 @@ import org.agrona.concurrent.CachedNanoClock;
 /** A store with small sizes on a {@link MemoryDisk}, its model, and a snapshot store that keeps two snapshots. */
 final class StoreFixture {
     static final int FIRST_DAY = 20_270_108;
+    private static final long CLUSTER_ID = 7;
 
     final RandomGenerator random;
     final Deque<SavedSnapshot> snapshots = new ArrayDeque<>();
     final MemoryDisk disk = new MemoryDisk();
+    int groupId = 1;
     EventStore store;
     HistoryModel model;
     private final Set<String> releasedNames = new TreeSet<>();
@@ -35,7 +37,8 @@ final class StoreFixture {
     }
 
     EventStoreContext createContext() {
-        return new EventStoreContext(disk, this::releaseFile, clock, EventStoreOptions.small());
+        return new EventStoreContext(
+                disk, this::releaseFile, clock, EventStoreOptions.small(), OwnerTags.computeTag(CLUSTER_ID, groupId));
     }
 
     void startDay(int tradingDay) {

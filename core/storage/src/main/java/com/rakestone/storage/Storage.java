@@ -32,6 +32,7 @@ public final class Storage implements AutoCloseable {
     /** In closing order. */
     private final Deque<AutoCloseable> resources;
 
+    private final ReplicaIdentity identity;
     private final PacedDeletionDisk disk;
     private final MetadataStore metadata;
     private final SnapshotStore snapshots;
@@ -44,6 +45,7 @@ public final class Storage implements AutoCloseable {
             StorageOptions options,
             Deque<AutoCloseable> resources) {
         this.resources = resources;
+        this.identity = identity;
         resources.push(environment.disk().lock());
         // Twice the threshold, so that files which await deletion never cause the low-space alarm.
         disk = new PacedDeletionDisk(environment.disk(), environment.clock(), 2 * options.getLowDiskSpaceBytes());
@@ -139,6 +141,10 @@ public final class Storage implements AutoCloseable {
 
     public MetadataStore getMetadata() {
         return metadata;
+    }
+
+    public ReplicaIdentity getIdentity() {
+        return identity;
     }
 
     public SnapshotStore getSnapshots() {

@@ -16,6 +16,7 @@ import com.rakestone.eventstore.EventStore;
 import com.rakestone.eventstore.EventStoreContext;
 import com.rakestone.eventstore.EventStoreCorruptedException;
 import com.rakestone.eventstore.EventStoreOptions;
+import com.rakestone.eventstore.OwnerTags;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.Frame;
 import com.rakestone.simulation.cluster.ClusterOptions;
@@ -179,7 +180,11 @@ class StoredFileFuzzTest {
                 OuchLayer.addTables(FixLayer.addTables(new State(Capacities.MINIMAL)))
                         .loadSnapshot(state);
                 EventStoreContext context = new EventStoreContext(
-                        snapshots.attachDerivedDisk(snapshot), name -> {}, clock, EventStoreOptions.small());
+                        snapshots.attachDerivedDisk(snapshot),
+                        name -> {},
+                        clock,
+                        EventStoreOptions.small(),
+                        OwnerTags.computeTag(IDENTITY.clusterId(), IDENTITY.groupId()));
                 return readEvents(EventStore.open(context, state.readAllBytes()));
             }
         }

@@ -6,6 +6,7 @@ import com.rakestone.eventstore.EventStore;
 import com.rakestone.eventstore.EventStoreCapture;
 import com.rakestone.eventstore.EventStoreContext;
 import com.rakestone.eventstore.EventStoreVerifier;
+import com.rakestone.eventstore.OwnerTags;
 import com.rakestone.gateway.events.EventAgent;
 import com.rakestone.gateway.events.OutputMessage;
 import com.rakestone.gateway.events.OutputQueue;
@@ -228,7 +229,12 @@ final class ReplicatedState implements AutoCloseable {
     /** Reads what {@link SnapshotCapture} wrote into the engine, and returns the event store that belongs to it. */
     private EventStore loadSnapshot(@Nullable Snapshot snapshot) {
         EventStoreContext context = new EventStoreContext(
-                snapshots.attachDerivedDisk(snapshot), snapshots::releaseDerivedFile, clock, options.eventStore());
+                snapshots.attachDerivedDisk(snapshot),
+                snapshots::releaseDerivedFile,
+                clock,
+                options.eventStore(),
+                OwnerTags.computeTag(
+                        storage.getIdentity().clusterId(), storage.getIdentity().groupId()));
         if (snapshot == null) {
             return EventStore.openEmpty(context);
         }
