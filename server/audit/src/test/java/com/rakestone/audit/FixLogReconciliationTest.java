@@ -191,6 +191,16 @@ class FixLogReconciliationTest {
     }
 
     @Test
+    void undatedIdMatchesThePreviousDaysOrderThatTheSelectedDayHasBusted() {
+        selectSecondDay();
+        venue.addExecution(LedgerRowType.BUSTED, 2, 1, 4, FIRST_DAY);
+        ExecutionStatement statement = createStatement().setUndatedIds(id -> FixOrderId.format(SECOND_DAY, 1, 1));
+
+        assertThat(reconcileCsv(statement, "BUSTED,2,XYZ,BUY,4,20,00100000000001"))
+                .isEmpty();
+    }
+
+    @Test
     void earlierDaysFillDoesNotMatchRowWithoutOrder() {
         selectSecondDay();
 
@@ -394,9 +404,13 @@ class FixLogReconciliationTest {
     }
 
     private List<Kind> reconcileCsv(String row) {
+        return reconcileCsv(createStatement(), row);
+    }
+
+    private List<Kind> reconcileCsv(ExecutionStatement statement, String row) {
         Path file = directory.resolve("executions.csv");
         TextFiles.write(file, "type,execution_id,symbol,side,quantity,price,cl_ord_id\n" + row);
-        return findBreakKinds(createStatement().addCsvFile(file));
+        return findBreakKinds(statement.addCsvFile(file));
     }
 
     private ExecutionStatement createStatement() {

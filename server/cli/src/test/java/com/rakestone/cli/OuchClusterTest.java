@@ -8,9 +8,13 @@ import com.rakestone.config.VenueConfiguration;
 import com.rakestone.ouchvenue.NassauServer;
 import com.rakestone.ouchvenue.OuchExchange;
 import com.rakestone.ouchvenue.OuchVenueOptions;
+import com.rakestone.protocol.Prices;
 import com.rakestone.protocol.TradingDays;
 import com.rakestone.storage.disk.FileSystemDisk;
 import com.rakestone.venue.VenueSizes;
+import com.rakestone.venue.ledger.LedgerReader;
+import com.rakestone.venue.ledger.LedgerRow;
+import com.rakestone.venue.ledger.LedgerRowType;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -83,6 +87,32 @@ class OuchClusterTest extends ClusterTestBase {
         submitOrder("ALPHA", 5, "100.05", "FILLED");
         run("day close").expectDone();
         run("reconcile").expectDone();
+        assertStatementIsCompared();
+    }
+
+    /** The statement has the fills of order 5 of strategy 1 from ALPHA's ledger. */
+    private void assertStatementIsCompared() {
+        StringBuilder rows = new StringBuilder();
+        int tradingDay = 0;
+        Path ledgerPath = LedgerReader.getLedgerPath(
+                cluster.getConfiguration().getVenue("ALPHA").getDataDirectory());
+        try (LedgerReader reader = LedgerReader.open(ledgerPath)) {
+            for (LedgerRow row = reader.readRow(); row != null; row = reader.readRow()) {
+                if (row.getType() == LedgerRowType.FILLED && row.getClientOrderId() == 5) {
+                    tradingDay = row.getTradingDay();
+                    rows.append("%d,00100000000005,SYM1,BUY,%d,%s\n"
+                            .formatted(row.getExecutionId(), row.getQuantity(), Prices.format(row.getPrice())));
+                }
+            }
+        }
+        String header = "execution_id,cl_ord_id,symbol,side,quantity,price\n";
+        String source = "ALPHA=" + writeFile("statement.csv", header + rows);
+        String command = "reconcile --settle 0 --venue ALPHA --day " + tradingDay + " --executions";
+
+        run(command, source).expectDone();
+        run("reconcile --venue ALPHA --executions", source).expectErrorLine(ExitCodes.BAD_INPUT, "needs --day");
+        writeFile("statement.csv", header + rows.toString().replace(",001000", ",002000"));
+        run(command, source).expectRefusal("strategy is 1 in the journal and 2 at the venue");
     }
 
     private void submitOrder(String venue, long clientOrderId, String price, String expectedEvent) {

@@ -17,10 +17,11 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A FIX venue's own record of its executions and, unless it is CSV, its orders. FIX has neither the request numbers nor the report sequence of the
+ * A FIX or OUCH venue's own record of its executions and, unless it is CSV, its orders. It has neither the request numbers nor the report sequence of the
  * journal, so the two are matched by execution ID, and the record is held in memory.
  */
 public final class ExecutionStatement {
@@ -47,7 +48,11 @@ public final class ExecutionStatement {
     GroupSelection groupSelection;
 
     boolean hasConstantAccount;
-    private boolean hasShortIds;
+
+    /** The ClOrdIDs state no trading day, so each has the selected one. */
+    boolean hasUndatedIds;
+
+    private UnaryOperator<String> toFixOrderId = UnaryOperator.identity();
 
     /** The executions from this index were written after the comparison began, so the journal may lack them. */
     int settledCount;
@@ -104,13 +109,20 @@ public final class ExecutionStatement {
 
     /** For a venue with {@code short_client_order_ids}. It must precede the files. */
     public ExecutionStatement setShortIds(boolean hasShortIds) {
-        this.hasShortIds = hasShortIds;
+        toFixOrderId = hasShortIds ? ShortOrderIds::expandId : UnaryOperator.identity();
+        return this;
+    }
+
+    /** For an OUCH venue. {@code toFixOrderId} adds the selected day to a ClOrdID. It must precede the files. */
+    public ExecutionStatement setUndatedIds(UnaryOperator<String> toFixOrderId) {
+        hasUndatedIds = true;
+        this.toFixOrderId = toFixOrderId;
         return this;
     }
 
     @Nullable
     OrderKey parseClOrdId(String text) {
-        return OrderKey.parseClOrdId(hasShortIds ? ShortOrderIds.expandId(text) : text);
+        return OrderKey.parseClOrdId(toFixOrderId.apply(text));
     }
 
     /** With a constant Account in its orders, the venue's record does not name the gateway's accounts. */

@@ -26,7 +26,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Matches the executions that the journals booked at one FIX venue with the venue's statement. The statement may cover
+ * Matches the executions that the journals booked at one FIX or OUCH venue with the venue's statement. The statement may cover
  * more than the selected day, so the executions of every replayed day are matched.
  */
 final class StatementReconciler {
@@ -269,11 +269,12 @@ final class StatementReconciler {
         return statement.executions.get(index);
     }
 
-    /** An execution without an order has no date, so it is taken to be of the selected day. */
-    private static boolean isCandidate(VenueExecution execution, VenueReport report, boolean isDaySelected) {
+    /** An execution without a date is taken to be of the selected day, on which an earlier day's order can be busted too. */
+    private boolean isCandidate(VenueExecution execution, VenueReport report, boolean isDaySelected) {
         OrderKey order = execution.order();
         return execution.isBust() == (report.getType() == EventType.BUSTED)
-                && (order == null ? isDaySelected : order.tradingDay() == report.tradingDay);
+                && ((order != null && order.tradingDay() == report.tradingDay)
+                        || (isDaySelected && (order == null || statement.hasUndatedIds)));
     }
 
     /** The client order ID is not compared, because a venue may name any version of a replaced order. */

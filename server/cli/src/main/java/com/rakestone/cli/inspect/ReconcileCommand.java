@@ -15,6 +15,7 @@ import com.rakestone.config.InvalidInputException;
 import com.rakestone.config.Routes;
 import com.rakestone.config.SessionConfiguration;
 import com.rakestone.engine.api.ReferenceSnapshot.Permission;
+import com.rakestone.gateway.adapters.ouch.ClientOrderIds;
 import com.rakestone.protocol.TradingDays;
 import com.rakestone.venue.ledger.LedgerReader;
 import java.nio.file.Files;
@@ -61,7 +62,7 @@ public final class ReconcileCommand extends ReplayCommand {
     @Option(
             names = "--write-missing",
             paramLabel = "FILE",
-            description = "Write the FIX executions that the journal lacks to this new file, for 'executions import'.")
+            description = "Write the executions that the journal lacks to this new file, for 'executions import'.")
     @Nullable
     Path missingFile;
 
@@ -73,7 +74,8 @@ public final class ReconcileCommand extends ReplayCommand {
         if (missingFile != null && Files.exists(missingFile)) {
             throw new InvalidInputException("--write-missing " + missingFile + " already exists");
         }
-        Map<String, ExecutionStatement> statements = statementOptions.readStatements(this::createStatement);
+        Map<String, ExecutionStatement> statements =
+                statementOptions.readStatements(this::createFixStatement, this::createCsvStatement);
         statements.keySet().removeIf(venue -> !isVenueSelected(venue));
         List<Path> requiredPaths = listLedgerPaths(statements.keySet());
         List<LedgerFile> ledgers = Stream.concat(
@@ -139,8 +141,20 @@ public final class ReconcileCommand extends ReplayCommand {
         }
     }
 
+    private ExecutionStatement createCsvStatement(String venue) {
+        if (!data.configuration.get().getVenue(venue).isOuch()) {
+            return createFixStatement(venue);
+        } else if (tradingDay == TradingDays.ALL) {
+            throw new InvalidInputException("--executions of the OUCH venue " + venue
+                    + " needs --day, because its ClOrdIDs have no trading day");
+        }
+        return new ExecutionStatement(venue, Map.of())
+                .setUndatedIds(text -> ClientOrderIds.toFixOrderId(text, tradingDay))
+                .setPermissions(listPermissions(venue, true), listPermissions(venue, false));
+    }
+
     /** The journal has no mapping of symbols, so a statement needs the configuration. */
-    private ExecutionStatement createStatement(String venue) {
+    private ExecutionStatement createFixStatement(String venue) {
         return new ExecutionStatement(
                         venue, data.configuration.get().getVenue(venue).getFix().getVenueSymbols())
                 .setConstantAccount(hasConstantAccount(venue))

@@ -10,7 +10,7 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import picocli.CommandLine.Option;
 
-/** The options of {@code reconcile} that name the records of FIX venues. */
+/** The options of {@code reconcile} that name the records of FIX and OUCH venues. */
 final class StatementOptions {
     @Option(names = "--fix-log", paramLabel = "VENUE=FILE", description = "A FIX venue's message log; repeatable.")
     List<String> fixLogs = new ArrayList<>();
@@ -18,18 +18,20 @@ final class StatementOptions {
     @Option(
             names = "--executions",
             paramLabel = "VENUE=FILE",
-            description = "A FIX venue's executions as CSV; repeatable. Columns: execution_id, symbol, side, quantity,"
-                    + " price and optionally type (FILLED or BUSTED), cl_ord_id and account.")
+            description =
+                    "A FIX or OUCH venue's executions as CSV; repeatable. Columns: execution_id, symbol, side, quantity,"
+                            + " price and optionally type (FILLED or BUSTED), cl_ord_id and account.")
     List<String> csvFiles = new ArrayList<>();
 
-    /** Returns the statements by venue. {@code statementFactory} returns a venue's empty statement. */
-    Map<String, ExecutionStatement> readStatements(Function<String, ExecutionStatement> statementFactory) {
+    /** Returns the statements by venue. Each factory returns a venue's empty statement. */
+    Map<String, ExecutionStatement> readStatements(
+            Function<String, ExecutionStatement> logFactory, Function<String, ExecutionStatement> csvFactory) {
         Map<String, ExecutionStatement> statements = new TreeMap<>();
         groupFiles("--fix-log", fixLogs)
                 .forEach((venue, files) ->
-                        statements.put(venue, statementFactory.apply(venue).addFixLogs(files)));
+                        statements.put(venue, logFactory.apply(venue).addFixLogs(files)));
         groupFiles("--executions", csvFiles).forEach((venue, files) -> {
-            ExecutionStatement statement = statementFactory.apply(venue);
+            ExecutionStatement statement = csvFactory.apply(venue);
             if (statements.put(venue, statement) != null) {
                 throw new InvalidInputException(
                         "venue " + venue + " has both --fix-log and --executions; expected one");
