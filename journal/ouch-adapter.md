@@ -81,5 +81,20 @@ Those are single runs on JDK 17 at a load average of 43, so they show no gain be
 | A promotion with real processes | The venue's cancels of the lost orders, which the restore requires, were a break. | Until the confirmation, a cancel of an unknown order is expected. |
 | A real venue that began its next session without a login | A bust in the ended session was lost without an alarm, if no order was open. | `RECONCILIATION_NEEDED`, if that session had an order. No login can fetch an ended session. |
 | Seed 37 of `shared` | A bust of a lost day's imported fill was a break after the next roll. The replay had given its number to the backup's day, and the second lookup tried only the current one. | Both stored days are searched. |
+| A promotion with real processes | A sell traded with a lost buy of its own strategy, and only the buy was busted. The search by match number found one fill, and reversed the sell. | See [below](#a-bust-with-an-unknown-clordid). |
+| A real venue's statement | `reconcile --executions` refused it, because a ClOrdID has no date. | `--day` supplies the date. A row may still match an earlier day's order that was busted on that day. |
 
 The first two seeds pass on that commit with their fix, and each fault has a directed test that fails without it.
+
+## A bust with an unknown ClOrdID
+
+After a restore, such a bust is either of a lost order, or of a lost replace of a known one. In the second case its fill is booked under another ID, so the search took the only fill with its match number.
+But until the statement is imported, the only fill can be the other side of a self-trade.
+
+| Option | Assessment |
+|---|---|
+| Always require the ClOrdID | Every later bust of a lost replace would be a break. |
+| Record the ClOrdID of each unknown Replaced | Exact, but needs a table that outlives the order. Not built. |
+| **Require the ClOrdID while the restore awaits that venue's statement** | Chosen. The statement has the side, and books the bust. The lookup has the flag, and not its result, so an import between the two changes nothing. |
+
+One case still needs an operator: after the confirmation, a bust of a lost replace that traded with its own strategy has two candidates. It is not booked, raises a break, and an import books it (`OuchSelfTradeRestoreTest`).

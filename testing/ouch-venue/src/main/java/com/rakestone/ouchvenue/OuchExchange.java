@@ -3,6 +3,7 @@ package com.rakestone.ouchvenue;
 import com.rakestone.config.OuchSwitches;
 import com.rakestone.protocol.reference.SymbolDefinition;
 import com.rakestone.protocol.sbe.Reason;
+import com.rakestone.protocol.sbe.Side;
 import com.rakestone.storage.disk.Disk;
 import com.rakestone.venue.ledger.Ledger;
 import com.rakestone.venue.ledger.LedgerReader;
@@ -187,22 +188,22 @@ public final class OuchExchange implements AutoCloseable {
         sessionState.commitReports();
     }
 
-    /**
-     * Busts {@code fill}, a FILLED row of the current session. It reads the whole
-     * ledger, and needs {@code shared_match_numbers} off.
-     */
+    /** Busts {@code fill}, a FILLED row of the current session, but not the other side of its trade. It reads the whole ledger. */
     public void bustFill(LedgerRow fill) {
         sessionState.commitReports();
         Map<Long, ClOrdId> idsByUserRefNum = new HashMap<>();
         LedgerReader reader = ledger.createReader();
         for (ByteBuffer report = reader.readMessage(); report != null; report = reader.readMessage()) {
             byte type = reader.getMessageSessionId() == fill.getSessionId() ? report.get(0) : 0;
-            if (type == 'A' || type == 'U') {
+            if ((type == 'A' || type == 'U')
+                    && (report.get(type == 'A' ? 13 : 17) == 'B') == (fill.getSide() == Side.BUY)) {
                 long userRefNum = Request.getUnsignedInt(report, type == 'A' ? 9 : 13);
                 idsByUserRefNum
                         .computeIfAbsent(userRefNum, key -> new ClOrdId())
                         .decode(report, type == 'A' ? 48 : 52, userRefNum);
-            } else if (type == 'E' && report.getLong(26) == fill.getExecutionId()) {
+            } else if (type == 'E'
+                    && report.getLong(26) == fill.getExecutionId()
+                    && idsByUserRefNum.containsKey(Request.getUnsignedInt(report, 9))) {
                 long userRefNum = Request.getUnsignedInt(report, 9);
                 setTime(clock.nanoTime());
                 events.bustFill(

@@ -14,6 +14,8 @@ import java.util.SortedMap;
  * @param lastUnindexedEntry the events up to this journal index are from version 4, so only a scan finds them
  * @param isRestoredDay whether a restore may have lost the order or one of its IDs, so that the execution is also sought by its own ID
  * @param statedVenueId the venue that a statement names for such an order, or 0
+ * @param mayLackFills whether a restore still awaits that venue's statement, so that the only stored fill with an execution ID
+ *     can be the other side of the trade
  */
 public record ExecutionLookup(
         long number,
@@ -23,7 +25,8 @@ public record ExecutionLookup(
         SortedMap<Integer, Long> lastSequences,
         long lastUnindexedEntry,
         boolean isRestoredDay,
-        int statedVenueId) {
+        int statedVenueId,
+        boolean mayLackFills) {
     /** Returns what the event index has in place of an order's ID for an execution of a restored day. No order's ID is negative. */
     public static long computeIndexKey(int venueId, long executionId) {
         return Hashes.combineHash(Hashes.combineHash(0, venueId), executionId) | Long.MIN_VALUE;

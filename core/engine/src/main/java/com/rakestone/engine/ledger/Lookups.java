@@ -2,6 +2,7 @@ package com.rakestone.engine.ledger;
 
 import com.rakestone.engine.api.ExecutionLookup;
 import com.rakestone.engine.state.GroupTable;
+import com.rakestone.engine.state.RestoreStatus;
 import com.rakestone.engine.state.State;
 import com.rakestone.engine.state.StrategyTable;
 import com.rakestone.protocol.InboundMessage;
@@ -42,7 +43,8 @@ public final class Lookups {
                 lastSequences,
                 state.group.get(GroupTable.LAST_UNINDEXED_ENTRY),
                 isRestoredDay,
-                statedVenueId);
+                statedVenueId,
+                isRestoredDay && RestoreStatus.awaitsVenueStatement(state, statedVenueId));
     }
 
     /** Returns whether a result's {@link OrderKeys key} has an account and a symbol of this state. */

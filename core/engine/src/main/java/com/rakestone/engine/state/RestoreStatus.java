@@ -44,6 +44,12 @@ public final class RestoreStatus {
                 && state.restoredSessions.getValue(sessionId, RestoredSessionTable.IS_RECONCILED) == 0;
     }
 
+    public static boolean awaitsVenueStatement(State state, int venueId) {
+        return state.sessions
+                .streamIds()
+                .anyMatch(id -> state.sessions.get(id, SessionTable.VENUE_ID) == venueId && awaitsStatement(state, id));
+    }
+
     /** Returns whether 'accept-journal' has ended the restore's wait for the session, whose venue has not answered since. */
     public static boolean isExcusedSession(State state, int sessionId) {
         return !state.group.isSet(GroupTable.IS_RESTORING)

@@ -81,7 +81,7 @@ public final class ExecutionSearch {
             history.encodeResult(entry);
         }
         if (restoredExecution != null) {
-            restoredExecution.encodeResult(entry, history);
+            restoredExecution.encodeResult(entry, history, lookup.mayLackFills());
         }
     }
 

@@ -45,12 +45,15 @@ final class RestoredExecution {
         events.add(event);
     }
 
-    /** Writes the fill that a session's bust names. Both sides of a trade can have its ID, and then only the order's tells them apart. */
-    void encodeResult(ExecutionLookupEntryEncoder entry, @Nullable OrderHistory order) {
+    /**
+     * Writes the fill that a session's bust names. Both sides of a trade can have its execution ID. So a fill under another
+     * client order ID is the bust's only if it is the only one, and the history has every fill.
+     */
+    void encodeResult(ExecutionLookupEntryEncoder entry, @Nullable OrderHistory order, boolean mayLackFills) {
         List<Event> fills =
                 events.stream().filter(event -> event.type == EventType.FILLED).toList();
         Optional<Event> fill = fills.stream()
-                .filter(event -> fills.size() == 1 || hasStatedId(event))
+                .filter(event -> hasStatedId(event) || (fills.size() == 1 && !mayLackFills))
                 .findFirst()
                 .filter(event -> order == null || !order.hasReferencedExecution());
         fill.ifPresent(event -> entry.strategyId(message.strategyId)

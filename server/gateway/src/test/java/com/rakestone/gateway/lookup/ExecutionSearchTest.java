@@ -250,7 +250,8 @@ class ExecutionSearchTest {
         return new ExecutionSearch(
                 store.createReader(),
                 store.createOrderLookup(),
-                new ExecutionLookup(1, currentDay, VENUE_ID, message, lastSequences, lastUnindexedEntry, false, 0));
+                new ExecutionLookup(
+                        1, currentDay, VENUE_ID, message, lastSequences, lastUnindexedEntry, false, 0, false));
     }
 
     private ExecutionLookupEntryDecoder runSearch() {
