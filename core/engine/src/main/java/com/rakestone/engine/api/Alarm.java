@@ -5,6 +5,9 @@ public record Alarm(Kind kind, String detail) {
     /** Ends the detail of a restore's alarm. */
     public static final String RESTORE_SUFFIX = "then run 'confirm-restore'";
 
+    /** Is in that detail while a session is paused until its operator repeats a lost 'day open'. */
+    public static final String UNOPENED_DATES = "has reports of the unopened dates";
+
     /** Ends the detail of an alarm for an execution that awaits its transfer to another group. */
     public static final String TRANSFER_SUFFIX = "'config apply' books it";
 
@@ -31,6 +34,10 @@ public record Alarm(Kind kind, String detail) {
     /** A restore has no kind of its own, which earlier builds could not read. */
     public boolean isUnconfirmedRestore() {
         return kind == Kind.HISTORY_IN_DOUBT && detail.endsWith(RESTORE_SUFFIX);
+    }
+
+    public boolean isWaitForLostDay() {
+        return isUnconfirmedRestore() && detail.contains(UNOPENED_DATES);
     }
 
     public boolean isColdStartWait() {

@@ -101,7 +101,7 @@ public final class RestoreStatus {
                 .toList();
         return dates.isEmpty()
                 ? Optional.empty()
-                : Optional.of("has reports of the unopened dates " + dates
+                : Optional.of(Alarm.UNOPENED_DATES + " " + dates
                         + "; repeat each lost 'day open', in its order, with --restored");
     }
 

@@ -1,6 +1,7 @@
 package com.rakestone.admin.status;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.rakestone.engine.api.Alarm;
 import com.rakestone.engine.api.EngineSummary;
 import com.rakestone.engine.api.HaltTarget;
 import java.util.Comparator;
@@ -105,8 +106,12 @@ public record GroupStatus(int groupId, TradingState state, List<Problem> problem
                         .filter(primary -> !primary.sessions().isEmpty()
                                 || primary.engine().orElseThrow().sessions().stream()
                                         .allMatch(session -> primary.isRetired(session.sessionId())))
-                        .filter(primary -> primary.sessions().stream()
-                                .allMatch(session -> session.isTrading() || primary.isRetired(session.sessionId())))
+                        // Only a command to the running group ends the pause of a restored session.
+                        .filter(primary ->
+                                primary.engine().orElseThrow().alarms().stream().anyMatch(Alarm::isWaitForLostDay)
+                                        || primary.sessions().stream()
+                                                .allMatch(session ->
+                                                        session.isTrading() || primary.isRetired(session.sessionId())))
                         .isPresent()
                 && replicas.stream().filter(ReplicaStatus::isFollower).count() == replicas.size() - 1
                 && replicas.stream().allMatch(replica -> replica.replication().isCaughtUp())

@@ -35,6 +35,19 @@ class GroupStatusTest {
                 .isFalse();
     }
 
+    /** {@code cluster start} stops the nodes of a group that does not come up. */
+    @Test
+    void restoredGroupWhoseSessionAwaitsALostDayIsUp() {
+        StatusBuilder primary = new StatusBuilder(0, PRIMARY).withPausedSession();
+        StatusBuilder first = new StatusBuilder(1, STANDBY);
+        StatusBuilder second = new StatusBuilder(2, STANDBY);
+        assertThat(evaluateGroup(primary, first, second).isEveryNodeUp(false)).isFalse();
+
+        primary.withAlarm(new Alarm(Alarm.Kind.HISTORY_IN_DOUBT, Alarm.UNOPENED_DATES + Alarm.RESTORE_SUFFIX));
+
+        assertThat(evaluateGroup(primary, first, second).isEveryNodeUp(false)).isTrue();
+    }
+
     @Test
     void groupThatCommitsNothingIsNotTrading() {
         GroupStatus group =

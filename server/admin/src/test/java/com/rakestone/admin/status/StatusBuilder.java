@@ -21,6 +21,7 @@ public final class StatusBuilder {
     private final List<Alarm> alarms = new ArrayList<>();
     private boolean isEveryOrderHalted;
     private boolean isSessionDown;
+    private boolean isSessionPaused;
     private List<Integer> fixSessionIds = List.of();
     private boolean hasBreak;
     private long epoch = 3;
@@ -90,6 +91,11 @@ public final class StatusBuilder {
         return this;
     }
 
+    StatusBuilder withPausedSession() {
+        isSessionPaused = true;
+        return this;
+    }
+
     StatusBuilder withFixSession() {
         fixSessionIds = List.of(1);
         return this;
@@ -121,7 +127,8 @@ public final class StatusBuilder {
                 new JournalStatus(5, 5, 5, 0),
                 Optional.of(engine),
                 hasServedSession
-                        ? List.of(new SessionStatus(1, "ALPHA", true, isCaughtUp && role == ReplicaStatus.Role.PRIMARY))
+                        ? List.of(new SessionStatus(
+                                1, "ALPHA", true, isCaughtUp && role == ReplicaStatus.Role.PRIMARY && !isSessionPaused))
                         : List.of(),
                 List.of(),
                 new ReplicationStatus(

@@ -65,6 +65,6 @@ public final class GroupRestores {
     }
 
     private static boolean awaitsOperator(Alarm alarm) {
-        return alarm.detail().contains("unopened dates") || alarm.detail().contains("confirm-cancels");
+        return alarm.isWaitForLostDay() || alarm.detail().contains("confirm-cancels");
     }
 }
