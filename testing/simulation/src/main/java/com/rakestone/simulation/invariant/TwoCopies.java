@@ -24,7 +24,6 @@ import com.rakestone.protocol.sbe.VenueCancelOrderDecoder;
 import com.rakestone.protocol.sbe.VenueNewOrderDecoder;
 import com.rakestone.protocol.sbe.VenueReplaceOrderDecoder;
 import com.rakestone.simulation.cluster.GatewayNode;
-import com.rakestone.simulation.cluster.Node;
 import com.rakestone.simulation.cluster.ReplicaGroup;
 import com.rakestone.simulation.cluster.WireFrame;
 import com.rakestone.storage.LogPosition;
@@ -32,9 +31,12 @@ import com.rakestone.storage.journal.Batch;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.agrona.DirectBuffer;
+import org.agrona.collections.LongArrayList;
 import org.agrona.collections.LongHashSet;
 import quickfix.field.ClOrdID;
 
@@ -68,10 +70,34 @@ final class TwoCopies implements Invariant {
             DenialEventDecoder.TEMPLATE_ID,
             ReplaceEventDecoder.TEMPLATE_ID);
 
+    /** One batch, and the replicas that have held it. */
+    private static final class Copies {
+        final long epoch;
+        final long firstIndex;
+        final long lastIndex;
+        final LongArrayList clientOrderIds = new LongArrayList();
+        final BitSet holderIds = new BitSet();
+
+        Copies(Batch batch) {
+            epoch = batch.getEpoch();
+            firstIndex = batch.getFirstIndex();
+            lastIndex = batch.getLastIndex();
+            DirectBuffer buffer = batch.getBuffer();
+            for (int offset = batch.getEntriesOffset();
+                    offset < batch.getEndOffset();
+                    offset += Frame.getFrameLength(buffer, offset)) {
+                if (REQUEST_ENTRY_TYPES.contains(Frame.getType(buffer, offset))) {
+                    clientOrderIds.addLong(buffer.getLong(offset + Frame.HEADER_LENGTH));
+                }
+            }
+        }
+    }
+
     private final ReplicaGroup group;
     private final Durability durability;
     private final boolean changesVoters;
-    private final Map<LogPosition, Set<Node>> holdersByPosition = new HashMap<>();
+    private final Map<LogPosition, Copies> copiesByPosition = new HashMap<>();
+    private final Set<Copies> minorityCopies = new HashSet<>();
     private final BitSet copiedIndexes = new BitSet();
     private final LongHashSet copiedClientOrderIds = new LongHashSet();
     private final EventFieldsDecoder event = new EventFieldsDecoder();
@@ -79,10 +105,14 @@ final class TwoCopies implements Invariant {
     private final Map<Long, Long> initialCommitIndexesByEpoch = new HashMap<>();
     private long highestCopiedEpoch;
 
+    /** If the run changes the voters, the counts of the current primaries. */
+    private Set<Integer> voterCounts;
+
     TwoCopies(ReplicaGroup group, Durability durability, boolean changesVoters) {
         this.changesVoters = changesVoters;
         this.group = group;
         this.durability = durability;
+        voterCounts = Set.of(group.listVoters().size());
     }
 
     @Override
@@ -98,8 +128,8 @@ final class TwoCopies implements Invariant {
                 && frame.hasType(WireFrame.Schema.REPLICATION, StreamBatchDecoder.TEMPLATE_ID)
                 && group.allGateways().contains(frame.source())) {
             receivedBatch.wrap(frame.buffer(), frame.offset() + StreamBatchDecoder.BLOCK_LENGTH);
-            recordCopy(frame.source(), receivedBatch);
-            recordCopy(frame.destination(), receivedBatch);
+            recordCopy((GatewayNode) frame.source(), receivedBatch);
+            recordCopy((GatewayNode) frame.destination(), receivedBatch);
         }
     }
 
@@ -108,6 +138,7 @@ final class TwoCopies implements Invariant {
         if (!group.allGateways().contains(frame.source())) {
             return;
         }
+        updateVoterCounts();
         if (frame.schema() == WireFrame.Schema.STRATEGY && EVENT_TYPES.contains(frame.type())) {
             event.wrap(frame.buffer(), frame.offset());
             if (!copiedIndexes.get((int) event.journalIndex())
@@ -138,6 +169,7 @@ final class TwoCopies implements Invariant {
     /** Until an epoch's first entry is on a majority, another election could still replace the entries before it. */
     @Override
     public void onStep() {
+        updateVoterCounts();
         for (GatewayNode replica : group.allGateways()) {
             long epoch = replica.getPrimaryEpoch();
             if (epoch > highestCopiedEpoch) {
@@ -151,42 +183,48 @@ final class TwoCopies implements Invariant {
         }
     }
 
-    private void recordCopy(Node holder, Batch batch) {
-        if (holder instanceof GatewayNode gateway && gateway.isLearner()) {
+    private void recordCopy(GatewayNode holder, Batch batch) {
+        if (holder.isLearner()) {
             if (!copiedIndexes.get((int) batch.getLastIndex())) {
                 throw new AssertionError("UNCOMMITTED_AT_LEARNER: %s has index %d, which no majority has held"
                         .formatted(holder, batch.getLastIndex()));
             }
             return;
         }
-        Set<Node> holders = holdersByPosition.computeIfAbsent(
-                new LogPosition(batch.getEpoch(), batch.getFirstIndex()), position -> new HashSet<>());
-        if (!holders.add(holder) || !isMajority(holders)) {
+        updateVoterCounts();
+        Copies copies = copiesByPosition.computeIfAbsent(
+                new LogPosition(batch.getEpoch(), batch.getFirstIndex()), position -> new Copies(batch));
+        if (copies.holderIds.isEmpty()) {
+            minorityCopies.add(copies);
+        }
+        copies.holderIds.set(holder.getIdentity().replicaId());
+        recordIfMajority(copies);
+    }
+
+    /** A change of the voters can turn the holders of a batch into a majority. */
+    private void updateVoterCounts() {
+        if (!changesVoters) {
             return;
         }
-        copiedIndexes.set((int) batch.getFirstIndex(), (int) batch.getLastIndex() + 1);
-        highestCopiedEpoch = Math.max(highestCopiedEpoch, batch.getEpoch());
-        DirectBuffer buffer = batch.getBuffer();
-        for (int offset = batch.getEntriesOffset();
-                offset < batch.getEndOffset();
-                offset += Frame.getFrameLength(buffer, offset)) {
-            if (REQUEST_ENTRY_TYPES.contains(Frame.getType(buffer, offset))) {
-                copiedClientOrderIds.add(buffer.getLong(offset + Frame.HEADER_LENGTH));
-            }
+        Set<Integer> counts = group.allGateways().stream()
+                .filter(replica -> replica.getPrimaryEpoch() != 0)
+                .map(primary -> primary.getReplica().getStatus().voterCount())
+                .collect(Collectors.toSet());
+        if (!counts.equals(voterCounts)) {
+            voterCounts = counts;
+            List.copyOf(minorityCopies).forEach(this::recordIfMajority);
         }
     }
 
-    /** A majority of four voters is one of five too. */
-    private boolean isMajority(Set<Node> holders) {
-        return holders.size() > group.listVoters().size() / 2
-                || (changesVoters
-                        && holders.stream()
-                                        .filter(holder -> ((GatewayNode) holder)
-                                                        .getIdentity()
-                                                        .replicaId()
-                                                < 3)
-                                        .count()
-                                >= 2);
+    /** The voters are the replicas with the lowest IDs. */
+    private void recordIfMajority(Copies copies) {
+        if (voterCounts.stream()
+                        .anyMatch(count -> copies.holderIds.get(0, count).cardinality() > count / 2)
+                && minorityCopies.remove(copies)) {
+            copiedIndexes.set((int) copies.firstIndex, (int) copies.lastIndex + 1);
+            highestCopiedEpoch = Math.max(highestCopiedEpoch, copies.epoch);
+            copiedClientOrderIds.addAll(copies.clientOrderIds);
+        }
     }
 
     private AssertionError createViolation(WireFrame frame, String subject) {
