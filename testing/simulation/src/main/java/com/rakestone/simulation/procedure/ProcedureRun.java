@@ -44,7 +44,7 @@ public final class ProcedureRun implements ClusterListener {
     private static final Logger LOG = LoggerFactory.getLogger(ProcedureRun.class);
 
     /** Each failover repeats an import's lookups, and the other groups' fills lengthen the later statements. */
-    private static final Duration MAX_RESTORE_ACTIVITY_DURATION = Duration.ofSeconds(8);
+    private static final Duration MAX_IMPORT_ACTIVITY_DURATION = Duration.ofSeconds(8);
 
     private enum Procedure {
         DAY_ROLL,
@@ -312,16 +312,15 @@ public final class ProcedureRun implements ClusterListener {
         LOG.info("Restoring group {}", group.id());
         group.replicas().forEach(GatewayNode::losePower);
         notionals.recordRestore();
-        activityEndTimeNs = cluster.getTimeNs() + MAX_RESTORE_ACTIVITY_DURATION.toNanos();
         GroupRestores.restoreGroups(cluster, List.of(group), Map.of(group.id(), backup));
         operator.executeCommand(group.id(), new Command.ApplySymbols(cluster.getSymbols()));
         RestoredVenues venues = new RestoredVenues(cluster, group);
         venues.cancelOrders();
         days.repeatLostDays(group, () -> {
             cluster.runFor(Duration.ofMillis(random.nextInt(100)));
-            venues.importStatements(false);
+            importStatements(venues, false);
         });
-        venues.importStatements(true);
+        importStatements(venues, true);
         GroupRestores.awaitReplay(cluster, group);
         if (venues.getBookedCount() > 0) {
             counter.accept("RESTORE_IMPORT");
@@ -331,6 +330,22 @@ public final class ProcedureRun implements ClusterListener {
         operator.confirmRestore(group.id(), true);
         traders.forEach(ResumingTrader::requestReplay);
         compareWithVenues();
+    }
+
+    /** A long import ends without traffic and faults, which resume for the restore's next step. */
+    private void importStatements(RestoredVenues venues, boolean isFinal) {
+        boolean wasActive = isActive();
+        activityEndTimeNs = cluster.getTimeNs() + MAX_IMPORT_ACTIVITY_DURATION.toNanos();
+        venues.importStatements(isFinal);
+        activityEndTimeNs = Long.MAX_VALUE;
+        if (wasActive && !isActive()) {
+            counter.accept("LONG_IMPORT");
+            setActive(true);
+        }
+    }
+
+    private boolean isActive() {
+        return nextFaultTimeNs != Long.MAX_VALUE;
     }
 
     /** A session can be removed only on a closed day. */
