@@ -3,10 +3,13 @@ package com.rakestone.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.rakestone.admin.status.ClusterStatus;
+import com.rakestone.admin.status.ReplicaStatus;
 import com.rakestone.admin.status.SessionState;
 import com.rakestone.config.ClusterBuilder;
 import com.rakestone.config.KeyDirectory;
 import com.rakestone.config.TextFiles;
+import com.rakestone.engine.api.EngineSummary;
 import com.rakestone.protocol.TradingDays;
 import com.rakestone.supervisor.ChildProcess;
 import com.rakestone.supervisor.LocalCluster;
@@ -106,14 +109,22 @@ abstract class ClusterTestBase {
     }
 
     CommandRun openNextDay() {
-        int tradingDay = cluster.awaitStatus(status -> status.findPrimary(1).isPresent(), TIMEOUT)
-                .findPrimary(1)
-                .orElseThrow()
-                .engine()
-                .orElseThrow()
-                .tradingDay();
-        return run("day open --json --date", TradingDays.toDate(tradingDay).plusDays(1))
+        return run(
+                        "day open --json --date",
+                        TradingDays.toDate(awaitTradingDay()).plusDays(1))
                 .expectDone();
+    }
+
+    /** Waits until the primary of group 1 has opened a trading day, and returns the latest one. */
+    int awaitTradingDay() {
+        return getTradingDay(cluster.awaitStatus(status -> getTradingDay(status) != 0, TIMEOUT));
+    }
+
+    private static int getTradingDay(ClusterStatus status) {
+        return status.findPrimary(1)
+                .flatMap(ReplicaStatus::engine)
+                .map(EngineSummary::tradingDay)
+                .orElse(0);
     }
 
     /** Submits a buy of 10 at 95, which no background order reaches. */

@@ -9,7 +9,6 @@ import com.rakestone.ouchvenue.NassauServer;
 import com.rakestone.ouchvenue.OuchExchange;
 import com.rakestone.ouchvenue.OuchVenueOptions;
 import com.rakestone.protocol.Prices;
-import com.rakestone.protocol.TradingDays;
 import com.rakestone.storage.disk.FileSystemDisk;
 import com.rakestone.venue.VenueSizes;
 import com.rakestone.venue.ledger.LedgerReader;
@@ -19,8 +18,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
-import java.time.LocalDate;
-import java.time.ZoneOffset;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
@@ -43,13 +40,15 @@ class OuchClusterTest extends ClusterTestBase {
 
     @Override
     void startNodes() {
-        nassau = startNassau(cluster.getConfiguration().getVenue("BRAVO"));
         Stream.concat(Stream.of(cluster.getVenues().get(0)), cluster.getGateways().stream())
                 .forEach(node -> {
                     node.addJvmOptions(NODE_JVM_OPTIONS);
                     node.start();
                 });
+        // Nassau's ledger needs the group's trading day, and the UTC date can change while the gateways start.
+        nassau = startNassau(cluster.getConfiguration().getVenue("BRAVO"), awaitTradingDay());
         cluster.awaitTrading(TIMEOUT);
+        awaitSessionsUp();
     }
 
     @AfterAll
@@ -135,13 +134,9 @@ class OuchClusterTest extends ClusterTestBase {
         return "--strategy=" + getStrategyId(venue);
     }
 
-    private NassauServer startNassau(VenueConfiguration venue) {
+    private NassauServer startNassau(VenueConfiguration venue, int tradingDay) {
         OuchExchange exchange = new OuchExchange(
-                OuchVenueOptions.create(
-                        cluster.getConfiguration(),
-                        venue.name(),
-                        TradingDays.fromDate(LocalDate.now(ZoneOffset.UTC)),
-                        VenueSizes.MINIMAL),
+                OuchVenueOptions.create(cluster.getConfiguration(), venue.name(), tradingDay, VenueSizes.MINIMAL),
                 FileSystemDisk.create(venue.getDataDirectory()),
                 SystemNanoClock.INSTANCE,
                 new SplittableRandom(1),
