@@ -118,6 +118,7 @@ Each entry gives the problem, the options with their measurements, and what fail
 - [The load generator](load-generator.md)
 - [The duration of `mvn verify`](build-time.md)
 - [Races in the tests](test-races.md)
+- [A review of the checks that were eased for 0.5.0](eased-checks.md)
 
 ## Operation
 

@@ -17,6 +17,7 @@ and [missed targets](missed-targets.md) has the speed targets.
 | A start does not detect another group's `derived-*` file that was copied over its own if an earlier release wrote the manifest without digests. Retries can then trade twice. | `ForeignDerivedFileTest.startDetectsAForeignFileUnderAnEarlierReleasesManifest` |
 | After `promote`, the former site can still trade at a FIX venue until the sessions' logon credentials are replaced. | No test. [The promotion's design](promotion.md) describes a simulated run. |
 | With `durability = "memory"`, two overlapping crashes stop the group until `force-join`, which can lose acked orders. | `OpenDeliveryIssuesScenarioTest.ackedOrderIsServedAfterTwoCrashesWithMemoryDurability` |
+| A restore of an account's former group from before the move transfers no bust that followed it. An alarm blocks `confirm-restore`. | `OpenProcedureIssuesScenarioTest.restoredFormerGroupTransfersABustThatFollowedTheMove` |
 
 ## Limits that can be exceeded
 
@@ -27,6 +28,7 @@ and [missed targets](missed-targets.md) has the speed targets.
 | A sell that fills above its price band can exceed `max_gross_notional`. | `OpenAdmissionIssuesTest.sellThatFillsAboveTheBandStaysWithinTheGrossLimit` |
 | An idle FIX standby session whose logon takes over 8 ms fetches its busts only after 100 times that duration, or a minute, so the position is wrong meanwhile. | `StandbySessionTest.spareOfADistantVenueFetchesItsBustsWithinASecond` |
 | After a failover or an outage, a venue can receive more than the rate limit in one second. | `OpenLimitIssuesTest.backlogForAVenueStaysWithinTheRateLimit` |
+| A FIX venue that still reads a stalled connection after the session's next logon can receive more than the throttle in that second. | `ThrottleScenarioTest.burstFromAStalledConnectionIsWithinTheSuccessorsThrottle` |
 | After a reboot of all hosts, a clock that has gone back by less than the outage extends a send deadline by as much. | `StaleRequestScenarioTest.clockOffsetWithinARebootDoesNotChangeADeadline` |
 | If a new primary has just restarted, and its voter's clock has just jumped forward or its voter's host was suspended, the new primary's clock offset can end queued requests unsent or extend their deadline. | `StaleRequestScenarioTest.clockOffsetOfARestartedSuccessorEndsNoRequestAfterTheVotersForwardStep` |
 | A `--command-id` retry after 528,384 further commands is applied again, so a late `resume` can end a later kill. | `FormerCommandTableTest.commandIdIsRetainedBeyondTheCapacity` |
@@ -37,6 +39,7 @@ and [missed targets](missed-targets.md) has the speed targets.
 |---|---|
 | With 2,000,000 replace IDs of open orders, a cancel that names an evicted one is denied, with `TARGET_ID_EVICTED`. | `OpenCommandIssuesTest.cancelFindsItsOrderByAnEvictedId` |
 | By default, an acked order that cannot be sent within 3 s is canceled, and never reaches its venue. | `OpenAdmissionIssuesTest.ackedOrderIsSentAfterAnOutageOfFourSeconds` |
+| After a restore, the retry of an order whose denial was lost can be acked. | `LostHistoryTest.retryOfLostDenialIsNotAcked` |
 | A forward step of the primary's clock, or of its successor's just before a takeover, can end queued requests unsent. | `StaleRequestScenarioTest.forwardStepOfThePrimaryClockEndsNoRequest` |
 | If a new primary and its voter have both just restarted, a clock that is ahead of the previous primary's, or behind it by more than the outage, can end queued requests unsent. | `StaleRequestScenarioTest.clockOffsetAfterAShortRestartOfTheGroupEndsNoRequest` |
 | After a FIX Logon that is unanswered or takes a second, the first order that the venue requests again is canceled, even if the venue never had it. | `HiddenVenueCrashTest.orderThatTheVenueNeverReceivedIsResentAfterALateLogon` |

@@ -55,6 +55,18 @@ class DropCopyTest {
         assertSettled(10);
     }
 
+    /** An import could precede the session's earlier reports. */
+    @Test
+    void copyIsNotImportedUntilItsSessionIsTwoSecondsLate() {
+        copy.receiveExecution(FILLED, 1, 72, 0, 5);
+
+        copy.fireTimer(1999);
+        assertThat(fixture.engine.getImportLookups().isEmpty()).isTrue();
+
+        copy.fireTimer(1);
+        assertThat(fixture.engine.getImportLookups().isEmpty()).isFalse();
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void missedFillIsBookedOnceWhateverRepeatsIt(boolean isCacheEvicted) {

@@ -15,6 +15,7 @@ import com.rakestone.engine.api.Topology;
 import com.rakestone.engine.api.VenueQueue;
 import com.rakestone.protocol.Event;
 import com.rakestone.protocol.Prices;
+import com.rakestone.protocol.reference.LimitType;
 import com.rakestone.protocol.reference.OpeningPosition;
 import com.rakestone.protocol.reference.SymbolDefinition;
 import com.rakestone.protocol.reference.Valuation;
@@ -23,6 +24,7 @@ import com.rakestone.protocol.sbe.EventType;
 import com.rakestone.protocol.sbe.InboundType;
 import com.rakestone.protocol.sbe.LogonEntryEncoder;
 import com.rakestone.protocol.sbe.LogoutReason;
+import com.rakestone.protocol.sbe.Reason;
 import com.rakestone.protocol.sbe.RestoreEntryEncoder;
 import com.rakestone.protocol.sbe.SequenceResetPolicy;
 import com.rakestone.protocol.sbe.VenueOrderStatus;
@@ -31,6 +33,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a restore recovers from the venues' reports. Unless a test says otherwise, the backup has a closed day. */
 class LostHistoryTest {
@@ -360,6 +363,21 @@ class LostHistoryTest {
 
         // Another execution ID stands for a fill that is too old to be recognized by its ID.
         assertThat(link.receiveExecution(InboundType.FILLED, 1, 99, 0, 10)).hasSize(0);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a denial that only the lost history had is not repeated",
+            withExceptions = AssertionError.class)
+    void retryOfLostDenialIsNotAcked() {
+        DayScenario lost = new DayScenario();
+        lost.fixture.setLimit(LimitType.MAX_GROSS_NOTIONAL, 100);
+        EventAssertions.assertDenied(lost.fixture.submitOrder(ORDER), Reason.NOTIONAL_LIMIT);
+        DayScenario restored = new DayScenario();
+        restored.startRestore();
+        restored.confirmRestore();
+
+        assertThat(restored.fixture.submitOrder(ORDER).type).isNotEqualTo(EventType.ACKED);
     }
 
     private static DayScenario restoreClosedDay() {

@@ -20,6 +20,9 @@ import org.junit.jupiter.api.Test;
 class RelayLimitTest {
     private static final int RELAY_COUNT = RelayLimit.RESERVED_CONNECTION_COUNT + 10;
 
+    /** A client of a full stage leaves a broken path only after 500 ms, so its relay must be admitted before that. */
+    private static final int MAX_SILENCE_MS = 400;
+
     private final PipelineFixture environment = new PipelineFixture();
     private final StrategyFixture fixture = new StrategyFixture(environment);
     private final Relay relay = new Relay(environment.transport, principal -> ADDRESS, 1024, () -> {});
@@ -45,7 +48,7 @@ class RelayLimitTest {
 
         int silentStrategyId = clients.size();
         clients.remove(silentStrategyId - 1);
-        runCycles(400);
+        runCycles(MAX_SILENCE_MS);
         assertThat(countOpenRelays(silentStrategyId, 1)).isEqualTo(1);
     }
 

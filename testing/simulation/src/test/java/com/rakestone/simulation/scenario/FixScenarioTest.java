@@ -119,14 +119,15 @@ class FixScenarioTest extends ClusterScenario {
                 .contains(Alarm.Kind.VENUE_BREAK);
     }
 
-    @Test
-    void delayedResetLosesNoReport() {
-        GatewayNode successor = overtakeReset(true);
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void delayedResetLosesNoReport(boolean usesNewConnection) {
+        GatewayNode successor = overtakeReset(usesNewConnection);
         cluster.getLink(venue, successor).setBlocked(true);
         TraceRow order = sendOrder(strategy, venue, CROSSING_PRICE);
         cluster.runUntil(() -> !venue.listRows(LedgerRowType.NEW).isEmpty());
 
-        deliverDelayedReset(successor, true);
+        deliverDelayedReset(successor, usesNewConnection);
         cluster.runFor(Duration.ofSeconds(5));
 
         assertThat(listEventTypes(order)).contains(EventType.FILLED);

@@ -21,8 +21,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** The faults that the random procedures have found. */
+/** The faults that the random procedures have found. Those runs avoid the one that is expected to fail. */
 class OpenProcedureIssuesScenarioTest extends GroupChangeScenario {
     private static final int LATE_DAY = 20_300_601;
 
@@ -72,6 +73,16 @@ class OpenProcedureIssuesScenarioTest extends GroupChangeScenario {
 
         assertThat(replayDay())
                 .anyMatch(event -> event.type == EventType.FILLED && event.reason != Reason.PREVIOUS_DAY);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a restore of the former group loses a bust that it has not transferred",
+            withExceptions = AssertionError.class)
+    void restoredFormerGroupTransfersABustThatFollowedTheMove() {
+        restoreAfterMoveAndBust();
+
+        assertThat(queryPosition(2)).isZero();
     }
 
     @Test

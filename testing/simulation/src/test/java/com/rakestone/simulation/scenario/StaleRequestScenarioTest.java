@@ -99,6 +99,25 @@ class StaleRequestScenarioTest extends ClusterScenario {
         assertEndedUnsent(order, EventType.CANCELED, Reason.HALTED);
     }
 
+    /** The first halt makes the feed examine the order, so that only the second halt can make it do so again. */
+    @Test
+    void secondHaltEndsAThrottledRequestThatTheFirstHasLeft() {
+        disableDeadline();
+        startCluster("max_requests_per_second=2");
+        openOrder();
+        TraceRow order = sendOrder(strategy, venue, CROSSING_PRICE);
+        awaitEvent(order, EventType.ACKED);
+
+        for (HaltTarget target :
+                List.of(HaltTarget.ofStrategy(otherStrategy.getStrategyId()), HaltTarget.ofAccount("ACCOUNT1"))) {
+            cluster.runFor(Duration.ofMillis(50));
+            invariants.getHalts().recordHalt(target, false, List.of(executeCommand(new Command.Halt(target))));
+        }
+        invariants.settleAndCheck();
+
+        assertEndedUnsent(order, EventType.CANCELED, Reason.HALTED);
+    }
+
     /** The next primary finds neither a halt nor a deadline that explains the gap in the venue's answers. */
     @Test
     void omissionsOfAnEndedHaltSurviveAFailover() {

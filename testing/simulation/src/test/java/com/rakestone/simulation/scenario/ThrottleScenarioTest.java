@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quickfix.field.GapFillFlag;
 
 /** A saturated FIX session. Its venue fails the run if any second has more messages than the throttle. */
@@ -75,6 +76,27 @@ class ThrottleScenarioTest extends ClusterScenario {
         cluster.getLink(primary, venue).setBlocked(false);
 
         assertThat(sendOrders(Duration.ofSeconds(4))).isGreaterThan(throttle);
+    }
+
+    /** The stall outlasts the connection and moves the role. Nothing bounds what a venue still reads from an old connection. */
+    @ParameterizedTest
+    @CsvSource({"10, 8", "400, 2"})
+    void venueThatDiscardsAStalledConnectionGetsNoBurst(int throttle, int recoverySeconds) {
+        saturateSession(throttle);
+        cluster.getLink(primary, venue).setBlocked(true);
+        sendOrders(Duration.ofSeconds(8));
+        cluster.resetConnections(venue, primary);
+        cluster.getLink(primary, venue).setBlocked(false);
+
+        assertThat(sendOrders(Duration.ofSeconds(recoverySeconds))).isGreaterThan(throttle);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the venue reads the former primary's connection after the successor's logon",
+            withExceptions = AssertionError.class)
+    void burstFromAStalledConnectionIsWithinTheSuccessorsThrottle() {
+        burstAfterAStalledPathIsWithinALowThrottle(10, 8000);
     }
 
     @ParameterizedTest
