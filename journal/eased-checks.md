@@ -14,6 +14,7 @@ with its history and with the product's code, apart from the work that had made 
 | `ThrottleScenarioTest` stalled for 2 s, because 8 s had failed | Any stall that outlasts the connection and moves the role | 8 s, at a venue that discards the old connection. At one that still reads it, the test is expected to fail, and that is a known issue. |
 | Imports are exempt from the order of a session's reports | The exemption is needed, and narrow: it covers only an event with an import's text, which must still match one ledger row, once. But it also covers a drop copy's import that overtakes a timely report, and `DropCopyTest` passed without the wait of 2 s. | A test of that wait, and the mutation `drop-copy-does-not-wait` |
 | The halt digest in `getWithholdingVersion` had no mutation | Both halt tests of `StaleRequestScenarioTest` passed without it: the order's own request number had changed the version too. | A test with two halts, and the mutation `halt-keeps-withholding-version` |
+| `RequestValidationTest` dropped the new order of 184 bytes, when extra fields made that length valid | A product fault: without the bit for instructions, such an order was acked, and its extra fields were silently dropped. | That frame is refused again, and the case is back. |
 | Two expected failures of the old restore were deleted, with their known issues | Both faults remain: an ID whose denial was lost can trade, and a restored former group transfers no bust that followed a move. | The tests and the known issues are back. |
 
 The longer stall showed one more limit. A recovery sends a gap fill for each number, and numbers its own TestRequests meanwhile. At a throttle of 10 a second, it then takes over 5 s.

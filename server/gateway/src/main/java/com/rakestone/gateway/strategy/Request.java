@@ -38,13 +38,17 @@ class Request {
     /** Whether its ID was above every earlier one of the strategy when it was read. Such an ID is unused. */
     boolean hasHighestId;
 
-    /** Returns whether a frame is a request of a specified length. */
-    static boolean isRequest(int type, int bodyLength) {
+    /** Returns whether a frame is a request of a specified length. Extra fields need announced instructions. */
+    static boolean isRequest(int type, DirectBuffer buffer, int offset, int bodyLength) {
         return switch (type) {
             case NewOrderDecoder.TEMPLATE_ID ->
                 bodyLength == NewOrderDecoder.instructionsEncodingOffset()
-                        || (bodyLength >= NewOrderDecoder.BLOCK_LENGTH
-                                && bodyLength <= NewOrderDecoder.BLOCK_LENGTH + ExtraFields.MAX_LENGTH)
+                        || bodyLength == NewOrderDecoder.BLOCK_LENGTH
+                        || (bodyLength > NewOrderDecoder.BLOCK_LENGTH
+                                && bodyLength <= NewOrderDecoder.BLOCK_LENGTH + ExtraFields.MAX_LENGTH
+                                && (buffer.getByte(offset + NewOrderDecoder.timeInForceEncodingOffset())
+                                                & OrderTerms.INSTRUCTIONS_FLAG)
+                                        != 0)
                         || bodyLength == NewOrderDecoder.creationTimeNsEncodingOffset();
             case CancelOrderDecoder.TEMPLATE_ID -> bodyLength == CancelOrderDecoder.BLOCK_LENGTH;
             case ReplaceOrderDecoder.TEMPLATE_ID ->

@@ -262,7 +262,7 @@ final class StrategySession implements FrameHandler, AutoCloseable {
             return true;
         }
         boolean isConsumed = true;
-        if (Request.isRequest(type, length)) {
+        if (Request.isRequest(type, buffer, offset, length)) {
             isConsumed = offerRequest(type, buffer, offset, length);
         } else if (type == NoteDecoder.TEMPLATE_ID && isValidNote(buffer, offset, length)) {
             isConsumed = !acceptsRequests() || Objects.requireNonNull(logon).offerNote(buffer, offset, length);

@@ -20,7 +20,9 @@ class RequestValidationTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"2, 85", "2, 100", "2, 155", "2, 413", "3, 17", "4, 33", "4, 48", "5, 16", "6, 4", "7, 18", "40, 9"})
+    @CsvSource({
+        "2, 85", "2, 100", "2, 155", "2, 184", "2, 413", "3, 17", "4, 33", "4, 48", "5, 16", "6, 4", "7, 18", "40, 9"
+    })
     void frameOfAnUnspecifiedLengthIsRefused(int type, int bodyLength) {
         fixture.client.claim(type, bodyLength);
         fixture.runCycles(5);
