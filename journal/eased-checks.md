@@ -7,7 +7,7 @@ with its history and with the product's code, apart from the work that had made 
 
 | Check | What it missed | Now |
 |---|---|---|
-| `ProcedureRun` stopped traffic and faults 8 s into a restore | After a long import, the remaining lost days, `config apply` and `confirm-restore` ran undisturbed. In 0.4.0 every step had faults. | The 8 s apply to each import, and traffic and faults resume after it. |
+| `ProcedureRun` stopped traffic and faults 8 s into a restore | After a long import, the remaining lost days, `config apply` and `confirm-restore` ran undisturbed. In 0.4.0 every step had faults. | The 8 s apply to each import, and traffic and faults resume after it. No import reached them in 123 runs, so the resumption was tested with 100 ms. |
 | `OracleTest` excused every difference in an unconfirmed restore | A lost fill or an added ack of a restored group. Results that only had new fields also counted as differences, and each replaced the live state with a converted one. | Seven named differences. The last was hidden by those replacements: a repeated opening records the ended day as used. |
 | Its other exemptions excused an entry's whole output | An entry that rightly differed in a FIX slot could also lose an event. The pairing of a spare was excused whatever its output. | Each exemption names the lines that may differ. A pairing's output must be equal. |
 | `TwoCopies`, in runs that change the voters | It took two of the first three replicas for a majority of five, and replicas 0, 3 and 4 for one of three. | A majority of the current primary's voters. A change of the count re-evaluates the batches that had none. |
