@@ -11,6 +11,7 @@ import com.rakestone.protocol.RecordBuffer;
 import com.rakestone.protocol.SlotRecord;
 import com.rakestone.storage.journal.Batch;
 import java.lang.reflect.Proxy;
+import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.openjdk.jmh.annotations.Benchmark;
@@ -43,6 +44,10 @@ public class StateMachineBenchmark {
 
     private static final int MAX_RECORDS_PER_COPY = 64;
 
+    /** A replica's data directory for a {@link RecordedJournal}, whose requests are not copied out; or empty. */
+    @Param("")
+    public String dataDirectory = "";
+
     @Param("12000000")
     public int journalEntryCount;
 
@@ -61,7 +66,7 @@ public class StateMachineBenchmark {
     private final EngineOutput output = (EngineOutput) Proxy.newProxyInstance(
             getClass().getClassLoader(), new Class<?>[] {EngineOutput.class}, (proxy, method, arguments) -> events);
 
-    private final UnsafeBuffer window = new UnsafeBuffer(new byte[WINDOW_LENGTH]);
+    private final UnsafeBuffer window = new UnsafeBuffer(new byte[Batch.MAX_LENGTH]);
     private final Batch batch = new Batch();
 
     private final VenueQueue[] venueQueues = new VenueQueue[SyntheticLoad.SESSION_COUNT];
@@ -79,7 +84,9 @@ public class StateMachineBenchmark {
 
     @Setup
     public void generateJournal() {
-        journal = SyntheticJournal.generateBatches(journalEntryCount, workingOrderCount, hasRandomIds, protocol);
+        journal = dataDirectory.isEmpty()
+                ? SyntheticJournal.generateBatches(journalEntryCount, workingOrderCount, hasRandomIds, protocol)
+                : RecordedJournal.loadBatches(Path.of(dataDirectory));
     }
 
     @Setup(Level.Iteration)
@@ -134,7 +141,9 @@ public class StateMachineBenchmark {
     /** Returns the length of the batches applied. */
     private int applyWindow(int journalOffset) {
         byte[] bytes = window.byteArray();
-        int copiedLength = Math.min(WINDOW_LENGTH, journal.capacity() - journalOffset);
+        int copiedLength = Math.max(
+                Math.min(WINDOW_LENGTH, journal.capacity() - journalOffset),
+                batch.wrap(journal, journalOffset).getLength());
         journal.getBytes(journalOffset, bytes, 0, copiedLength);
         int length = 0;
         while (length + Batch.HEADER_LENGTH <= copiedLength
@@ -149,7 +158,7 @@ public class StateMachineBenchmark {
             engine.applyEntries(
                     batch.getFirstIndex(), bytes, batch.getEntriesOffset(), batch.getLength() - Batch.HEADER_LENGTH);
         }
-        for (int index = 0; index < SyntheticLoad.SESSION_COUNT; index++) {
+        for (int index = 0; dataDirectory.isEmpty() && index < SyntheticLoad.SESSION_COUNT; index++) {
             copyRequests(index);
         }
         eventCount += events.getWordCount() / EventRecord.WORD_COUNT;

@@ -2,6 +2,7 @@ package com.rakestone.gateway.state;
 
 import com.rakestone.engine.Engine;
 import com.rakestone.engine.ReplayTotals;
+import com.rakestone.engine.RecordedJournal;
 import com.rakestone.engine.SyntheticJournal;
 import com.rakestone.engine.SyntheticProtocol;
 import com.rakestone.engine.api.Capacities;
@@ -52,7 +53,6 @@ import org.openjdk.jmh.annotations.Warmup;
 @Measurement(iterations = 6)
 @Fork(value = 1, jvmArgsAppend = "-Xmx3g")
 public class EngineStageBenchmark {
-    private static final int MAX_JOURNAL_LENGTH = 256 << 20;
 
     /** What one sync commits at the peak rate: about 130 entries. */
     private static final int COMMIT_LENGTH = 7 << 10;
@@ -92,7 +92,7 @@ public class EngineStageBenchmark {
         journal = dataDirectory.isEmpty()
                 ? SyntheticJournal.generateBatches(
                         journalEntryCount, workingOrderCount, hasRandomIds, SyntheticProtocol.SIMULATED)
-                : loadJournal(new FileSystemDisk(Path.of(dataDirectory)));
+                : RecordedJournal.loadBatches(Path.of(dataDirectory));
     }
 
     @Setup(Level.Iteration)
@@ -134,15 +134,6 @@ public class EngineStageBenchmark {
             }
         }
         totals.stopTimer(engine.getAppliedIndex());
-    }
-
-    private static UnsafeBuffer loadJournal(Disk disk) {
-        ByteBuffer bytes = ByteBuffer.allocateDirect(MAX_JOURNAL_LENGTH);
-        OfflineJournalReader.read(disk, disk, 1, batch -> {
-            batch.getBuffer().getBytes(batch.getOffset(), bytes, batch.getLength());
-            return bytes.remaining() >= Batch.MAX_LENGTH;
-        });
-        return new UnsafeBuffer(bytes, 0, bytes.position());
     }
 
     /** Reads the journal in place of the queue, whose producer is another thread. Returns the next offset. */
