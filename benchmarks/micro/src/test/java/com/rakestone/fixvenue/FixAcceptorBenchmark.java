@@ -105,7 +105,17 @@ public class FixAcceptorBenchmark {
     @Setup
     public void startVenue() throws IOException {
         Workload workload = Workload.generate(
-                new TrafficOptions(REQUEST_COUNT, 3600, 1, false, hasRandomIds, 500_000, 0, 0, false),
+                new TrafficOptions(
+                        REQUEST_COUNT,
+                        3600,
+                        1,
+                        false,
+                        hasRandomIds,
+                        500_000,
+                        0,
+                        0,
+                        TrafficOptions.DEFAULT_REPLACE_PERCENT,
+                        false),
                 new MarketOptions(STRATEGY_COUNT, 3000, 1, 0));
         trace = workload.trace().openReader();
         directory = Files.createTempDirectory("rakestone-fix-venue");

@@ -33,7 +33,8 @@ import org.agrona.LangUtil;
  */
 final class WarmUp {
     private static final int STRATEGY_ID = 1;
-    private static final TrafficOptions TRAFFIC = new TrafficOptions(30_000, 1.5, 1, true, false, 0, 0, 0, false);
+    private static final TrafficOptions TRAFFIC =
+            new TrafficOptions(30_000, 1.5, 1, true, false, 0, 0, 0, TrafficOptions.DEFAULT_REPLACE_PERCENT, false);
     private static final int SYMBOL_COUNT = 500;
     private static final int REQUESTS_PER_EPOCH = 5_000;
 

@@ -36,8 +36,8 @@ final class GeneratedMarket {
     private static final long MEDIAN_QUANTITY = 500;
     private static final int LOT_SIZE = 100;
 
-    /** New orders and replaces, which the rate limit counts, as a share of all requests. */
-    private static final double RATE_LIMITED_SHARE = 0.57;
+    /** Cancels, which the rate limit does not count, as a share of all requests. */
+    private static final double CANCEL_SHARE = 0.43;
 
     /** Filled orders as a share of all requests. */
     private static final double FILL_SHARE = 0.025;
@@ -128,7 +128,7 @@ final class GeneratedMarket {
 
     private AccountLimits createAccountLimits(String account, double requestShare) {
         BindingLimit binding = bindingLimits.get(account);
-        double orderRate = traffic.getTotalRate() * requestShare * RATE_LIMITED_SHARE;
+        double orderRate = traffic.getTotalRate() * requestShare * (1 - traffic.scaleCancelShare(CANCEL_SHARE));
         long maxPosition = binding == BindingLimit.POSITION ? MEDIAN_QUANTITY + 3 * LOT_SIZE : UNREACHABLE_POSITION;
         // The backlog of an outage arrives within one rate window, so a limit that must not bind is far above the mean.
         double maxOrderRate = binding == BindingLimit.RATE ? 0.7 * orderRate : 20 * orderRate + 100;

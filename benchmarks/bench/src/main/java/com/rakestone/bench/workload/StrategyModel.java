@@ -13,13 +13,13 @@ import org.jspecify.annotations.Nullable;
 /** Generates one strategy's requests. It cancels more often above its target, so its working orders stay bounded. */
 final class StrategyModel {
     private static final double RETRY_PROBABILITY = 0.002;
-    private static final double REPLACE_PROBABILITY = 0.07;
     private static final double CANCEL_PROBABILITY_BELOW_TARGET = 0.15;
     private static final double CANCEL_PROBABILITY_ABOVE_TARGET = 0.5;
 
     /** How often a cancel or replace targets the newest order, which may not have been acknowledged yet. */
     private static final double NEWEST_TARGET_PROBABILITY = 0.1;
 
+    private final TrafficOptions traffic;
     private final int strategyId;
     private final Distribution<String> accounts;
     private final int targetWorkingOrderCount;
@@ -35,12 +35,14 @@ final class StrategyModel {
     private @Nullable TraceRow retryCandidate;
 
     StrategyModel(
+            TrafficOptions traffic,
             Market.Strategy strategy,
             int targetWorkingOrderCount,
             LongSupplier idSupplier,
             OrderModel orders,
             OldRetries oldRetries,
             RandomGenerator random) {
+        this.traffic = traffic;
         this.targetWorkingOrderCount = targetWorkingOrderCount;
         this.idSupplier = idSupplier;
         this.orders = orders;
@@ -64,13 +66,15 @@ final class StrategyModel {
             retryCandidate = null;
             return;
         }
-        double cancelProbability = workingOrders.size() > targetWorkingOrderCount
-                ? CANCEL_PROBABILITY_ABOVE_TARGET
-                : CANCEL_PROBABILITY_BELOW_TARGET;
+        double replaceProbability = traffic.replacePercent() / 100;
+        double cancelProbability = traffic.scaleCancelShare(
+                workingOrders.size() > targetWorkingOrderCount
+                        ? CANCEL_PROBABILITY_ABOVE_TARGET
+                        : CANCEL_PROBABILITY_BELOW_TARGET);
         double draw = workingOrders.isEmpty() ? 1 : random.nextDouble();
-        if (draw < REPLACE_PROBABILITY) {
+        if (draw < replaceProbability) {
             generateReplace(row);
-        } else if (draw < REPLACE_PROBABILITY + cancelProbability) {
+        } else if (draw < replaceProbability + cancelProbability) {
             generateCancel(row);
         } else {
             generateNewOrder(row);

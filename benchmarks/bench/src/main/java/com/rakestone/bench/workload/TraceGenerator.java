@@ -33,6 +33,7 @@ final class TraceGenerator implements RowReader<TraceRow> {
         for (int index = 0; index < shares.length; index++) {
             int workingOrderCount = (int) Math.ceil(shares[index] * traffic.workingOrderCount());
             models.add(new StrategyModel(
+                    traffic,
                     market.strategies().get(index),
                     workingOrderCount,
                     createIdSupplier(traffic),

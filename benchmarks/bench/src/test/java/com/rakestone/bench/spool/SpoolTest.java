@@ -26,7 +26,10 @@ class SpoolTest {
     @Test
     void eachStrategyReadsBackItsOwnRequests() {
         RowSource<TraceRow> trace = Workload.generate(
-                        new TrafficOptions(1_500, 1, 1, false, true, 0, 0, 0, false), 3, 50)
+                        new TrafficOptions(
+                                1_500, 1, 1, false, true, 0, 0, 0, TrafficOptions.DEFAULT_REPLACE_PERCENT, false),
+                        3,
+                        50)
                 .trace();
         Spool spool = new Spool(directory);
 

@@ -31,11 +31,12 @@ class WorkloadTest {
     @Test
     void oldRetriesRepeatRequestsOfAnyAge() {
         Map<Long, Long> firstTimesUs = new HashMap<>();
-        LongSummaryStatistics agesUs =
-                generateRows(new TrafficOptions(5_000, 4, 1, false, true, 0, 0, 1_000, false)).stream()
-                        .mapToLong(row -> row.timeUs - firstTimesUs.merge(row.clientOrderId, row.timeUs, Math::min))
-                        .filter(ageUs -> ageUs > 0)
-                        .summaryStatistics();
+        LongSummaryStatistics agesUs = generateRows(new TrafficOptions(
+                        5_000, 4, 1, false, true, 0, 0, 1_000, TrafficOptions.DEFAULT_REPLACE_PERCENT, false))
+                .stream()
+                .mapToLong(row -> row.timeUs - firstTimesUs.merge(row.clientOrderId, row.timeUs, Math::min))
+                .filter(ageUs -> ageUs > 0)
+                .summaryStatistics();
 
         assertThat(agesUs.getCount()).isBetween(3_700L, 4_300L);
         assertThat(agesUs.getAverage()).isGreaterThan(700_000);
@@ -100,21 +101,33 @@ class WorkloadTest {
 
     @Test
     void workingOrdersBuildUpToTheTargetAndStayThere() {
-        List<TraceRow> rows = generateRows(new TrafficOptions(20_000, 10, 1, false, false, 20_000, 0, 0, false));
+        List<TraceRow> rows = generateRows(new TrafficOptions(
+                20_000, 10, 1, false, false, 20_000, 0, 0, TrafficOptions.DEFAULT_REPLACE_PERCENT, false));
 
         assertThat(countWorkingOrders(rows.subList(0, rows.size() / 2))).isBetween(19_500, 21_000);
         assertThat(countWorkingOrders(rows)).isBetween(19_500, 21_000);
     }
 
     @Test
+    void replacePercentSetsTheShareOfReplacesAndKeepsTheWorkingOrders() {
+        List<TraceRow> rows = generateRows(new TrafficOptions(20_000, 5, 1, false, false, 2_000, 0, 0, 80, false));
+
+        assertThat(rows.stream().filter(row -> row.action == Action.REPLACE).count() * 100.0 / rows.size())
+                .isBetween(79.0, 81.0);
+        assertThat(countWorkingOrders(rows)).isBetween(1_900, 2_600);
+    }
+
+    @Test
     void cancelsAtEndLeaveNoWorkingOrder() {
-        assertThat(countWorkingOrders(generateRows(new TrafficOptions(5_000, 2, 1, false, true, 0, 0, 0, true))))
+        assertThat(countWorkingOrders(generateRows(new TrafficOptions(
+                        5_000, 2, 1, false, true, 0, 0, 0, TrafficOptions.DEFAULT_REPLACE_PERCENT, true))))
                 .isZero();
     }
 
     @Test
     void microburstsKeepTheMeanRate() {
-        List<TraceRow> rows = generateRows(new TrafficOptions(50_000, 5, 1, true, false, 0, 0, 0, false));
+        List<TraceRow> rows = generateRows(
+                new TrafficOptions(50_000, 5, 1, true, false, 0, 0, 0, TrafficOptions.DEFAULT_REPLACE_PERCENT, false));
         Collection<Long> countsPerMs = rows.stream()
                 .collect(Collectors.groupingBy(row -> row.timeUs / 1000, Collectors.counting()))
                 .values();
@@ -125,7 +138,8 @@ class WorkloadTest {
 
     @Test
     void lastStrategyFloodsWithoutChangingTheRateOfTheOthers() {
-        List<TraceRow> rows = generateRows(new TrafficOptions(10_000, 1, 1, false, false, 0, 40_000, 0, false));
+        List<TraceRow> rows = generateRows(new TrafficOptions(
+                10_000, 1, 1, false, false, 0, 40_000, 0, TrafficOptions.DEFAULT_REPLACE_PERCENT, false));
 
         assertThat(rows.stream().filter(row -> row.strategyId == 60).count()).isBetween(39_000L, 41_000L);
         assertThat(rows.stream().filter(row -> row.strategyId < 60).count()).isBetween(9_500L, 10_500L);
@@ -133,7 +147,8 @@ class WorkloadTest {
 
     @Test
     void shiftedIdsStayPositiveAndKeepTheirTargets() {
-        TrafficOptions traffic = new TrafficOptions(5_000, 1, 1, false, true, 0, 0, 0, true);
+        TrafficOptions traffic =
+                new TrafficOptions(5_000, 1, 1, false, true, 0, 0, 0, TrafficOptions.DEFAULT_REPLACE_PERCENT, true);
         List<TraceRow> rows = readRows(Workload.generate(traffic, 3, 10).shiftIds(Long.MAX_VALUE / 2));
 
         assertThat(rows).allMatch(row -> row.clientOrderId > 0);

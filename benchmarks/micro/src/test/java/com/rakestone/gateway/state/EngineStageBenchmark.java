@@ -1,8 +1,8 @@
 package com.rakestone.gateway.state;
 
 import com.rakestone.engine.Engine;
-import com.rakestone.engine.ReplayTotals;
 import com.rakestone.engine.RecordedJournal;
+import com.rakestone.engine.ReplayTotals;
 import com.rakestone.engine.SyntheticJournal;
 import com.rakestone.engine.SyntheticProtocol;
 import com.rakestone.engine.api.Capacities;
@@ -17,10 +17,8 @@ import com.rakestone.protocol.RequestRecord;
 import com.rakestone.storage.disk.Disk;
 import com.rakestone.storage.disk.FileSystemDisk;
 import com.rakestone.storage.journal.Batch;
-import com.rakestone.storage.journal.OfflineJournalReader;
 import com.rakestone.transport.TransportContext;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;

@@ -34,7 +34,17 @@ final class JobWriter {
 
     JobWriter(LoadSettings load, long seed, boolean hasMicrobursts) {
         Function<Integer, Workload> generator = seconds -> Workload.generate(
-                new TrafficOptions(load.rate(), seconds, seed, hasMicrobursts, false, 0, 0, 0, false),
+                new TrafficOptions(
+                        load.rate(),
+                        seconds,
+                        seed,
+                        hasMicrobursts,
+                        false,
+                        0,
+                        0,
+                        0,
+                        TrafficOptions.DEFAULT_REPLACE_PERCENT,
+                        false),
                 STRATEGY_COUNT,
                 SYMBOL_COUNT);
         if (load.warmupSeconds() > 0) {

@@ -31,7 +31,8 @@ final class LoadOptions {
             "--random-ids",
             "--working-orders",
             "--flood-rate",
-            "--old-retry-rate");
+            "--old-retry-rate",
+            "--replace-percent");
 
     @Spec(Spec.Target.MIXEE)
     @Nullable
@@ -77,6 +78,12 @@ final class LoadOptions {
             description = "N of the requests per second are retries of earlier requests of any age.")
     double oldRetryRate;
 
+    @Option(
+            names = "--replace-percent",
+            paramLabel = "N",
+            description = "The share of replaces among the requests (default: ${DEFAULT-VALUE}).")
+    double replacePercent = TrafficOptions.DEFAULT_REPLACE_PERCENT;
+
     @Option(names = "--history", description = "Also write the history as CSV into the output directory.")
     boolean writesHistory;
 
@@ -114,6 +121,7 @@ final class LoadOptions {
                 workingOrderCount,
                 floodRate,
                 oldRetryRate,
+                replacePercent,
                 cancelsAtEnd);
     }
 
