@@ -29,6 +29,11 @@
     </dependency>
     <dependency>
       <groupId>com.rakestone</groupId>
+      <artifactId>rakestone-fix</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>com.rakestone</groupId>
       <artifactId>rakestone-supervisor</artifactId>
       <version>${project.version}</version>
     </dependency>

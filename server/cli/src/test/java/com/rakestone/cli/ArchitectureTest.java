@@ -49,7 +49,7 @@ class ArchitectureTest {
             audit, protocol storage engine eventstore config venue.ledger
             checker, protocol config venue.ledger
             supervisor, protocol config admin
-            bench, protocol transport storage client engine.api config admin venue fixvenue ouchvenue checker supervisor
+            bench, protocol transport fix storage client engine.api config admin venue fixvenue ouchvenue checker supervisor
             """)
     void moduleUsesOnlyListedModules(String module, String allowedModules) {
         String[] allowedPackages = Stream.of((module + " " + allowedModules).split(" ", -1))

@@ -17,6 +17,7 @@ import java.util.Optional;
  *     the one-second limit for the path from admission to the venue.
  * @param strategyThreads the most strategy I/O threads; 0 chooses it from the core count
  * @param venueThreads the most threads that share the venue sessions; 0 chooses it from the core count
+ * @param fixThreads the most threads that share the sessions of FIX clients; 0 chooses it from the core count
  * @param warmUp compiles the order path before the first order; automatically off with under two cores per gateway,
  *     where it competes with trading. Turn it on if the host is idle at start (journal/warm-up.md)
  * @param spin saves a thread wakeup at each stage; automatically off with under four cores per gateway. Turn it on
@@ -49,6 +50,7 @@ public record GatewaySettings(
         @Default("'auto'") ThreadLayout threads,
         @Default("0") @Range(max = 64) int strategyThreads,
         @Default("0") @Range(max = 64) int venueThreads,
+        @Default("0") @Range(max = 64) int fixThreads,
         @Default("'auto'") Toggle warmUp,
         @Default("'auto'") Toggle spin,
         @Default("'auto'") Toggle journalAffinity,

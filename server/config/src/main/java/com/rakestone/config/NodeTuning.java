@@ -120,6 +120,17 @@ public record NodeTuning(GatewaySettings settings, int coreCount, int hostCoreCo
         return hasCoresForFourIoThreads() ? 4 : 2;
     }
 
+    /** Each request and report needs a system call of 10 µs or more. See journal/inbound-fix.md. */
+    public int getFixThreadCount() {
+        if (settings.fixThreads() > 0) {
+            return settings.fixThreads();
+        }
+        if (coreCount < MIN_CORES_FOR_MORE_IO_THREADS) {
+            return 1;
+        }
+        return hasCoresForFourIoThreads() ? 4 : 2;
+    }
+
     private boolean hasCoresForFourIoThreads() {
         return coreCount >= MIN_CORES_FOR_MORE_IO_THREADS && hostCoreCount >= MIN_HOST_CORES_FOR_FOUR_IO_THREADS;
     }

@@ -20,4 +20,8 @@ public record AcceptorContext(
         EpochNanoClock wallClock,
         ClusterSecret secret,
         Supplier<ReferenceSnapshot> referenceData,
-        ErrorHandler errorHandler) {}
+        ErrorHandler errorHandler) {
+    AcceptorContext withTransport(TransportContext otherTransport) {
+        return new AcceptorContext(otherTransport, tls, wallClock, secret, referenceData, errorHandler);
+    }
+}

@@ -78,8 +78,8 @@ final class ClientSession implements AutoCloseable {
         return connection == null || connection.isLoggingOut() ? null : "the session has another connection";
     }
 
-    /** {@code input} has the bytes that followed the Logon. */
-    void acceptConnection(Socket socket, LogonRequest logon, Credential credential, ByteBuffer input) {
+    void acceptConnection(SessionAgent.Arrival arrival) {
+        LogonRequest logon = arrival.logon();
         closeConnection("the client has connected again");
         if (resources == null) {
             InboundMessage message = new InboundMessage();
@@ -91,28 +91,38 @@ final class ClientSession implements AutoCloseable {
         }
         resources.submitter().clear();
         resources.buffers().clear();
-        resources.buffers().getInput().clear().put(input).flip();
+        resources.buffers().getInput().clear().put(arrival.input()).flip();
         String expectedRefusal = logon.findRefusal(
                 link.getState(), options.settings().allowSequenceReset(), link.getJournalGeneration());
-        link.startTrading(credential, expectedRefusal != null);
-        connection = new ClientConnection(socket, logon, options, context, link, resources);
+        link.startTrading(arrival.credential(), expectedRefusal != null);
+        connection = new ClientConnection(arrival.socket(), logon, options, context, link, resources);
         LOG.info(
                 "FIX client {} has connected from {} with MsgSeqNum {}",
                 getName(),
-                socket.getRemoteHost(),
+                arrival.host(),
                 logon.number());
     }
 
-    /** An exception costs only this session its state, so that it cannot stop every replica at the same event. */
-    int poll(long nowNs) {
+    /** Reads the client's messages, and sends their notes and requests. */
+    int pollRequests(long nowNs) {
         try {
-            return pollConnection(nowNs);
+            int messageCount = connection == null ? 0 : connection.receive(nowNs);
+            if (messageCount > 0) {
+                link.poll(nowNs);
+            }
+            return messageCount;
         } catch (RuntimeException | OutOfMemoryError failure) {
-            context.errorHandler().onError(failure);
-            closeConnection("an internal error");
-            link.discardState();
-            isAvailable = false;
-            observeTimeNs = nowNs + RESTART_DELAY_NS;
+            restartSession(failure, nowNs);
+            return 0;
+        }
+    }
+
+    /** Applies the strategy's events, and writes their messages. */
+    int pollEvents(long nowNs) {
+        try {
+            return pollLink(nowNs);
+        } catch (RuntimeException | OutOfMemoryError failure) {
+            restartSession(failure, nowNs);
             return 0;
         }
     }
@@ -132,8 +142,16 @@ final class ClientSession implements AutoCloseable {
         return referenceData.isRestoreUnconfirmed() || referenceData.journalGeneration() < link.getJournalGeneration();
     }
 
-    private int pollConnection(long nowNs) {
-        int workCount = connection == null ? 0 : connection.receive(nowNs);
+    /** An exception costs only this session its state, so that it cannot stop every replica at the same event. */
+    private void restartSession(Throwable failure, long nowNs) {
+        context.errorHandler().onError(failure);
+        closeConnection("an internal error");
+        link.discardState();
+        isAvailable = false;
+        observeTimeNs = nowNs + RESTART_DELAY_NS;
+    }
+
+    private int pollLink(long nowNs) {
         int eventCount = link.poll(nowNs);
         if (link.isReady()) {
             readyTimeNs = nowNs;
@@ -143,7 +161,7 @@ final class ClientSession implements AutoCloseable {
             maintainLink(nowNs);
             return eventCount / BACKLOG_EVENT_COUNT;
         }
-        workCount += connection.send(nowNs);
+        int messageCount = connection.send(nowNs);
         ClientTerminatedException termination = link.getTermination();
         if (connection.getCloseReason() != null) {
             closeConnection(connection.getCloseReason());
@@ -153,7 +171,7 @@ final class ClientSession implements AutoCloseable {
             closeConnection("this replica reaches no primary");
         }
         observeTimeNs = nowNs + DRAIN_TIMEOUT_NS;
-        return workCount + eventCount;
+        return messageCount + eventCount;
     }
 
     private void maintainLink(long nowNs) {

@@ -5,10 +5,13 @@ import com.rakestone.config.ReplicaConfiguration;
 import com.rakestone.config.StrategyClients;
 import com.rakestone.transport.Listener;
 import com.rakestone.transport.Socket;
+import com.rakestone.transport.TransportContext;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.agrona.CloseHelper;
 import org.agrona.concurrent.Agent;
 import org.jspecify.annotations.Nullable;
@@ -16,30 +19,35 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One replica's FIX port. A client returns to its first address after any TCP connection, so the port is open only while
- * this replica can serve a session.
+ * One replica's FIX port. It authenticates each connection, and passes it to the agent of its session. A client returns to its
+ * first address after any TCP connection, so the port is open only while this replica can serve a session.
  */
 public final class FixPortAgent implements Agent {
     private static final Logger LOG = LoggerFactory.getLogger(FixPortAgent.class);
-    private static final int MIN_VERSION = 5;
     private static final long BIND_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
+
+    /** The thread of one {@link #getSessionAgents session agent}. */
+    public record SessionThread(TransportContext transport, Runnable wakeup) {}
 
     private final AcceptorContext context;
     private final InetSocketAddress address;
-    private final ClientSession[] sessions;
+    private final List<SessionAgent> agents = new ArrayList<>();
     private final PendingLogons logons;
     private @Nullable Listener listener;
     private long bindTimeNs;
-    private volatile boolean isReplaceable;
 
-    private FixPortAgent(AcceptorContext context, InetSocketAddress address, List<SessionOptions> options) {
+    private FixPortAgent(AcceptorContext context, InetSocketAddress address, List<SessionOptions> sessions, List<SessionThread> threads) {
         this.context = context;
         this.address = address;
         IdHasher hasher = IdHasher.create(context.transport().random().nextLong());
-        sessions = options.stream()
-                .map(session -> new ClientSession(session, context, hasher))
-                .toArray(ClientSession[]::new);
-        logons = new PendingLogons(context, List.of(sessions));
+        for (SessionThread thread : threads) {
+            List<SessionOptions> share = IntStream.range(0, sessions.size())
+                    .filter(index -> index % threads.size() == agents.size())
+                    .mapToObj(sessions::get)
+                    .toList();
+            agents.add(new SessionAgent(share, context.withTransport(thread.transport()), hasher, thread.wakeup()));
+        }
+        logons = new PendingLogons(context, agents);
         bindTimeNs = context.transport().clock().nanoTime();
     }
 
@@ -50,17 +58,26 @@ public final class FixPortAgent implements Agent {
                         .getReplica(replicaId)
                         .fixAddress()
                         .isPresent()
-                && !listSessions(configuration, groupId).isEmpty();
+                && countSessions(configuration, groupId) > 0;
     }
 
-    /** Requires {@link #isConfigured}. */
+    public static int countSessions(ClusterConfiguration configuration, int groupId) {
+        return listSessions(configuration, groupId).size();
+    }
+
+    /** Requires {@link #isConfigured}. The sessions are dealt to {@code threads} in the order of the configuration. */
     public static FixPortAgent create(
-            ClusterConfiguration configuration, int groupId, int replicaId, AcceptorContext context) {
+            ClusterConfiguration configuration, int groupId, int replicaId, AcceptorContext context, List<SessionThread> threads) {
         ReplicaConfiguration replica = configuration.getGroup(groupId).getReplica(replicaId);
         return new FixPortAgent(
                 context,
                 replica.fixAddress().orElseThrow().toBindAddress(replica.bindHost()),
-                listSessions(configuration, groupId));
+                listSessions(configuration, groupId), threads);
+    }
+
+    /** Returns the agent of each {@link SessionThread}, which the caller runs and closes. */
+    public List<Agent> getSessionAgents() {
+        return List.copyOf(agents);
     }
 
     /**
@@ -68,25 +85,16 @@ public final class FixPortAgent implements Agent {
      * and leaves a quorum. Any thread may call it.
      */
     public boolean isReplaceable() {
-        return isReplaceable;
+        return agents.stream().anyMatch(SessionAgent::hearsEveryReplica);
     }
 
     @Override
     public int doWork() {
-        if (context.referenceData().get().activeVersion() < MIN_VERSION) {
-            return 0;
-        }
         long nowNs = context.transport().clock().nanoTime();
         int workCount = logons.poll(nowNs);
         boolean isAvailable = false;
-        boolean hearsEveryReplica = false;
-        for (ClientSession session : sessions) {
-            workCount += session.poll(nowNs);
-            isAvailable |= session.isAvailable();
-            hearsEveryReplica = hearsEveryReplica || session.hearsEveryReplica();
-        }
-        if (isReplaceable != hearsEveryReplica) {
-            isReplaceable = hearsEveryReplica;
+        for (int index = 0; index < agents.size(); index++) {
+            isAvailable |= agents.get(index).isAvailable();
         }
         updateListener(isAvailable, nowNs);
         Socket socket = listener == null ? null : listener.accept();
@@ -99,9 +107,7 @@ public final class FixPortAgent implements Agent {
 
     @Override
     public void onClose() {
-        isReplaceable = false;
         CloseHelper.closeAll(listener, logons);
-        CloseHelper.closeAll(sessions);
     }
 
     @Override

@@ -13,39 +13,38 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
-import java.util.stream.Collectors;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The connections before their authentication. A refused one gets no Logout, which would need one of a session's numbers. */
 final class PendingLogons implements AutoCloseable {
-    private static final Logger LOG = LoggerFactory.getLogger(PendingLogons.class);
     private static final int MAX_CONNECTION_COUNT = 256;
     private static final int MAX_LOGON_LENGTH = 4096;
     private static final long LOGON_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
-    private static final long LOG_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
     private static final int MINOR_VERSION_INDEX = "8=FIX.4.".length();
 
     private record Candidate(Socket socket, String host, ByteBuffer input, long deadlineNs) {}
 
+    private record Destination(SessionAgent agent, ClientSession session) {}
+
     private final AcceptorContext context;
-    private final Map<String, ClientSession> sessionsByCompId;
+    private final Map<String, Destination> destinationsByCompId = new HashMap<>();
     private final ArrayDeque<Candidate> candidates = new ArrayDeque<>();
     private final InboundMessage message = new InboundMessage();
     private final ByteBuffer receivedBytes;
-    private long logTimeNs;
+    private final RefusalLog refusals;
 
-    PendingLogons(AcceptorContext context, List<ClientSession> sessions) {
+    PendingLogons(AcceptorContext context, List<SessionAgent> agents) {
         this.context = context;
-        sessionsByCompId = sessions.stream()
-                .collect(Collectors.toMap(
-                        session -> session.getOptions().settings().clientCompId(), Function.identity()));
+        for (SessionAgent agent : agents) {
+            for (ClientSession session : agent.listSessions()) {
+                destinationsByCompId.put(session.getOptions().settings().clientCompId(), new Destination(agent, session));
+            }
+        }
         receivedBytes = context.transport().network().allocateBuffer(MAX_LOGON_LENGTH);
-        logTimeNs = context.transport().clock().nanoTime() - LOG_INTERVAL_NS;
+        refusals = new RefusalLog(context.transport().clock().nanoTime());
     }
 
     void addConnection(Socket socket, long nowNs) {
@@ -103,33 +102,31 @@ final class PendingLogons implements AutoCloseable {
             return false;
         }
         message.parseBody(input.array(), framing.getBodyOffset(), framing.getBodyOffset() + bodyLength);
-        ClientSession session = findSession(beginString);
-        Credential credential = authenticate(session.getOptions());
-        String refusal = session.findRefusal();
-        if (refusal != null) {
-            throw new IOException(refusal);
-        }
+        Destination destination = findDestination(beginString);
+        Credential credential = authenticate(destination.session().getOptions());
         LogonRequest logon = LogonRequest.decode(message, context.wallClock().nanoTime());
-        session.acceptConnection(socket, logon, credential, input.flip().position(framing.getEndOffset(bodyLength)));
+        input.flip().position(framing.getEndOffset(bodyLength));
+        socket.detach();
+        destination.agent().offerArrival(new SessionAgent.Arrival(destination.session(), socket, candidate.host(), logon, credential, input));
         return true;
     }
 
-    private ClientSession findSession(String beginString) throws IOException {
+    private Destination findDestination(String beginString) throws IOException {
         if (message.getType() != Fix.LOGON) {
             throw new IOException("the first message is not a Logon");
         }
         String compId = message.findText(FIX42Tags.SenderCompID).toString();
-        ClientSession session = sessionsByCompId.get(compId);
-        if (session == null) {
+        Destination destination = destinationsByCompId.get(compId);
+        if (destination == null) {
             throw new IOException("no strategy of this group has client_comp_id " + compId);
         }
-        FixClientSettings settings = session.getOptions().settings();
+        FixClientSettings settings = destination.session().getOptions().settings();
         if (!settings.beginString().equals(beginString)
                 || !settings.gatewayCompId().contentEquals(message.findText(FIX42Tags.TargetCompID))) {
             throw new IOException(compId + " needs BeginString " + settings.beginString() + " and TargetCompID "
                     + settings.gatewayCompId());
         }
-        return session;
+        return destination;
     }
 
     /** The password is the text of the strategy's key file, so rotation and revocation apply to it. A drop copy has the
@@ -157,10 +154,7 @@ final class PendingLogons implements AutoCloseable {
     }
 
     private void refuseConnection(Candidate candidate, String reason, long nowNs) {
-        if (nowNs - logTimeNs >= LOG_INTERVAL_NS) {
-            logTimeNs = nowNs;
-            LOG.warn("A FIX connection from {} is refused: {}", candidate.host(), reason.replaceAll("[^ -~]", "?"));
-        }
+        refusals.logRefusal(candidate.host(), reason, nowNs);
         candidate.socket().close();
     }
 }

@@ -60,7 +60,7 @@ public final class GatewayProcess implements AutoCloseable {
     private final CompletableFuture<Optional<Throwable>> termination = new CompletableFuture<>();
 
     private @Nullable Watchdog watchdog;
-    private @Nullable AgentThread fixThread;
+    private @Nullable FixPortThreads fixThreads;
     private BooleanSupplier isReplaceableAcceptor = () -> false;
     private boolean isClosed;
 
@@ -136,7 +136,7 @@ public final class GatewayProcess implements AutoCloseable {
             monitoring.startServing();
             process.commitPositions.start();
             if (FixPortAgent.isConfigured(configuration, groupId, replicaId)) {
-                process.startFixAcceptor(tls, identity.getTuning());
+                process.startFixAcceptor(tls);
             }
             process.ensureWatchdog(configuration);
             return process;
@@ -192,7 +192,7 @@ public final class GatewayProcess implements AutoCloseable {
         }
         isClosed = true;
         // First, so that its clients move to another replica during the handover.
-        CloseHelper.close(fixThread);
+        CloseHelper.close(fixThreads);
         if (!termination.isDone()) {
             leaveGroup();
         }
@@ -207,19 +207,10 @@ public final class GatewayProcess implements AutoCloseable {
         termination.complete(Optional.empty());
     }
 
-    private synchronized void startFixAcceptor(NodeTls tls, NodeTuning tuning) {
-        TransportContext transport = tls.wrapContext(TransportContext.createTcp());
-        FixPortAgent acceptor = gateway.createFixAcceptor(
-                transport,
-                tls.getClient(),
-                failure -> LOG.error("A FIX client's session failed, so it replays the day", failure));
-        isReplaceableAcceptor = acceptor::isReplaceable;
-        fixThread = new AgentThread(
-                acceptor.roleName(),
-                transport.poller(),
-                tuning.getSpinDuration().toNanos(),
-                GatewayThreads.BLOCK_TIMEOUT_MS);
-        fixThread.start(List.of(acceptor), this::onStageFailure);
+    private synchronized void startFixAcceptor(NodeTls tls) {
+        fixThreads = new FixPortThreads(gateway, identity, tls);
+        isReplaceableAcceptor = fixThreads::isReplaceable;
+        fixThreads.start(this::onStageFailure);
     }
 
     /** Starts the watchdog if {@code configuration} needs one. Without {@code watchdog_timeout_ms}, only a freeze is a stall. */

@@ -29,6 +29,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.agrona.LangUtil;
+import org.agrona.concurrent.Agent;
 import org.agrona.concurrent.SystemEpochNanoClock;
 import org.jspecify.annotations.Nullable;
 
@@ -48,7 +49,7 @@ final class WarmUpGateway implements AutoCloseable {
     private final GatewayEnvironment environment;
     private Gateway gateway;
     private List<StageAgent> agents;
-    private @Nullable FixPortAgent fixPort;
+    private @Nullable Agent fixPort;
     private long resumeTimeNs = System.nanoTime();
 
     WarmUpGateway(GatewayIdentity identity, StageThreads threads) {
@@ -125,9 +126,8 @@ final class WarmUpGateway implements AutoCloseable {
         gateway = Gateway.open(identity, createOptions(), environment);
         agents = gateway.getAgents();
         if (FixPortAgent.isConfigured(identity.configuration(), identity.groupId(), identity.replicaId())) {
-            fixPort = gateway.createFixAcceptor(
+            fixPort = gateway.createMergedFixAcceptor(
                     environment.threads().getTransport(Stage.ACCEPTOR, 0),
-                    TlsClient.PLAINTEXT,
                     LangUtil::rethrowUnchecked);
         }
     }

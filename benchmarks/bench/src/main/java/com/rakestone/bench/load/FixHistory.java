@@ -33,6 +33,7 @@ final class FixHistory {
     private record Key(long traceId, Kind kind) {}
 
     private final int strategyId;
+    private final Long2LongHashMap sendTimesNs;
     private final Map<Key, Queue<FixReport>> reports = new HashMap<>();
     private final List<Event> events = new ArrayList<>();
     private final Long2LongHashMap nativeIds = new Long2LongHashMap(NONE);
@@ -44,7 +45,8 @@ final class FixHistory {
     private long receiveTimeNs;
     private int reportIndex;
 
-    FixHistory(int strategyId, List<FixReport> receivedReports) {
+    FixHistory(int strategyId, List<FixReport> receivedReports, Long2LongHashMap sendTimesNs) {
+        this.sendTimesNs = sendTimesNs;
         this.strategyId = strategyId;
         receivedReports.forEach(
                 report -> reports.computeIfAbsent(new Key(report.traceId(), report.kind()), key -> new ArrayDeque<>(1))
@@ -81,7 +83,12 @@ final class FixHistory {
                 orderIds.put(row.clientOrderId, row.origClientOrderId);
             }
         });
-        new SendSampleWriter(spool.createSendSampleFile(strategyId)).close();
+        try (SendSampleWriter samples = new SendSampleWriter(spool.createSendSampleFile(strategyId))) {
+            for (Event outcome : outcomes.values()) {
+                samples.onSend(outcome.clientOrderId, sendTimesNs.get(traceIds.get(outcome.clientOrderId)));
+                samples.onEvent(groupId, outcome);
+            }
+        }
     }
 
     private void replayEvents(ClusterConfiguration configuration) {

@@ -26,8 +26,10 @@ import quickfix.SessionID;
 import quickfix.SessionSettings;
 import quickfix.SocketInitiator;
 
-/** The strategies of one thread, as sessions of an unmodified QuickFIX/J initiator, which has threads of its own. */
+/** The strategies of one thread, as sessions of an unmodified QuickFIX/J initiator, which has threads of its own, or of lean ones. */
 final class FixStrategies extends ApplicationAdapter {
+    static final boolean IS_LEAN = Boolean.getBoolean(ProcessOptions.LEAN_INITIATOR_PROPERTY);
+
     private static final long PARK_NS = TimeUnit.MICROSECONDS.toNanos(50);
 
     private final StrategyJob job;
@@ -50,7 +52,7 @@ final class FixStrategies extends ApplicationAdapter {
     /** Runs until the stop, writes the strategies' histories, and returns the send lag. */
     @SuppressWarnings("ThreadPriorityCheck") // The yield lets the initiator's threads run.
     LatencyHistogram runStrategies() {
-        SocketInitiator initiator = startInitiator();
+        SocketInitiator initiator = IS_LEAN ? null : startInitiator();
         FixStrategyReplay[] strategies = replays.values().toArray(FixStrategyReplay[]::new);
         while (!control.isStopRequested()) {
             int requestCount = 0;
@@ -63,7 +65,9 @@ final class FixStrategies extends ApplicationAdapter {
                 LockSupport.parkNanos(PARK_NS);
             }
         }
-        initiator.stop(true);
+        if (initiator != null) {
+ initiator.stop(true);
+}
         replays.values().parallelStream().forEach(replay -> replay.writeHistory(configuration));
         return sendLag;
     }
@@ -102,16 +106,14 @@ final class FixStrategies extends ApplicationAdapter {
         if (configuration.groups().size() > 1 || addresses.stream().anyMatch(configuration::usesTls)) {
             throw new InvalidInputException("the FIX strategies of a benchmark need one group, without TLS");
         }
+        String password = new KeyDirectory(configuration).loadStrategyKey(strategy.id()).format();
         Map.of(
                         "ConnectionType", "initiator",
                         "NonStopSession", "Y",
                         "HeartBtInt", "1",
                         "ReconnectInterval", "1",
                         "LogonTag",
-                                "554="
-                                        + new KeyDirectory(configuration)
-                                                .loadStrategyKey(strategy.id())
-                                                .format())
+                                "554=" + password)
                 .forEach((key, value) -> settings.setString(sessionId, key, value));
         for (int index = 0; index < addresses.size(); index++) {
             String suffix = index == 0 ? "" : Integer.toString(index);
@@ -124,6 +126,8 @@ final class FixStrategies extends ApplicationAdapter {
                     "SocketConnectPort" + suffix,
                     addresses.get(index).port());
         }
-        replays.put(sessionId, new FixStrategyReplay(strategy.id(), sessionId, spool, job.names(), control));
+        replays.put(sessionId, new FixStrategyReplay(strategy, spool, job.names(), control, replay -> IS_LEAN
+                ? new LeanInitiator(replay, fix, addresses.get(0), password, Math.toIntExact(strategy.requestCount()))
+                : new QuickFixInitiator(sessionId)));
     }
 }

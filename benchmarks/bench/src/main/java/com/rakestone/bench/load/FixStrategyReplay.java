@@ -2,85 +2,99 @@ package com.rakestone.bench.load;
 
 import com.rakestone.bench.spool.RequestReader;
 import com.rakestone.bench.spool.Spool;
+import com.rakestone.bench.spool.TraceSummary;
 import com.rakestone.bench.support.LatencyHistogram;
-import com.rakestone.checker.history.Action;
 import com.rakestone.checker.history.TraceRow;
 import com.rakestone.config.ClusterConfiguration;
-import java.time.LocalDateTime;
-import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.agrona.collections.Hashing;
+import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 import quickfix.FieldNotFound;
 import quickfix.Message;
-import quickfix.Session;
-import quickfix.SessionID;
 
-/** One strategy's FIX session. One thread sends its requests, whose ClOrdID is their ID in the trace, and another records its reports. */
+/** One strategy's FIX session. One thread sends its requests, whose ClOrdID is their ID in the trace, and another may record its reports. */
 final class FixStrategyReplay {
     private final int strategyId;
-    private final SessionID sessionId;
     private final Spool spool;
     private final List<String> names;
     private final ControlFile control;
     private final RequestReader requests;
-    private final LongHashSet sentIds = new LongHashSet();
+    private final FixInitiator initiator;
+
+    /** By trace ID. Both tables start at their final size, because a rehash would stall the thread's sessions. */
+    private final Long2LongHashMap sendTimesNs;
+
     private @Nullable TraceRow nextRequest;
 
     // Guarded by this.
-    private final LongHashSet answeredIds = new LongHashSet();
+    private final LongHashSet answeredIds;
     private final List<FixReport> reports = new ArrayList<>();
 
-    FixStrategyReplay(int strategyId, SessionID sessionId, Spool spool, List<String> names, ControlFile control) {
-        this.strategyId = strategyId;
-        this.sessionId = sessionId;
+    FixStrategyReplay(TraceSummary.Strategy strategy, Spool spool, List<String> names, ControlFile control, Function<FixStrategyReplay, FixInitiator> initiatorFactory) {
+        strategyId = strategy.id();
         this.spool = spool;
         this.names = names;
         this.control = control;
+        int capacity = Math.toIntExact(2 * strategy.requestCount());
+        sendTimesNs = new Long2LongHashMap(capacity, Hashing.DEFAULT_LOAD_FACTOR, Long.MIN_VALUE);
+        answeredIds = new LongHashSet(capacity);
         requests = new RequestReader(spool.openRequestFile(strategyId), strategyId, names);
         nextRequest = requests.readRow();
+        initiator = initiatorFactory.apply(this);
     }
 
     void reportReady() {
         control.setCounter(strategyId, Counter.READY, 1);
     }
 
-    /** Without a logon, QuickFIX/J stores a request for the resend. Returns the number of requests. */
+    /** Returns the number of requests. */
     int sendDueRequests(LatencyHistogram sendLag) {
         long startTimeNs = control.getStartTimeNs();
         int requestCount = 0;
         while (nextRequest != null
                 && startTimeNs != ControlFile.NOT_STARTED
                 && requestCount < StrategyReplay.MAX_REQUESTS_PER_CYCLE) {
-            long lagNs = System.nanoTime() - startTimeNs - TimeUnit.MICROSECONDS.toNanos(nextRequest.timeUs);
+            long nowNs = System.nanoTime();
+            long lagNs = nowNs - startTimeNs - TimeUnit.MICROSECONDS.toNanos(nextRequest.timeUs);
             if (lagNs < 0) {
                 break;
             }
             sendLag.recordNs(lagNs);
-            Message message = createMessage(nextRequest);
-            if (!sentIds.add(nextRequest.clientOrderId)) {
+            boolean isRetry = sendTimesNs.putIfAbsent(nextRequest.clientOrderId, nowNs) != sendTimesNs.missingValue();
+            if (isRetry) {
                 // A retry may share the original's answer, so only the checker counts its own.
-                message.getHeader().setBoolean(97, true);
                 countAnswer();
             }
-            Session.lookupSession(sessionId).send(message);
+            initiator.sendRequest(nextRequest, isRetry);
             control.incrementCounter(strategyId, Counter.SENT);
             nextRequest = requests.readRow();
             requestCount++;
         }
+        initiator.pollSocket();
         return requestCount;
     }
 
     synchronized void recordReport(Message message) throws FieldNotFound {
-        FixReport report = FixReport.decode(message, System.nanoTime(), reports.size());
+        FixReport report = storeReport(message, System.nanoTime());
+        countReport(report.traceId(), report.kind() == FixReport.Kind.FILLED ? Counter.FILLS : Counter.ORDER_EVENTS, report.kind() == FixReport.Kind.REFUSED);
+    }
+
+    synchronized FixReport storeReport(Message message, long receiveTimeNs) throws FieldNotFound {
+        FixReport report = FixReport.decode(message, receiveTimeNs, reports.size());
         reports.add(report);
-        control.incrementCounter(
-                strategyId, report.kind() == FixReport.Kind.FILLED ? Counter.FILLS : Counter.ORDER_EVENTS);
-        if (answeredIds.add(report.traceId())) {
+        return report;
+    }
+
+    synchronized void countReport(long traceId, Counter counter, boolean isRefusal) {
+        control.incrementCounter(strategyId, counter);
+        if (answeredIds.add(traceId)) {
             countAnswer();
-            if (report.kind() == FixReport.Kind.REFUSED) {
+            if (isRefusal) {
                 control.incrementCounter(strategyId, Counter.DENIED);
             }
         }
@@ -88,55 +102,11 @@ final class FixStrategyReplay {
 
     synchronized void writeHistory(ClusterConfiguration configuration) {
         requests.close();
-        new FixHistory(strategyId, reports).writeFiles(configuration, spool, names);
+        initiator.finishReports();
+        new FixHistory(strategyId, reports, sendTimesNs).writeFiles(configuration, spool, names);
     }
 
     private synchronized void countAnswer() {
         control.incrementCounter(strategyId, Counter.ANSWERED);
-    }
-
-    static Message createMessage(TraceRow row) {
-        Message message = new Message();
-        message.getHeader()
-                .setString(
-                        35,
-                        switch (row.action) {
-                            case NEW -> "D";
-                            case CANCEL -> "F";
-                            case REPLACE -> "G";
-                            case CANCEL_ALL -> "q";
-                        });
-        message.setString(11, Long.toString(row.clientOrderId));
-        message.setUtcTimeStamp(60, LocalDateTime.now(ZoneOffset.UTC));
-        if (row.action == Action.CANCEL_ALL) {
-            message.setChar(530, '7');
-        } else if (row.action != Action.NEW) {
-            message.setString(41, Long.toString(row.origClientOrderId));
-        }
-        if (row.action == Action.NEW || row.action == Action.REPLACE) {
-            message.setString(1, row.account);
-            message.setString(100, row.venue);
-            message.setString(55, row.symbol);
-            message.setChar(
-                    54,
-                    switch (row.side) {
-                        case BUY -> '1';
-                        case SELL_SHORT -> '5';
-                        default -> '2';
-                    });
-            message.setString(38, row.scale.formatQuantity(row.quantity));
-            message.setChar(40, '2');
-            message.setString(44, row.scale.formatPrice(row.price));
-            message.setChar(
-                    59,
-                    switch (row.timeInForce) {
-                        case AT_THE_OPEN -> '2';
-                        case IOC -> '3';
-                        case FOK -> '4';
-                        case AT_THE_CLOSE -> '7';
-                        default -> '0';
-                    });
-        }
-        return message;
     }
 }

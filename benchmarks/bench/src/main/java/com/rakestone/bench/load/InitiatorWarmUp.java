@@ -88,7 +88,7 @@ final class InitiatorWarmUp extends ApplicationAdapter {
             if (order.clientOrderId - answerCount.get() < MAX_PENDING_COUNT) {
                 order.quantity = ++order.clientOrderId;
                 order.price = order.clientOrderId;
-                Session.lookupSession(CLIENT).send(FixStrategyReplay.createMessage(order));
+                Session.lookupSession(CLIENT).send(QuickFixInitiator.createMessage(order));
             } else {
                 LockSupport.parkNanos(TimeUnit.MICROSECONDS.toNanos(50));
             }

@@ -20,6 +20,9 @@ public record ProcessOptions(
         int processCount, int threadsPerProcess, GatewaySettings.Toggle spin, List<String> jvmOptions) {
     public static final ProcessOptions DEFAULTS = new ProcessOptions(0, 0, GatewaySettings.Toggle.AUTO, List.of());
 
+    /** A system property of the strategy processes. It replaces QuickFIX/J with the {@link LeanInitiator}. */
+    public static final String LEAN_INITIATOR_PROPERTY = "rakestone.bench.leanInitiator";
+
     /** The other cores are left to the gateways and venues of a local cluster. */
     private static final int CORES_PER_THREAD = 5;
 

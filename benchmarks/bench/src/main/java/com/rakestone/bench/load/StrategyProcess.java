@@ -81,7 +81,7 @@ public final class StrategyProcess {
                 .getStrategy(job.threads().get(threadIndex).get(0).id())
                 .fix()
                 .isPresent()) {
-            if (threadIndex == 0) {
+            if (threadIndex == 0 && !FixStrategies.IS_LEAN) {
                 // Its strategies are not ready before that, so the run waits for it.
                 new InitiatorWarmUp()
                         .exchangeOrders(job.threads().get(0).stream()

@@ -111,6 +111,11 @@ final class LoadOptions {
             description = "A JVM option of the strategy processes.")
     List<String> jvmOptions = new ArrayList<>();
 
+    @Option(
+            names = "--lean-initiator",
+            description = "FIX strategies use an initiator without threads or recovery instead of QuickFIX/J.")
+    boolean hasLeanInitiator;
+
     TrafficOptions createTraffic(boolean cancelsAtEnd) {
         return new TrafficOptions(
                 rate,
@@ -148,9 +153,13 @@ final class LoadOptions {
                         "--history would overwrite the workload in " + directory + "; use another --output");
             }
         }
+        List<String> allJvmOptions = new ArrayList<>(jvmOptions);
+        if (hasLeanInitiator) {
+            allJvmOptions.add("-D" + ProcessOptions.LEAN_INITIATOR_PROPERTY + "=true");
+        }
         return new RunOptions(
                 workload,
-                new ProcessOptions(processCount, threadsPerProcess, spin, jvmOptions),
+                new ProcessOptions(processCount, threadsPerProcess, spin, allJvmOptions),
                 outputDirectory,
                 writesHistory);
     }

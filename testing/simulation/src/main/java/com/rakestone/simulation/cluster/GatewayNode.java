@@ -37,6 +37,7 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.agrona.CloseHelper;
 import org.agrona.LangUtil;
+import org.agrona.concurrent.Agent;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -56,7 +57,7 @@ public final class GatewayNode extends Node {
     private boolean isReplaced;
     private @Nullable Gateway gateway;
     private @Nullable Poller poller;
-    private @Nullable FixPortAgent fixAcceptor;
+    private @Nullable Agent fixAcceptor;
     private List<StageAgent> agents = List.of();
     private VersionRange versions;
     private boolean isBuildReplaced;
@@ -213,9 +214,8 @@ public final class GatewayNode extends Node {
             GatewayEnvironment environment = createEnvironment();
             gateway = Gateway.open(identity, options, environment);
             if (FixPortAgent.isConfigured(identity.configuration(), identity.groupId(), identity.replicaId())) {
-                fixAcceptor = gateway.createFixAcceptor(
+                fixAcceptor = gateway.createMergedFixAcceptor(
                         environment.threads().getTransport(Stage.ACCEPTOR, 0),
-                        TlsClient.PLAINTEXT,
                         LangUtil::rethrowUnchecked);
             }
             agents = gateway.getAgents().stream()
