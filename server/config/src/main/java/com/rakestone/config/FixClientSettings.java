@@ -16,7 +16,7 @@ import java.util.Optional;
  * @param allowSequenceReset accepts ResetSeqNumFlag after the day's first order. Off by default, because a reset discards the
  *     reports that the client has not received; turn it on for a client that stores no numbers (journal/inbound-fix.md)
  * @param cancelOnDisconnectMs cancels the strategy's orders after this long without a session
- * @param maxMemoryMib the direct memory of each gateway for the day's messages, above which new orders are rejected
+ * @param maxMemoryMib the memory of each gateway for the day's messages, above which new orders are rejected
  */
 public record FixClientSettings(
         String clientCompId,
@@ -26,7 +26,7 @@ public record FixClientSettings(
         @Default("false") boolean dropCopy,
         @Default("false") boolean allowSequenceReset,
         @Range(max = 3_600_000) Optional<Integer> cancelOnDisconnectMs,
-        @Default("256") @Range(min = 1, max = 12_288) int maxMemoryMib) {
+        @Default("2048") @Range(min = 1, max = 6144) int maxMemoryMib) {
     public static final String FIX_42 = "FIX.4.2";
     public static final String FIX_44 = "FIX.4.4";
 
@@ -46,7 +46,7 @@ public record FixClientSettings(
 
     public static FixClientSettings create(String clientCompId) {
         return new FixClientSettings(
-                clientCompId, "RAKESTONE", FIX_44, Optional.empty(), false, false, Optional.empty(), 256);
+                clientCompId, "RAKESTONE", FIX_44, Optional.empty(), false, false, Optional.empty(), 2048);
     }
 
     /** Returns a copy with assignments such as {@code begin_string=FIX.4.2} applied. */

@@ -1,16 +1,23 @@
 package com.rakestone.acceptor;
 
-import java.nio.ByteBuffer;
+import java.lang.ref.Cleaner;
 import java.util.ArrayList;
 import java.util.List;
+import org.agrona.UnsafeApi;
 import org.agrona.concurrent.UnsafeBuffer;
 
-/** Append-only direct memory for one trading day, which no garbage collection copies. An address counts words, and 0 is none. */
+/**
+ * Append-only native memory for one trading day, which no garbage collection copies. An address counts words, and 0 is none.
+ * It is not in direct buffers, because at their JVM-wide limit the gateway's other stages would fail too.
+ */
 final class Arena {
     static final int NONE = 0;
 
     private static final int CHUNK_SHIFT = 15;
     private static final int WORDS_PER_CHUNK = 1 << CHUNK_SHIFT;
+
+    private static final int CHUNK_LENGTH = WORDS_PER_CHUNK * Long.BYTES;
+    private static final Cleaner CLEANER = Cleaner.create();
 
     private final List<UnsafeBuffer> chunks = new ArrayList<>();
     private int endAddress = 1;
@@ -22,7 +29,9 @@ final class Arena {
         int address = wordCount <= freeCount ? endAddress : Math.addExact(endAddress, freeCount);
         endAddress = Math.addExact(address, wordCount);
         if (address >>> CHUNK_SHIFT == chunks.size()) {
-            chunks.add(new UnsafeBuffer(ByteBuffer.allocateDirect(WORDS_PER_CHUNK * Long.BYTES)));
+            long memory = UnsafeApi.allocateMemory(CHUNK_LENGTH);
+            CLEANER.register(this, () -> UnsafeApi.freeMemory(memory));
+            chunks.add(new UnsafeBuffer(memory, CHUNK_LENGTH));
         }
         getChunk(address).setMemory(getOffset(address), wordCount * Long.BYTES, (byte) 0);
         return address;
@@ -63,7 +72,7 @@ final class Arena {
         return (long) endAddress * Long.BYTES;
     }
 
-    /** Keeps the memory for the next day, because only a collection would free it. */
+    /** Keeps the memory for the next day. */
     void clear() {
         endAddress = 1;
     }

@@ -47,9 +47,8 @@ final class ClientSession implements AutoCloseable {
         observeTimeNs = context.transport().clock().nanoTime();
     }
 
-    /** Above max_memory_mib, a quarter more remains for cancels and reports. */
     static boolean isOverfull(GroupLink link, SessionOptions options) {
-        return link.getUsedBytes() > options.getMaxBytes() + options.getMaxBytes() / 4;
+        return link.getUsedBytes() > options.getMaxTotalBytes();
     }
 
     SessionOptions getOptions() {

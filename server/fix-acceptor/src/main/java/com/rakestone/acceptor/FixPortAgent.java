@@ -65,14 +65,14 @@ public final class FixPortAgent implements Agent {
         return listSessions(configuration, groupId).size();
     }
 
-    /** Requires {@link #isConfigured}. The sessions are dealt to {@code threads} in the order of the configuration. */
+    /** Requires {@link #isConfigured}. The sessions are dealt to {@code threads} in the order of the configuration, and their messages share {@code availableBytes}. */
     public static FixPortAgent create(
-            ClusterConfiguration configuration, int groupId, int replicaId, AcceptorContext context, List<SessionThread> threads) {
+            ClusterConfiguration configuration, int groupId, int replicaId, AcceptorContext context, List<SessionThread> threads, long availableBytes) {
         ReplicaConfiguration replica = configuration.getGroup(groupId).getReplica(replicaId);
         return new FixPortAgent(
                 context,
                 replica.fixAddress().orElseThrow().toBindAddress(replica.bindHost()),
-                listSessions(configuration, groupId), threads);
+                MemoryBudget.fitSessions(listSessions(configuration, groupId), availableBytes), threads);
     }
 
     /** Returns the agent of each {@link SessionThread}, which the caller runs and closes. */

@@ -47,7 +47,7 @@ final class GroupLink implements ClientListener, AutoCloseable {
         observerCredential = context.secret()
                 .deriveCredential(
                         new Principal(Role.STRATEGY, options.strategyId(), Principal.SECRET_HOLDER_GENERATION));
-        state = new SessionState(arena, hasher, options.getMaxBytes());
+        state = new SessionState(arena, hasher);
     }
 
     void startObserving() {
@@ -80,7 +80,7 @@ final class GroupLink implements ClientListener, AutoCloseable {
     /** Makes the next start replay the current trading day. */
     void discardState() {
         close();
-        state = new SessionState(arena, hasher, options.getMaxBytes());
+        state = new SessionState(arena, hasher);
         resumePoint = ResumePoint.START_OF_DAY;
     }
 

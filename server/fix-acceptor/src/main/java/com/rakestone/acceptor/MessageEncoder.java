@@ -13,6 +13,7 @@ final class MessageEncoder {
     static final int MAX_MESSAGE_LENGTH = 2048;
 
     private static final int UNSUPPORTED_MESSAGE_TYPE = 3;
+    private static final int APPLICATION_NOT_AVAILABLE = 4;
 
     private final MessageWriter writer;
     private final ReportEncoder reports;
@@ -43,8 +44,11 @@ final class MessageEncoder {
         if (message.isPossibleResend) {
             writer.putCode(FIX42Tags.PossResend, 'Y');
         }
-        state.notes.loadNote(message.requestNote, note);
+        if (message.requestNote != Arena.NONE) {
+            state.notes.loadNote(message.requestNote, note);
+        }
         switch (message.type) {
+            case Note.REFUSAL -> putRefusalFields(message);
             case Fix.EXECUTION_REPORT -> reports.putExecutionReport(message, note, state);
             case Fix.CANCEL_REJECT -> reports.putCancelReject(message, note, state);
             case Fix.MASS_CANCEL_REPORT -> reports.putMassCancelReport(message, note, state);
@@ -68,7 +72,7 @@ final class MessageEncoder {
         if (type == Note.COPY) {
             writer.putText(FIX42Tags.MsgType, Fix.TRADE_CAPTURE_REPORT);
         } else {
-            writer.putCode(FIX42Tags.MsgType, type);
+            writer.putCode(FIX42Tags.MsgType, type == Note.REFUSAL ? Fix.BUSINESS_REJECT : type);
         }
         writer.putCount(FIX42Tags.MsgSeqNum, number);
         writer.putFields(compIdFields);
@@ -100,6 +104,13 @@ final class MessageEncoder {
         }
         boolean hasTestId = note.kind == Fix.HEARTBEAT || note.kind == Fix.TEST_REQUEST;
         reports.putOptionalText(hasTestId ? FIX42Tags.TestReqID : FIX42Tags.Text, note.text);
+    }
+
+    private void putRefusalFields(Message refusal) {
+        writer.putCount(FIX42Tags.RefSeqNum, refusal.quantity);
+        writer.putCode(FIX42Tags.RefMsgType, refusal.executionType);
+        writer.putCount(FIX42Tags.BusinessRejectReason, APPLICATION_NOT_AVAILABLE);
+        writer.putText(FIX42Tags.Text, "CAPACITY: " + SessionOptions.FULL_TEXT);
     }
 
     private void putRejectFields() {

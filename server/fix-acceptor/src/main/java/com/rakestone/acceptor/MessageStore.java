@@ -2,6 +2,12 @@ package com.rakestone.acceptor;
 
 /** The day's outbound messages by MsgSeqNum. */
 final class MessageStore {
+    /** A refusal is a negative address, with the index of its MsgType here above the bits of its RefSeqNum. */
+    private static final String REFUSED_TYPES = "DFGH";
+
+    private static final int REFUSED_NUMBER_BITS = 29;
+    static final int MAX_REFUSED_NUMBER = (1 << REFUSED_NUMBER_BITS) - 1;
+
     private final Arena arena;
     private final AddressArray addresses;
     private int messageCount;
@@ -34,6 +40,12 @@ final class MessageStore {
         return address;
     }
 
+    /** Appends a BusinessMessageReject that takes four bytes, so that a client which ignores it does not use up the reserve. */
+    void appendRefusal(char requestType, long requestNumber) {
+        int code = REFUSED_TYPES.indexOf(requestType) << REFUSED_NUMBER_BITS | ((int) requestNumber & MAX_REFUSED_NUMBER);
+        addresses.setAddress(messageCount++, Integer.MIN_VALUE | code);
+    }
+
     long getLastNumber() {
         return (long) messageCount - skippedCount;
     }
@@ -44,6 +56,11 @@ final class MessageStore {
 
     /** Overwrites and returns {@code target}. */
     Message loadMessage(int address, Message target) {
+        if (address < 0) {
+            target.reset(Note.REFUSAL, Arena.NONE).quantity = address & MAX_REFUSED_NUMBER;
+            target.executionType = REFUSED_TYPES.charAt((address & Integer.MAX_VALUE) >>> REFUSED_NUMBER_BITS);
+            return target;
+        }
         arena.loadBytes(address, target.bytes);
         return target.decode();
     }

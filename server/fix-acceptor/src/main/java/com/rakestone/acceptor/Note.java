@@ -18,6 +18,9 @@ final class Note {
     /** The kind of another strategy's execution, for a drop copy. Its orderType is its ExecType, and its IDs are the venue's. */
     static final char COPY = 'X';
 
+    /** The kind of a request that is refused for lack of memory, and not stored. Its orderType and quantity are its MsgType and MsgSeqNum. */
+    static final char REFUSAL = 'Y';
+
     /** The native request, whose ID is one less than the note's, follows the note. */
     static final int SUBMITTED = 1;
 

@@ -1,7 +1,5 @@
 package com.rakestone.acceptor;
 
-import org.agrona.BitUtil;
-
 /** One row for each ClOrdID of the day, indexed by its text and by its native ID. A row is an {@link Arena} address. */
 final class RequestRows {
     // The values of STATE.
@@ -55,28 +53,21 @@ final class RequestRows {
     static final int END_STATUS = 92;
 
     private static final int ORDER_LENGTH = 96;
-    private static final int BYTES_PER_BUCKET = 512;
 
     private final Arena arena;
     private final NoteStore notes;
     private final IdHasher hasher;
-    private final int bucketMask;
-    private final AddressArray rowsByText;
-    private final AddressArray rowsById;
+    private final HashIndex rowsByText;
+    private final HashIndex rowsById;
     private final Note candidate = new Note();
     private boolean isEmpty = true;
 
-    RequestRows(Arena arena, NoteStore notes, IdHasher hasher, long maxBytes) {
+    RequestRows(Arena arena, NoteStore notes, IdHasher hasher) {
         this.arena = arena;
         this.notes = notes;
         this.hasher = hasher;
-        bucketMask = computeBucketMask(maxBytes);
-        rowsByText = new AddressArray(arena);
-        rowsById = new AddressArray(arena);
-    }
-
-    static int computeBucketMask(long maxBytes) {
-        return BitUtil.findNextPositivePowerOfTwo((int) (maxBytes / BYTES_PER_BUCKET)) - 1;
+        rowsByText = new HashIndex(arena, NEXT_BY_TEXT, row -> getInt(row, HASH));
+        rowsById = new HashIndex(arena, NEXT_BY_ID, row -> computeIdHash(getLong(row, ID)));
     }
 
     boolean isEmpty() {
@@ -87,11 +78,10 @@ final class RequestRows {
     int addRow(long requestId, Note note, int noteAddress) {
         boolean isOrder = note.kind == Fix.NEW_ORDER;
         int row = arena.allocate(isOrder ? ORDER_LENGTH : PRICE);
-        int hash = hasher.computeHash(note.clientId);
         putInt(row, NOTE, noteAddress);
         putInt(row, KIND, note.kind);
         putInt(row, ORDER, isOrder ? row : findOrder(note.orderId));
-        putInt(row, HASH, hash);
+        putInt(row, HASH, hasher.computeHash(note.clientId));
         putLong(row, ID, requestId);
         putLong(row, QUANTITY, note.quantity);
         if (isOrder) {
@@ -99,18 +89,16 @@ final class RequestRows {
             putInt(row, CURRENT_NOTE, noteAddress);
         }
         if (note.clientId.length() > 0) {
-            putInt(row, NEXT_BY_TEXT, rowsByText.getAddress(hash & bucketMask));
-            rowsByText.setAddress(hash & bucketMask, row);
+            rowsByText.addEntry(row);
         }
-        putInt(row, NEXT_BY_ID, rowsById.getAddress(getBucket(requestId)));
-        rowsById.setAddress(getBucket(requestId), row);
+        rowsById.addEntry(row);
         isEmpty = false;
         return row;
     }
 
     int findByText(StringBuilder clientId) {
         int hash = hasher.computeHash(clientId);
-        int row = rowsByText.getAddress(hash & bucketMask);
+        int row = rowsByText.getFirstEntry(hash);
         while (row != Arena.NONE
                 && (getInt(row, HASH) != hash
                         || notes.loadNote(getInt(row, NOTE), candidate).clientId.compareTo(clientId) != 0)) {
@@ -120,7 +108,7 @@ final class RequestRows {
     }
 
     int findById(long requestId) {
-        int row = rowsById.getAddress(getBucket(requestId));
+        int row = rowsById.getFirstEntry(computeIdHash(requestId));
         while (row != Arena.NONE && getLong(row, ID) != requestId) {
             row = getInt(row, NEXT_BY_ID);
         }
@@ -150,7 +138,7 @@ final class RequestRows {
     }
 
     /** Each request and its note take two consecutive IDs. */
-    private int getBucket(long requestId) {
-        return (int) (requestId >> 1) & bucketMask;
+    private static int computeIdHash(long requestId) {
+        return (int) (requestId >> 1);
     }
 }

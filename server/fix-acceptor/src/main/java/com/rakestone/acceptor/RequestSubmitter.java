@@ -95,13 +95,20 @@ final class RequestSubmitter {
                 && referenceData.get().isRestoredDay()) {
             request.flags |= Note.MAY_BE_LOST;
         }
-        if (canTrade && link.getUsedBytes() > options.getMaxBytes()) {
-            decoder.refuseRequest(Reason.CAPACITY, "the session's messages have reached max_memory_mib");
+        if (canTrade && link.getUsedBytes() > options.maxBytes()) {
+            decoder.refuseRequest(Reason.CAPACITY, SessionOptions.FULL_TEXT);
         }
-        boolean isFirstUse = request.kind != Fix.STATUS_REQUEST
-                && !request.hasFlag(Note.MAY_BE_LOST)
+        boolean isUnknownId = !request.hasFlag(Note.MAY_BE_LOST)
                 && link.getState().rows.findByText(request.clientId) == Arena.NONE
                 && uncommitted.findByText(request.clientId) == UncommittedRequests.NO_SLOT;
+        if (isUnknownId && isRefusedWithoutStorage(nextInboundNumber - 1)) {
+            char type = request.kind;
+            request.reset(Note.REFUSAL).orderType = type;
+            request.quantity = nextInboundNumber - 1;
+            submitNote(request, nextInboundNumber);
+            return;
+        }
+        boolean isFirstUse = isUnknownId && request.kind != Fix.STATUS_REQUEST;
         if (isFirstUse && request.reasonCode == 0) {
             request.flags |= Note.SUBMITTED;
         }
@@ -114,6 +121,14 @@ final class RequestSubmitter {
             creationTimeNs = newCreationTimeNs;
             offerRequest();
         }
+    }
+
+    /** Only a request that could do nothing anyway: the rest of the memory is for the working orders' cancels and reports. */
+    private boolean isRefusedWithoutStorage(long number) {
+        return link.getUsedBytes() > options.getMaxRejectionBytes()
+                && number <= MessageStore.MAX_REFUSED_NUMBER
+                && request.kind != Fix.MASS_CANCEL
+                && (request.kind != Fix.CANCEL || request.orderId == 0);
     }
 
     private void decodeRequest() throws MessageRejection {

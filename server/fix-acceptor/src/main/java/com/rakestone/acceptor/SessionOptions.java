@@ -9,10 +9,12 @@ import com.rakestone.config.StrategyConfiguration;
  *
  * @param defaultAccount empty if an order needs Account
  * @param defaultVenue empty if an order needs ExDestination
+ * @param maxBytes the memory above which orders are rejected
  */
 record SessionOptions(
-        int strategyId, FixClientSettings settings, GroupRoute route, String defaultAccount, String defaultVenue) {
-    private static final long BYTES_PER_MIB = 1 << 20;
+        int strategyId, FixClientSettings settings, GroupRoute route, String defaultAccount, String defaultVenue, long maxBytes) {
+    static final String FULL_TEXT = "the session's messages have reached max_memory_mib";
+    static final long BYTES_PER_MIB = 1 << 20;
 
     static SessionOptions create(StrategyConfiguration strategy, GroupRoute route) {
         FixClientSettings settings = strategy.fix().orElseThrow();
@@ -25,11 +27,21 @@ record SessionOptions(
                         ? route.venueIds().keySet().iterator().next()
                         : settings.defaultVenue()
                                 .filter(route.venueIds()::containsKey)
-                                .orElse(""));
+                                .orElse(""), settings.maxMemoryMib() * BYTES_PER_MIB);
     }
 
-    long getMaxBytes() {
-        return settings.maxMemoryMib() * BYTES_PER_MIB;
+    SessionOptions withMaxBytes(long newMaxBytes) {
+        return new SessionOptions(strategyId, settings, route, defaultAccount, defaultVenue, newMaxBytes);
+    }
+
+    /** Returns the memory up to which a rejection is stored with its ClOrdID. */
+    long getMaxRejectionBytes() {
+        return maxBytes + maxBytes / 8;
+    }
+
+    /** Returns the memory at which the session ends. It suffices to cancel every order, because a cancel needs less than its order. */
+    long getMaxTotalBytes() {
+        return 2 * maxBytes + maxBytes / 8;
     }
 
     boolean isFix42() {

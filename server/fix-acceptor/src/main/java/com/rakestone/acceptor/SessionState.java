@@ -55,13 +55,13 @@ final class SessionState {
     private int oldestSubmitted = Arena.NONE;
     private int newestSubmitted = Arena.NONE;
 
-    /** Clears {@code arena}. {@code maxBytes} sizes the indexes. */
-    SessionState(Arena arena, IdHasher hasher, long maxBytes) {
+    /** Clears {@code arena}. */
+    SessionState(Arena arena, IdHasher hasher) {
         arena.clear();
         notes = new NoteStore(arena);
-        rows = new RequestRows(arena, notes, hasher, maxBytes);
+        rows = new RequestRows(arena, notes, hasher);
         messages = new MessageStore(arena);
-        reports = new OrderReports(rows, notes, messages, new VenueOrderIndex(arena, hasher, messages, maxBytes));
+        reports = new OrderReports(rows, notes, messages, new VenueOrderIndex(arena, hasher, messages));
     }
 
     /** Precedes the first event. Both values are the same for all events of a day. */
@@ -92,7 +92,11 @@ final class SessionState {
             nextInboundNumber = note.nextInboundNumber;
             wallClockOffsetNs = note.timeNs - event.journalTimeNs;
             messages.setTime(note.timeNs);
-            applyNote(notes.storeNote(event.quantity, event.price, texts));
+            if (note.kind == Note.REFUSAL) {
+                messages.appendRefusal(note.orderType, note.quantity);
+            } else {
+                applyNote(notes.storeNote(event.quantity, event.price, texts));
+            }
             if (note.kind != Fix.LOGOUT) {
                 firstUnsentNumber = messages.getLastNumber() + 1;
             }

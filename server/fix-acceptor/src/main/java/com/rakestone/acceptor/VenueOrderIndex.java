@@ -12,44 +12,41 @@ final class VenueOrderIndex {
     /** The message that has the OrderID. */
     private static final int MESSAGE = 12;
 
-    private static final int ENTRY_LENGTH = 16;
+    private static final int HASH = 16;
+    private static final int ENTRY_LENGTH = 20;
 
     private final Arena arena;
     private final IdHasher hasher;
     private final MessageStore messages;
-    private final AddressArray buckets;
-    private final int bucketMask;
+    private final HashIndex entries;
     private final Message message = new Message();
     private final StringBuilder venueOrderId = new StringBuilder();
     private final StringBuilder candidateId = new StringBuilder();
     private final StringBuilder unusedText = new StringBuilder();
 
-    VenueOrderIndex(Arena arena, IdHasher hasher, MessageStore messages, long maxBytes) {
+    VenueOrderIndex(Arena arena, IdHasher hasher, MessageStore messages) {
         this.arena = arena;
         this.hasher = hasher;
         this.messages = messages;
-        buckets = new AddressArray(arena);
-        bucketMask = RequestRows.computeBucketMask(maxBytes);
+        entries = new HashIndex(arena, NEXT, entry -> arena.getInt(entry, HASH));
     }
 
     /** {@code details} are those of the message at {@code messageAddress}. */
     void addOrder(int order, int venueId, VenueDetails details, int messageAddress) {
-        int bucket = computeBucket(details);
+        int hash = computeHash(details);
         if (venueId != 0 && venueOrderId.length() > 0) {
             int entry = arena.allocate(ENTRY_LENGTH);
-            arena.putInt(entry, NEXT, buckets.getAddress(bucket));
+            arena.putInt(entry, HASH, hash);
             arena.putInt(entry, VENUE_ID, venueId);
             arena.putInt(entry, ORDER, order);
             arena.putInt(entry, MESSAGE, messageAddress);
-            buckets.setAddress(bucket, entry);
+            entries.addEntry(entry);
         }
     }
 
     /** Returns the row of the newest such order, or {@link Arena#NONE}. */
     int findOrder(int venueId, VenueDetails details) {
-        for (int entry = buckets.getAddress(computeBucket(details));
-                entry != Arena.NONE;
-                entry = arena.getInt(entry, NEXT)) {
+        for (int entry = entries.getFirstEntry(computeHash(details)); entry != Arena.NONE; entry = entries.getNextEntry(entry)) {
             messages.loadMessage(arena.getInt(entry, MESSAGE), message)
                     .details
                     .copyStrings(candidateId, unusedText, unusedText);
@@ -60,8 +57,8 @@ final class VenueOrderIndex {
         return Arena.NONE;
     }
 
-    private int computeBucket(VenueDetails details) {
+    private int computeHash(VenueDetails details) {
         details.copyStrings(venueOrderId, unusedText, unusedText);
-        return hasher.computeHash(venueOrderId) & bucketMask;
+        return hasher.computeHash(venueOrderId);
     }
 }

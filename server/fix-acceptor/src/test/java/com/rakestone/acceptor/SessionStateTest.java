@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 class SessionStateTest {
     private static final IdHasher COLLIDING_HASHER = clientId -> 7;
 
-    private final SessionState state = new SessionState(new Arena(), COLLIDING_HASHER, 1 << 20);
+    private final SessionState state = new SessionState(new Arena(), COLLIDING_HASHER);
     private long lastId;
     private long lastSequence;
 

@@ -329,12 +329,49 @@ class FixOrderEntryScenarioTest extends FixClientScenario {
     }
 
     @Test
+    void fullSessionRefusesEveryOrderAndStillCancelsAndReports() {
+        fixSettings.add("max_memory_mib=1");
+        startSession();
+        placeOrder("FILLED", CROSSING);
+        peer.expect("8", "150=F");
+        placeOrder("WORKING", RESTING);
+        int orderCount = 12_000;
+        for (int index = 0; index < orderCount; index++) {
+            peer.send("D", "11=" + index + "|" + RESTING + "|59=1");
+        }
+        cluster.runUntil(() -> {
+            peer.poll(true);
+            return peer.messages.size() == orderCount || !peer.isOpen();
+        });
+        assertThat(peer.messages).hasSize(orderCount).allMatch(answer -> "8".equals(answer.get(150)) || "j".equals(answer.get(35)));
+        peer.messages.clear();
+
+        String fields = "380=4|372=D|45=" + peer.nextNumber;
+        peer.send("D", "11=REFUSED|" + RESTING);
+        Map<Integer, String> refusal = peer.expect("j", fields);
+        assertThat(refusal.get(58)).startsWith("CAPACITY");
+        peer.send("F", "11=UNKNOWN|41=REFUSED");
+        peer.expect("j", "372=F");
+        peer.send("D", "97=Y|11=WORKING|" + RESTING);
+        peer.expect("8", "150=I|39=0");
+        logOn(standbyA, "108=30");
+        peer.send("2", "7=" + refusal.get(34) + "|16=" + refusal.get(34));
+        peer.expect("j", "43=Y|" + fields);
+        peer.send("F", "11=CANCEL|41=WORKING");
+        peer.expect("8", "150=6");
+        peer.expect("8", "150=4");
+        venue.bustFill(venue.listRows(LedgerRowType.FILLED).get(0));
+        peer.expect("8", "150=H|11=FILLED");
+        assertThat(venue.listRows(LedgerRowType.NEW)).hasSize(2);
+    }
+
+    @Test
     void floodThatIsNeverReadEndsAtItsMemoryLimitAndDelaysNobody() {
         fixSettings.add("max_memory_mib=1");
         startSession();
         placeOrder("A", RESTING);
-        for (int index = 0; index < 12_000; index++) {
-            peer.send("D", "11=" + index + "|" + RESTING + "|59=1");
+        for (int index = 0; index < 24_000; index++) {
+            peer.send("D", "11=A|" + RESTING);
         }
         peer.send("D", "11=LAST|" + RESTING);
         cluster.addListener(new ClusterListener() {
